@@ -4,7 +4,7 @@ use std::fmt;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
-use wire::{PublicKey, ShortVersion};
+use wire::PublicKey;
 
 use crate::Hash;
 
@@ -26,11 +26,6 @@ impl Version {
     /// All of it, as in a head.
     pub fn in_full(&self) -> String {
         format!("serial={} sha256={}", self.serial, base64(&self.digest))
-    }
-
-    /// As much of it as link state carries.
-    pub fn short(&self) -> ShortVersion {
-        ShortVersion(self.serial, u32::from_be_bytes(std::array::from_fn(|at| self.digest[at])))
     }
 
     /// Reads what [`Self::in_full`] wrote.

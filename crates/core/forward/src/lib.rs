@@ -5,7 +5,7 @@
 //! - `reroute`: replaying what a silent hop has not acknowledged
 //! - `neighbours`, `links`: the trunks, and the links between sites that they make up
 //! - `load`: how full the relay is, and what it sheds under overload
-//! - `view`, `layout`, `versions`, `policy`: the directory, link state and settings
+//! - `view`, `layout`, `policy`: the directory, link state and settings
 //! - `ice_agent`, `embedded`: parties that have no trunk
 //! - `parts`: all of the above, as the roles borrow it
 //! - `signal`, `lane_message`, `outputs`: messages for other relays and lanes, and their queues
@@ -30,7 +30,6 @@ mod policy;
 pub mod reroute;
 pub mod signal;
 pub mod switch;
-mod versions;
 pub mod view;
 
 use wire::Span;

@@ -14,7 +14,7 @@ use routing::{
     Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Requester, ReservationRequest, Resource, Shortage,
 };
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, ShortVersion, SiteId, TrafficClass, VideoRate, mail};
+use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, SiteId, TrafficClass, VideoRate, mail};
 
 pub use self::leg_state::LegState;
 pub use self::token_digest::TokenDigest;
@@ -169,8 +169,8 @@ pub enum Local {
     Warm,
     /// Gateway to a site leader that is none: "the link to this site is known to carry only so much", or no longer is.
     Limit(SiteId, Option<Rate>),
-    /// To the site leader: "I hold this directory."
-    Holds(ShortVersion),
+    /// Unused. Signals are known by their place, and `61ee3f41` names its directory in this one.
+    Holds((u64, u32)),
     /// Site leader to all: "admitted calls lack capacity here, so other sites' callers should go home when they can."
     Crowded,
     /// Site leader to all: "I go on leading, though a relay that outranks me may be back."
@@ -333,9 +333,7 @@ mod tests {
     fn link_state_for_the_most_sites_fits_in_one_packet() {
         let (from, seq, link_metrics) =
             (RelayId { site: SiteId(255), index: 255 }, 1 << 48, LinkMetrics::DOWN);
-        let newest = ShortVersion(u64::MAX, u32::MAX);
-        let directory = wire::SiteVersions { newest, alone: Some((u8::MAX, newest)) };
-        let lsa = wire::encode(&Lsa { site: from.site, seq, links: vec![link_metrics; 256], directory });
+        let lsa = wire::encode(&Lsa { site: from.site, seq, links: vec![link_metrics; 256] });
         let signal = Signal::SignedLsa { lsa, signature: vec![0; 64] };
         assert!(
             wire::encode(&Envelope { from, signal, lane: Lane::of(u16::MAX, u8::MAX) }).len()

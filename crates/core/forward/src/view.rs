@@ -5,7 +5,6 @@ use std::sync::Arc;
 use routing::{Planner, SiteBandwidthModel, Table, Topology, Tree};
 use wire::{CallId, CellId, Directory, Instant, Lane, LaneId, Path, Rate, RelayId, SiteId, Span, VideoRate};
 
-use crate::versions::Versions;
 use crate::{Policy, TICK};
 
 /// So many idle links are reviewed for each tick, on average, however many sites there are.
@@ -19,9 +18,6 @@ pub struct View {
     pub is_catching_up: bool,
     /// After this it starts no call, since it may have missed a directory.
     pub current_until: Instant,
-    /// How many of the directory's voters at this site it does not hear.
-    pub missing_voters: u8,
-    pub versions: Versions,
     pub policy: Policy,
     pub table: Table,
     /// What this lane may send in all: its share of the relay's rate.
@@ -57,8 +53,6 @@ impl View {
             directory,
             is_catching_up: false,
             current_until: Instant::NEVER,
-            missing_voters: 0,
-            versions: Versions::default(),
             policy,
             table,
             rate,

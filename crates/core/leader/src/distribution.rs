@@ -29,7 +29,7 @@ const CATCH_UP: Span = Span::from_millis(100);
 /// The least time between two answers to a site's outdated LSAs. Most of those have only been overtaken.
 const ANSWER_OUTDATED_EVERY: Span = Span::from_millis(250);
 
-/// What fits in a signal, counting five bytes for each link and at most 20 for a delta's own, or 54 with a directory's version.
+/// What fits in a signal, counting five bytes for each link and at most 20 for a delta's own.
 const BUNDLE_BYTES: usize = 1_200;
 
 /// By this long after its removal, no relay of the site believes a sibling any more.
@@ -156,7 +156,7 @@ impl LsaDistribution {
             return;
         }
         self.last_bundle = now;
-        let size = |delta: &Delta| 20 + 34 * usize::from(!delta.directory.is_none()) + 5 * delta.links.len();
+        let size = |delta: &Delta| 20 + 5 * delta.links.len();
         // A delta too large for a bundle is a site's first LSA. The digests fetch it whole.
         let mut unsent = self.unsent.drain(..).filter(|delta| size(delta) <= BUNDLE_BYTES).peekable();
         while unsent.peek().is_some() {

@@ -23,7 +23,7 @@ use routing::{
     ReservationRequest, ReservationTable, Resource, Survey,
 };
 use trunk::Health;
-use wire::{Identity, Instant, LaneId, Rate, RelayId, SiteId, SiteVersions, Span};
+use wire::{Identity, Instant, LaneId, Rate, RelayId, SiteId, Span};
 
 pub use self::cut::time_to_notice_a_cut;
 pub use self::distribution::LsaDistribution;
@@ -97,8 +97,6 @@ struct Term {
     throttle: Throttle,
     next_lsa: Instant,
     has_news: bool,
-    missing_voters: u8,
-    directory: SiteVersions,
     has_published: bool,
     next_sweep: Instant,
 }
@@ -401,7 +399,7 @@ impl Leader {
         term.next_lsa = term.paced_until.max(now + if has_news { ECHO } else { quiet_gap });
 
         term.has_published = true;
-        let mut lsa = Lsa { site, seq, links: term.survey.all_link_metrics(), directory: term.directory };
+        let mut lsa = Lsa { site, seq, links: term.survey.all_link_metrics() };
         for (far, link) in (0..=u8::MAX).map(SiteId).zip(&mut lsa.links) {
             match link.link_status {
                 // Nobody measures a link or a site that has left the directory.
@@ -414,12 +412,6 @@ impl Leader {
                 }
                 _ => {}
             }
-        }
-        if term.missing_voters > 0 && lsa.links.len() <= site.index() {
-            lsa.links.resize(site.index() + 1, LinkMetrics::default());
-        }
-        if let Some(own) = lsa.links.get_mut(site.index()) {
-            *own = LinkMetrics::of_own_site(term.missing_voters);
         }
         // If the fault is this relay's own, its siblings have another site leader, which knows better. The LSA is not
         // even stored, since a sibling's next digest would fetch it.
@@ -470,8 +462,6 @@ impl Term {
             throttle: Throttle::default(),
             next_lsa: now + HESITATION,
             has_news: false,
-            missing_voters: 0,
-            directory: SiteVersions::default(),
             has_published: false,
             next_sweep: now,
         }
@@ -494,16 +484,11 @@ impl Term {
             _ if gateway == cx.view.me && cx.neighbours.is_slow_itself() => Some(1),
             tier => Some(u8::from(!tier.is_sound())),
         };
-        let told = (self.missing_voters, self.directory);
-        (self.missing_voters, self.directory) = (cx.view.missing_voters, cx.view.versions.site);
-        let has_changed = told != (self.missing_voters, self.directory);
         let (site, idle_review) = (cx.view.me.site, cx.view.idle_review());
         // When one of many sites goes dark, every leader would otherwise tell every other at once.
         let needed =
             |far| idle_review == Span::ZERO || self.reservation_table.is_in_use(Resource::Link(site, far));
-        if self.survey.update(now, idle_review, credit, |far| cx.view.directory.capacity(site, far), needed)
-            || has_changed
-        {
+        if self.survey.update(now, idle_review, credit, |far| cx.view.directory.capacity(site, far), needed) {
             self.hurry(now);
         }
     }

@@ -58,16 +58,6 @@ impl LinkMetrics {
         }
     }
 
-    /// A site has no link to itself. That entry of its LSA says how many of the directory's voters there are out of reach.
-    pub fn of_own_site(missing_voters: u8) -> Self {
-        Self { half_percents: missing_voters >> 5, twenty_fifths: missing_voters & 31, ..Self::default() }
-    }
-
-    /// Reads what [`Self::of_own_site`] wrote.
-    pub fn missing_voters(self) -> u8 {
-        self.half_percents << 5 | self.twenty_fifths
-    }
-
     /// These metrics as they will be when the hold-down has ended.
     pub(crate) fn settled(self) -> Self {
         if self.link_status == LinkStatus::Unsettled {

@@ -1,6 +1,5 @@
 //! Identifiers of sites, relays, calls and their parties.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -131,44 +130,6 @@ impl Location {
 /// A directory's serial and the start of its digest. The greater is the newer, and the default stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ShortVersion(pub u64, pub u32);
-
-/// The directories that a site's relays hold, as far as link state shows them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SiteVersions {
-    /// The newest.
-    pub newest: ShortVersion,
-    /// If only one relay has that: its index, and the newest that the others have.
-    pub alone: Option<(u8, ShortVersion)>,
-}
-
-impl SiteVersions {
-    /// The newest that the relay with this `index` may hold.
-    pub fn of(&self, index: u8) -> ShortVersion {
-        self.alone.filter(|&(holder, _)| holder != index).map_or(self.newest, |(_, others)| others)
-    }
-
-    /// Whether it is the default, which is not sent.
-    pub fn is_none(&self) -> bool {
-        *self == Self::default()
-    }
-}
-
-/// The directories that other relays say that they hold. Nothing proves it, so each relay's word costs only its own vote.
-#[derive(Clone, Debug, Default)]
-pub struct Advertised {
-    /// What link state says of each site.
-    pub sites: BTreeMap<SiteId, SiteVersions>,
-    /// What neighbours say of themselves, in their probes.
-    pub neighbours: BTreeMap<RelayId, ShortVersion>,
-}
-
-impl Advertised {
-    /// The newest that `relay` may hold.
-    pub fn of(&self, relay: RelayId) -> ShortVersion {
-        let by_its_site = self.sites.get(&relay.site).map(|it| it.of(relay.index));
-        by_its_site.max(self.neighbours.get(&relay).copied()).unwrap_or_default()
-    }
-}
 
 /// Hashes two numbers into one (the finaliser of SplitMix64). It is not cryptographic.
 pub fn mix(a: u64, b: u64) -> u64 {

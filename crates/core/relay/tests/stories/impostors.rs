@@ -68,7 +68,7 @@ fn link_state_that_is_forged_for_another_site_is_counted_and_not_believed() {
     let (mut world, forger, parisian) = (three_sites(100.0), relay(2, 1), relay(1, 0));
     let rogue = world.pose(forger, &identity(forger));
     world.run(ms(500));
-    let lsa = Lsa { site: parisian.site, seq: 1_000, links: vec![LinkMetrics::DOWN; 3], ..Lsa::default() };
+    let lsa = Lsa { site: parisian.site, seq: 1_000, links: vec![LinkMetrics::DOWN; 3] };
     let (bytes, signature) = (wire::encode(&lsa), identity(forger).sign(&wire::encode(&lsa)));
     let lies = [
         wire::encode(&pair(forger, (SEQ, pair(&bytes, &signature)))),
