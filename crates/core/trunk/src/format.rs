@@ -38,8 +38,6 @@ const ERROR_UNIT: Span = Span::from_millis(4);
 
 /// Begins a relay's notice of how far its wall clock is ahead of its timestamps. Four bytes of µs follow.
 pub const WALL_STEP: u8 = 1;
-/// Begins a relay's notice of the directory that it holds.
-pub const DIRECTORY: u8 = 2;
 
 const ACK_NOW: u8 = 1 << 2;
 const HAS_ACK: u8 = 1 << 3;
@@ -181,7 +179,7 @@ impl Unsealed {
 /// The kind of content that follows a datagram's [`SessionHeader`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BodyKind {
-    /// No body, as in a bare acknowledgement or a probe. Padding, a [`WALL_STEP`] or a [`DIRECTORY`] may follow.
+    /// No body, as in a bare acknowledgement or a probe. Padding or a [`WALL_STEP`] may follow.
     Nothing,
     /// A bundle of payloads. It is identified by the number of the datagram that first carried it.
     Bundle {

@@ -39,7 +39,6 @@ pub use measure::Overflow;
 pub use measure::{ClockFilter, Meter};
 pub use payloads::{Content, Payload, Payloads};
 pub use scheduler::{LinkBytes, LinkId, LinkLoad, Queued};
-pub use session::HeldDirectory;
 pub use short_header::may_hold_media;
 
 /// The far end of a trunk.

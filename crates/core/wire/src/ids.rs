@@ -127,10 +127,6 @@ impl Location {
     }
 }
 
-/// A directory's serial and the start of its digest. The greater is the newer, and the default stands for none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ShortVersion(pub u64, pub u32);
-
 /// Hashes two numbers into one (the finaliser of SplitMix64). It is not cryptographic.
 pub fn mix(a: u64, b: u64) -> u64 {
     let mut x = a ^ b.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);

@@ -44,7 +44,7 @@ pub use directory::{Cell, Directory, EDGES_AT_HOME, EdgeHint, Member, Numbering,
 pub use drained::Drained;
 pub use geography::distance_km;
 pub use ice::{IceClaims, IceCredential, IceKey};
-pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, ShortVersion, SiteId, mix};
+pub use ids::{CallId, CellId, Leg, Location, Party, RelayId, SiteId, mix};
 pub use keys::{Identity, PublicKey, Secret};
 pub use lane::{Lane, LaneId};
 pub use mesh::{FEWEST_GATEWAYS, MOST_FAR_TRUNKS, link_key};

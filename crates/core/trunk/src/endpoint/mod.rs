@@ -177,18 +177,6 @@ impl Endpoint {
         members.reduce(|all, one| Some(all?.merge(one?)))?
     }
 
-    /// Has every probe and bare acknowledgement to another relay name the directory that this one has `held`.
-    pub fn tell_directory(&mut self, held: wire::ShortVersion) {
-        self.shared.directory = Some(crate::session::DirectoryNotice::new(held));
-    }
-
-    /// What a `relay` has said in that way, since its session began.
-    pub fn directory_of(&self, relay: wire::RelayId) -> Option<crate::HeldDirectory> {
-        let sessions =
-            self.trunks.members(Peer::Relay(relay)).filter_map(|slot| self.trunks[slot].session.as_ref());
-        sessions.filter_map(|session| session.directory).max()
-    }
-
     /// [`Quality::rtt`] and [`Quality::last_rtt`] alone, which take far less work.
     pub fn round_trips(&self, peer: Peer) -> Option<(Span, Span)> {
         let mut members = self.trunks.members(peer);

@@ -64,18 +64,10 @@ impl Session {
         out: &mut Outbox,
         shared: &mut Shared,
     ) -> bool {
-        let Shared { scratch, halves, counters, directory, .. } = shared;
+        let Shared { scratch, halves, counters, .. } = shared;
         let token = self.challenge.as_ref().map(|challenge| challenge.token).or(self.echo.take());
         let header = SessionHeader { token, ..header };
         let (mut draft, body_len) = self.draft(load, header, scratch);
-        // An acknowledgement may fill a datagram by itself.
-        if let Some(notice) =
-            directory.as_ref().filter(|_| self.side.is_relay() && matches!(load, Load::Nothing))
-            && header.datagram_len() + notice.bytes().len() <= self.mtu.size()
-        {
-            draft.bytes = Some(notice.bytes());
-        }
-
         let len = draft.header.datagram_len() + body_len;
         let is_resend = matches!(draft.header.body_kind, BodyKind::Bundle { resend_offset: 1.., .. });
         let most = if is_resend { self.mtu.size_for_resend() } else { self.mtu.size() };

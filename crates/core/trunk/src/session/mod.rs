@@ -7,7 +7,6 @@
 mod acks;
 mod compression;
 mod datagrams;
-mod directory;
 mod fast_path;
 mod liveness;
 mod loss_detection;
@@ -25,7 +24,6 @@ use std::net::SocketAddr;
 
 use acks::Receipts;
 use compression::Compression;
-pub use directory::{DirectoryNotice, HeldDirectory};
 pub use fast_path::FastPath;
 pub use liveness::{DOWN_AFTER, Stall, WIDEST_MARGIN};
 use liveness::{Liveness, Observed};
@@ -100,8 +98,6 @@ pub struct Shared {
     pub scheduler: Scheduler,
     /// How far this relay's wall clock is ahead of its timestamps, once it has been stepped.
     pub wall_step: Option<u32>,
-    /// Names the directory that this relay holds, once its owner has said.
-    pub directory: Option<DirectoryNotice>,
     probe_budget: probe_budget::ProbeBudget,
     sample_budget: probe_budget::SampleBudget,
     runs: Vec<u8>,
@@ -159,8 +155,6 @@ pub struct Session {
     last_sent: Instant,
     /// When the peer is next told of a step of the wall clock.
     next_wall_step: Instant,
-    /// What the peer has said of its directory.
-    pub directory: Option<HeldDirectory>,
     pub link: LinkId,
     /// The least time between probes that its link can afford.
     probe_spacing: Span,
@@ -248,7 +242,6 @@ impl Session {
             is_unsteady: false,
             last_sent: now,
             next_wall_step: now,
-            directory: None,
             link: LinkId::LOCAL,
             probe_spacing: Span::ZERO,
             probe_turn: Instant(0),

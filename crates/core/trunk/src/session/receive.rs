@@ -4,7 +4,7 @@ use wire::{Instant, Malformed, Span};
 
 use super::compression::Lone;
 use super::overload::LONGEST_BUNDLE;
-use super::{HeldDirectory, LAZY_ACK_DELAY, Session, Shared, Side, observed};
+use super::{LAZY_ACK_DELAY, Session, Shared, Side, observed};
 use crate::cipher::Framing;
 use crate::format::{
     Ack, BodyKind, CLEARTEXT_HEADER, Fragment, Pressure, Reader, SessionHeader, WALL_STEP, unbundle, widen,
@@ -112,9 +112,6 @@ impl Session {
         let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
         let held_up = self.clock.held_up(now, stamp);
         self.heard_promptly = self.heard_promptly.max(now - held_up);
-        if header.body_kind == BodyKind::Nothing {
-            self.directory = self.directory.max(HeldDirectory::read(body, now - held_up));
-        }
         self.is_unsteady |= held_up >= NOTABLE_QUEUE;
         self.liveness.note_held_up(now, held_up, &observed);
         let mut shows_overflow = false;
