@@ -178,10 +178,14 @@ fn more_hosts_can_wait_to_join_than_an_admin_port_takes() {
         let mut command = fleet.command(&format!("{} --out host-{number} {} paris", registrar.1, ipv4()));
         command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
     };
+    let descriptors = || fs::read_dir(format!("/proc/{}/fd", registrar.0.id())).unwrap().flatten();
+    let is_socket = |it: &fs::DirEntry| {
+        fs::read_link(it.path()).is_ok_and(|it| it.to_string_lossy().starts_with("socket:"))
+    };
     let mut joins: Vec<_> = (0..HOSTS).map(join).collect();
-    let threads = || fs::read_dir(format!("/proc/{}/task", registrar.0.id())).unwrap().count();
     eventually("all wait", || {
-        threads() > HOSTS || joins.iter_mut().any(|it| it.try_wait().unwrap().is_some())
+        descriptors().filter(is_socket).count() > HOSTS
+            || joins.iter_mut().any(|it| it.try_wait().unwrap().is_some())
     });
     drop(lock);
     // No relay runs to confirm the directory, so the exit status says nothing.

@@ -269,21 +269,23 @@ fn a_relay_that_sees_a_denial_only_in_link_state_starts_no_call() {
     assert!(!starts_a_call(&fleet, "london/0", "eve"), "a denied user was admitted");
 }
 
-/// London reaches Rome only by way of Paris, and can't tell whether most of Rome has died or has been parted from the rest.
+/// London reaches three of the five voters only by way of Paris, so no trunk of its own shows their death.
 #[test]
-fn a_relay_counts_only_the_voters_that_a_far_site_still_has() {
-    let mut fleet = Deployment::plan(&["london", "paris", "rome", "rome", "rome", "rome", "rome"], ipv4, "");
+fn a_relay_counts_only_the_far_voters_that_are_still_there() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome", "madrid", "dublin"], ipv4, "");
     fleet.start();
     let mut listing = fleet.listing();
-    let link = (listing.site("london").unwrap(), listing.site("rome").unwrap());
-    listing.directory.links.insert(link, wire::Rate::ZERO);
+    for far in ["rome", "madrid", "dublin"] {
+        let link = (listing.site("london").unwrap(), listing.site(far).unwrap());
+        listing.directory.links.insert(link, wire::Rate::ZERO);
+    }
     fleet.publish(&listing);
-    (2..5).for_each(|index| _ = fleet.stop(&format!("rome/{index}"), SIGKILL));
+    ["madrid/0", "dublin/0"].into_iter().for_each(|name| _ = fleet.stop(name, SIGKILL));
     let starts_none = |fleet: &Deployment| fleet.report("london/0").directory.problem.is_some();
-    eventually("four of seven start calls", || starts_a_call(&fleet, "london/0", "ada"));
+    eventually("three of five start calls", || starts_a_call(&fleet, "london/0", "ada"));
 
-    fleet.stop("rome/1", SIGKILL);
-    eventually("three of seven start none", || starts_none(&fleet));
+    fleet.stop("rome/0", SIGKILL);
+    eventually("two of five start none", || starts_none(&fleet));
     fleet.start();
     eventually("it starts calls again", || starts_a_call(&fleet, "london/0", "ada"));
 }
