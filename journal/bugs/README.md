@@ -4,19 +4,19 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 2 | 10 | 1 | 29 |
-| [Call control](call-control/README.md) | 5 | 5 | 3 | 79 |
+| [Admission](admission/README.md) | 2 | 10 | 1 | 30 |
+| [Call control](call-control/README.md) | 4 | 3 | 3 | 85 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 3 | 2 | 0 | 87 |
-| [Failover](failover/README.md) | 4 | 8 | 0 | 21 |
-| [Mailbox](mailbox/README.md) | 1 | 1 | 2 | 88 |
-| [Packet age](packet-age/README.md) | 1 | 6 | 4 | 17 |
+| [Directory](directory/README.md) | 0 | 1 | 0 | 91 |
+| [Failover](failover/README.md) | 3 | 9 | 0 | 21 |
+| [Mailbox](mailbox/README.md) | 0 | 2 | 2 | 88 |
+| [Packet age](packet-age/README.md) | 1 | 6 | 4 | 19 |
 | [Pages](pages/README.md) | 2 | 5 | 0 | 69 |
-| [Records](records/README.md) | 2 | 2 | 0 | 26 |
+| [Records](records/README.md) | 0 | 2 | 0 | 28 |
 | [Security](security/README.md) | 0 | 6 | 3 | 22 |
-| [Tests](tests/README.md) | 4 | 1 | 1 | 17 |
-| [TURN](turn/README.md) | 2 | 2 | 0 | 21 |
+| [Tests](tests/README.md) | 4 | 1 | 1 | 18 |
+| [TURN](turn/README.md) | 2 | 3 | 0 | 21 |
 | [WebRTC](webrtc/README.md) | 3 | 12 | 3 | 25 |
 
 ## Open
@@ -26,7 +26,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](call-control/bug-a-superseded-process-deafens-its-successor.md)
-- [A party with an expired token can't settle if its hang-up was not recorded](call-control/bug-an-expired-party-can-not-settle.md)
 - [After a loss of disks, two incarnations can't be put in order](call-control/bug-what-a-loss-of-disks-leaves-in-doubt.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
 - [Callers away from home keep a narrow link's queue full](congestion/bug-away-behind-a-narrow-link.md)
@@ -34,19 +33,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
-- [Adding a site makes relays that have just started unready](directory/bug-a-new-site-makes-young-relays-unready.md)
-- [A split site loses its leases if most voters are at sites that it has no link to](directory/bug-a-split-site-in-a-ring-loses-its-leases.md)
-- [After a new publisher's key, a relay without seeds that loses its state does not start](directory/bug-an-empty-relay-after-a-new-publisher.md)
-- [The loss of a big edge degrades its siblings' own calls](failover/bug-a-big-edge-fails.md)
 - [A home that is paused again and again stalls new calls at its fallback site](failover/bug-a-flapping-home-stalls-new-calls.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](failover/bug-a-lone-lossy-relay-behind-thin-links.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
-- [One slow disk stops the mail of a cell whose other two stores are healthy](mailbox/bug-one-slow-disk-stops-a-cell.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)
-- [A denied TURN user is recorded as having hung up](records/bug-a-denied-turn-user-is-recorded-as-hung-up.md)
-- [A WebRTC redial is recorded as a failure](records/bug-a-webrtc-redial-is-recorded-as-a-failure.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)

@@ -5,6 +5,7 @@
 - [A relay that falls behind](admission/a-relay-that-falls-behind.md)
 - [Admitted calls come first](admission/admitted-calls-come-first.md)
 - [Admitting against the burst](admission/admitting-against-the-burst.md)
+- [Bundling under overload, and what else kept the rows at peak load from their aims](admission/bundling-under-overload.md)
 - [Calls admitted into a failure](admission/calls-admitted-into-a-failure.md)
 - [How much is admitted](admission/how-much-is-admitted.md)
 - [Moving without a stampede](admission/moving-without-a-stampede.md)
@@ -23,6 +24,8 @@
 ## Call control
 
 - [A goodbye is written once, and edges tell of a denial](call-control/a-goodbye-is-written-once.md)
+- [A lease on receipts](call-control/a-lease-on-receipts.md)
+- [A window of messages](call-control/a-window-of-messages.md)
 - [Control messages: directly first, or always through the store?](call-control/direct-first-or-always-store.md)
 - [Hanging up without losing an acknowledged message](call-control/hanging-up-without-losing-messages.md)
 - [Lives without state, and disks that lie](call-control/lives-without-state-and-disks-that-lie.md)
@@ -38,8 +41,10 @@
 - [A stalled TCP connection: stop writing, and do not reset it](clients/a-stalled-tcp-connection.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
+- [One reader of RTP, for ICE and TURN](clients/one-reader-of-rtp.md)
 - [Reaching a relay: two families, TCP, and the nearest site](clients/reaching-a-relay.md)
 - [Receipts from the app, in place of guesses about its reader](clients/receipts-from-the-app.md)
+- [Signed challenges, for stacks that ignore unsigned ones](clients/signed-challenges.md)
 - [The edge as the far end of ICE](clients/the-edge-as-the-far-end-of-ice.md)
 - [The rules of the ICE agent](clients/the-rules-of-the-ice-agent.md)
 - [The rules of the TURN server](clients/the-rules-of-the-turn-server.md)
@@ -67,8 +72,11 @@
 - [A host starts alone first](mailbox/a-host-starts-alone-first.md)
 - [An epoch in place of a date](mailbox/an-epoch-in-place-of-a-date.md)
 - [Copying the log between gates](mailbox/copying-the-log-between-gates.md)
+- [Fewer and fuller batches, and who waits](mailbox/fewer-and-fuller-batches.md)
 - [Keys, leases and compaction](mailbox/keys-leases-and-compaction.md)
+- [Registers in place of etcd: tried, and set aside](mailbox/registers-in-place-of-etcd.md)
 - [The gate before etcd](mailbox/the-gate-before-etcd.md)
+- [What a cell keeps for a day](mailbox/what-a-cell-keeps-for-a-day.md)
 - [Which etcd, and whether the gate must still write its log](mailbox/which-etcd.md)
 
 ## One hop
@@ -88,11 +96,16 @@
 ## Operations
 
 - [A dashboard for 8,400 relays](operations/a-dashboard-for-8400-relays.md)
+- [A few voters, and leases by grant](operations/a-few-voters-and-leases-by-grant.md)
 - [An operator's old folder is not trusted](operations/an-old-folder-is-not-trusted.md)
+- [Bounded work for each relay](operations/bounded-work-for-each-relay.md)
 - [A record of each call](operations/call-records.md)
+- [Drains that wait for room](operations/drains-that-wait-for-room.md)
+- [Hosts that come and go](operations/hosts-that-come-and-go.md)
 - [Call records without keepers](operations/records-without-keepers.md)
 - [Safe defaults, and no silent guess in a typed file](operations/safe-defaults-and-typed-files.md)
 - [Spreading the directory](operations/spreading-the-directory.md)
+- [Denials and drains are a list at the top of the directory](operations/the-list-at-the-top-of-the-directory.md)
 - [Whatever renews a lease names the directory](operations/what-renews-a-lease-names-the-directory.md)
 
 ## Security
@@ -105,12 +118,17 @@
 
 ## Speed
 
+- [A cheaper load generator](speed/a-cheaper-load-generator.md)
+- [A fair rig over veth](speed/a-fair-rig-over-veth.md)
+- [A flow table, and a fast path](speed/a-flow-table-and-a-fast-path.md)
 - [A lane count for each relay](speed/a-lane-count-for-each-relay.md)
+- [AF_XDP behind the same interface as sockets](speed/af-xdp.md)
 - [Huge pages and stalls](speed/huge-pages-and-stalls.md)
 - [Lanes instead of shared state](speed/lanes-instead-of-shared-state.md)
 - [Letting input gather](speed/letting-input-gather.md)
 - [Looking for work that need not be done](speed/looking-for-work-that-need-not-be-done.md)
 - [Stalls and storms](speed/stalls-and-storms.md)
+- [The packets of stock clients](speed/the-packets-of-stock-clients.md)
 - [Waiting for memory](speed/waiting-for-memory.md)
 - [What a packet costs](speed/what-a-packet-costs.md)
 

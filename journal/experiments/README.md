@@ -1,6 +1,8 @@
 # Experiments
 
 - [`61ee3f41` at peak load](61ee3f41-at-peak-load.md)
+- [Why a page's first audio is late](a-pages-first-audio.md)
+- [A thousand relays on one machine](a-thousand-relays-on-one-machine.md)
 - [A thousand relays](a-thousand-relays.md)
 - [Acknowledged and not delivered: slow mail, or lost mail?](acknowledged-and-not-delivered.md)
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)

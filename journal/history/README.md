@@ -1,14 +1,18 @@
 # History
 
+- [A cell in detail](a-cell-in-detail.md)
 - [Benchmarks until `61ee3f41`](benchmarks-until-61ee3f41.md)
 - [The rules of call control, as the manual had them at `61ee3f41`](call-control-at-61ee3f41.md)
 - [The changelog, as it stood at `61ee3f41`](changes-until-61ee3f41.md)
 - [The lab's results until `61ee3f41`](lab-results-until-61ee3f41.md)
 - [Large simulations until `61ee3f41`](large-simulations-until-61ee3f41.md)
+- [One hop's rules in full](one-hop-rules-in-full.md)
+- [Routing and congestion, with every rare condition](routing-and-congestion-in-full.md)
 - [Runs on separate machines until `61ee3f41`](separate-machines-until-61ee3f41.md)
 - [Sweeps until `61ee3f41`](sweeps-until-61ee3f41.md)
 - [The directory in detail, as of `61ee3f41`](the-directory-in-detail.md)
 - [The judge's finer rules](the-judges-finer-rules.md)
 - [The README's results and limits, as they stood at `61ee3f41`](the-readmes-results-at-61ee3f41.md)
+- [The runbook's rare cases](the-runbooks-rare-cases.md)
 
 <!-- Written by scripts/journal_index.py. -->

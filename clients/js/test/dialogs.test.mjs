@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { Kind } from "../src/control/format.js";
 import { Former } from "../src/control/former.js";
 import { Inbox } from "../src/control/inbox.js";
+import { ReceiveWindow } from "../src/control/window.js";
 
 const message = (from, number) => ({ from, number, kind: Kind.APP, text: `${from}${number}`, after: 0 });
 
@@ -17,7 +18,7 @@ function emptyState() {
 function handed(fill, meanwhile) {
   const texts = [];
   const listener = ({ text }) => (texts.push(text) === 1 && meanwhile(inbox), true);
-  const inbox = new Inbox(emptyState(), listener, () => true);
+  const inbox = new Inbox(emptyState(), new ReceiveWindow(), listener, () => true);
   fill(inbox);
   inbox.deliver();
   return texts;

@@ -39,6 +39,7 @@
 - [Calls were admitted, and then every packet was dropped as late](bug-admitted-into-silence.md)
 - [A call is admitted though its way back is known to be too slow](bug-admitted-though-the-way-back-is-too-slow.md)
 - [An increase is refused because the other direction is full](bug-an-increase-is-refused-for-the-other-direction.md)
+- [A leader that nobody had heard granted a full link](bug-an-unheard-leader-granted-a-full-link.md)
 - [In an upgrade, a leader that stands aside leaves its site with none](bug-an-upgrade-left-a-site-without-a-leader.md)
 - [The bandwidth of a backup in use was lent again](bug-backups-lent-twice.md)
 - [A ledger stayed overbooked with backups that nobody revoked](bug-backups-that-nobody-revoked.md)

@@ -5,15 +5,12 @@
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
-- [A party with an expired token can't settle if its hang-up was not recorded](bug-an-expired-party-can-not-settle.md)
 - [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 
 ## Partly mended
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
-- [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
-- [A message can be acknowledged after its receiver has ended settled](bug-settled-is-not-final.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
 
 ## No fix is possible
@@ -60,6 +57,7 @@
 - [A receiver that is run again after its end can hide an acknowledgement](bug-a-second-run-hides-an-acknowledgement.md)
 - [A sender that was there could not make up for what had expired](bug-a-sender-discarded-what-was-stored.md)
 - [After a hang-up, a sender gave up while receipts were coming](bug-a-sender-gave-up-amid-receipts.md)
+- [A party that woke overwrote its successor's record](bug-a-sleeper-overwrote-its-successors-record.md)
 - [A message once stayed unacknowledged after a mailbox of one file had gone back](bug-a-stall-after-one-file-went-back.md)
 - [A state file kept an old ticket](bug-a-state-file-kept-an-old-ticket.md)
 - [A state file could be readable by others, or be a device](bug-a-state-file-kept-its-drafts-mode.md)
@@ -72,10 +70,14 @@
 - [Messages were acknowledged after the receiver had left](bug-acknowledged-after-a-hang-up.md)
 - [A message was acknowledged after its first fragments had expired](bug-acknowledged-after-its-first-fragments-expired.md)
 - [`AlreadyDelivered` can name an earlier message after a later one](bug-already-delivered-went-back.md)
+- [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
 - [The echo of another sender let a second message come again](bug-an-echo-from-another-sender.md)
+- [An echo went back, and two messages came again](bug-an-echo-went-back.md)
 - [A goodbye that had expired passed for a lost message](bug-an-expired-goodbye-passed-for-a-message.md)
+- [A party with an expired token can't settle if its hang-up was not recorded](bug-an-expired-party-can-not-settle.md)
 - [Acknowledged mail could not be collected once the token had expired](bug-an-expired-token-could-not-collect.md)
 - [An expired token sends and hangs up, if it is run twice with its state](bug-an-expired-token-sends-in-its-second-run.md)
+- [After a loss of disks, an old copy sent lost messages behind later ones](bug-an-old-copy-outranked-a-later-state.md)
 - [An incarnation that missed the answer to its first write took the call back](bug-an-unheard-first-write-took-the-call-back.md)
 - [An old state that nobody had heard of was not found old](bug-an-unheard-state-is-not-found-old.md)
 - [Another call's mail kept acknowledged messages from being delivered](bug-another-calls-mail-held-up-messages.md)
@@ -96,6 +98,7 @@
 - [With one file, messages that were already fetched were dropped](bug-one-file-skipped-an-earlier-stream.md)
 - [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [Several messages came again whose receipts no record had](bug-repeats-around-a-hang-up.md)
+- [A message can be acknowledged after its receiver has ended settled](bug-settled-is-not-final.md)
 - [A receiver asked for the one damaged copy again and again](bug-the-damaged-copy-was-asked-for-again.md)
 - [A party that joins again and its earlier process fight over the call](bug-two-incarnations-fight-over-the-media.md)
 - [Two incarnations with one tag wrote the same stream](bug-two-incarnations-with-one-tag.md)

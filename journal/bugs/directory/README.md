@@ -1,14 +1,7 @@
 # Bugs: Directory
 
-## Open
-
-- [Adding a site makes relays that have just started unready](bug-a-new-site-makes-young-relays-unready.md)
-- [A split site loses its leases if most voters are at sites that it has no link to](bug-a-split-site-in-a-ring-loses-its-leases.md)
-- [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)
-
 ## Partly mended
 
-- [`publish` counted the old hosts of relays that it moved](bug-publish-counted-the-old-hosts-of-moved-relays.md)
 - [`publish` refused lanes that the relays already ran](bug-publish-refused-to-undo-lanes.md)
 
 ## Mended
@@ -42,6 +35,7 @@
 - [A promise that was left over stopped every denial in a slow fleet](bug-a-leftover-promise-stopped-every-denial.md)
 - [A line that was put back after a join removed its relay](bug-a-line-put-back-after-a-join.md)
 - [A line that was put back was told to delete its key](bug-a-line-that-was-put-back-was-told-to-delete-its-key.md)
+- [Adding a site makes relays that have just started unready](bug-a-new-site-makes-young-relays-unready.md)
 - [A proxy got the limits of an old folder, and mail expired early](bug-a-proxy-got-an-old-folders-limits.md)
 - [A recorded join could be replayed without the token](bug-a-recorded-join-is-replayed.md)
 - [A relay without a lease raised `MeshlineReloadRejected`](bug-a-relay-without-a-lease-had-rejected-its-files.md)
@@ -56,9 +50,11 @@
 - [A site that was put back lost its place as a neighbour](bug-a-site-that-was-put-back-lost-neighbours.md)
 - [The id of a removed site was used again at once](bug-a-sites-id-was-used-again.md)
 - [A space in a site's name made voters of relays that had never run](bug-a-space-in-a-sites-name-made-voters.md)
+- [A split site loses its leases if most voters are at sites that it has no link to](bug-a-split-site-in-a-ring-loses-its-leases.md)
 - [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
 - [A TURN secret of any text stopped every join](bug-a-turn-secret-of-any-text-stopped-joins.md)
 - [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
+- [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)
 - [A removal that was interrupted could not be run again](bug-an-interrupted-removal-stopped-the-fleet.md)
 - [An editor's old buffer undid a colleague's denial](bug-an-old-buffer-undid-a-denial.md)
 - [An old folder asks a relay that has moved at its old address](bug-an-old-folder-asks-a-moved-relay-at-its-old-address.md)
@@ -85,6 +81,7 @@
 - [Overruling old disks forgot a former issuer](bug-overruling-forgot-a-former-issuer.md)
 - [Paced announcements outlasted the wait of `deny`](bug-paced-announcements-outlasted-deny.md)
 - [Part of a large site kept its lease when it was cut off](bug-part-of-a-large-site-kept-its-lease.md)
+- [`publish` counted the old hosts of relays that it moved](bug-publish-counted-the-old-hosts-of-moved-relays.md)
 - [`publish --to` was refused by a relay whose directory was never confirmed](bug-publish-to-was-refused.md)
 - [Published admin URLs replaced the operator's own](bug-published-urls-replaced-the-operators.md)
 - [Relays that had never run kept a voter from restarting](bug-relays-that-never-ran-kept-a-voter-from-restarting.md)

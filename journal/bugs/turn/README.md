@@ -8,6 +8,7 @@
 ## Partly mended
 
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
+- [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
 
 ## Mended
