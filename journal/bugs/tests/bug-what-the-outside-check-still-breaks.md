@@ -169,3 +169,14 @@ At `8b2e0c2`, `control-chaos` was run once in the lab, on nine cores that were 4
 - With single faults, 11 of 1,102 calls had no record and 12 had two. With overlapping faults, 70 of 574 had none. Two long gaps were called usable.
 - Seven WebRTC packets came up to 477 ms old, and TURN over TCP twice delivered packets that were 3.7 s old.
 - One WebRTC call was still silent 11 s after all relays were killed during a cut. One party hung up without being told of a denial.
+
+## In short
+
+- Messages come at one for each round trip. A party that says more falls behind, and its call can take minutes to end. With a state file each message of a burst takes a write instead, [100 ms or more](../call-control/bug-a-fetch-between-every-two-writes.md). From a cell on several continents, each stored message can take [a second or more](../call-control/bug-slow-writes-went-to-ever-farther-proxies.md).
+- A backlog behind a reader that was stuck [drains at as little as half its former pace](../call-control/bug-a-backlog-drains-more-slowly.md).
+- While a cell is down, messages are not acknowledged. A healthy call costs the store two writes for each party.
+- In one run, a relay that was short of processor time dropped an eighth of the audio as well as video, and three calls had no audio for just over a second. That was not traced.
+- Once, a receiver that had been paused again and again lost 60 ms of video after its last pause. That was not traced either.
+- Nor were these, each seen once on busy cores: a packet reached a TURN client on TCP after 418 ms, just after its relay's pause; audio stopped for 1.13 s on a last mile that narrowed; WebRTC video stopped for 1.09 s on a congested link; and calls lost 100 to 220 ms of media with no fault.
+- A few stock clients' packets came late, by seconds for TURN over TCP, and one party was not told of a denial. None of that was traced.
+- On overloaded cores, media stopped for 1 to 5 s. With time to spare it did not.
