@@ -327,3 +327,50 @@ fn one_relay_with_a_directory_that_nobody_else_trusts_costs_only_its_own_vote() 
         }
     }
 }
+
+/// Renewals wait in the link's queue as it is cut.
+#[test]
+fn a_cut_of_an_overloaded_link_ends_a_lease_in_time() {
+    for link_mbps in [0.5, 2.0] {
+        let (mut fleet, me) = (fleet(&[1, 2]), relay(0, 0));
+        crate::abuse::fill(&mut fleet.world);
+        fleet.run(Span::from_secs(1));
+        fleet.world.directory = directory(&[1, 2], link_mbps).into();
+        fleet.run(ms(500));
+        assert_eq!(fleet.unleased(), []);
+        cut_off(&mut fleet, &[me], true);
+        fleet.run(LEASE);
+        assert_eq!(fleet.unleased(), [me], "at {link_mbps} Mbit/s");
+    }
+}
+
+/// Such a trunk sends no probes.
+#[test]
+fn a_busy_trunk_renews_a_lease_only_while_its_ends_agree() {
+    let (mut fleet, me) = (fleet(&[1, 2]), relay(0, 0));
+    let calls = [(); 20]
+        .map(|()| fleet.world.mint(VideoRate::NONE, [0, 1]).map(|it| fleet.world.join(&it, VideoRate::NONE)));
+    run_leased(&mut fleet, 6, &[]);
+    assert!(calls.as_flattened().iter().all(|&party| !fleet.world.phone(party).heard.is_empty()));
+    fleet.starved = Some(me);
+    confirm_without(&mut fleet, me, &version(3));
+    fleet.run(LEASE);
+    fleet.run_with(Span::from_secs(12), |fleet| assert_eq!(fleet.unleased(), [me]));
+}
+
+/// It hears of a change after its pause, but can't fetch it.
+#[test]
+fn a_relay_that_wakes_to_a_newer_directory_has_no_lease_until_it_has_that() {
+    let (mut fleet, me) = (fleet(&[2, 1]), relay(0, 0));
+    let paused = fleet.honest.remove(&me).unwrap();
+    fleet.world.pause(address(me));
+    fleet.starved = Some(me);
+    confirm_without(&mut fleet, me, &version(3));
+    fleet.run(LEASE);
+    fleet.world.wake(address(me));
+    fleet.honest.insert(me, paused);
+    fleet.run_with(Span::from_secs(12), |fleet| assert_eq!(fleet.unleased(), [me]));
+    fleet.starved = None;
+    fleet.run(Span::from_secs(4));
+    assert!(fleet.all_hold(&version(3)) && fleet.unleased().is_empty());
+}
