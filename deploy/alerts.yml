@@ -32,7 +32,7 @@ groups:
       # Polls for a dead voter are stranded too: up to 12 a second.
       - alert: MeshlineDroppingMedia
         expr: >
-          (rate(meshline_relay_late_total[2m]) + rate(meshline_relay_stranded_total[2m]) - 12)
+          (rate(meshline_relay_late_total[2m]) + clamp_min(rate(meshline_relay_stranded_total[2m]) - 12, 0))
             / (rate(meshline_relay_forwarded_total[2m]) + rate(meshline_relay_delivered_total[2m]) + 1) > 0.005
         for: 3m
         labels: { severity: page }
