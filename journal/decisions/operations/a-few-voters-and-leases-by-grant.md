@@ -77,7 +77,7 @@ Six faults were put into the code, to test the checkers:
 | a grant is dated at its arrival | by seed 2 |
 | no joint consensus | by seed 3 |
 | a lease from before the start counts | by seed 20 |
-| voters count before they have caught up; promises are not learnt again; one round confirms | not in 25 to 35 s of processor time each. They need rarer coincidences. The first two have stories in `spread.rs`, and the third has no test |
+| voters count before they have caught up; promises are not learnt again; one round confirms | not in 25 to 35 s of processor time each. They need rarer coincidences. The first two have stories in `spread.rs`, and the third in `confirming.rs` |
 
 `upkeep/upgrade_keeps_leases.py` upgraded fleets of 5 and 12 relays of `61ee3f41`, with denials after each relay. None lost its lease, and the call's longest gaps were 40 and 100 ms.
 
