@@ -1,0 +1,20 @@
+# The flow table, the fast path and AF_XDP under faults
+
+A tester who had written none of them imposed 110 faults on six real relays with 8 to 35 calls: on sockets, on AF_XDP, and mixed with `61ee3f41`. Two of the five runs were of `8173547d`.
+
+| checked | found |
+|---|---|
+| the longest gap after a relay's fault | 0.30 s |
+| 2.5 million packets | none twice, late or from another call; the oldest was 394 ms |
+| 15,337 messages | each once, and in order |
+| 24,765 replayed or damaged datagrams | cost no audio. They take a session off the fast path, and the cost of that was not measured |
+| a denial | stopped media within 0.55 s |
+| 59 of the findings' cases | 56 passed, one is known, and two failed in their set-up |
+
+**Mended:** an AF_XDP relay in a time namespace with an offset misdated every frame, so WebRTC clients got no media.
+
+**Left**
+
+- If a caller's monotonic clock is stepped while its path slows, packets come up to 451 ms old, and 449 ms with `61ee3f41`. That is outside the documented drift of 100 ppm. A drift of 90 ppm either way holds.
+- `media/twice_after_a_fault.py site` can't finish its set-up. It cuts off the mailbox's site and waits 30 s for a hang-up. Since a mailbox of one file is waited for like a cell, that hang-up takes 60 s and ends unsettled.
+- `relays/slow_gateway.py` once had no call admitted in 4 s, on crowded cores. It passed alone, and the cause was not confirmed.
