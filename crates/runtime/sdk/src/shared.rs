@@ -25,18 +25,21 @@ pub struct Inner {
     pub awaits_confirmation: bool,
     /// A message waits for room in the send window.
     pub awaits_room: bool,
+    /// The app has asked for an event while the caller [was waking](Caller::is_waking).
+    awaits_waking: bool,
     /// The call has ended, or was dropped.
     pub over: bool,
 }
 
 impl Inner {
-    /// The next event for the app. Deliveries wait while the last is unconfirmed or unrecorded, and the rest overtake them.
-    pub fn take_event(&mut self) -> Option<Event> {
+    /// The next event for the app. Deliveries wait while the last is unconfirmed or unrecorded, or after a pause. The rest overtake them.
+    pub fn take_event(&mut self, now: wire::Instant) -> Option<Event> {
         if self.caller.summary().reason == EndReason::Superseded {
             // They have had no receipt, so the later incarnation gets them.
             self.events.retain(|event| !event.is_delivery());
         }
-        let is_held = self.cannot_save || self.awaits_confirmation;
+        self.awaits_waking = !self.over && self.caller.is_waking(now);
+        let is_held = self.cannot_save || self.awaits_confirmation || self.awaits_waking;
         let next = self.events.iter().position(|event| !(is_held && event.is_delivery()))?;
         let event = self.events.remove(next)?;
         if matches!(event, Event::Ended(_)) {
@@ -82,6 +85,7 @@ impl Shared {
             cannot_save,
             awaits_confirmation,
             awaits_room,
+            awaits_waking: false,
             over,
         });
         Self { inner, origin: uptime(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
@@ -152,6 +156,9 @@ impl Shared {
         }
         if inner.awaits_room && !inner.caller.is_control_full() {
             (inner.awaits_room, news) = (false, true);
+        }
+        if inner.awaits_waking && !inner.caller.is_waking(self.now()) {
+            (inner.awaits_waking, news) = (false, true);
         }
         if media || inner.over {
             // This bounds the queue of an app that takes no media.

@@ -1,11 +1,15 @@
 #!/usr/bin/env python3
 """`connect` with a window, and with receipts that overtake its input."""
 
+import contextlib
 import random
+import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig.parties import Fleet, admit, background, main, until
+from rig.base import drop
+from rig.parties import Fleet, Party, admit, background, main, need, until
 
 WINDOW = 16
 
@@ -64,4 +68,59 @@ def both_full(folder, control, count=25):
     return seen != [(True, True, [])] * 2, f"all came, settled, errors: {seen}"
 
 
-main({"kills": kills, "both-full": both_full})
+def slow_receiver(folder):
+    """Returns a receiver whose app is busy with the first message of a full window."""
+    a, b = Fleet(folder, cell=True).call()
+    admit(a.start(), b.start("--receipts", "--window", WINDOW))
+    for number in range(WINDOW):
+        a.write(send=str(number))
+    need(b.bodies, 20, "the first message")
+    time.sleep(1)
+    return b
+
+
+def replace(party):
+    later = Party(party.credential).start("--window", WINDOW)
+    need(lambda: later.last("control") == WINDOW, 30, "the later run's messages")
+
+
+def work_through(party):
+    """Gives each receipt, and returns the numbers of the messages after the first that came without a mark."""
+    for seq in range(1, WINDOW + 1):
+        until(lambda seq=seq: party.last("control") >= seq or party.saw("ended"), 10)
+        if party.last("control") < seq:
+            break
+        with contextlib.suppress(BrokenPipeError):
+            party.write(done=seq)
+    return [it["seq"] for it in party.saw("control")[1:] if not it.get("may_be_repeat")]
+
+
+def woken(folder, control):
+    """A receiver is paused with a full window, and replaced. Control: it is not replaced, and must get them all."""
+    b = slow_receiver(folder)
+    b.process.send_signal(signal.SIGSTOP)
+    if not control:
+        replace(b)
+    time.sleep(3)
+    # On loopback it would learn of its successor within a millisecond.
+    heal = drop("meta l4proto udp")
+    b.process.send_signal(signal.SIGCONT)
+    background(lambda: time.sleep(0.2) or heal())
+    came = work_through(b)
+    return len(came) != (WINDOW - 1 if control else 0), f"after its pause it was handed {came} without a mark"
+
+
+def cut_off(folder, control):
+    """The same, but it is cut off and not paused. Control: it is not cut off."""
+    b = slow_receiver(folder)
+    sockets = subprocess.check_output(["ss", "-Huanp"], text=True).splitlines()
+    ports = {line.split()[3].rpartition(":")[2] for line in sockets if f"pid={b.process.pid}," in line}
+    if not control:
+        drop(f"udp dport {{ {','.join(ports)} }}")
+    replace(b)
+    time.sleep(3)
+    came = work_through(b)
+    return bool(came), f"after its successor it was handed {came} without a mark"
+
+
+main({"kills": kills, "both-full": both_full, "woken": woken, "cut-off": cut_off})

@@ -58,6 +58,24 @@ fn a_message_that_is_sent_after_a_restart_is_not_doubted() {
 }
 
 #[test]
+fn queued_messages_wait_after_a_pause_until_the_record_has_been_read() {
+    let mut world = far_apart(256, false).joined();
+    let is_waking = |world: &World| world.apps[B].caller.as_ref().unwrap().is_waking(world.now);
+    world.store.down = true;
+    world.run(ms(3_000));
+    assert!(!is_waking(&world));
+    let paused = world.apps[B].pause();
+    world.run(ms(3_000));
+    world.apps[B] = paused;
+    assert!(is_waking(&world), "the app's thread may run before the caller's next turn");
+    world.run(ms(3_000));
+    assert!(is_waking(&world));
+    world.store.down = false;
+    world.run(ms(4_000));
+    assert!(!is_waking(&world));
+}
+
+#[test]
 fn a_call_that_was_cancelled_stops_ringing_at_once() {
     let mut world = far_apart(64, false);
     world.join(A);
