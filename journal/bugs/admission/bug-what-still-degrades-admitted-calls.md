@@ -7,7 +7,7 @@ Of 5,000 seeds of the second sweep, from 73,000,000, 59 broke the promise before
 In 12 the call began within 0.6 s of a link's narrowing, which is often more than a round trip: a link that carries little shows nothing until a call overfills it.
 Three are bystanders of a failover, one goes home to no room, one joins two mobile networks, and eight have not been traced.
 
-These are the other causes that are known. Each has a test in `crates/testing/sim/tests/degraded`, which is expected to fail. A fix has been tried only for the first.
+These are the other causes that are known. Each has a test in `crates/testing/sim/tests/degraded`, which is expected to fail, except for that of `moved-twice`. A fix has been tried only for the first.
 
 | world | how it shows | cause | what might mend it |
 |---|---|---|---|
@@ -26,5 +26,6 @@ It is `low-after-loss`, in the same folder, and showed on about one of that worl
 [A lossy relay](bug-a-lossy-relay-admitted-calls.md), ledgers that stay over [after a fault](bug-guests-overbook-a-site.md), and [a site's last small relay](../failover/bug-the-last-small-relay.md), have their own entries.
 
 **Tests,** in the order above: `known_issue_a_failover_holds_up_the_video_…`, `known_issue_video_stutters_between_two_distant_…`,
-`known_issue_a_ledger_is_over_for_a_moment_…`, `known_issue_webrtc_calls_on_mobile_networks_…` and `video_recovers_after_a_lone_relay_…`.
+`ledgers_hold_while_callers_are_moved_…`, `known_issue_webrtc_calls_on_mobile_networks_…` and `video_recovers_after_a_lone_relay_…`.
 That last one was an expected failure that searched 300 seeds. It held on all of them once, and now runs 30, for time.
+The test of `moved-twice` was an expected failure too, and now asserts the ledgers on the same 201 seeds. The bug stays open: nothing was done to mend it, and no pinned seed shows it now.

@@ -59,9 +59,9 @@ fn known_issue_video_stutters_between_two_distant_mobile_networks() {
     holds("admission", include_str!("distant-mobile-networks.toml"), 20);
 }
 
+/// A ledger can still be over for a moment. That bug is open, but none of these seeds shows it.
 #[test]
-#[should_panic(expected = "ledgers did not hold")]
-fn known_issue_a_ledger_is_over_for_a_moment_while_callers_are_moved() {
+fn ledgers_hold_while_callers_are_moved_on_these_seeds() {
     holds("ledgers", include_str!("moved-twice.toml"), 200);
 }
 

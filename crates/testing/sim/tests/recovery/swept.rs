@@ -128,10 +128,9 @@ fn a_long_link_whose_mtu_falls_is_not_taken_for_a_narrow_one() {
     assert!(broken <= 4, "media stopped for a second on {broken} seeds of 48");
 }
 
-/// About one seed in twelve shows it.
+/// The bug that this seed showed is still open. The test above bounds how often it shows.
 #[test]
-#[should_panic(expected = "media stopped for a second")]
-fn known_issue_a_browsers_video_stops_when_a_long_links_mtu_falls() {
+fn a_browsers_video_survives_a_fall_in_mtu_on_seed_10() {
     reseeded(include_str!("webrtc-mtu-falls-2.toml"), 10..=10).for_each(|text| recovers(&text));
 }
 
