@@ -29,7 +29,9 @@ Through TURN, music of 160 to 384 kbit/s now goes as audio, mostly as best effor
 | A window of sequence numbers | little. But it would drop different packets that share a number, as after a stream restarts |
 | **Digests in a list, and each stream's range of numbers** | one append. The list is searched only for a number within the range, or a packet that is not RTP |
 
-A test compares it with a set. The list is cut at 4,096, so a sender of over 10,000 packets a second is remembered for less than a lifetime.
+A test compares it with a set. A list that reaches 4,096 digests is moved to a set, so that a search stays short.
+At first the period ended there instead, and a sender of over 10,000 packets a second was remembered for less than a lifetime. That broke promise 2, since a credential may allow more.
+On real relays, with 20,000 packets of video a second and an uplink that repeated audio after 300 ms, 180 of 426 audio packets came twice. The hash sets had let none through.
 
 ## Long packets
 

@@ -3,6 +3,7 @@
 //! Nearly every packet has a sequence number that its stream has not had lately. That is known from the range of those
 //! numbers, so the digests are only appended to, and seldom searched.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 use arrayvec::ArrayVec;
@@ -15,8 +16,8 @@ use crate::Header;
 /// The most streams whose ranges are kept. The packets of any more are always searched for.
 const MOST_RANGES: usize = 3;
 
-/// A period ends early after so many packets, which bounds a search. In a lifetime that is 10,000 a second.
-const MOST_PACKETS: usize = 4_096;
+/// A list of so many digests is moved to a set, which bounds a search. In a lifetime that is 10,000 packets a second.
+const LONGEST_LIST: usize = 4_096;
 
 /// The packets that have lately passed in one direction.
 pub struct RecentPackets {
@@ -31,6 +32,8 @@ pub struct RecentPackets {
 struct Period {
     ranges: ArrayVec<Range, MOST_RANGES>,
     digests: Vec<u64>,
+    /// Those for which the list had no more room.
+    earlier: BTreeSet<u64>,
 }
 
 /// The sequence numbers that one stream has had in a period: from `first`, and `more` after it. They may wrap.
@@ -58,20 +61,24 @@ impl RecentPackets {
     /// Whether a packet with the very same bytes is remembered.
     pub fn contains(&self, packet: &[u8]) -> bool {
         let header = Header::of(packet);
-        self.periods.iter().any(|it| it.may_have(header) && it.digests.contains(&digest(packet)))
+        self.periods.iter().any(|it| it.may_have(header) && it.has(digest(packet)))
     }
 
     /// Remembers `packet`, and says whether it is new.
     pub fn insert(&mut self, now: Instant, packet: &[u8]) -> bool {
-        if now >= self.turned + self.memory || self.periods[0].digests.len() >= MOST_PACKETS {
+        if now >= self.turned + self.memory {
             self.periods.swap(0, 1);
             self.periods[0].ranges.clear();
             self.periods[0].digests.clear();
+            self.periods[0].earlier.clear();
             self.turned = now;
         }
         let is_new = !self.contains(packet);
         if is_new {
             let [current, before] = &mut self.periods;
+            if current.digests.len() == LONGEST_LIST {
+                current.earlier.extend(current.digests.drain(..));
+            }
             current.digests.push(digest(packet));
             Header::of(packet).into_iter().for_each(|header| current.extend(header, before));
         }
@@ -83,6 +90,7 @@ impl RecentPackets {
         for period in self.periods.iter_mut().filter(|it| it.may_have(Header::of(packet))) {
             let digest = digest(packet);
             period.digests.retain(|&it| it != digest);
+            period.earlier.remove(&digest);
         }
     }
 
@@ -105,6 +113,10 @@ impl RecentPackets {
 }
 
 impl Period {
+    fn has(&self, digest: u64) -> bool {
+        self.digests.contains(&digest) || self.earlier.contains(&digest)
+    }
+
     fn range(&self, ssrc: u32) -> Option<&Range> {
         self.ranges.iter().find(|it| it.ssrc == ssrc)
     }
@@ -115,7 +127,9 @@ impl Period {
     }
 
     fn may_have(&self, header: Option<Header>) -> bool {
-        let Some(Header { ssrc, sequence, .. }) = header else { return !self.digests.is_empty() };
+        let Some(Header { ssrc, sequence, .. }) = header else {
+            return !(self.digests.is_empty() && self.earlier.is_empty());
+        };
         self.range(ssrc).map_or(self.ranges.is_full(), |it| sequence.wrapping_sub(it.first) <= it.more)
     }
 
@@ -148,8 +162,6 @@ pub(crate) fn digest(packet: &[u8]) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn packet(ssrc: u8, sequence: u16, content: u8) -> Vec<u8> {
@@ -168,13 +180,17 @@ mod tests {
     }
 
     #[test]
-    fn no_packet_is_forgotten_within_its_lifetime_at_ten_thousand_a_second() {
-        let mut recent = RecentPackets::default();
-        for n in 0..20_000 {
-            assert!(recent.insert(Instant(u64::from(n) * 100), &packet(1, n, 0)));
-            assert!(recent.contains(&packet(1, n.saturating_sub(3_999), 0)), "{n}");
+    fn no_packet_is_forgotten_within_its_lifetime_however_many_follow_it() {
+        for apart_us in [1_000, 100, 20] {
+            let (mut recent, in_a_lifetime) = (RecentPackets::default(), (LIFETIME.0 / apart_us) as u16);
+            for n in 0..3 * in_a_lifetime {
+                assert!(recent.insert(Instant(u64::from(n) * apart_us), &packet(1, n, 0)));
+                assert!(recent.contains(&packet(1, n.saturating_sub(in_a_lifetime - 1), 0)), "{n}");
+            }
+            let removed = packet(1, 2 * in_a_lifetime, 0);
+            recent.remove(&removed);
+            assert!(!recent.contains(&packet(1, 0, 0)) && !recent.contains(&removed));
         }
-        assert!(!recent.contains(&packet(1, 0, 0)));
     }
 
     #[test]
