@@ -5,18 +5,18 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 2 | 10 | 1 | 30 |
-| [Call control](call-control/README.md) | 4 | 3 | 3 | 85 |
+| [Call control](call-control/README.md) | 4 | 4 | 3 | 85 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 1 | 0 | 91 |
-| [Failover](failover/README.md) | 3 | 9 | 0 | 21 |
+| [Failover](failover/README.md) | 6 | 9 | 0 | 21 |
 | [Mailbox](mailbox/README.md) | 0 | 2 | 2 | 88 |
 | [Packet age](packet-age/README.md) | 1 | 6 | 4 | 19 |
 | [Pages](pages/README.md) | 2 | 5 | 0 | 69 |
 | [Records](records/README.md) | 0 | 2 | 0 | 28 |
 | [Security](security/README.md) | 0 | 6 | 3 | 22 |
 | [Tests](tests/README.md) | 4 | 1 | 1 | 18 |
-| [TURN](turn/README.md) | 2 | 3 | 0 | 21 |
+| [TURN](turn/README.md) | 3 | 3 | 0 | 21 |
 | [WebRTC](webrtc/README.md) | 3 | 12 | 3 | 25 |
 
 ## Open
@@ -34,8 +34,11 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
 - [A home that is paused again and again stalls new calls at its fallback site](failover/bug-a-flapping-home-stalls-new-calls.md)
+- [A link that loses all its gateways at both ends stays down](failover/bug-a-link-loses-all-gateways-at-both-ends.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](failover/bug-a-lone-lossy-relay-behind-thin-links.md)
+- [Media stops more often at a busy relay that loses half](failover/bug-a-lossy-relay-stops-media-more-often.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
+- [Calls stay silent when parts of two sites are cut off together](failover/bug-calls-stay-silent-in-a-cut-across-sites.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)
@@ -43,6 +46,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
+- [A drained relay still makes TURN allocations](turn/bug-a-drained-relay-makes-allocations.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)

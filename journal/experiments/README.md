@@ -10,8 +10,10 @@
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
 - [Failures at peak load, before and after the redesign](peak-load-before-and-after.md)
+- [Failures at peak load, with the flow table](peak-load-with-the-flow-table.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [The baseline](the-baseline.md)
+- [The flow table, the fast path and AF_XDP under faults](the-flow-table-under-faults.md)
 - [The library on other systems](the-library-on-other-systems.md)
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)

@@ -11,6 +11,7 @@
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
+- [A message can come again without its mark](bug-repeats-without-a-mark.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
 
 ## No fix is possible

@@ -3,8 +3,11 @@
 ## Open
 
 - [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
+- [A link that loses all its gateways at both ends stays down](bug-a-link-loses-all-gateways-at-both-ends.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
+- [Media stops more often at a busy relay that loses half](bug-a-lossy-relay-stops-media-more-often.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
+- [Calls stay silent when parts of two sites are cut off together](bug-calls-stay-silent-in-a-cut-across-sites.md)
 
 ## Partly mended
 

@@ -2,6 +2,7 @@
 
 ## Open
 
+- [A drained relay still makes TURN allocations](bug-a-drained-relay-makes-allocations.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 
