@@ -9,7 +9,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 1 | 0 | 91 |
-| [Failover](failover/README.md) | 6 | 9 | 0 | 21 |
+| [Failover](failover/README.md) | 7 | 9 | 0 | 21 |
 | [Mailbox](mailbox/README.md) | 0 | 2 | 2 | 88 |
 | [Packet age](packet-age/README.md) | 1 | 6 | 4 | 19 |
 | [Pages](pages/README.md) | 2 | 5 | 0 | 69 |
@@ -33,6 +33,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
+- [A credential names only stopped relays](failover/bug-a-credential-names-only-stopped-relays.md)
 - [A home that is paused again and again stalls new calls at its fallback site](failover/bug-a-flapping-home-stalls-new-calls.md)
 - [A link that loses all its gateways at both ends stays down](failover/bug-a-link-loses-all-gateways-at-both-ends.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](failover/bug-a-lone-lossy-relay-behind-thin-links.md)

@@ -24,6 +24,7 @@
 - [What the check from outside found](what-the-outside-check-found.md)
 - [What only the full size showed](what-the-planet-found.md)
 - [What the sweep found](what-the-sweep-found.md)
+- [Whole calls beside coturn, over veth](whole-calls-beside-coturn-over-veth.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -2,6 +2,7 @@
 
 ## Open
 
+- [A credential names only stopped relays](bug-a-credential-names-only-stopped-relays.md)
 - [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
 - [A link that loses all its gateways at both ends stays down](bug-a-link-loses-all-gateways-at-both-ends.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
