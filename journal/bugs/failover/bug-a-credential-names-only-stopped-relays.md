@@ -10,3 +10,6 @@ That party is refused as `unreachable`, and the other waits. Credentials picked 
 **What to do.** Join hosts with `--ephemeral`, or run `meshline leave`. A fix needs a minter that knows which relays answer.
 
 **The test** now places only calls whose credentials name a relay that will keep running, in its half with hosts that stay listed. Its half with ephemeral hosts is unchanged.
+
+**An admitted call is dropped too** if all seven are stopped and stay listed. `known_issue_a_call_ends_when_all_the_relays_in_a_credential_are_stopped` is expected to fail.
+A draining edge could name siblings that are not draining. That has not been tried.

@@ -138,6 +138,27 @@ fn assert_unbroken(calls: impl IntoIterator<Item = Conversation>) {
     }
 }
 
+/// Credentials of which `both` name one of the `lasting` relays, or else not both.
+fn mint_naming(fleet: &Deployment, lasting: &[String], both: bool) -> [sdk::Credential; 2] {
+    let names_one = |it: &sdk::Credential| it.edges.iter().any(|it| lasting.contains(&it.name));
+    let mut pairs = std::iter::repeat_with(|| fleet.mint("london", "paris")).take(1_000);
+    pairs.find(|pair| pair.iter().all(names_one) == both).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "assertion `left == right` failed")]
+fn known_issue_a_call_ends_when_all_the_relays_in_a_credential_are_stopped() {
+    let sites = ["london", "paris", "rome"].repeat(2);
+    let mut fleet = start(&sites);
+    let (registrar, lasting) = (Registrar::with(&fleet, ""), fleet.names());
+    let new = join_all(&mut fleet, &registrar, "", &sites.repeat(2));
+    fleet.start();
+    fleet.run("publish");
+    let call = Conversation::start(mint_naming(&fleet, &lasting, false));
+    terminate(&mut fleet, &new);
+    assert_unbroken([call]);
+}
+
 /// Hosts that are not ephemeral stay listed. They get no votes that the fleet would miss.
 #[test]
 fn a_fleet_trebles_and_shrinks_back() {
@@ -153,7 +174,7 @@ fn a_fleet_trebles_and_shrinks_back() {
         let new = join_all(&mut fleet, &registrar, options, &sites.repeat(2));
         fleet.start();
         fleet.run("publish");
-        let later = [(); 3].map(|()| Conversation::start(fleet.mint("london", "paris")));
+        let later = [(); 3].map(|()| Conversation::start(mint_naming(&fleet, &before.0, true)));
         terminate(&mut fleet, &new);
         fleet.run("deny --user eve");
         assert!(
