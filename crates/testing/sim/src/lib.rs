@@ -4,6 +4,7 @@
 
 mod cell;
 mod engine;
+pub mod fault_table;
 mod fluid_model;
 mod layout;
 mod loadgen;

@@ -1,12 +1,13 @@
 //! `meshline sim`
 
+mod faults;
 mod progress;
 mod run;
 mod scale;
 mod sweep;
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use progress::progress_bar;
 
@@ -18,6 +19,8 @@ pub enum Args {
     Run(run::Args),
     /// Look for broken promises in many small random scenarios
     Sweep(sweep::Args),
+    /// Measure how many calls stay usable, for each kind of fault and of call
+    Faults(faults::Args),
     /// Measure probes, link state, convergence and memory in ever larger worlds
     Scale(scale::Args),
 }
@@ -27,6 +30,7 @@ impl Args {
         match self {
             Self::Run(args) => args.run(),
             Self::Sweep(args) => args.run(),
+            Self::Faults(args) => args.run(),
             Self::Scale(args) => args.run(),
         }
     }
@@ -55,6 +59,15 @@ impl Common {
         table.extend(self.policy.iter().cloned());
         table.clone().try_into().map_err(|error| format!("in [policy] or --policy: {error}"))
     }
+}
+
+/// Writes a file in the folder `out`, and gives its path.
+fn write(out: &Path, name: &str, text: &str) -> Result<PathBuf, String> {
+    let path = out.join(name);
+    std::fs::create_dir_all(out)
+        .and_then(|()| std::fs::write(&path, text))
+        .map_err(|error| format!("can't write {}: {error}; give another --out", path.display()))?;
+    Ok(path)
 }
 
 /// A value is read as TOML, or else as a word, so that words need no quotes.

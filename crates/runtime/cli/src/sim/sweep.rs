@@ -6,7 +6,7 @@ use scenario::Atlas;
 use scenario::file::File;
 use sim::sweep::{Summary, Trial, Worlds, sweep, with_mixed_lanes, with_severed_relays};
 
-use super::{Common, progress_bar};
+use super::{Common, progress_bar, write};
 use crate::outcome::{Exit, Outcome};
 
 #[derive(clap::Args)]
@@ -68,7 +68,7 @@ impl Args {
             self.explain(trial, &File { policy: settings.clone(), ..self.invent(trial.seed, &atlas).0 })?;
         }
         let lines: Vec<_> = trials.iter().map(|trial| format!("{trial}\n")).collect();
-        self.write("seeds.tsv", &format!("{}\n{}", Trial::HEADINGS, lines.concat()))?;
+        write(&self.out, "seeds.tsv", &format!("{}\n{}", Trial::HEADINGS, lines.concat()))?;
         print!("{}", Summary(&trials));
         Ok(Exit::passed(failed == 0))
     }
@@ -89,17 +89,9 @@ impl Args {
         }
     }
 
-    fn write(&self, name: &str, text: &str) -> Result<PathBuf, String> {
-        let path = self.out.join(name);
-        std::fs::create_dir_all(&self.out)
-            .and_then(|()| std::fs::write(&path, text))
-            .map_err(|error| format!("can't write {}: {error}; give another --out", path.display()))?;
-        Ok(path)
-    }
-
     fn explain(&self, trial: &Trial, scenario: &File) -> Result<(), String> {
         let stem = self.out.join(format!("seed-{}", trial.seed));
-        let path = self.write(&format!("seed-{}.toml", trial.seed), &scenario.to_string())?;
+        let path = write(&self.out, &format!("seed-{}.toml", trial.seed), &scenario.to_string())?;
         let kinds: Vec<_> = trial.hits.iter().map(|hit| hit.kind).collect();
         println!("seed {} ({}: {})", trial.seed, trial.traits.join(", "), kinds.join(", "));
         trial.failures.iter().for_each(|failure| println!("  {failure}"));

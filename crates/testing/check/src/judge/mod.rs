@@ -10,6 +10,7 @@ mod control;
 mod edges;
 mod faults;
 mod figures;
+mod hit;
 mod last_miles;
 mod outcome;
 mod paths;

@@ -8,8 +8,8 @@ use super::stats::{Histogram, Weight};
 use super::stream::{Gap, completed};
 use super::time::{MS, Period, RECOVERY, Time, millis};
 use super::timeline::TimeSeries;
-use super::{Setting, blame, edges};
-use crate::{CallVerdict, Case, Stream};
+use super::{Setting, blame, edges, hit};
+use crate::{CallVerdict, Case, HitVerdict, Stream};
 
 /// Delays in the report are to a tenth of a millisecond.
 pub type Delays = Histogram<{ MS / 10 }>;
@@ -20,6 +20,8 @@ pub struct Outcome<'a> {
     pub whole: Option<Experience>,
     /// Its quality in each fault's window, if the fault hit it or it was up then.
     pub windows: Vec<Option<Experience>>,
+    /// What each fault that hit it did, apart from the others.
+    hits: Vec<HitVerdict>,
     pub stretch: Option<Time>,
     pub counts: Counts,
     pub messages: Messages,
@@ -113,11 +115,13 @@ impl<'a> Outcome<'a> {
             let counts = call.terms.judges(if hit { lifetime } else { strike.window });
             counts.then(|| experience(&call, hit, Some(strike.window)))
         });
+        let hits = hitting.clone().filter(|_| call.terms.judges(lifetime));
         let (counts, median) = count(&call, head.weight, tally);
         Self {
             head,
             whole: call.terms.judges(lifetime).then(|| experience(&call, was_hit, None)),
             windows: windows.collect(),
+            hits: hits.map(|fault| hit::verdict(&call, &setting.faults, fault)).collect(),
             stretch: median.map(|median| median - call.terms.best),
             counts,
             messages: Messages::of(&call.story, setting.mail),
@@ -148,6 +152,7 @@ impl<'a> Outcome<'a> {
             is_usable: whole.usable,
             gap_ms: millis(whole.gap),
             lost: whole.lost,
+            hits: self.hits.clone(),
         })
     }
 

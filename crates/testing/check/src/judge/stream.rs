@@ -11,7 +11,7 @@ pub const AUDIBLE_GAP: Time = 200 * MS;
 /// ...has all but one in a hundred of its delivered packets take less than this...
 pub const SLOW: Time = 300 * MS;
 /// ...and loses at most one in a hundred, or this many.
-const LOSSES_ALLOWED: usize = 5;
+const LOSSES_ALLOWED: f64 = 5.0;
 
 /// Audio flows where this share arrives of so many packets in a row, which is half a second. Less is a trickle.
 const FLOWING: f64 = 0.8;
@@ -268,6 +268,16 @@ pub fn completed(frame: &[Fate]) -> Option<Time> {
     frame.iter().try_fold(Time::MIN, |latest, fate| Some(latest.max(arrival(fate)?)))
 }
 
+/// Whether a stream is unusable if it `lost` so many of the packets that it `owed`.
+pub fn is_too_lossy(lost: f64, owed: usize) -> bool {
+    lost > LOSSES_ALLOWED && lost * 100.0 > owed as f64
+}
+
+/// Whether a stream is unusable if so many of the packets that it `delivered` were `slow`.
+pub fn is_too_slow(slow: f64, delivered: usize) -> bool {
+    slow * 100.0 > delivered as f64
+}
+
 impl Findings {
     pub fn lost_too_many(&self) -> bool {
         self.lost_too_many_beyond(0)
@@ -275,8 +285,7 @@ impl Findings {
 
     /// The same, with so many losses excused.
     pub fn lost_too_many_beyond(&self, excused: usize) -> bool {
-        let lost = self.lost.len().saturating_sub(excused);
-        lost > LOSSES_ALLOWED && lost * 100 > self.owed
+        is_too_lossy(self.lost.len().saturating_sub(excused) as f64, self.owed)
     }
 
     pub fn too_slow(&self) -> bool {
@@ -285,7 +294,7 @@ impl Findings {
 
     /// The same, with so many slow packets excused.
     pub fn too_slow_beyond(&self, excused: usize) -> bool {
-        self.slow.saturating_sub(excused) * 100 > self.delivered
+        is_too_slow(self.slow.saturating_sub(excused) as f64, self.delivered)
     }
 
     /// The longest gap, of the whole call or of those that reach into a fault's window, at its full length.

@@ -231,6 +231,33 @@ pub struct CallVerdict {
     pub is_usable: bool,
     pub gap_ms: f64,
     pub lost: u64,
+    pub hits: Vec<HitVerdict>,
+}
+
+/// What one fault did to a call that it hit, apart from any other faults that hit that call.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct HitVerdict {
+    /// Its index in the report's `faults`.
+    pub fault: usize,
+    /// The fault's target was one of the call's edges.
+    pub is_at_edge: bool,
+    pub is_usable: bool,
+    pub harms: Vec<(Stream, Harm)>,
+    pub gap_ms: f64,
+    pub audio_gap_ms: f64,
+    /// Its worst stream, if it was unusable.
+    pub case: Option<Box<Case>>,
+}
+
+/// Why a stream was unusable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Harm {
+    Gap,
+    Loss,
+    /// It lost too much only because its sender was told a lower rate.
+    Withheld,
+    Slow,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

@@ -19,6 +19,7 @@ use relay::Policy;
 use scenario::file::File;
 use scenario::{Atlas, Client, Scenario};
 pub use summary::Summary;
+pub(crate) use summary::counts;
 pub use trial::{Hit, Trial, Usable};
 
 use crate::simulation::Simulation;
@@ -88,17 +89,21 @@ pub fn sweep(
     threads: usize,
     tell: impl FnMut(Trial) + Send,
 ) {
-    let (seeds, tell) = (Mutex::new(seeds), Mutex::new(tell));
-    let next = || seeds.lock().expect("counting does not panic").next();
-    let work = || {
-        while let Some(seed) = next() {
-            let (file, shape) = invent(seed);
-            let mut trial = trial(&parse(&file, atlas), policy);
-            trial.traits.insert(0, shape);
-            tell.lock().expect("the sweep's owner panicked")(trial);
-        }
-    };
-    std::thread::scope(|scope| (0..threads.max(1)).for_each(|_| drop(scope.spawn(work))));
+    let tell = Mutex::new(tell);
+    on_threads(seeds, threads, |seed| {
+        let (file, shape) = invent(seed);
+        let mut trial = trial(&parse(&file, atlas), policy);
+        trial.traits.insert(0, shape);
+        tell.lock().expect("the sweep's owner panicked")(trial);
+    });
+}
+
+/// Has so many `threads` each take the next job, until none is left.
+pub(crate) fn on_threads<T>(jobs: impl Iterator<Item = T> + Send, threads: usize, work: impl Fn(T) + Sync) {
+    let jobs = Mutex::new(jobs);
+    let next = || jobs.lock().expect("taking a job does not panic").next();
+    let worker = || std::iter::from_fn(next).for_each(&work);
+    std::thread::scope(|scope| (0..threads.max(1)).for_each(|_| drop(scope.spawn(worker))));
 }
 
 /// Runs one scenario on this thread, and checks the four promises and the ledgers.

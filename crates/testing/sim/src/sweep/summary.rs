@@ -60,7 +60,7 @@ fn failed<'a>(trials: impl Iterator<Item = &'a Trial>) -> usize {
 }
 
 /// How often each name occurs, such as `admission 2, recovery 5`.
-fn counts<'a>(names: impl Iterator<Item = &'a str>) -> String {
+pub fn counts<'a>(names: impl Iterator<Item = &'a str>) -> String {
     let mut counts = BTreeMap::<_, usize>::new();
     names.for_each(|name| *counts.entry(name).or_default() += 1);
     let each: Vec<_> = counts.iter().map(|(name, count)| format!("{name} {count}")).collect();

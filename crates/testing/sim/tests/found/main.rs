@@ -4,6 +4,7 @@ mod admission;
 mod clock_offset;
 mod control;
 mod fallback_sites;
+mod fault_table;
 mod judge;
 mod overflow;
 mod paths;
