@@ -30,6 +30,7 @@ mod publish;
 mod relay;
 mod renew;
 mod route;
+mod sidecar;
 #[cfg(feature = "test-rigs")]
 mod sim;
 mod status;
@@ -96,6 +97,8 @@ enum Command {
     Mint(mint::Args),
     /// Join a call, and carry datagrams between local ports and the other party
     Connect(connect::Args),
+    /// Make an unmodified WebRTC server a party of many calls, each with a standby
+    Sidecar(sidecar::Args),
     /// Show the state of every relay; exits with 1 unless all are ready
     Status(status::Args),
     /// Show the path and the backup that a new call between two sites would get
@@ -164,6 +167,7 @@ fn main() -> ExitCode {
         Command::Renew(args) => args.run(),
         Command::Mint(args) => args.run(),
         Command::Connect(args) => args.run(),
+        Command::Sidecar(args) => args.run(),
         Command::Status(args) => args.run(),
         Command::Route(args) => args.run(),
         Command::Trace(args) => args.run(),

@@ -8,8 +8,8 @@ use std::path::Path;
 const FLOORS: [&[&str]; 8] = [
     &["wire"],
     &["trunk", "routing", "directory"],
-    &["rtp", "ice", "record", "forward", "edge", "leader", "relay", "caller", "turn"],
-    &["net", "mailbox", "sdk", "ffi", "connect", "daemon", "dashboard"],
+    &["rtp", "ice", "record", "forward", "edge", "leader", "relay", "caller", "turn", "sidecar"],
+    &["net", "mailbox", "sdk", "ffi", "connect", "daemon", "dashboard", "sidecar-daemon"],
     &["scenario", "check"],
     &["emulation", "attack"],
     &["sim", "lab", "bench"],
@@ -31,6 +31,7 @@ const PURE: &[&str] = &[
     "relay",
     "caller",
     "turn",
+    "sidecar",
 ];
 
 fn crates_folder() -> &'static Path {

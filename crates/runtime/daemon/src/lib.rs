@@ -31,6 +31,7 @@ mod web;
 
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};
 pub use listing::Listing;
+pub use log::start as start_log;
 pub use problem::Problem;
 pub use proxy::CellEpoch;
 pub use run::{check, run};

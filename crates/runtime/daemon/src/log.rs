@@ -18,7 +18,7 @@ use crate::node::Node;
 pub(crate) const WAITING_NEWS: usize = 65_536;
 
 /// Starts logging, at the level that `MESHLINE_LOG` gives. Dropping the result flushes the log.
-pub(crate) fn start(format: LogFormat) -> WorkerGuard {
+pub fn start(format: LogFormat) -> WorkerGuard {
     let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(WAITING_NEWS).finish(stderr());
     let filter =
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("MESHLINE_LOG");

@@ -48,12 +48,12 @@ impl Problem {
     }
 
     /// Failure to get a thread or a file descriptor.
-    pub(crate) fn exhausted(error: std::io::Error) -> Self {
+    pub fn exhausted(error: std::io::Error) -> Self {
         Self::new(format!("cannot start: {error}"), "raise the limits on threads and open files")
     }
 
     /// A file that could not be read or written.
-    pub(crate) fn io(doing: &str, path: &Path, error: &std::io::Error) -> Self {
+    pub fn io(doing: &str, path: &Path, error: &std::io::Error) -> Self {
         Self::new(format!("cannot {doing} {}: {error}", path.display()), "check the path and its permissions")
     }
 }

@@ -19,7 +19,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 const MOST_HEADER_BYTES: usize = 16 * 1_024;
 
 /// Serves `router` for ever.
-pub(crate) async fn serve(listener: TcpListener, router: Router) {
+pub async fn serve(listener: TcpListener, router: Router) {
     serve_at_most(MOST_CONNECTIONS, listener, router).await;
 }
 

@@ -24,8 +24,7 @@ pub(super) fn render(
     Services { mailboxes, pages, .. }: &Services,
     turn: Option<(turn::Counters, turn::Population)>,
 ) -> String {
-    let (page, status) = (Page(Registry::new()), &report.status);
-    page.0.register(Box::new(ProcessCollector::for_self())).expect(VALID);
+    let (page, status) = (Page::of_process("docs/operate/runbook.md"), &report.status);
     page.state(report);
     page.lanes(&status.lane_loads);
     page.gauge("pages", "Web pages that have a socket here.", pages.count() as f64);
@@ -69,12 +68,25 @@ pub(super) fn render(
 
     page.links(links, &status.ledgers);
     page.link_bytes(status);
-    TextEncoder::new().encode_to_string(&page.0.gather()).expect(VALID)
+    page.render()
 }
 
-struct Page(Registry);
+/// One scrape's metrics, and the document that explains them.
+pub struct Page(Registry, &'static str);
 
 impl Page {
+    /// One that has only the usual metrics of a process.
+    pub fn of_process(document: &'static str) -> Self {
+        let registry = Registry::new();
+        registry.register(Box::new(ProcessCollector::for_self())).expect(VALID);
+        Self(registry, document)
+    }
+
+    /// Its text.
+    pub fn render(&self) -> String {
+        TextEncoder::new().encode_to_string(&self.0.gather()).expect(VALID)
+    }
+
     fn state(&self, report: &Report) {
         let status = &report.status;
         self.gauges("build_info", "The program's version.", "version", [(report.version.as_str(), 1.0)]);
@@ -150,11 +162,13 @@ impl Page {
         self.0.register(Box::new(family)).expect(VALID);
     }
 
-    fn gauge(&self, name: &str, help: &str, value: f64) {
+    /// Adds a gauge.
+    pub fn gauge(&self, name: &str, help: &str, value: f64) {
         self.family(name, help, &[]).with_label_values::<&str>(&[]).set(value);
     }
 
-    fn gauges<'a>(
+    /// Adds a gauge with one label.
+    pub fn gauges<'a>(
         &self,
         name: &str,
         help: &str,
@@ -172,7 +186,7 @@ impl Page {
     }
 
     /// One counter for each of a layer's totals, with a series for each set of label values.
-    fn counters(
+    pub fn counters(
         &self,
         layer: &str,
         labels: &[&str],
@@ -182,7 +196,7 @@ impl Page {
         for (values, totals) in series {
             for (name, count) in totals {
                 let family = families.entry(name).or_insert_with_key(|name| {
-                    let help = format!("The {layer} layer's `{name}` count; see docs/operate/runbook.md.");
+                    let help = format!("The {layer} layer's `{name}` count; see {}.", self.1);
                     let options = Opts::new(format!("meshline_{layer}_{name}_total"), help);
                     let family = IntCounterVec::new(options, labels).expect(VALID);
                     self.0.register(Box::new(family.clone())).expect(VALID);

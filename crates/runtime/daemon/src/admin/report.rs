@@ -128,7 +128,7 @@ pub(super) fn cpu_s() -> f64 {
 }
 
 /// The fields of a struct of counters, by name. Going through serde means that a new counter needs no code here.
-pub(super) fn counts(totals: &impl Serialize) -> BTreeMap<String, u64> {
+pub fn counts(totals: &impl Serialize) -> BTreeMap<String, u64> {
     serde_json::to_value(totals).and_then(serde_json::from_value).expect("totals are named whole numbers")
 }
 

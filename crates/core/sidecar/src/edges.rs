@@ -1,0 +1,157 @@
+//! A party's ICE towards the overlay.
+//!
+//! As libwebrtc does when it gets no nomination, it checks every candidate, and sends to the one that last sent it
+//! data. So the relays elect its edge, and a standby takes over by sending. Unlike libwebrtc it never forgets a candidate.
+
+use std::net::SocketAddr;
+
+use wire::{Instant, Span};
+
+use crate::probe::{PATIENCE, Probe};
+use crate::request::MOST_CANDIDATES;
+use crate::stun::{Answer, Binding, Role, Signer};
+use crate::{Context, Side};
+
+/// The time between the first checks of two candidates (Ta of RFC 8445), so that the best usually answers first.
+const PACING: Span = Span::from_millis(20);
+
+/// The first wait for an answer. It is above the RTT to a neighbouring site.
+const RETRANSMISSION: Span = Span::from_millis(250);
+
+pub struct Edges {
+    /// Best first.
+    candidates: Vec<Probe>,
+    signer: Signer,
+    /// The candidate that last sent data. None does until the call is admitted.
+    edge: Option<usize>,
+    /// When data or a challenge last came from it.
+    heard: Instant,
+    /// The reason in the last answer, if that was a refusal.
+    refusal: Option<String>,
+}
+
+impl Edges {
+    /// `edge` is where the party was before a restart.
+    pub fn new(now: Instant, signer: Signer, addresses: &[SocketAddr], edge: Option<SocketAddr>) -> Self {
+        let unlisted = edge.filter(|it| !addresses.contains(it));
+        let candidates = addresses.iter().chain(&unlisted).map(|&it| Probe::new(it, now)).collect();
+        let mut edges = Self { candidates, signer, edge: None, heard: now, refusal: None };
+        edges.edge = edge.and_then(|it| edges.find(it));
+        edges.check_all(now);
+        edges
+    }
+
+    /// Takes a new credential. Of the candidates that it does not list, the edge stays, and so do those that answer.
+    pub fn renew(&mut self, now: Instant, signer: Signer, addresses: &[SocketAddr]) {
+        let old = std::mem::replace(self, Self::new(now, signer, addresses, self.edge()));
+        for probe in old.candidates {
+            match self.find(probe.address) {
+                Some(index) => self.candidates[index].answered = probe.answered,
+                None if probe.is_answering(now) && self.candidates.len() < MOST_CANDIDATES => {
+                    self.candidates.push(probe);
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// Begins a check of each candidate in turn, and of the edge at once.
+    pub fn check_all(&mut self, now: Instant) {
+        for (index, probe) in self.candidates.iter_mut().enumerate() {
+            probe.begin_at(if self.edge == Some(index) { now } else { now + PACING * index as u64 });
+        }
+    }
+
+    pub fn edge(&self) -> Option<SocketAddr> {
+        self.edge.map(|index| self.candidates[index].address)
+    }
+
+    /// Where media goes: to the edge while it shows any life, and otherwise to the best candidate that answers.
+    pub fn target(&self, now: Instant) -> Option<SocketAddr> {
+        let edge = self.edge.map(|index| &self.candidates[index]).filter(|it| it.has_consent(now));
+        let alive = edge.filter(|it| now < self.heard + PATIENCE || it.is_answering(now));
+        alive.or_else(|| self.answering(now).next()).or(edge).map(|it| it.address)
+    }
+
+    pub fn answering(&self, now: Instant) -> impl Iterator<Item = &Probe> {
+        self.candidates.iter().filter(move |it| it.is_answering(now))
+    }
+
+    pub fn refusal(&self) -> Option<&str> {
+        self.refusal.as_deref()
+    }
+
+    /// A new call that is refused is over, as a browser's is. One that was admitted keeps trying.
+    fn has_given_up(&self) -> bool {
+        self.refusal.is_some() && self.edge.is_none()
+    }
+
+    /// Notes a datagram that is not STUN, and says whether it is of this call.
+    ///
+    /// A relay answers no check from an address at which it still serves another call, so its consent shows that.
+    pub fn on_data(&mut self, cx: &mut Context, from: SocketAddr) -> bool {
+        let sender = self.find(from).filter(|&index| self.candidates[index].has_consent(cx.now));
+        if sender.is_none() {
+            return false;
+        }
+        if self.edge != sender {
+            cx.counters.moves += u64::from(self.edge.is_some());
+            (self.edge, cx.has_changed) = (sender, true);
+        }
+        self.heard = cx.now;
+        true
+    }
+
+    /// Handles STUN of so many `bytes`. Returns nothing if it is not from a candidate.
+    pub fn on_stun(
+        &mut self,
+        cx: &mut Context,
+        from: SocketAddr,
+        message: &Binding,
+        bytes: usize,
+    ) -> Option<()> {
+        let index = self.find(from)?;
+        if self.has_given_up() {
+            return Some(());
+        }
+        if message.is_request() {
+            cx.send(Side::Overlay, from, &Some(message.echo()).filter(|it| it.len() <= bytes)?);
+            if self.edge == Some(index) {
+                self.heard = cx.now;
+            }
+        } else if self.candidates[index].awaits(message.id()) {
+            let refusal = match self.signer.read(message)? {
+                Answer::Success => None,
+                Answer::Refusal(reason) => Some(reason),
+                Answer::RoleConflict => return None,
+            };
+            self.candidates[index].on_answer(cx, refusal.is_none());
+            cx.counters.refused += u64::from(refusal.is_some() && self.refusal.is_none());
+            self.refusal = refusal;
+        }
+        Some(())
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        if self.has_given_up() {
+            return;
+        }
+        for probe in &mut self.candidates {
+            if let Some(id) = probe.poll(cx, RETRANSMISSION) {
+                cx.send(Side::Overlay, probe.address, &self.signer.check(id, Role::Controlled));
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let next = self.candidates.iter().map(|it| it.due).min();
+        next.filter(|_| !self.has_given_up()).unwrap_or(Instant::NEVER)
+    }
+
+    fn find(&self, address: SocketAddr) -> Option<usize> {
+        self.edge
+            .into_iter()
+            .chain(0..self.candidates.len())
+            .find(|&it| self.candidates[it].address == address)
+    }
+}

@@ -1,0 +1,275 @@
+//! One party: its two ICE agents, and the forwarding between them.
+//!
+//! It is on the overlay only while its server is connected. So a server that dies frees its calls' reservations.
+
+use std::net::{IpAddr, SocketAddr};
+
+use rtp::age::Stalls;
+use rtp::{Protocol, RecentPackets};
+use wire::{IceClaims, IceCredential, Instant, Leg, Span};
+
+use crate::edges::Edges;
+use crate::flight::FirstFlight;
+use crate::request::reachable;
+use crate::saved::SavedParty;
+use crate::server::Server;
+use crate::stun::{Binding, Signer};
+use crate::{Context, Error, Request, Side, State, Status};
+
+/// A party whose server has not answered for this long is removed. It is as long as a call may ring.
+const ABANDONED: Span = Span::from_secs(600);
+
+/// DTLS has no deadline, but a packet that is older than this may be of an earlier handshake.
+const DTLS_WAIT: Span = Span::from_secs(1);
+
+pub struct Party {
+    server: Server,
+    edges: Edges,
+    /// The packets lately sent to the server. The network may copy one after its edge.
+    delivered: RecentPackets,
+    /// The packets passed to each side.
+    passed: [u64; 2],
+    /// There is one until the other party is heard.
+    first_flight: Option<FirstFlight>,
+    /// When the app last spoke of it, or its server was last heard.
+    wanted: Instant,
+    /// What the app has said. Its addresses are those of the last start.
+    given: Box<SavedParty>,
+    claims: IceClaims,
+    ips: [IpAddr; 2],
+}
+
+impl Party {
+    pub fn new(now: Instant, given: SavedParty, ips: [IpAddr; 2]) -> Result<Self, Error> {
+        let (credential, server) = (Some(given.credential.clone()), given.server.clone());
+        Request { credential, server, generation: None }.check(&given.name, ips)?;
+        let (claims, signer, addresses) = read_credential(&given, ips[1]);
+        let mut party = Self {
+            server: Server::new(&given.own_parameters()[1]),
+            edges: Edges::new(now, signer, &addresses, given.edge),
+            delivered: RecentPackets::default(),
+            passed: [0; 2],
+            first_flight: Some(FirstFlight::default()),
+            wanted: now,
+            given: given.into(),
+            claims,
+            ips,
+        };
+        party.describe_server(now);
+        Ok(party)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.given.name
+    }
+
+    pub fn leg(&self) -> Leg {
+        self.claims.leg
+    }
+
+    pub fn save(&self) -> SavedParty {
+        let server_address = self.server.selected().map(|it| it.address).or(self.given.server_address);
+        SavedParty { server_address, edge: self.edges.edge(), ..(*self.given).clone() }
+    }
+
+    /// Carries out a `request` that has been checked.
+    pub fn update(&mut self, cx: &mut Context, request: Request) {
+        self.wanted = cx.now;
+        if let Some(credential) = request.credential {
+            self.given.credential = credential;
+            let (claims, signer, addresses) = read_credential(&self.given, self.ips[1]);
+            self.claims = claims;
+            self.edges.renew(cx.now, signer, &addresses);
+        }
+        let given = &mut *self.given;
+        let servers = given.server.as_ref().zip(request.server.as_ref());
+        let is_restart = request.generation.is_some_and(|it| it != given.generation)
+            || servers.is_some_and(|(old, new)| (&old.ufrag, &old.pwd) != (&new.ufrag, &new.pwd));
+        given.generation = request.generation.unwrap_or(given.generation);
+        given.server = request.server.or(given.server.take());
+        if is_restart {
+            given.server_address = None;
+            self.server = Server::new(&given.own_parameters()[1]);
+            self.first_flight = Some(FirstFlight::default());
+        }
+        self.describe_server(cx.now);
+    }
+
+    fn describe_server(&mut self, now: Instant) {
+        let Some(server) = &self.given.server else { return };
+        let signer = Signer::new(&server.ufrag, &server.pwd, &self.given.own_parameters()[0]);
+        let listed = reachable(&server.candidates, self.ips[0]);
+        self.server.describe(now, signer, self.given.server_address.into_iter().chain(listed));
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        cx: &mut Context,
+        arrived: Instant,
+        side: Side,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) {
+        let taken = match (Protocol::of(datagram), side) {
+            (Protocol::Stun, _) => self.on_stun(cx, side, from, datagram),
+            _ if datagram.len() > rtp::pieces::MAX_PACKET => return cx.counters.too_large += 1,
+            (_, Side::Server) => self.on_server_data(cx, arrived, from, datagram),
+            (_, Side::Overlay) => self.on_edge_data(cx, arrived, from, datagram),
+        };
+        cx.counters.strays += u64::from(taken.is_none());
+    }
+
+    /// Like the next two, it returns nothing for a stray.
+    fn on_stun(&mut self, cx: &mut Context, side: Side, from: SocketAddr, datagram: &[u8]) -> Option<()> {
+        let (message, was_present) = (Binding::parse(datagram)?, self.is_present(cx.now));
+        match side {
+            Side::Server => self.server.on_stun(cx, from, &message, datagram.len())?,
+            Side::Overlay if was_present => self.edges.on_stun(cx, from, &message, datagram.len())?,
+            Side::Overlay => {}
+        }
+        if self.is_present(cx.now) && side == Side::Server {
+            self.wanted = cx.now;
+            if !was_present {
+                self.edges.check_all(cx.now);
+            }
+        }
+        Some(())
+    }
+
+    fn on_server_data(
+        &mut self,
+        cx: &mut Context,
+        arrived: Instant,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> Option<()> {
+        let is_servers = self.server.on_data(cx, from, packet.len());
+        match self.first_flight.as_mut().filter(|_| rtp::is_handshake(packet)) {
+            Some(flight) if is_servers || self.server.is_pending(from) => flight.add(cx.now, packet),
+            _ if is_servers => self.forward(cx, arrived, Side::Overlay, self.edges.target(cx.now), packet),
+            _ => {
+                // It may have paid for a check of its address.
+                self.server.advance(cx);
+                return None;
+            }
+        }
+        Some(())
+    }
+
+    fn on_edge_data(
+        &mut self,
+        cx: &mut Context,
+        arrived: Instant,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> Option<()> {
+        self.edges.on_data(cx, from).then_some(())?;
+        // A standby's bid is of no protocol, and only for the sidecar.
+        if Protocol::of(packet) != Protocol::Other {
+            self.first_flight = None;
+            self.forward(cx, arrived, Side::Server, self.server.target(cx.now), packet);
+        }
+        Some(())
+    }
+
+    fn forward(
+        &mut self,
+        cx: &mut Context,
+        arrived: Instant,
+        side: Side,
+        to: Option<SocketAddr>,
+        packet: &[u8],
+    ) {
+        let Some(to) = to else { return cx.counters.undeliverable += 1 };
+        let expires = arrived + longest_wait(side, packet);
+        if cx.now >= expires {
+            return cx.counters.late += 1;
+        }
+        match side {
+            Side::Server if !self.delivered.insert(cx.now, packet) => return cx.counters.repeats += 1,
+            Side::Server => cx.counters.to_server += 1,
+            Side::Overlay => cx.counters.to_overlay += 1,
+        }
+        self.passed[side as usize] += 1;
+        cx.sockets.send(cx.slot, side, to, packet, expires);
+    }
+
+    /// Does what is due, and returns when to come again.
+    pub fn advance(&mut self, cx: &mut Context) -> Instant {
+        self.server.advance(cx);
+        if self.is_present(cx.now) {
+            self.edges.advance(cx);
+            if let Some((flight, to)) = self.first_flight.as_mut().zip(self.edges.target(cx.now)) {
+                flight.advance(cx, to);
+            }
+        }
+        self.deadline(cx.now)
+    }
+
+    pub fn deadline(&self, now: Instant) -> Instant {
+        let own = self.server.deadline().min(self.wanted + ABANDONED);
+        if !self.is_present(now) {
+            return own;
+        }
+        let flight = self.first_flight.as_ref().filter(|_| self.edges.target(now).is_some());
+        own.min(self.edges.deadline()).min(flight.map_or(Instant::NEVER, FirstFlight::deadline))
+    }
+
+    fn is_present(&self, now: Instant) -> bool {
+        self.server.target(now).is_some()
+    }
+
+    pub fn is_abandoned(&self, now: Instant) -> bool {
+        now >= self.wanted + ABANDONED
+    }
+
+    pub fn state(&self, now: Instant, unix_time: u64) -> State {
+        let has_edge = self.edges.answering(now).next().is_some();
+        let is_admitted = self.edges.edge().is_some();
+        match () {
+            () if self.given.server.is_none() => State::NeedsServer,
+            () if self.edges.refusal().is_some() && !(is_admitted && has_edge) => State::Refused,
+            () if !self.server.selected().is_some_and(|it| it.is_answering(now)) => State::SeekingServer,
+            () if !has_edge && unix_time >= self.claims.expires => State::Expired,
+            () if !has_edge => State::SeekingEdge,
+            () if is_admitted => State::Admitted,
+            () => State::Waiting,
+        }
+    }
+
+    /// `own` is its address on the server's side.
+    pub fn status(&self, now: Instant, unix_time: u64, own: SocketAddr) -> Status {
+        let ([ufrag, pwd], state) = (self.given.own_parameters(), self.state(now, unix_time));
+        let candidate = format!("candidate:1 1 udp 2130706431 {} {} typ host", own.ip(), own.port());
+        let edge = self.edges.target(now);
+        Status {
+            ice: IceCredential { ufrag, pwd, candidates: vec![candidate] },
+            state,
+            why: state.why(),
+            refusal: self.edges.refusal().filter(|_| state == State::Refused).map(String::from),
+            server: self.server.target(now),
+            edge,
+            standbys: self.edges.answering(now).filter(|it| Some(it.address) != edge).count(),
+            to_server: self.passed[0],
+            to_overlay: self.passed[1],
+        }
+    }
+}
+
+/// The claims of a credential that has been checked, the signer of its checks, and the candidates that `own` can reach.
+fn read_credential(given: &SavedParty, own: IpAddr) -> (IceClaims, Signer, Vec<SocketAddr>) {
+    let IceCredential { ufrag, pwd, candidates } = &given.credential;
+    let claims = IceClaims::parse(ufrag).expect("it has been checked");
+    (claims, Signer::new(ufrag, pwd, &given.ufrag).following_media(), reachable(candidates, own))
+}
+
+/// How long a `packet` that is going to this `side` may wait in the sidecar.
+///
+/// The sidecar can't tell a packet's age. But edges allow for a stall of a party's host, and within that no packet is late.
+fn longest_wait(side: Side, packet: &[u8]) -> Span {
+    match side {
+        _ if Protocol::of(packet) == Protocol::Dtls => DTLS_WAIT,
+        Side::Server => Stalls::default().margin(),
+        Side::Overlay => Stalls::WORST[1],
+    }
+}

@@ -1,0 +1,46 @@
+//! What a sidecar keeps so that, after a restart, neither its server nor its edges see a change.
+
+use std::net::SocketAddr;
+
+use rand::Rng;
+use rand::distr::{Alphanumeric, SampleString};
+use serde::{Deserialize, Serialize};
+use wire::IceCredential;
+
+use crate::ServerIce;
+
+/// A pair of ports, and its party unless that was removed. It holds passwords.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    /// The port of each [`crate::Side`].
+    pub ports: [u16; 2],
+    pub(crate) party: Option<SavedParty>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedParty {
+    pub name: String,
+    pub credential: IceCredential,
+    /// The sidecar's own ICE parameters, before the `generation` is appended.
+    pub ufrag: String,
+    pub pwd: String,
+    pub generation: u32,
+    pub server: Option<ServerIce>,
+    /// Where its media last went, on each side.
+    pub server_address: Option<SocketAddr>,
+    pub edge: Option<SocketAddr>,
+}
+
+impl SavedParty {
+    pub fn new(name: &str, credential: IceCredential, random: &mut impl Rng) -> Self {
+        // 47 and 142 bits, where RFC 8445 asks for 24 and 128.
+        let [ufrag, pwd] = [8, 24].map(|length| Alphanumeric.sample_string(random, length));
+        let (generation, server, server_address, edge) = Default::default();
+        Self { name: name.into(), credential, ufrag, pwd, generation, server, server_address, edge }
+    }
+
+    /// The ufrag and the password that the server is given.
+    pub fn own_parameters(&self) -> [String; 2] {
+        [&self.ufrag, &self.pwd].map(|it| format!("{it}{}", self.generation))
+    }
+}

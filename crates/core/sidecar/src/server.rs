@@ -1,0 +1,204 @@
+//! A party's ICE towards its server: a full agent (RFC 8445) with one candidate.
+//!
+//! It begins as the controlling agent, as an ICE-lite server needs, and gives way to a server that wants that role.
+//! An address gets media only while it answers this agent's own checks. A check from it proves less, since its source may be forged.
+
+use std::net::SocketAddr;
+
+use wire::{IP_UDP_OVERHEAD, Instant, Span};
+
+use crate::probe::Probe;
+use crate::request::MOST_CANDIDATES;
+use crate::stun::{Answer, Binding, Key, Role, Signer};
+use crate::{Context, Side};
+
+/// The first wait for an answer. The server is near, but ignores checks until it has the other party's description.
+const RETRANSMISSION: Span = Span::from_millis(20);
+
+/// The listed candidates, and a few addresses from which checks have come.
+const MOST_PAIRS: usize = MOST_CANDIDATES + 8;
+
+struct Pair {
+    probe: Probe,
+    /// The anti-amplification budget: bytes that may still be sent there without consent. One that the app listed needs none.
+    credit: Option<usize>,
+}
+
+impl Pair {
+    /// Sends `datagram` if that amplifies nothing, and says whether it did.
+    fn send(&mut self, cx: &mut Context, datagram: &[u8]) -> bool {
+        if let Some(credit) = self.credit.as_mut().filter(|_| !self.probe.has_consent(cx.now)) {
+            let Some(left) = credit.checked_sub(datagram.len() + IP_UDP_OVERHEAD) else { return false };
+            *credit = left;
+        }
+        cx.send(Side::Server, self.probe.address, datagram);
+        true
+    }
+}
+
+pub struct Server {
+    pairs: Vec<Pair>,
+    own_key: Key,
+    /// There is none until the app gives the server's parameters.
+    signer: Option<Signer>,
+    is_controlling: bool,
+    /// The pair that media goes to. It has answered a check.
+    selected: Option<usize>,
+    /// The address that a controlling server has nominated, until that has answered too.
+    nominated: Option<SocketAddr>,
+}
+
+impl Server {
+    pub fn new(own_password: &str) -> Self {
+        let own_key = Key::new(own_password);
+        Self {
+            pairs: Vec::new(),
+            own_key,
+            signer: None,
+            is_controlling: true,
+            selected: None,
+            nominated: None,
+        }
+    }
+
+    /// Takes the server's parameters, or more of its candidates.
+    pub fn describe(&mut self, now: Instant, signer: Signer, addresses: impl Iterator<Item = SocketAddr>) {
+        self.signer = Some(signer);
+        for address in addresses {
+            if let Some(index) = self.find_or_add(now, address) {
+                self.pairs[index].credit = None;
+            }
+        }
+        self.pairs.iter_mut().for_each(|pair| pair.probe.begin_at(now));
+    }
+
+    pub fn selected(&self) -> Option<&Probe> {
+        self.selected.map(|index| &self.pairs[index].probe)
+    }
+
+    /// Where media goes.
+    pub fn target(&self, now: Instant) -> Option<SocketAddr> {
+        self.selected().filter(|it| it.has_consent(now)).map(|it| it.address)
+    }
+
+    /// Whether `address` may turn out to be the server's, while no other has.
+    pub fn is_pending(&self, address: SocketAddr) -> bool {
+        self.selected.is_none() && self.find(address).is_some()
+    }
+
+    /// Notes a datagram of so many `bytes` that is not STUN, and says whether it is the server's.
+    pub fn on_data(&mut self, cx: &mut Context, from: SocketAddr, bytes: usize) -> bool {
+        let Some(index) = self.find(from) else { return false };
+        let has_consent = self.pairs[index].probe.has_consent(cx.now);
+        if !has_consent {
+            self.earn(cx.now, index, bytes);
+        } else if !self.is_controlling {
+            self.select(cx, index);
+        }
+        has_consent
+    }
+
+    /// Handles STUN of so many `bytes`. Returns nothing if the server has not signed it.
+    pub fn on_stun(
+        &mut self,
+        cx: &mut Context,
+        from: SocketAddr,
+        message: &Binding,
+        bytes: usize,
+    ) -> Option<()> {
+        if message.is_request() {
+            let role = message.verify(&self.own_key)?;
+            let index = self.find_or_add(cx.now, from)?;
+            self.earn(cx.now, index, bytes);
+            self.pairs[index].send(cx, &message.answer(from, &self.own_key));
+            self.set_role(cx.now, role == Role::Controlled);
+            if role == Role::Nominating {
+                self.nominated = Some(from);
+            }
+        } else if let Some(index) = self.find(from).filter(|&it| self.pairs[it].probe.awaits(message.id())) {
+            match self.signer.as_ref()?.read(message)? {
+                // The wait bounds the exchange with a server that rejects both roles.
+                Answer::RoleConflict => self.set_role(cx.now + RETRANSMISSION, !self.is_controlling),
+                answer => self.pairs[index].probe.on_answer(cx, answer == Answer::Success),
+            }
+        }
+        self.review_selection(cx);
+        Some(())
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        let Some(signer) = &self.signer else { return };
+        for (index, pair) in self.pairs.iter_mut().enumerate() {
+            let Some(id) = pair.probe.poll(cx, RETRANSMISSION) else { continue };
+            let role = match self.is_controlling {
+                true if self.selected == Some(index) => Role::Nominating,
+                true => Role::Controlling,
+                false => Role::Controlled,
+            };
+            if !pair.send(cx, &signer.check(id, role)) {
+                pair.probe.due = Instant::NEVER;
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Instant {
+        let next = self.pairs.iter().map(|it| it.probe.due).min();
+        next.filter(|_| self.signer.is_some()).unwrap_or(Instant::NEVER)
+    }
+
+    /// Credits a pair that lacks consent with `bytes` that came from it, and triggers a check (RFC 8445, section 7.3.1.4).
+    fn earn(&mut self, now: Instant, index: usize, bytes: usize) {
+        let Pair { probe, credit } = &mut self.pairs[index];
+        if !probe.has_consent(now) {
+            (*credit, probe.due) = (credit.map(|it| it + bytes + IP_UDP_OVERHEAD), now);
+        }
+    }
+
+    /// A change voids the open checks, so that their role conflicts do not undo it. New ones begin `at` that time.
+    fn set_role(&mut self, at: Instant, is_controlling: bool) {
+        if std::mem::replace(&mut self.is_controlling, is_controlling) != is_controlling {
+            self.pairs.iter_mut().for_each(|pair| pair.probe.begin_at(at));
+        }
+    }
+
+    /// Selects the pair that the server has nominated, or else any that answers if the present one does not.
+    fn review_selection(&mut self, cx: &mut Context) {
+        let answers = |&index: &usize| self.pairs[index].probe.is_answering(cx.now);
+        let nominated = self.nominated.and_then(|it| self.find(it));
+        let Some(best) = nominated.into_iter().chain(self.selected).chain(0..self.pairs.len()).find(answers)
+        else {
+            return;
+        };
+        self.nominated.take_if(|_| nominated == Some(best));
+        self.select(cx, best);
+    }
+
+    fn select(&mut self, cx: &mut Context, index: usize) {
+        if self.selected.replace(index) != Some(index) {
+            cx.has_changed = true;
+            if self.is_controlling {
+                self.pairs[index].probe.begin_at(cx.now);
+            }
+        }
+    }
+
+    fn find(&self, address: SocketAddr) -> Option<usize> {
+        self.pairs.iter().position(|it| it.probe.address == address)
+    }
+
+    /// When the list is full, the new pair replaces one that was never listed and has no consent.
+    fn find_or_add(&mut self, now: Instant, address: SocketAddr) -> Option<usize> {
+        if let known @ Some(_) = self.find(address) {
+            return known;
+        }
+        let pair = Pair { probe: Probe::new(address, now), credit: Some(0) };
+        if self.pairs.len() < MOST_PAIRS {
+            self.pairs.push(pair);
+            return Some(self.pairs.len() - 1);
+        }
+        let is_spare = |it: &Pair| it.credit.is_some() && !it.probe.has_consent(now);
+        let index = (0..MOST_PAIRS).find(|&it| self.selected != Some(it) && is_spare(&self.pairs[it]))?;
+        self.pairs[index] = pair;
+        Some(index)
+    }
+}

@@ -1,0 +1,189 @@
+//! The thread that runs the core and moves the parties' packets.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use daemon::{Problem, secrets};
+use net::{Bell, Inbox};
+use nix::sys::epoll::{EpollEvent, EpollFlags};
+use nix::time::ClockId;
+use sidecar::{Settings, Sidecar};
+use tokio::sync::{mpsc, oneshot};
+use tracing::warn;
+use wire::{Instant, Span};
+
+use crate::folder::Folder;
+use crate::ports::Ports;
+
+/// How much of each kind of work is done in one turn, so that a flood of one leaves time for the others.
+const SOCKETS_IN_A_TURN: usize = 512;
+const ORDERS_IN_A_TURN: usize = 4;
+const CHANGES_IN_A_TURN: usize = 32;
+
+/// The orders that may wait for this thread, and the changes that may wait for the disk.
+const WAITING_ORDERS: usize = 64;
+const WAITING_CHORES: usize = 4_096;
+
+/// While several sockets have input at each turn, turns are this far apart. A wake-up costs more than a packet.
+const BEAT: Span = Span::from_millis(1);
+
+/// The thread's share of a core is measured over this long.
+const BUSY_WINDOW: Span = Span::from_secs(1);
+
+/// What the bell is registered with.
+const BELL: u64 = u64::MAX;
+
+/// Work for the media thread. What it returns is done once its changes are saved.
+type Order = Box<dyn FnOnce(&mut Media, Instant) -> Chore + Send>;
+
+/// Work for the thread that has the folder.
+type Chore = Box<dyn FnOnce(&mut Folder) + Send>;
+
+pub(crate) struct Media {
+    pub sidecar: Sidecar,
+    pub ports: Ports,
+    /// The share of a core that this thread has lately used.
+    pub busy: f64,
+    /// How often a party could not be saved.
+    pub unsaved: Arc<AtomicU64>,
+    /// When `busy` was measured, and the thread's CPU time then.
+    measured: (Instant, Duration),
+    chores: mpsc::Sender<Chore>,
+    /// Answers that wait for the changes before them.
+    answers: Vec<Chore>,
+}
+
+/// Reaches the media thread from others.
+#[derive(Clone)]
+pub(crate) struct Handle {
+    orders: mpsc::Sender<Order>,
+    bell: Arc<Bell>,
+}
+
+impl Handle {
+    /// Runs `question` on the media thread, and returns its answer once all that it has changed is saved.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Media, Instant) -> T + Send + 'static,
+    ) -> T {
+        let (reply, answer) = oneshot::channel();
+        let order: Order = Box::new(|media, now| {
+            let outcome = question(media, now);
+            Box::new(|_| drop(reply.send(outcome)))
+        });
+        self.orders.send(order).await.ok();
+        self.bell.ring();
+        answer.await.expect("the media thread runs for as long as the process")
+    }
+
+    /// Returns if the media thread has panicked.
+    pub async fn ended(&self) {
+        self.orders.closed().await;
+    }
+}
+
+/// Restores the parties in `folder`, and starts the threads.
+pub(crate) fn start(settings: Settings, mut folder: Folder) -> Result<Handle, Problem> {
+    let (mut sidecar, mut ports) = (Sidecar::new(settings, secrets::random().0), Ports::new(settings.ips)?);
+    folder.load(|saved| sidecar.restore(now(), saved, &mut ports))?;
+    let bell = Arc::new(Bell::new().map_err(Problem::exhausted)?);
+    let input = EpollEvent::new(EpollFlags::EPOLLIN, BELL);
+    ports.epoll.add(&*bell, input).map_err(|errno| Problem::exhausted(errno.into()))?;
+
+    let (chores, mut waiting) = mpsc::channel::<Chore>(WAITING_CHORES);
+    spawn("folder", move || std::iter::from_fn(|| waiting.blocking_recv()).for_each(|it| it(&mut folder)))?;
+    let (busy, unsaved, answers) = Default::default();
+    let media = Media { sidecar, ports, busy, unsaved, measured: (now(), Duration::ZERO), chores, answers };
+    let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
+    let handle = Handle { orders, bell: bell.clone() };
+    spawn("media", move || media.run(&bell, waiting)).map(|()| handle)
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Problem> {
+    std::thread::Builder::new().name(name.into()).spawn(work).map(drop).map_err(Problem::exhausted)
+}
+
+impl Media {
+    fn run(mut self, bell: &Bell, mut orders: mpsc::Receiver<Order>) {
+        let (mut events, mut inbox) = ([EpollEvent::empty(); SOCKETS_IN_A_TURN], Inbox::default());
+        let mut is_saved = false;
+        loop {
+            let limit = (self.sidecar.deadline() - now()).min(if is_saved { BUSY_WINDOW } else { BEAT });
+            let ready = self.ports.epoll.wait(&mut events, limit.0.div_ceil(1_000) as u16).unwrap_or(0);
+            let began = now();
+            for event in &events[..ready] {
+                match event.data() {
+                    BELL => self.obey(bell, &mut orders),
+                    index => self.read(index as usize, &mut inbox),
+                }
+            }
+            self.sidecar.advance(now(), &mut self.ports);
+            is_saved = self.save();
+            self.measure(began);
+            if (2..SOCKETS_IN_A_TURN).contains(&ready) {
+                std::thread::sleep((began + BEAT - now()).into());
+            }
+        }
+    }
+
+    fn read(&mut self, index: usize, inbox: &mut Inbox) {
+        let Some((socket, port)) = self.ports.get(index) else { return };
+        socket.receive(inbox);
+        let now = now();
+        for (arrived, from, datagram) in inbox.with_arrivals() {
+            self.sidecar.handle_datagram((now, at(arrived)), port, from, datagram, &mut self.ports);
+        }
+    }
+
+    fn obey(&mut self, bell: &Bell, orders: &mut mpsc::Receiver<Order>) {
+        bell.hush();
+        for order in std::iter::from_fn(|| orders.try_recv().ok()).take(ORDERS_IN_A_TURN) {
+            let answer = order(self, now());
+            self.answers.push(answer);
+        }
+        if !orders.is_empty() {
+            bell.ring();
+        }
+    }
+
+    /// Hands some changes to the folder's thread, and after the last of them the answers. Says whether none is left.
+    fn save(&mut self) -> bool {
+        for _ in 0..CHANGES_IN_A_TURN {
+            let Ok(place) = self.chores.try_reserve() else { break };
+            if let Some((slot, saved)) = self.sidecar.poll_change() {
+                let unsaved = self.unsaved.clone();
+                place.send(Box::new(move |folder| {
+                    if let Err(error) = folder.save(slot, saved.as_ref()) {
+                        unsaved.fetch_add(1, Relaxed);
+                        warn!("a party could not be saved, and would be lost in a restart: {error}");
+                    }
+                }));
+            } else if let Some(answer) = self.answers.pop() {
+                place.send(answer);
+            } else {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn measure(&mut self, now: Instant) {
+        let (since, before) = self.measured;
+        if now >= since + BUSY_WINDOW {
+            let used = ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(before, Duration::from);
+            self.busy = (used - before).div_duration_f64((now - since).into());
+            self.measured = (now, used);
+        }
+    }
+}
+
+/// The core's clock counts from the host's boot.
+fn now() -> Instant {
+    at(net::since_boot())
+}
+
+fn at(since_boot: Duration) -> Instant {
+    Instant(0) + since_boot.into()
+}
