@@ -2,6 +2,7 @@ import { Call } from "./call.js";
 import { isForLibrary } from "./credential.js";
 
 export { lateFilter } from "./late.js";
+export { joinServer } from "./server.js";
 export { failOverTurn } from "./turn.js";
 
 /** @typedef {import("./credential.js").Credential} Credential */
