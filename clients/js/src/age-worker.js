@@ -12,7 +12,10 @@ const now = () => Math.floor(performance.timeOrigin + performance.now());
 
 /** @type {number[]} The payload types of Opus, since Firefox does not name a frame's codec. */
 let opus = [];
-onmessage = ({ data }) => (opus = [...new Set([...opus, ...data])]);
+onmessage = ({ data }) => {
+  opus = [...new Set([...opus, ...data.opus])];
+  ages.deadlineMs = data.deadlineMs;
+};
 
 /** @param {Frame} frame @param {"stamp" | "accept"} step */
 function audio(frame, step) {

@@ -1,6 +1,6 @@
 // The age of the other party's audio, which only its receiver can know. See docs/use/pages.md.
 
-const LIFETIME_MS = 400;
+export const USUAL_DEADLINE_MS = 400;
 
 /** The quickest packet of about this long ago had no wait. A queue that stands for longer is for the edges to see. */
 const QUICKEST_MS = 5000;
@@ -43,6 +43,7 @@ class Least {
 }
 
 export class Ages {
+  deadlineMs = USUAL_DEADLINE_MS;
   /**
    * For each source, since a party that joins again may have another clock. The one that was heard last is last.
    * A delay is arrival less stamp, and so includes the difference of the two clocks. The base is half of the quickest round trip.
@@ -82,7 +83,7 @@ export class Ages {
     bases.add(back === UNKNOWN ? Infinity : ((delays.value + back) | 0) / 2, now);
     const base = bases.value === Infinity ? 0 : Math.max(bases.value, 0);
     [this.#heardAt, this.#leastDelay] = [now, delays.value];
-    if (delay - delays.value + base > LIFETIME_MS) return void (this.#lateAt = now);
+    if (delay - delays.value + base > this.deadlineMs) return void (this.#lateAt = now);
     const plain = packet.slice(2, end);
     plain[0] = packet[0] & ~3;
     return plain;

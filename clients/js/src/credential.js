@@ -1,5 +1,6 @@
 // What the app's backend gives a party.
 
+import { USUAL_DEADLINE_MS } from "./age.js";
 import { fromBase64 } from "./seal.js";
 
 /**
@@ -25,7 +26,7 @@ import { fromBase64 } from "./seal.js";
 /**
  * The token's claims. A malformed token has none, and is left for a relay to refuse.
  * @param {Credential} credential
- * @returns {{exp?: number, cell?: number, pages?: boolean, since?: number, edges?: number[]} | undefined}
+ * @returns {{exp?: number, cell?: number, pages?: boolean, since?: number, edges?: number[], deadline_ms?: number} | undefined}
  */
 function claimsOf({ token }) {
   try {
@@ -37,6 +38,9 @@ function claimsOf({ token }) {
 
 /** Whether the token names a cell of the mailbox. @param {Credential} credential */
 export const hasMailbox = (credential) => Number.isInteger(claimsOf(credential)?.cell);
+
+/** The greatest age at which media is played, in ms. @param {Credential} credential */
+export const deadlineOf = (credential) => claimsOf(credential)?.deadline_ms ?? USUAL_DEADLINE_MS;
 
 /** Whether the token has expired by this machine's clock, which may be wrong. @param {Credential} credential */
 export const hasLapsed = (credential) => Date.now() / 1000 >= (claimsOf(credential)?.exp ?? Infinity);

@@ -1,5 +1,7 @@
 // Puts the worker that drops late media between a connection and its codecs.
 
+import { USUAL_DEADLINE_MS } from "./age.js";
+
 /**
  * Gives a filter for `failOverTurn`, once its worker runs. `join` has one of its own.
  * @param {AbortSignal} [signal] Ends the worker, and with it the media of the connections that it filters.
@@ -15,6 +17,8 @@ export async function lateFilter(signal = new AbortController().signal) {
 export class LateFilter {
   /** How many packets of audio and frames of video have been dropped. */
   count = 0;
+  /** Older media is dropped. It must be set before a connection is watched. */
+  deadlineMs = USUAL_DEADLINE_MS;
   /** Fulfilled when the worker runs, or has failed. */
   loaded = Promise.resolve();
   /** @type {Worker | undefined} */
@@ -45,7 +49,8 @@ export class LateFilter {
       const worker = this.#worker;
       if (!worker || peer.signalingState === "closed") return;
       const sdp = [peer.localDescription?.sdp, peer.remoteDescription?.sdp].join("");
-      worker.postMessage([...sdp.matchAll(/^a=rtpmap:(\d+) opus\//gim)].map((match) => Number(match[1])));
+      const opus = [...sdp.matchAll(/^a=rtpmap:(\d+) opus\//gim)].map((match) => Number(match[1]));
+      worker.postMessage({ opus, deadlineMs: this.deadlineMs });
       for (const { sender, receiver } of peer.getTransceivers()) {
         const isAudio = receiver.track.kind === "audio";
         for (const end of isAudio ? [sender, receiver] : [receiver]) {

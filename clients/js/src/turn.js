@@ -1,5 +1,6 @@
 // For apps that use Meshline as a TURN server. See docs/use/turn.md.
 
+import { USUAL_DEADLINE_MS } from "./age.js";
 import { selectedCandidate, watchArrivals } from "./arrivals.js";
 import { LateFilter, lateFilter } from "./late.js";
 import { Spare } from "./spare.js";
@@ -38,6 +39,12 @@ export function serverOf(servers, url = "") {
   return servers.find(({ urls }) => [urls].flat().some((it) => whole(it) === whole(url))) ?? servers[0];
 }
 
+/** The deadline that the user names at these `servers` ask for, in ms. @param {RTCIceServer[]} servers */
+function deadlineOf(servers) {
+  const asked = servers.map(({ username }) => Number(username?.match(/^\d+\+(\d+)/)?.[1] ?? 0));
+  return Math.max(USUAL_DEADLINE_MS, ...asked);
+}
+
 /**
  * Moves a relayed call to the next of its TURN servers when its audio stops. A browser would take seconds to
  * notice, and would then try the dead server first.
@@ -50,7 +57,7 @@ export function serverOf(servers, url = "") {
  * @param {(tracks: MediaStreamTrack[]) => void} [options.play] If both parties give it, they keep a spare connection through
  *   their other servers, and it is called with the tracks to play from now on. Only that is sure to take under a second.
  * @param {LateFilter} [options.late] From `lateFilter`. Without it, one is made if its worker is known to run by now.
- * @returns {LateFilter | undefined} It drops media that comes after 400 ms, if both parties have one, and call this before
+ * @returns {LateFilter | undefined} It drops media that comes after its deadline, if both parties have one, and call this before
  *   any track is added, or in the same task.
  */
 export function failOverTurn(peer, { signal, play, late } = {}) {
@@ -58,8 +65,10 @@ export function failOverTurn(peer, { signal, play, late } = {}) {
   const closed = new AbortController();
   const warn = () => console.error("age-worker.js does not run, so this page can't drop late packets");
   if (workerRuns) late ??= new LateFilter(closed.signal, warn);
-  if (late) late.watch(peer);
-  else warn();
+  if (late) {
+    late.deadlineMs = deadlineOf(peer.getConfiguration().iceServers ?? []);
+    late.watch(peer);
+  } else warn();
   const spare = play && new Spare(peer, play, late);
   watchArrivals(
     () => peer,

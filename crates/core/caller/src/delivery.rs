@@ -1,9 +1,9 @@
-//! Where the receiver drops media that is late (over 400 ms old) or a duplicate, and reassembles large packets.
+//! Where the receiver drops media that is late or a duplicate, and reassembles large packets.
 
 use std::ops::Range;
 
 use wire::replay_window::Seen;
-use wire::{Instant, LIFETIME, Span, Timestamp};
+use wire::{Deadline, Instant, Span, Timestamp};
 
 use crate::seal::{Form, MAX_PLAIN, Opened};
 use crate::sender_clock::{SenderClock, Stamp};
@@ -53,6 +53,7 @@ struct Incomplete {
 /// Decides which arriving media packets are delivered, and counts the rest.
 pub struct Arrivals {
     started: Instant,
+    deadline: Deadline,
     /// The other party's most recently heard incarnation, and what is known of its clock.
     sender: (u64, SenderClock),
     incomplete: Vec<Incomplete>,
@@ -61,8 +62,9 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(now: Instant) -> Self {
-        Self { started: now, sender: Default::default(), incomplete: Vec::new(), late: None }
+    pub fn new(now: Instant, deadline: Deadline) -> Self {
+        let sender = (0, SenderClock::new(deadline));
+        Self { started: now, deadline, sender, incomplete: Vec::new(), late: None }
     }
 
     /// Since when all media has been late, if that has gone on for long.
@@ -93,13 +95,13 @@ impl Arrivals {
             Seen::Never if !self.is_for_us(hops, &packet) => summary.unreadable_dropped += counts,
             Seen::Never => {
                 if self.sender.0 != packet.incarnation {
-                    self.sender = (packet.incarnation, SenderClock::default());
+                    self.sender = (packet.incarnation, SenderClock::new(self.deadline));
                 }
                 let said = self.sender.1.earliest(now, hops, stamp);
                 let sent_at = self.sender.1.in_order(now, stream, packet.sequence, stamp, said) - MARGIN;
                 let payload =
                     if packet.form == Form::Piece { self.join(stream, &packet)? } else { packet.plain };
-                if now - sent_at <= LIFETIME {
+                if now - sent_at <= self.deadline.span() {
                     (summary.received, self.late) = (summary.received + 1, None);
                     return Some((payload, sent_at));
                 }

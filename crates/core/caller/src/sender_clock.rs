@@ -5,7 +5,7 @@
 //! so the best bound so far gives the age of every packet, even one whose hops have large clock errors.
 
 use trunk::ClockFilter;
-use wire::{Instant, LIFETIME, Span, Timestamp};
+use wire::{Deadline, Instant, LIFETIME, Span, Timestamp};
 
 use crate::Stream;
 
@@ -25,16 +25,21 @@ pub fn stamp(time: Instant) -> (Stamp, Instant) {
 /// What is known of the clock of one incarnation of the other party.
 #[derive(Default)]
 pub struct SenderClock {
+    deadline: Deadline,
     offset: ClockFilter,
     /// For audio and for video: the sequence number and stamp of the newest packet that was in time, and when it was sent.
     newest: [Option<(u32, Stamp, Instant)>; 2],
 }
 
 impl SenderClock {
+    pub fn new(deadline: Deadline) -> Self {
+        Self { deadline, ..Self::default() }
+    }
+
     /// The earliest that a packet can have been sent, given what the `hops` say and its `stamp`.
     pub fn earliest(&mut self, now: Instant, hops: Timestamp, stamp: Stamp) -> Instant {
-        // Trunks understate ages of several lifetimes, so such a packet says nothing of the offset.
-        if now - hops.at > LIFETIME * 2 || hops.error >= STAMP_REACH {
+        // Trunks understate ages of over 2 s, so a very old packet says nothing of the offset.
+        if now - hops.at > LIFETIME + self.deadline.span() || hops.error >= STAMP_REACH {
             return hops.earliest();
         }
         let earliest = hops.earliest().0 as i64;
@@ -60,12 +65,12 @@ impl SenderClock {
         let newest = &mut self.newest[stream as usize];
         if let Some((_, later, sent)) = newest.filter(|it| it.0 > sequence) {
             // A packet may have waited at its sender, so the later one's stamp can be up to a lifetime the lower.
-            let slack = LIFETIME.0 / TICK + 1;
+            let slack = self.deadline.span().0 / TICK + 1;
             let ticks =
                 u16::from_be_bytes(later).wrapping_sub(u16::from_be_bytes(stamp)).wrapping_add(slack as u16);
             return said.min(sent + Span(slack * TICK) - Span(u64::from(ticks) * TICK));
         }
-        if now - said <= LIFETIME {
+        if now - said <= self.deadline.span() {
             *newest = Some((sequence, stamp, said));
         }
         said

@@ -229,8 +229,8 @@ impl CallLeg {
         match route {
             Err(Reason::Capacity) if !is_out_of_time && self.try_in_order(cx, stream, back) => {}
             Err(Reason::Capacity) => self.refuse_for_capacity(cx),
-            _ if is_out_of_time => self.refuse(cx, Reason::Unreachable),
-            Err(_) if self.is_too_slow_for_turn(cx, trip) => self.refuse(cx, Reason::Unreachable),
+            _ if is_out_of_time => self.refuse(cx, self.why_no_path(cx, trip)),
+            Err(_) if self.is_too_slow_for_turn(cx, trip) => self.refuse(cx, self.why_no_path(cx, trip)),
             Err(_) => self.requests.not_before = cx.now + NO_PATH_RETRY,
             Ok(route) => self.request_as_new(cx, route, stream, back),
         }
@@ -258,6 +258,12 @@ impl CallLeg {
         let avoiding =
             planner.route(trip, |it, backup_of| backup_of.is_none() && (is_silent(it) || is_full(it, None)));
         avoiding.map(|route| Route { backup: None, ..route }).or_else(|_| planner.route(trip, is_full))
+    }
+
+    fn why_no_path(&self, cx: &Context, trip: Trip) -> Reason {
+        let age = cx.view.planner().age_if_slow(trip).map(|age| age + self.call_deadline().extra());
+        let age_ms = age.map(|age| age.0.div_ceil(1_000).try_into().unwrap_or(u16::MAX));
+        age_ms.map_or(Reason::Unreachable, |age_ms| Reason::Slow { age_ms })
     }
 
     /// Whether a TURN call has a path, but a late one. Its last miles are not measured again while it waits, and its
@@ -304,6 +310,7 @@ impl CallLeg {
             burst_bits: video.key_frame_bits() * 3 / 2,
             denials: self.requests.denials,
         }
+        .within(self.call_deadline())
     }
 
     /// Requests a move of an admitted leg from the route that is `held` to `route`, at the same rate.

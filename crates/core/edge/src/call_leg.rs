@@ -365,6 +365,11 @@ impl CallLeg {
             packets_policed: self.uplink(flows).map_or(0, |uplink| uplink.policed),
             reroutes: self.reroutes,
             moves: self.recorder.history.move_count,
+            deadline: self.pass.deadline,
+            trouble: match self.phase {
+                Phase::Refusing(refusal) | Phase::Refused(refusal) => Some(refusal.reason.to_string()),
+                _ => None,
+            },
         }
     }
 }

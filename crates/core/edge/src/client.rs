@@ -82,7 +82,7 @@ impl ClientSession {
         });
         let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
         parts.out.counters.bad_tokens += u64::from(claims.is_none());
-        let Claims { video_kbps, home, peer_home, cell, exp: expires, .. } = *claims.as_ref()?;
+        let Claims { video_kbps, home, peer_home, cell, exp: expires, deadline, .. } = *claims.as_ref()?;
         let claims = claims?;
         let (leg, user, guessed_home) = (claims.leg(), claims.user(), home);
         let cell = cell.map(|cell| (cell, claims.term()));
@@ -96,25 +96,31 @@ impl ClientSession {
         let is_stray =
             !claims.names(parts.view.me) && !parts.view.directory.is_near(home, leg.call, parts.view.me);
         let video_limit = video_kbps.min(VideoRate::MOST);
-        let pass = Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray };
+        let pass = Pass { leg, video_limit, deadline, homes, guessed_home, cell, expires, user, is_stray };
         let named = (!claims.edges.is_empty()).then(|| super::rekeying::digest(claims.edges.iter().copied()));
         Some(Self { token: Some(TokenDigest::of(token)), named, issuer, ..Self::new(id, pass) })
     }
 
     pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
-        let IceClaims { leg, video_limit, homes, expires, user } = claims;
+        let IceClaims { leg, video_limit, homes, expires, user, deadline } = claims;
         let video_limit = video_limit.min(VideoRate::MOST);
         let (directory, me) = (&parts.view.directory, parts.view.me);
         let is_stray = !directory.is_near(homes[0], leg.call, me)
             && !directory.ice_candidates(homes[0], leg.call).contains(&me);
         let (guessed_home, cell) = (homes[0], None);
-        Self::new(id, Pass { leg, video_limit, homes, guessed_home, cell, expires, user, is_stray })
+        Self::new(id, Pass { leg, video_limit, deadline, homes, guessed_home, cell, expires, user, is_stray })
     }
 
     /// Takes the claims of a WebRTC party's new credential.
-    pub fn renew(&mut self, IceClaims { video_limit, expires, user, .. }: IceClaims) {
-        self.pass = Pass { video_limit: video_limit.min(VideoRate::MOST), expires, user, ..self.pass };
-        self.call_leg.iter_mut().for_each(|it| it.pass.video_limit = self.pass.video_limit);
+    pub fn renew(&mut self, cx: &mut Context, claims: IceClaims) {
+        let IceClaims { video_limit, expires, user, deadline, .. } = claims;
+        let video_limit = video_limit.min(VideoRate::MOST);
+        self.pass = Pass { video_limit, expires, user, deadline, ..self.pass };
+        self.call_leg.iter_mut().for_each(|it| it.pass = Pass { video_limit, deadline, ..it.pass });
+        if let Some(flow) = cx.flows.at_mut(self.id).filter(|flow| flow.deadline != deadline) {
+            flow.deadline = deadline;
+            self.call_leg.iter_mut().for_each(|it| it.contact.changed(cx.now));
+        }
     }
 
     pub fn set_user(&mut self, user: wire::UserId) {

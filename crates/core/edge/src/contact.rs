@@ -5,7 +5,7 @@
 
 use trunk::{Peer, Quality};
 use wire::access::{Reason, Refusal};
-use wire::{Address, Instant, Location, Rate, RelayId, STALL, SiteId, Span, mix};
+use wire::{Address, Deadline, Instant, Location, Rate, RelayId, STALL, SiteId, Span, mix};
 
 use super::phase::Phase;
 use super::{CallLeg, Context};
@@ -244,7 +244,8 @@ impl CallLeg {
         let Contact { peer, version, is_known, .. } = self.contact;
         let (leg, acked_version) = (self.pass.leg, peer.map(|peer| peer.version));
         let has_webrtc_peer = peer.is_some_and(|peer| peer.is_webrtc == Some(true));
-        let is_webrtc = Some(self.is_webrtc(cx)).filter(|&it| it || has_webrtc_peer);
+        let deadline = self.pass.deadline;
+        let is_webrtc = Some(self.is_webrtc(cx)).filter(|&it| it || has_webrtc_peer || !deadline.is_usual());
         LegState {
             leg,
             location: self.location,
@@ -262,7 +263,13 @@ impl CallLeg {
             age_errors_ms: self.age_errors_ms(cx),
             remote_increase: self.rates.remote_increase.or(is_webrtc.map(|_| Default::default())),
             is_webrtc,
+            deadline,
         }
+    }
+
+    /// The shorter of the two parties' deadlines, by which the call is admitted and routed.
+    pub fn call_deadline(&self) -> Deadline {
+        self.contact.peer.map_or(self.pass.deadline, |peer| peer.deadline.min(self.pass.deadline))
     }
 
     /// Whether both parties are WebRTC clients, or neither is. `None` until the other edge has had its say.
@@ -338,7 +345,7 @@ impl CallLeg {
             .or_else(of_trunk)
             .or_else(|| Some([cx.out.embedded.delay(self.id)?; 2]))
             .unwrap_or_default();
-        errors.map(|error| error.min(wire::LIFETIME).0.div_ceil(1_000) as u16).into()
+        errors.map(|error| error.min(Deadline::LONGEST.span()).0.div_ceil(1_000) as u16).into()
     }
 
     /// What both last miles add to the bound on the age of this party's packets. Until the call is admitted, it is that

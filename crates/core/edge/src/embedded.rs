@@ -15,13 +15,13 @@ impl Edge {
     pub fn on_embedded(&mut self, now: Instant, parts: &mut Parts, envelope: Envelope<ToEdge>) {
         let Envelope { worker, leg, message } = envelope;
         match (message, session_of(parts, leg)) {
-            (ToEdge::Join { video_limit, homes, last_mile }, _) => {
+            (ToEdge::Join { video_limit, homes, last_mile, deadline }, _) => {
                 let id = parts.neighbours.endpoint.reserve();
                 parts.out.embedded.join(id, worker, last_mile);
                 self.register(
                     now,
                     parts,
-                    ClientSession::new(id, Pass::trusted(leg, video_limit, homes)),
+                    ClientSession::new(id, Pass::trusted(leg, video_limit, homes, deadline)),
                     Access::Turn,
                 );
                 parts.flows.at_mut(id).into_iter().for_each(|flow| flow.handle = worker.into());

@@ -43,7 +43,8 @@ impl CallLeg {
             Some((site, access)) if far_home != home && site != home => (site, last_mile + access),
             _ => (far_home, last_mile * 2),
         };
-        let trip = Trip { from: home, access, ..self.trip(cx, to) };
+        let trip = Trip { from: home, access, age_error: self.age_error(cx), ..self.trip(cx, to) };
+        let trip = trip.within(self.call_deadline());
         let mut others: Vec<_> = self.other_sites(&cx.view.directory).collect();
         others.retain(|&site| site == to || cx.view.signal_paths().cost_to(site).is_some());
         for site in chosen {

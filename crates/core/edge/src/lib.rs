@@ -154,11 +154,11 @@ impl Edge {
     }
 
     fn register(&mut self, now: Instant, parts: &mut Parts, client: ClientSession, access: Access) {
-        let (id, leg) = (client.id, client.pass.leg);
+        let (id, leg, deadline) = (client.id, client.pass.leg, client.pass.deadline);
         if let Some(earlier) = id.place_in(&mut self.clients).replace(client) {
             earlier.depart(&mut Context::new(now, parts, &mut self.edge_state), Ending::Vanished);
         }
-        parts.flows.insert(id, leg, access);
+        parts.flows.insert(id, leg, access, deadline);
     }
 
     /// A caller has proved its address and keys, so packets may be sent to it. Any earlier session

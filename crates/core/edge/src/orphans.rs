@@ -64,6 +64,7 @@ fn log_if_orphaned(cx: &mut Context, forgotten: Instant, claims: IceClaims, lead
             edge: directory.relay_name(lead.edge),
             written_by: Some(directory.relay_name(me)),
             gone_ms: as_ms(cx.now - forgotten + FORGOTTEN),
+            deadline: claims.deadline,
             ..Stretch::of_history(claims.leg, lead.epoch, &ticket.history, end, directory)
         })));
     })

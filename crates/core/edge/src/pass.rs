@@ -1,6 +1,6 @@
 //! What an edge keeps of a caller's token.
 
-use wire::{CellId, Leg, Party, SiteId, Term, UserId, VideoRate};
+use wire::{CellId, Deadline, Leg, Party, SiteId, Term, UserId, VideoRate};
 
 use super::Context;
 
@@ -10,6 +10,7 @@ pub(super) struct Pass {
     pub leg: Leg,
     /// The most video that may be reserved for it.
     pub video_limit: VideoRate,
+    pub deadline: Deadline,
     /// The party's home, which it may have corrected by measuring, and the other party's as the token guesses it.
     pub homes: [SiteId; 2],
     /// The party's home as both tokens guess it. The other party's edge knows no better.
@@ -24,10 +25,11 @@ pub(super) struct Pass {
 
 impl Pass {
     /// For a party that the relay's own process vouches for, and that has no token.
-    pub fn trusted(leg: Leg, video_limit: VideoRate, homes: [SiteId; 2]) -> Self {
+    pub fn trusted(leg: Leg, video_limit: VideoRate, homes: [SiteId; 2], deadline: Deadline) -> Self {
         Self {
             leg,
             video_limit,
+            deadline,
             homes,
             guessed_home: homes[0],
             cell: None,

@@ -227,6 +227,7 @@ impl CallLeg {
             may_be_far_failover,
             is_far_silent: far_idle.is_none_or(|it| it >= SILENT),
             expires: self.pass.expires,
+            deadline: self.pass.deadline,
             carried,
             at_party: recorder.at_party.map(|it| wire::reception::Reception { final_silence_ms: 0, ..it }),
             ..Stretch::of_history(self.pass.leg, self.epoch, &recorder.history, end, directory)

@@ -24,7 +24,7 @@ impl Edge {
 
     pub fn on_webrtc_renewal(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims) {
         if let Some(id) = session_of(parts, claims.leg) {
-            self.with(now, parts, id, |client, _| client.renew(claims));
+            self.with(now, parts, id, |client, cx| client.renew(cx, claims));
         }
     }
 

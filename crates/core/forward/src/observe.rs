@@ -5,7 +5,7 @@ use std::fmt;
 use routing::LinkStatus;
 use serde::{Deserialize, Serialize};
 use wire::access::Refusal;
-use wire::{CallId, CellId, Leg, Party, RelayId, SiteId, VideoRate, mail};
+use wire::{CallId, CellId, Deadline, Leg, Party, RelayId, SiteId, VideoRate, mail};
 
 use record::Stretch;
 
@@ -86,6 +86,12 @@ pub struct CallStatus {
     /// Changes of edge or path since its admission.
     #[serde(default)]
     pub moves: u32,
+    /// The greatest age at which the party is given a packet.
+    #[serde(default, rename = "deadline_ms")]
+    pub deadline: Deadline,
+    /// Why the party is refused, or is not being served.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trouble: Option<String>,
 }
 
 /// One direction of a link, by the link state.

@@ -75,8 +75,8 @@ impl Agent {
         self.sessions.note_check(slot, from);
         self.review_newcomer(slot, from);
         let evicted = self.with(Some(slot), |session, shared| {
-            (session.claims, session.key, session.signer, session.is_expired) =
-                (claims, key, signer, is_expired);
+            session.set_claims(claims);
+            (session.key, session.signer, session.is_expired) = (key, signer, is_expired);
             session.on_check((now, arrived), shared, from, check, bytes)
         });
         evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));

@@ -2,8 +2,8 @@
 
 use rtp::age::Overtaking;
 use rtp::{Classifier, RecentPackets};
-use wire::Instant;
 use wire::prefetch::Pass;
+use wire::{Deadline, Instant};
 
 use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
@@ -17,14 +17,13 @@ pub struct Downlink {
     pub joiner: rtp::pieces::Joiner,
 }
 
-impl Default for Downlink {
-    fn default() -> Self {
-        let (recent, lent, resequencer, overtaking, joiner) = Default::default();
+impl Downlink {
+    pub fn new(deadline: Deadline) -> Self {
+        let (resequencer, overtaking, joiner) = Default::default();
+        let [recent, lent] = [deadline.span(); 2].map(RecentPackets::new);
         Self { recent, lent, resequencer, classifier: Classifier::of_webrtc(), overtaking, joiner }
     }
-}
 
-impl Downlink {
     /// Whether it holds no packet, and remembers none of which a copy could still be in time.
     pub fn is_idle(&self, now: Instant) -> bool {
         self.resequencer.deadline() == Instant::NEVER && self.recent.is_idle(now) && self.lent.is_idle(now)

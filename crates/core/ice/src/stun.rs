@@ -158,7 +158,7 @@ impl<'a> Check<'a> {
 
     /// The response that makes the party give up this candidate at once.
     pub fn refuse(&self, reason: Option<Reason>, key: &Key) -> Vec<u8> {
-        let phrase = reason.map(|it| format!("{it:?}").to_lowercase()).unwrap_or_default();
+        let phrase = reason.map(|it| it.to_string()).unwrap_or_default();
         self.reject(ErrorCode::FORBIDDEN, &phrase, key)
     }
 

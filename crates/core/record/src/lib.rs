@@ -14,8 +14,8 @@ mod merge;
 mod stretch;
 
 use serde::{Deserialize, Serialize};
-use wire::Party;
 use wire::reception::Reception;
+use wire::{Deadline, Party};
 
 pub use self::blame::Blame;
 pub use self::ending::Ending;
@@ -39,6 +39,9 @@ pub struct CallRecord {
     pub is_hit: bool,
     /// What made it unusable, if it was. If both directions were, the overlay's fault is named first.
     pub blame: Option<Blame>,
+    /// The longer of its parties' deadlines.
+    #[serde(default, rename = "deadline_ms", skip_serializing_if = "Deadline::is_usual")]
+    pub deadline: Deadline,
     /// Both parties, or one if there is no stretch of the other.
     pub parties: Vec<PartyRecord>,
 }

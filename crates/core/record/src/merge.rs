@@ -59,6 +59,7 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
         is_complete: finals().count() == 2,
         is_hit: legs.iter().zip(&parties).any(|(leg, party)| leg.is_hit || was_silenced(leg, party)),
         blame: parties.iter().filter_map(|party| party.blame).min(),
+        deadline: stretches.iter().map(|it| it.deadline).max().unwrap_or_default(),
         parties,
     }
 }

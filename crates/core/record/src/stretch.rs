@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use wire::access::Epoch;
 use wire::reception::Reception;
-use wire::{Directory, Leg, Party};
+use wire::{Deadline, Directory, Leg, Party};
 
 use super::{CallRecord, Cause, Placement};
 use crate::Ending;
@@ -54,6 +54,9 @@ pub struct Stretch {
     /// When the party's credential expires, in seconds since 1970. It tells one credential from the next.
     #[serde(default)]
     pub expires: u64,
+    /// The party's deadline. Packets count as slow from 100 ms before it.
+    #[serde(default, rename = "deadline_ms", skip_serializing_if = "Deadline::is_usual")]
+    pub deadline: Deadline,
     /// One of its edges has failed.
     pub has_lost_edge: bool,
     /// Its first edge and path, and its latest few.
@@ -122,6 +125,7 @@ impl Stretch {
             may_be_far_failover: false,
             is_far_silent: false,
             expires: 0,
+            deadline: Deadline::USUAL,
             has_lost_edge: history.has_lost_edge,
             placements,
             moves: history.move_count,

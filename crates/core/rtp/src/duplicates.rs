@@ -58,6 +58,11 @@ impl RecentPackets {
         Self { memory, turned: Instant(0), periods: Default::default() }
     }
 
+    /// Makes its `memory` at least so long.
+    pub fn lengthen(&mut self, memory: Span) {
+        self.memory = self.memory.max(memory);
+    }
+
     /// Whether a packet with the very same bytes is remembered.
     pub fn contains(&self, packet: &[u8]) -> bool {
         let header = Header::of(packet);

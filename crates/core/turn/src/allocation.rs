@@ -30,6 +30,10 @@ const CHANNEL_REST: Span = Span::from_secs(300);
 /// useless a day after it expires.
 const LONGEST_LIFETIME: Span = Span::from_secs(24 * 3_600);
 
+/// The longest RTT that a nonce makes count for a client of ICE, whose last mile is measured again during its call.
+/// A longer deadline adds its extra time.
+const LONGEST_LAST_MILE: Span = Span::from_millis(100);
+
 /// A longer RTT of a nonce may include a retransmission.
 const DOUBTFUL: Span = Span::from_millis(200);
 
@@ -116,9 +120,16 @@ impl Allocation {
         ((self.expires - now).0 / Span::from_secs(1).0) as u32
     }
 
+    /// Notes the `round_trip` of the nonce in the request that made it.
+    pub fn time_first(&mut self, round_trip: Span) {
+        self.by_nonce = round_trip;
+        self.last_mile = round_trip.min(LONGEST_LAST_MILE + self.login.deadline.extra());
+    }
+
     /// Notes a request whose nonce was issued this `round_trip` ago, to the millisecond.
     pub fn time(&mut self, now: Instant, round_trip: Span) {
         self.by_nonce = self.by_nonce.min(round_trip);
+        self.last_mile = self.last_mile.min(round_trip.max(LONGEST_LAST_MILE));
         self.is_timed_again |= round_trip <= now - self.made_at + Span::from_millis(1);
     }
 
@@ -147,6 +158,7 @@ impl Allocation {
             made_at: self.made_at,
             last_mile: self.last_mile,
             by_nonce: self.by_nonce,
+            deadline: self.login.deadline,
         }
     }
 

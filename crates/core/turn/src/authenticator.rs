@@ -2,7 +2,8 @@
 //!
 //! Credentials are coturn's time-limited ones: the user name is `EXPIRY` or `EXPIRY:NAME`, with the expiry
 //! in seconds since 1970, and the password is made from it by [`password`]. Any relay could make one, so
-//! a dot and an issuer's signature may follow the expiry.
+//! a dot and an issuer's signature may follow the expiry. Before that, a plus sign and a number of ms ask for a
+//! longer deadline.
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
@@ -11,7 +12,7 @@ use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
 use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
-use wire::{Bucket, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
+use wire::{Bucket, Deadline, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
 use crate::Settings;
 use crate::message::{Answer, Code, Question, required};
@@ -46,6 +47,7 @@ pub struct Login {
     pub realm: String,
     /// An issuer had signed its name when it made an allocation.
     pub is_signed: bool,
+    pub deadline: Deadline,
 }
 
 impl Login {
@@ -133,11 +135,9 @@ impl Authenticator {
         if let Some(held) = held.filter(|held| held.username == username && is_signed_by(&held.key)) {
             return Ok(held.clone());
         }
-        let expiry = username.split([':', '.']).next().and_then(|digits| digits.parse::<u64>().ok());
+        let (expiry, deadline) = terms_of(username).ok_or(Denial::BadCredential)?;
         let realm = realm.realm();
-        if expiry.is_none_or(|expiry| expiry < unix_time)
-            || ![self.realm.as_str(), self.realm_of(held)].contains(&realm)
-        {
+        if expiry < unix_time || ![self.realm.as_str(), self.realm_of(held)].contains(&realm) {
             return Err(Denial::BadCredential);
         }
         let mut keys = self.shared_secrets.iter().map(|secret| {
@@ -145,7 +145,7 @@ impl Authenticator {
                 .make_key(IntegrityAlgorithm::Sha1)
         });
         let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
-        Some(Login { username: username.into(), key, realm: realm.into(), is_signed: false })
+        Some(Login { username: username.into(), key, realm: realm.into(), is_signed: false, deadline })
             .filter(|it| !self.is_denied(it))
             .ok_or(Denial::BadCredential)
     }
@@ -177,6 +177,15 @@ impl Authenticator {
     /// The nonce for `from`. Only a client that receives there can know it, so it proves the source address.
     fn nonce(&self, period: u64, from: SocketAddr) -> String {
         BASE64_URL_SAFE_NO_PAD.encode(&self.nonce_secret.derive(&wire::encode(&(period, from))).0[..12])
+    }
+}
+
+/// The expiry and the deadline with which a user name begins.
+fn terms_of(username: &str) -> Option<(u64, Deadline)> {
+    let head = username.split([':', '.']).next()?;
+    match head.split_once('+') {
+        Some((expiry, deadline)) => expiry.parse().ok().zip(deadline.parse().ok()),
+        None => Some((head.parse().ok()?, Deadline::USUAL)),
     }
 }
 

@@ -114,6 +114,11 @@ impl Question {
         self.answer(MessageClass::Error).with(&error)
     }
 
+    /// A failure with a reason `phrase` of its own.
+    pub fn explained(self, code: Code, phrase: &str) -> Answer {
+        self.answer(MessageClass::Error).with(&ErrorCode::new(code, phrase).expect("the code is in range"))
+    }
+
     fn answer(self, class: MessageClass) -> Answer {
         let kind = MessageType::from_class_method(class, self.method);
         let message = Message::builder(kind, self.transaction, MessageWriteVec::new());

@@ -6,7 +6,7 @@ use rand::Rng;
 use stun_types::message::Message;
 use turn_types::attribute::Data;
 use turn_types::channel::ChannelData;
-use wire::{IP_UDP_OVERHEAD, Instant, MAX_AGE, Rate, embedded};
+use wire::{IP_UDP_OVERHEAD, Instant, Rate, embedded};
 
 use crate::direct::BURST;
 use crate::message::{self, MAX_PAYLOAD};
@@ -159,7 +159,9 @@ impl Server {
         let Some(last_mile) = self.overlay.answering(port, peer) else {
             return !allocation.presence.is_absent();
         };
-        let is_due = allocation.presence.is_challenge_due(now, allocation.by_nonce.min(MAX_AGE));
+        let is_due = allocation
+            .presence
+            .is_challenge_due(now, allocation.by_nonce.min(allocation.login.deadline.max_age()));
         let is_absent = allocation.presence.is_absent();
         if is_due {
             let payload = &last_mile.challenge(now);
@@ -184,7 +186,8 @@ impl Server {
             self.counters.unpermitted += 1;
             return;
         };
-        let (client, expires) = (allocation.client, sent_at + MAX_AGE - allocation.last_mile);
+        let (client, expires) =
+            (allocation.client, sent_at + allocation.login.deadline.max_age() - allocation.last_mile);
         self.counters.delivered += 1;
         if let Some(channel) = allocation.channel_of(now, peer) {
             let (head, padding) =

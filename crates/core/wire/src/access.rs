@@ -9,6 +9,7 @@ use std::net::{Ipv6Addr, SocketAddr};
 use serde::{Deserialize, Serialize};
 
 use crate::reception::Packed;
+pub use crate::refusal::{Reason, Refusal};
 use crate::{BaseRtt, EdgeHint, PublicKey, RelayId, SiteId, Span, VideoRate, mail};
 
 /// What a caller's hello carries: its token and, if that names the wrong home, a zero byte and the right one.
@@ -327,31 +328,6 @@ pub const FAR_FALLBACK_SITE: Span = Span::from_millis(190);
 
 /// How long a [`Down::Failing`] is valid. It is repeated at half this interval while the failure lasts.
 pub const FAILING_FOR: Span = Span::from_secs(1);
-
-/// Why a call was not admitted, and when it is worth trying again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Refusal {
-    /// Why.
-    pub reason: Reason,
-    /// When.
-    pub retry_after: Span,
-}
-
-/// The reasons for a [`Refusal`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Reason {
-    /// There is no capacity for the call and its backup.
-    Capacity,
-    /// No working path joins the two parties in time.
-    Unreachable,
-    /// By this edge's clock the token has expired.
-    Expired,
-    /// The operator has shut out the call, or this user. It ends a call that was admitted, too.
-    Denied,
-    /// One party is a stock WebRTC client and the other uses the library. Neither could read the other's media.
-    Incompatible,
-}
 
 /// A caller's count of its own changes of edge or standby.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,8 +4,8 @@ use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CallId, Claims, Directory, EdgeHint, IceClaims, IceCredential, IceKey, Party, PublicKey, Secret, SiteId,
-    VideoRate,
+    CallId, Claims, Deadline, Directory, EdgeHint, IceClaims, IceCredential, IceKey, Party, PublicKey,
+    Secret, SiteId, VideoRate,
 };
 
 /// All that one party needs to join one call. It is kept as JSON.
@@ -92,11 +92,20 @@ impl Issuer {
     ///
     /// Without this a call is for the library, and can be sure of its mail for only a day after `since`.
     pub fn first(&self, credential: Credential, pages: bool) -> Credential {
-        let Ok(claims) = Claims::peek(&credential.token) else { return credential };
-        Credential {
-            token: self.sign(&Claims { first_exp: Some(claims.exp), pages, ..claims }),
-            ..credential
+        self.amend(credential, |claims| Claims { first_exp: Some(claims.exp), pages, ..claims })
+    }
+
+    /// Gives a `deadline` to a `credential` that was just minted, and has no `ice` part yet.
+    pub fn with_deadline(&self, credential: Credential, deadline: Deadline) -> Credential {
+        if deadline.is_usual() {
+            return credential;
         }
+        self.amend(credential, |claims| Claims { deadline, ..claims })
+    }
+
+    fn amend(&self, credential: Credential, change: impl FnOnce(Claims) -> Claims) -> Credential {
+        let Ok(claims) = Claims::peek(&credential.token) else { return credential };
+        Credential { token: self.sign(&change(claims)), ..credential }
     }
 
     /// The credentials of parties A and B.
@@ -136,6 +145,7 @@ impl Issuer {
                 first_exp: None,
                 pages: false,
                 one_file: cell.is_some_and(|cell| directory.one_file.contains(&cell)),
+                deadline: Deadline::USUAL,
             };
             let edges =
                 directory.edges_for(home, id).filter_map(|edge| EdgeHint::new(directory, edge, id)).collect();
@@ -190,6 +200,7 @@ mod tests {
             first_exp: None,
             pages: false,
             one_file: false,
+            deadline: Deadline::LONGEST,
         };
         let token = ours.sign(&claims);
         let verify = |token: &str| Claims::verify(token.as_bytes(), &[ours.public_key()], Some("ours"));

@@ -2,7 +2,7 @@
 //! its TURN server do. They trust each other and share a clock, and no signal is lost, so they need no trunk.
 
 use crate::access::Up;
-use crate::{Instant, Kind, Leg, SiteId, Span, VideoRate};
+use crate::{Deadline, Instant, Kind, Leg, SiteId, Span, VideoRate};
 
 /// A message to or from one embedded party.
 #[derive(Clone, Debug)]
@@ -26,6 +26,8 @@ pub enum ToEdge {
         homes: [SiteId; 2],
         /// The RTT to the client that it stands for.
         last_mile: Span,
+        /// That client's.
+        deadline: Deadline,
     },
     /// As from the caller library.
     Signal(Up),

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 
-use crate::{CallId, Claims, EdgeHint, Leg, Party, PublicKey, Secret, SiteId, UserId, VideoRate};
+use crate::{CallId, Claims, Deadline, EdgeHint, Leg, Party, PublicKey, Secret, SiteId, UserId, VideoRate};
 
 /// What a party puts in the other's description, in place of the other's own ICE parameters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,14 +35,19 @@ pub struct IceClaims {
     pub expires: u64,
     /// The user, by whom the operator can deny it.
     pub user: Option<UserId>,
+    /// The greatest age at which it is sent a packet.
+    pub deadline: Deadline,
 }
 
 impl IceClaims {
     /// The characters of a ufrag that hold the claims.
     pub const LENGTH: usize = 32;
 
-    /// The same in version 2, which adds a zero byte and the user.
-    const LENGTH_WITH_USER: usize = 44;
+    /// The characters that versions 2 and 4 add: a zero byte and the user.
+    const USER: usize = 12;
+
+    /// The characters that versions 3 and 4 add after those: a zero byte and the deadline.
+    const DEADLINE: usize = 4;
 
     /// The characters of the signature that may follow: two bytes of the issuer's key, and 64 of Ed25519. Any more are
     /// ignored, so that a page can restart ICE alone.
@@ -75,13 +80,16 @@ impl IceClaims {
 
     /// The ufrag for these claims, without a signature.
     pub fn ufrag(&self) -> String {
-        let Self { leg, homes, video_limit, expires, user } = *self;
-        let fields: [&[u8]; 5] = [
-            &[1 + u8::from(user.is_some()), leg.party as u8, homes[0].0, homes[1].0],
+        let Self { leg, homes, video_limit, expires, user, deadline } = *self;
+        let deadline = (!deadline.is_usual()).then(|| deadline.millis().to_be_bytes());
+        let version = 1 + u8::from(user.is_some()) + 2 * u8::from(deadline.is_some());
+        let fields: [&[u8]; 6] = [
+            &[version, leg.party as u8, homes[0].0, homes[1].0],
             &video_limit.0.to_be_bytes(),
             &leg.call.0.to_be_bytes(),
             &expires.to_be_bytes(),
             &user.map(|user| [&[0][..], &user.0.to_be_bytes()].concat()).unwrap_or_default(),
+            &deadline.map(|[high, low]| vec![0, high, low]).unwrap_or_default(),
         ];
         BASE64_STANDARD_NO_PAD.encode(fields.concat())
     }
@@ -91,10 +99,22 @@ impl IceClaims {
         let decode = |part| BASE64_STANDARD_NO_PAD.decode(ufrag.get(part)?).ok();
         let bytes = decode(0..Self::LENGTH)?;
         let (&[version, party, home, peer_home], rest) = bytes.split_first_chunk()?;
+        let mut end = Self::LENGTH;
+        let mut added = |length| {
+            end += length;
+            decode(end - length..end)?.strip_prefix(&[0]).map(<[u8]>::to_vec)
+        };
         let user = match version {
-            1 => None,
-            2 => Some(*decode(Self::LENGTH..Self::LENGTH_WITH_USER)?.strip_prefix(&[0])?.first_chunk()?),
+            1 | 3 => None,
+            2 | 4 => Some(*added(Self::USER)?.first_chunk()?),
             _ => return None,
+        };
+        let deadline = match version {
+            1 | 2 => Deadline::USUAL,
+            _ => {
+                let millis = u16::from_be_bytes(*added(Self::DEADLINE)?.first_chunk()?);
+                Deadline::try_from(u64::from(millis)).ok().filter(|it| !it.is_usual())?
+            }
         };
         let (&video, rest) = rest.split_first_chunk()?;
         let (&call, rest) = rest.split_first_chunk()?;
@@ -105,6 +125,7 @@ impl IceClaims {
             video_limit: VideoRate(u32::from_be_bytes(video)),
             expires: u64::from_be_bytes(*rest.first_chunk()?),
             user: user.map(|it| UserId(u64::from_be_bytes(it))),
+            deadline,
         })
     }
 }
@@ -118,6 +139,7 @@ impl From<&Claims> for IceClaims {
             video_limit: claims.video_kbps,
             expires: claims.exp,
             user: claims.user(),
+            deadline: claims.deadline,
         }
     }
 }
@@ -171,6 +193,7 @@ mod tests {
             video_limit: VideoRate::USUAL,
             expires: 1 << 33,
             user: None,
+            deadline: Deadline::USUAL,
         };
         let IceCredential { ufrag, pwd, .. } = IceKey(Secret([7; 32])).mint(&claims, &[]);
 
@@ -183,5 +206,9 @@ mod tests {
         let named = IceClaims { user: Some(UserId(u64::MAX - 7)), ..claims };
         assert_eq!(IceClaims::parse(&format!("{}2", named.ufrag())), Some(named));
         assert_eq!(IceClaims::parse(&named.ufrag()[..IceClaims::LENGTH]), None);
+
+        for claims in [claims, named].map(|it| IceClaims { deadline: Deadline::LONGEST, ..it }) {
+            assert_eq!(IceClaims::parse(&format!("{}2", claims.ufrag())), Some(claims));
+        }
     }
 }

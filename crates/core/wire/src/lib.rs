@@ -6,6 +6,7 @@ mod bucket;
 mod channel;
 mod credential;
 mod datagram;
+mod deadline;
 mod denied;
 mod directory;
 mod drained;
@@ -25,6 +26,7 @@ mod packet;
 mod path;
 pub mod prefetch;
 pub mod reception;
+mod refusal;
 pub mod replay_window;
 mod shared;
 mod timers;
@@ -39,6 +41,7 @@ pub use bucket::{Bucket, SharedBucket};
 pub use channel::Channel;
 pub use credential::{Credential, Invitation, Issuer};
 pub use datagram::{BASE_DATAGRAM, IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PAYLOAD, MAX_SEALED, Purpose};
+pub use deadline::{BadDeadline, Deadline};
 pub use denied::{Denied, UserId};
 pub use directory::{Cell, Directory, EDGES_AT_HOME, EdgeHint, Member, Numbering, Renewal, Site};
 pub use drained::Drained;
@@ -60,7 +63,7 @@ pub use traffic::TrafficClass;
 pub use units::{Instant, Rate, Span, WallClock};
 pub use video::{FrameDropper, VideoRate};
 
-/// No media packet is delivered later than this after it was sent.
+/// No media packet is delivered later than this after it was sent, unless its receiver has a longer [`Deadline`].
 pub const LIFETIME: Span = Span::from_millis(400);
 
 /// How long a silence must last before it is treated as a failure. Stalls on a noisy machine reach 150 ms, of which

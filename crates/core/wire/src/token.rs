@@ -4,7 +4,7 @@ use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use serde::{Deserialize, Serialize};
 
 use crate::mail::{Request, Validity};
-use crate::{CallId, CellId, Leg, Party, PublicKey, RelayId, SiteId, UserId, VideoRate};
+use crate::{CallId, CellId, Deadline, Leg, Party, PublicKey, RelayId, SiteId, UserId, VideoRate};
 
 /// The longest token, so that a caller's hello with its cookie fits [`crate::BASE_DATAGRAM`]. A hello is never
 /// fragmented, since an edge would have to buffer fragments for anyone. This leaves about 500 bytes for a call's name.
@@ -53,6 +53,9 @@ pub struct Claims {
     /// Its cell is one file. Only receipts acknowledge, so the parties need not wait for the mailbox.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_file: bool,
+    /// The greatest age at which the holder is given a packet. A call is admitted by the shorter of its two.
+    #[serde(default, rename = "deadline_ms", skip_serializing_if = "Deadline::is_usual")]
+    pub deadline: Deadline,
 }
 
 impl Claims {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use daemon::secrets;
 #[cfg(feature = "test-rigs")]
 use scenario::Scenario;
-use wire::{Credential, VideoRate};
+use wire::{Credential, Deadline, VideoRate};
 
 use crate::outcome::Failure;
 
@@ -52,6 +52,9 @@ pub struct NewCall {
     /// The parties are web pages that use `clients/js`, and not the library
     #[arg(long)]
     pub pages: bool,
+    /// The greatest age at which a packet is delivered, up to 1500. A geostationary last mile needs 800
+    #[arg(long = "deadline-ms", value_name = "MS", default_value = "400")]
+    pub deadline: Deadline,
     /// Where to write party A's credential
     a: PathBuf,
     /// Where to write party B's

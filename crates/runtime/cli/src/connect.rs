@@ -355,7 +355,11 @@ fn describe(event: Event, call: &Call) -> Option<Value> {
         Event::Admitted(placement) => placed("admitted", placement),
         Event::Route(placement) => placed("route", placement),
         Event::Refused(refusal) => {
-            json!({"event": "refused", "reason": refusal.reason, "retry_after_ms": refusal.retry_after.0 / 1_000})
+            let (reason, retry_after_ms) = (refusal.reason, refusal.retry_after.0 / 1_000);
+            let mut line =
+                json!({"event": "refused", "reason": reason.name(), "retry_after_ms": retry_after_ms});
+            reason.age_ms().into_iter().for_each(|age_ms| line["age_ms"] = age_ms.into());
+            line
         }
         Event::Rate(allowed) => {
             json!({"event": "rate", "video_kbps": allowed.video, "reason": allowed.reason})

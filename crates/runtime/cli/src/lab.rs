@@ -152,9 +152,13 @@ impl Args {
                 Err(lab::tether(lab, Command::new(program).args(arguments)))?
             }
             Self::Fault { dir, fault } => println!("{}", Remote::at(&dir).fault(&fault)?),
-            Self::Call { dir, call } => {
-                call.write(&Remote::at(&dir).call(&call.from, &call.to, call.video(), call.pages)?)?
-            }
+            Self::Call { dir, call } => call.write(&Remote::at(&dir).call(
+                &call.from,
+                &call.to,
+                call.video(),
+                call.deadline,
+                call.pages,
+            )?)?,
         }
         Ok(Exit::OK)
     }

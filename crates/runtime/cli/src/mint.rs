@@ -55,6 +55,7 @@ impl Args {
         };
         let users = [0, 1].map(|party| self.users.get(party).map(String::as_str));
         let credentials = issuer.mint_for(&listing.directory, &invitation, users);
+        let credentials = credentials.map(|it| issuer.with_deadline(it, self.new_call.deadline));
         let mut credentials = credentials.map(|credential| issuer.first(credential, self.new_call.pages));
         if credentials.iter().any(|credential| credential.token.len() > wire::MAX_TOKEN) {
             return Err(Problem::new(

@@ -105,6 +105,10 @@ fn print_leg(leg: &CallStatus) {
     println!("party {:?} of call {}: {}, {:.0} s at this edge", leg.party, leg.call, leg.stage, leg.seconds);
     println!("  edge {}, standby {}, far edge {}", leg.edge, or_none(&leg.standby), or_none(&leg.far_edge));
     println!("  access: {:.1} ms round trip, {:.1}% loss", leg.access_rtt_ms, leg.access_loss * 100.0);
+    if !leg.deadline.is_usual() {
+        println!("  deadline: {} ms", leg.deadline.millis());
+    }
+    leg.trouble.iter().for_each(|trouble| println!("  trouble: {trouble}"));
     if leg.stage == "admitted" {
         print_path("primary", Some(&leg.path));
         print_path("backup", leg.backup.as_deref());

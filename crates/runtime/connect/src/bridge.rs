@@ -101,11 +101,12 @@ impl Bridge {
         }
         let Intake { buffer, readings } = &mut *self.intake.lock().expect("nothing panics here");
         let before = std::mem::replace(readings, Readings::now());
+        let max_age = call.deadline().max_age().into();
         let mut carry_one = |(ports, socket): &&(Ports, mio::net::UdpSocket)| {
             let Ok((len, came)) = socket.try_io(|| arrival::receive(socket, buffer, before)) else {
                 return false;
             };
-            if let Some(came) = came.filter(|came| came.elapsed() <= wire::MAX_AGE.into()) {
+            if let Some(came) = came.filter(|came| came.elapsed() <= max_age) {
                 // This fails only once the call is over, when the packet is of no use.
                 call.send_media_made_at(came, ports.stream, &buffer[..len]).ok();
             } else {

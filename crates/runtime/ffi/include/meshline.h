@@ -113,7 +113,7 @@ typedef struct MeshlinePacket {
   const uint8_t *data;
   // Its length.
   size_t len;
-  // How long ago it was sent, in microseconds: under 400 ms.
+  // How long ago it was sent, in microseconds: under its deadline.
   uint32_t age_us;
 } MeshlinePacket;
 
@@ -186,7 +186,7 @@ enum MeshlineStatus meshline_send_media(const struct MeshlineCall *call,
                                         const uint8_t *data,
                                         size_t len);
 
-// Sends a media packet that was made `age_us` microseconds ago, which counts against its 400 ms.
+// Sends a media packet that was made `age_us` microseconds ago, which counts against its deadline.
 // Packets of video that were made together are one frame, and are dropped together if it does not fit.
 //
 // # Safety

@@ -101,7 +101,7 @@ pub unsafe extern "C" fn meshline_send_media(
     unsafe { meshline_send_media_aged(call, stream, data, len, 0) }
 }
 
-/// Sends a media packet that was made `age_us` microseconds ago, which counts against its 400 ms.
+/// Sends a media packet that was made `age_us` microseconds ago, which counts against its deadline.
 /// Packets of video that were made together are one frame, and are dropped together if it does not fit.
 ///
 /// # Safety

@@ -80,7 +80,7 @@ pub struct Packet {
     pub data: *const u8,
     /// Its length.
     pub len: usize,
-    /// How long ago it was sent, in microseconds: under 400 ms.
+    /// How long ago it was sent, in microseconds: under its deadline.
     pub age_us: u32,
 }
 
@@ -149,9 +149,7 @@ impl Lent {
         let (kind, number, text) = match event {
             sdk::Event::Admitted(placement) => (EventKind::Admitted, 0, describe(placement)),
             sdk::Event::Route(placement) => (EventKind::Route, 0, describe(placement)),
-            sdk::Event::Refused(it) => {
-                (EventKind::Refused, it.retry_after.0 / 1_000, format!("{:?}", it.reason).to_lowercase())
-            }
+            sdk::Event::Refused(it) => (EventKind::Refused, it.retry_after.0 / 1_000, it.reason.to_string()),
             sdk::Event::Rate(it) => {
                 (EventKind::Rate, it.video.0.into(), format!("{:?}", it.reason).to_lowercase())
             }

@@ -49,7 +49,10 @@ fn parse(json: &str, name: String) -> Result<Credential, Error> {
         serde_json::from_str(json).map_err(|error| wrong(error.line(), error.to_string()))?;
     // Edges drop a bad token silently, so this is the only place where the error can be explained.
     let (key, what) = match Claims::peek(&credential.token) {
-        Err(_) => ("\"token\"", "the token is not a JWT with Meshline's claims"),
+        Err(_) => (
+            "\"token\"",
+            "the token is not a JWT with Meshline's claims, or `deadline_ms` is not 400 to 1500",
+        ),
         Ok(claims) if (&claims.call, claims.party) != (&credential.call, credential.party) => {
             ("\"token\"", "the token is for another call or party")
         }

@@ -1,13 +1,8 @@
 //! The media packets and events that a call delivers to the app.
 
-use std::time::{Duration, Instant};
-
-use wire::Span;
+use std::time::Instant;
 
 use crate::{AllowedVideo, ControlError, Interruption, Placement, Refusal, Stream, Summary, VideoRate};
-
-/// The oldest that a packet may be when it is delivered. The last 4 ms of its lifetime are for the app to be scheduled.
-pub const HANDED_OVER_WITHIN: Span = Span(wire::LIFETIME.0 - Span::from_millis(4).0);
 
 /// A media packet from the other party.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,12 +13,13 @@ pub struct Packet {
     pub payload: Vec<u8>,
     /// The earliest that it can have been sent, by this machine's clock.
     pub sent: Instant,
+    pub(crate) due: Instant,
 }
 
 impl Packet {
     /// The packet's deadline. It is delivered by then, or not at all.
     pub fn due(&self) -> Instant {
-        self.sent + Duration::from(HANDED_OVER_WITHIN)
+        self.due
     }
 }
 

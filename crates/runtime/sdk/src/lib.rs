@@ -35,4 +35,4 @@ pub use caller::{
 pub use error::{Error, parse_credential, read_credential};
 pub use event::{Event, Packet};
 pub use wire::access::{AllowedVideo, Bottleneck, Reason, Refusal};
-pub use wire::{Credential, Span, VideoRate};
+pub use wire::{Credential, Deadline, Span, VideoRate};

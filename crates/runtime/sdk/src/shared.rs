@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use caller::Caller;
 
 use crate::clock::uptime;
-use crate::event::HANDED_OVER_WITHIN;
 use crate::{EndReason, Event, Packet, Stream};
 
 /// The caller's state machine, and its output that the app has not taken yet.
@@ -51,7 +50,8 @@ impl Inner {
 
     /// Drops the packets at the front that can no longer be handed over in time.
     fn expire_media(&mut self, now: wire::Instant) {
-        while self.media.pop_front_if(|(sent_at, ..)| now - *sent_at > HANDED_OVER_WITHIN).is_some() {
+        let max_age = self.caller.media_deadline().max_age();
+        while self.media.pop_front_if(|(sent_at, ..)| now - *sent_at > max_age).is_some() {
             self.caller.count_as_late();
         }
     }
@@ -106,7 +106,10 @@ impl Shared {
         let (apps_now, now) = (Instant::now(), self.now());
         inner.expire_media(now);
         let (sent_at, stream, payload) = inner.media.pop_front()?;
-        Some(Packet { stream, payload, sent: apps_now - Duration::from(now - sent_at) })
+        let sent = apps_now - Duration::from(now - sent_at);
+        // The last 4 ms before the deadline are for the app to be scheduled.
+        let due = sent + Duration::from(inner.caller.media_deadline().max_age());
+        Some(Packet { stream, payload, sent, due })
     }
 
     /// Gives the state machine some input, and has the network thread act on it.

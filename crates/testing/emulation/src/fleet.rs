@@ -115,6 +115,7 @@ impl Fleet {
     pub fn mint_for(&self, call: &Call, valid: [u64; 2]) -> [Credential; 2] {
         let credentials = self.mint(&call.name(), call.video, call.guessed_homes, valid);
         credentials.map(|it| {
+            let it = self.issuer.with_deadline(it, call.deadline);
             if call.client == Client::Webrtc { it.with_ice(&self.ice_key(), &self.issuer) } else { it }
         })
     }

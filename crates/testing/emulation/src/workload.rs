@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use scenario::{Client, Group, Scenario, World};
-use wire::{CallId, Instant, SiteId, Span, VideoRate};
+use wire::{CallId, Deadline, Instant, SiteId, Span, VideoRate};
 
 use crate::{Dice, Use};
 
@@ -30,6 +30,8 @@ pub struct Call {
     pub homes: [SiteId; 2],
     /// Where their credentials say that they are.
     pub guessed_homes: [SiteId; 2],
+    /// What they ask for.
+    pub deadline: Deadline,
     /// When both parties join.
     pub join: Instant,
     /// How long after that they hang up. Without a length it lasts to the end.
@@ -132,6 +134,7 @@ impl Workload {
             video,
             video_from: group.video_from.filter(|_| video.is_some()),
             homes,
+            deadline: group.deadline,
             guessed_homes: [0, 1].map(|party| group.guessed_homes[party].unwrap_or(homes[party])),
             join,
             length: group.mean_length.map(|mean| dice.wait(mean)),

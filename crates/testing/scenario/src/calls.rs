@@ -1,7 +1,7 @@
 //! Groups of calls.
 
 use serde::{Deserialize, Serialize};
-use wire::{SiteId, Span, VideoRate};
+use wire::{Deadline, SiteId, Span, VideoRate};
 
 use crate::error::{Key, Mistake};
 use crate::{Client, ProfileId, World, file};
@@ -39,6 +39,9 @@ pub struct Group {
     pub video_from: Option<Span>,
     /// Whether its apps go on sending at their full rate, whatever they are told.
     pub ignores_rate: bool,
+    /// What its tokens ask for.
+    #[serde(default)]
+    pub deadline: Deadline,
 }
 
 /// Where a call's second party is.
@@ -114,6 +117,7 @@ impl Group {
             ],
             client: file.client.unwrap_or_default(),
             video_rate: video_rate(file.video_mbps, &key.at("video_mbps"))?,
+            deadline: file.deadline_ms.unwrap_or_default(),
             ignores_rate: file.ignores_rate.unwrap_or(false),
             video_from: file.video_from_s.map(|n| key.at("video_from_s").seconds(n)).transpose()?,
         })

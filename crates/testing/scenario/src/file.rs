@@ -123,6 +123,7 @@ pub struct Calls {
     pub video_mbps: Option<f64>,
     pub video_from_s: Option<f64>,
     pub ignores_rate: Option<bool>,
+    pub deadline_ms: Option<wire::Deadline>,
     pub access: Option<String>,
     pub far_access: Option<String>,
     pub guessed_from: Option<String>,

@@ -22,7 +22,7 @@ use trunk::{AccessId, Endpoint, Health, Payload, Peer};
 use wire::access::{Down, Greeting, Isolation, Reason, STAY_AWAY_FOR, Up, Voucher};
 use wire::prefetch::Pass;
 use wire::reception::Meter;
-use wire::{BaseRtt, Credential, Instant, Kind, Span, TrafficClass, mail};
+use wire::{BaseRtt, Credential, Deadline, Instant, Kind, Span, TrafficClass, mail};
 
 pub use self::admission::{AdmissionState, RETRY_AFTER};
 use self::dialling::Need;
@@ -57,6 +57,8 @@ pub struct Attachment {
     pub admission: AdmissionState,
     /// Measures the other party's media. `Attach` reports it.
     pub meter: Meter,
+    /// The token's.
+    pub media_deadline: Deadline,
     pub nearest_site: NearestSite,
     /// The encoded [`Greeting`] for its hellos.
     greeting: Vec<u8>,
@@ -114,6 +116,7 @@ impl Attachment {
             nearest_site: NearestSite::new(now, &credential.edges, admission.epoch.incarnation),
             admission,
             meter: Meter::default(),
+            media_deadline: Deadline::USUAL,
             greeting: credential.token.clone().into_bytes(),
             voucher: None,
             candidates: Edge::all(&credential.edges),
@@ -399,7 +402,7 @@ impl Attachment {
     fn send_to(&mut self, now: Instant, index: usize, sent_at: Instant, kind: Kind, body: &[u8]) {
         let payload = Payload {
             sent_at: sent_at.into(),
-            deadline: sent_at + USEFUL_FOR,
+            deadline: sent_at + USEFUL_FOR + self.media_deadline.extra(),
             class: kind.class(),
             flow: 0,
             content: trunk::Content::of(kind),

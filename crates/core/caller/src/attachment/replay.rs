@@ -4,7 +4,7 @@
 //! ahead of the other callers' `Attach`. So only what ends the gap goes at once, and older video follows.
 
 use trunk::Payloads;
-use wire::{Instant, Kind, LIFETIME, Span};
+use wire::{Instant, Kind, Span};
 
 use super::Attachment;
 
@@ -39,7 +39,7 @@ impl Attachment {
                 let held =
                     self.held_video.get_or_insert_with(|| HeldVideo { due, payloads: Payloads::default() });
                 held.payloads.push(sent_at, body);
-            } else if !kind.is_media() || now + to_edge / 2 < sent_at.at + LIFETIME {
+            } else if !kind.is_media() || now + to_edge / 2 < sent_at.at + self.media_deadline.span() {
                 self.send(now, sent_at.at, kind, body);
             }
         }

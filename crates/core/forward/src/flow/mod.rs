@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use trunk::AccessId;
 use wire::prefetch::Pass;
 use wire::reception::{Meter, Sample};
-use wire::{Instant, Kind, Leg, TrafficClass};
+use wire::{Deadline, Instant, Kind, Leg, TrafficClass};
 
 pub use self::duplicates::Repeats;
 pub use self::plan::{Copies, Entitlement, Grade, MediaPlan, Plan, StartupCopies};
@@ -60,6 +60,7 @@ pub struct Flow {
     pub leg: Leg,
     pub id: AccessId,
     pub access: Access,
+    pub deadline: Deadline,
     /// Where the party is found without a lookup: its slot in the ICE agent, or the TURN server's worker.
     pub handle: u32,
     /// When the last packet for the party came, and how many have.
@@ -99,7 +100,11 @@ impl Flow {
         let Packet { header, sent_at, body, .. } = packet;
         (self.last_packet, self.packets) = (now, self.packets + 1);
         if let Some(down) = &mut self.meter {
-            let sample = self.access.sample(header.kind, sent_at.at, body);
+            let made = self.deadline.sending_time(*sent_at);
+            // A stock client's packets are dated only by their bound.
+            let sent_at = if self.access == Access::Trunk { sent_at.at } else { made };
+            let sample = self.access.sample(header.kind, made, body);
+            let sample = sample.map(|sample| self.deadline.for_meter(Sample { sent_at, ..sample }));
             let is_new = sample.is_some_and(|sample| down.meter.note(now, sample));
             let is_rerouted = header.class == TrafficClass::AudioProtection || header.detours > 0;
             down.is_rerouted |= is_new && header.kind == Kind::Audio && is_rerouted;
@@ -135,11 +140,12 @@ pub struct Flows {
 
 impl Flows {
     /// Adds the flow of a new session. It gets no packets until it is [opened](Self::open).
-    pub fn insert(&mut self, id: AccessId, leg: Leg, access: Access) {
+    pub fn insert(&mut self, id: AccessId, leg: Leg, access: Access, deadline: Deadline) {
         *id.place_in(&mut self.slots) = Some(Box::new(Flow {
             id,
             leg,
             access,
+            deadline,
             handle: 0,
             policer: Policer::default(),
             uplink: None,

@@ -51,7 +51,7 @@ impl Flow {
     ) -> Option<Marked> {
         let &FromParty { kind, sent_at, body, .. } = packet;
         match (self.access.sample(kind, sent_at.at, body), &mut self.uplink.as_mut()?.meter) {
-            (Some(sample), meter) if is_on_time => _ = meter.note(now, sample),
+            (Some(sample), meter) if is_on_time => _ = meter.note(now, self.deadline.for_meter(sample)),
             (Some(_), meter) => meter.skip(),
             (None, _) => {}
         }

@@ -3,7 +3,7 @@
 use routing::Stream;
 use serde::{Deserialize, Serialize};
 use wire::access::{AllowedVideo, Epoch, Refusal};
-use wire::{Leg, Location, Route, Span, VideoRate};
+use wire::{Deadline, Leg, Location, Route, Span, VideoRate};
 
 /// One party's location and call state, sent by its edge to the other party's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,10 +36,12 @@ pub struct LegState {
     /// be left out only if the next is too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub remote_increase: Option<RemoteIncrease>,
-    /// Whether the party is a stock WebRTC client. It is said only once either party is known to be one, and never by a
-    /// relay of an earlier version.
+    /// Whether the party is a stock WebRTC client. It is said only once either party is known to be one, or if the next
+    /// field is there, and never by a relay of an earlier version.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub is_webrtc: Option<bool>,
+    #[serde(default, skip_serializing_if = "Deadline::is_usual")]
+    pub deadline: Deadline,
 }
 
 /// A version that is further behind another is taken to be from another session, whose count began elsewhere.
@@ -125,6 +127,7 @@ mod tests {
             age_errors_ms: (0, 0),
             remote_increase: None,
             is_webrtc: None,
+            deadline: Deadline::USUAL,
         }
     }
 

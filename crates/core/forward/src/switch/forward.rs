@@ -315,7 +315,8 @@ impl Switch<'_> {
             self.out.counters.repeats += 1;
             return Fate::Sent;
         };
-        let deadline = if header.kind.is_media() { sent_at.at + LIFETIME } else { now + SIGNAL_PATIENCE };
+        let deadline =
+            if header.kind.is_media() { flow.deadline.expiry(sent_at) } else { now + SIGNAL_PATIENCE };
         let (id, head) = (flow.id, &[header.kind as u8]);
         let payload = Payload {
             sent_at,

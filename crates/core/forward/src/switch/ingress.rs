@@ -35,6 +35,7 @@ impl Switch<'_> {
             return Some(Punt::Detached);
         }
         let Marked { header, backup, hedge } = flow.admit_up(now, packet, is_on_time, self.view, counters)?;
+        let sent_at = flow.deadline.at_ingress(now, sent_at);
         self.out.census.saw(&header, true, None);
         let mut send = |header| self.forward(now, Packet { header, sent_at, body, via: self.view.me });
         let copy =

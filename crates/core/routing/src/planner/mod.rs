@@ -7,7 +7,7 @@ mod primary_and_backup;
 mod review;
 mod trees;
 
-use wire::{CallId, MAX_AGE, Path, SiteId, Span};
+use wire::{CallId, Deadline, MAX_AGE, Path, SiteId, Span};
 
 use self::cost::{TRANSIT, flap_penalty, hash_jitter};
 pub use self::drains::may_leave_drained;
@@ -48,6 +48,14 @@ pub struct Trip {
     pub denials: u8,
 }
 
+impl Trip {
+    /// This trip for a call with a longer `deadline`. Its last miles count for that much less, and its path as ever.
+    pub fn within(self, deadline: Deadline) -> Self {
+        let extra = deadline.extra();
+        Self { access: self.access - extra, age_error: self.age_error - (extra - self.access), ..self }
+    }
+}
+
 /// Computes paths from the link-state database and the routing policy.
 #[derive(Clone, Copy)]
 pub struct Planner<'a> {
@@ -73,6 +81,12 @@ impl Planner<'_> {
             .filter(|path| self.is_heard(trip, path))
             .or_else(|| quickest().filter(|path| self.delay(trip, path) + access <= MAX_AGE))
             .filter(|path| trip.admitted || self.is_heard(trip, path))
+    }
+
+    /// The age that a new call's packets would be counted as, if only its last miles make them too old.
+    pub fn age_if_slow(&self, trip: Trip) -> Option<Span> {
+        let path = self.quickest(trip, |_, _| true).filter(|path| self.delay(trip, path) <= HEARD)?;
+        (!self.is_heard(trip, &path)).then(|| self.age_bound(trip, &path))
     }
 
     /// The latency of `path`. A new call is admitted for both directions at once, so it counts the slower.

@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 use wire::access::Down;
 use wire::embedded::{self, Batch, ToEdge};
 use wire::prefetch::Pass;
-use wire::{Instant, Leg, SiteId, Span};
+use wire::{Deadline, Instant, Leg, SiteId, Span};
 
 use self::hello::Hellos;
 use self::last_mile::LastMile;
@@ -53,6 +53,7 @@ pub struct Near {
     pub last_mile: Span,
     /// What counts instead for admission, and if that client answers no challenge.
     pub by_nonce: Span,
+    pub deadline: Deadline,
 }
 
 /// An allocation anywhere in the fleet.
@@ -75,6 +76,10 @@ pub enum Verdict {
     Admitted,
     Pending,
     Refused,
+    /// Refused as [`wire::access::Reason::Slow`].
+    Slow {
+        age_ms: u16,
+    },
 }
 
 /// An event from a pair, for the allocation at its port.

@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use relay::{ForPage, PageRoute, PageStatus};
 use serde::{Deserialize, Serialize};
-use wire::access::{Reason, Ticket, Voucher};
+use wire::access::{Ticket, Voucher};
 use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Record, Rejection, Reply};
 use wire::{EdgeHint, RelayId};
 
@@ -135,8 +135,10 @@ impl Summary {
 
 #[derive(Serialize)]
 pub(super) struct Refusal {
-    reason: Reason,
+    reason: &'static str,
     retry_after_ms: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    age_ms: Option<u16>,
 }
 
 impl Down {
@@ -146,8 +148,11 @@ impl Down {
         Proofs { joined, admitted }: Proofs,
         new_edges: Vec<EdgeHint>,
     ) -> Self {
-        let refusal = refusal
-            .map(|it| Refusal { reason: it.reason, retry_after_ms: it.retry_after.as_millis_f64() as u64 });
+        let refusal = refusal.map(|it| Refusal {
+            reason: it.reason.name(),
+            retry_after_ms: it.retry_after.as_millis_f64() as u64,
+            age_ms: it.reason.age_ms(),
+        });
         let joined = joined.map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.0));
         let admitted = admitted.map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.0));
         Self::Status {

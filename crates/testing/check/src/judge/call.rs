@@ -8,7 +8,7 @@ use super::last_miles::LastMiles;
 use super::queues::Place;
 use super::story::{PARTIES, Story};
 use super::stream::{AUDIBLE_GAP, Findings, Gap, SLOW, Terms, Trace};
-use super::time::{MS, Period, Periods, Time, millis, seconds, time};
+use super::time::{LIFETIME, MS, Period, Periods, Time, millis, seconds, time};
 use crate::{Case, Stream};
 
 /// A queue is taken to be on a call's way if a path through it is within this of the best, whatever the
@@ -48,15 +48,15 @@ impl<'a> Examination<'a> {
             .lifetime
             .map_or(Period::default(), |lifetime| Period { start: lifetime.start.max(followed), ..lifetime });
         let left_out = offline.iter().chain(no_path.iter()).collect();
-        let mut terms =
-            Terms::new(lifetime, setting.paths.best(story.call.homes) + last_miles.extra_delay, &left_out);
+        let best = setting.paths.best(story.call.homes) + last_miles.extra_delay;
+        let mut terms = Terms::new(lifetime, best, LIFETIME + last_miles.extra_time, &left_out);
         terms.first_detour = setting.paths.detour_at(story.call.homes, lifetime.start);
         let packets = PARTIES.map(|party| head.dossier.packets(party));
         let group = &setting.scenario.groups[story.call.group];
         let asks_by_sending = group.client == scenario::Client::Webrtc && group.video_from.is_some();
         let flow = |(sender, stream): (Party, Stream)| {
             let of = |party: Party| &packets[party as usize][stream as usize];
-            let mut trace = Trace::new(of(sender), of(sender.other()));
+            let mut trace = Trace::new(of(sender), of(sender.other()), last_miles.extra_time);
             trace.excuse_late(|number| story.held(sender, stream, number));
             if stream == Stream::Video {
                 let excused = |now| last_miles.excused_share(sender, now, story.call.video);
@@ -89,6 +89,11 @@ impl<'a> Examination<'a> {
     /// Whether the call was usable: as a whole, or judging only the gaps in a fault's window.
     pub fn is_usable(&self, window: Option<Period>) -> bool {
         self.story.dropped().is_none() && self.flows.iter().all(|flow| flow.findings.is_usable(window))
+    }
+
+    /// The delay from which one of its packets is slow.
+    pub fn slow(&self) -> Time {
+        SLOW + self.last_miles.extra_time
     }
 
     /// Whether its audio alone was usable, over the whole call.
@@ -136,7 +141,7 @@ impl<'a> Examination<'a> {
     /// in which such queues were overfilled.
     pub fn spoiled_by_overfilling(&self) -> Option<Place> {
         let is_by_chance = || self.lost_only_on_last_miles() || self.has_only_one_resent_packet();
-        if self.is_usable(None) || self.terms.best >= SLOW || is_by_chance() {
+        if self.is_usable(None) || self.terms.best >= self.slow() || is_by_chance() {
             return None;
         }
         let suspects = self.setting.overfilled.iter().filter(|(place, periods)| {
@@ -158,7 +163,7 @@ impl<'a> Examination<'a> {
         let is_smooth = |it: &Findings| it.longest_gap(None).is_none_or(|gap| gap.len() < AUDIBLE_GAP);
         a != b
             && world.link(a, b).loss > 0.0
-            && self.terms.best * 2 >= SLOW
+            && self.terms.best * 2 >= self.slow()
             && findings().map(|it| it.slow).sum::<usize>() == 1
             && findings().all(|it| is_smooth(it) && !it.lost_too_many())
     }
@@ -200,7 +205,9 @@ impl<'a> Examination<'a> {
                 let [first, last] = [0, findings.lost.len() - 1].map(|index| seconds(findings.lost[index]));
                 format!("lost {} of {}, from {first} to {last}", findings.lost.len(), findings.owed)
             }),
-            findings.too_slow().then(|| format!("{} of {} took 300 ms", findings.slow, findings.delivered)),
+            findings
+                .too_slow()
+                .then(|| format!("{} of {} took {} ms", findings.slow, findings.delivered, self.slow() / MS)),
         ];
         let name = |site| scenario.world.name(site).to_owned();
         let route = |party: Party, when| self.story.sides[party as usize].route_at(when);

@@ -89,7 +89,7 @@ fn quickest_packets(record_index: &RecordIndex) -> BTreeMap<[usize; 2], Time> {
         let (a, b) = a.zip(b).filter(|(a, b)| a != b)?;
         let [at_a, at_b] = PARTIES.map(|party| dossier.packets(party));
         let quickest = |sender: &[_; 2], receiver: &[_; 2]| {
-            let trace = Trace::new(&sender[Stream::Audio as usize], &receiver[Stream::Audio as usize]);
+            let trace = Trace::new(&sender[Stream::Audio as usize], &receiver[Stream::Audio as usize], 0);
             trace.fates.iter().filter_map(|fate| fate.delay).min()
         };
         Some([([a, b], quickest(&at_a, &at_b)), ([b, a], quickest(&at_b, &at_a))])

@@ -6,8 +6,8 @@ use super::call::{Examination, Flow};
 use super::paths::Paths;
 use super::queues::{Queue, window};
 use super::story::PARTIES;
-use super::stream::{AUDIBLE_GAP, SLOW};
-use super::time::{LIFETIME, MS, Period, SECOND, Time, seconds, time};
+use super::stream::AUDIBLE_GAP;
+use super::time::{MS, Period, SECOND, Time, seconds, time};
 use crate::WINDOW;
 
 /// The time that the chart covers, at one character for each window, from a little before the trouble.
@@ -15,7 +15,7 @@ const SHOWN: Time = 10 * SECOND;
 const BEFORE: Time = 2 * SECOND;
 
 pub const LEGEND: &str = "One character is 100 ms.
-Streams, by when packets were sent: . all came, s some took 300 ms, 1-9 so many were lost, # all were,
+Streams, by when packets were sent: . all came, s some were slow, 1-9 so many were lost, # all were,
 w all came but the sender had been told to send less.
 Queues: 0-9 tenths of the capacity in use, F full, X dropping.
 ";
@@ -36,8 +36,10 @@ impl CloseUp<'_> {
         let gap =
             flows().filter_map(|flow| flow.findings.longest_gap(None)).find(|gap| gap.len() >= AUDIBLE_GAP);
         let fates = flows().flat_map(|flow| &flow.trace.fates);
-        let mut harmed: Vec<_> =
-            fates.filter(|fate| fate.delay.is_none_or(|delay| delay >= SLOW)).map(|fate| fate.sent).collect();
+        let mut harmed: Vec<_> = fates
+            .filter(|fate| fate.delay.is_none_or(|delay| delay >= self.call.slow()))
+            .map(|fate| fate.sent)
+            .collect();
         harmed.sort_unstable();
         let withheld = || flows().find_map(|flow| flow.findings.lost.first().copied());
         let middle = harmed.get(harmed.len() / 2).copied().or_else(withheld);
@@ -82,7 +84,7 @@ impl Display for CloseUp<'_> {
             (start / SECOND..(start + SHOWN) / SECOND).map(|s| format!("|{s:<9}")).collect(),
         )?;
         for flow in self.call.flows.iter().filter(|flow| !flow.trace.fates.is_empty()) {
-            let marks = windows().map(|index| stream_mark(flow, window(index))).collect();
+            let marks = windows().map(|index| stream_mark(flow, window(index), self.call.slow())).collect();
             line(format!("{:?}'s {}", flow.sender, format!("{:?}", flow.stream).to_lowercase()), marks)?;
         }
         for queue in self.queues.iter().filter(|queue| self.call.might_cross(queue.place.sites())) {
@@ -95,11 +97,11 @@ impl Display for CloseUp<'_> {
     }
 }
 
-fn stream_mark(flow: &Flow, period: Period) -> char {
+fn stream_mark(flow: &Flow, period: Period, slow: Time) -> char {
     let fates = || flow.trace.fates.iter().filter(|fate| period.contains(fate.sent));
-    match (fates().count(), fates().filter(|fate| fate.delay.is_none_or(|delay| delay > LIFETIME)).count()) {
+    match (fates().count(), fates().filter(|fate| fate.in_time().is_none()).count()) {
         (0, _) => ' ',
-        (_, 0) if fates().any(|fate| fate.delay >= Some(SLOW)) => 's',
+        (_, 0) if fates().any(|fate| fate.delay >= Some(slow)) => 's',
         (_, 0) if flow.trace.withheld.iter().any(|&(at, _)| period.contains(at)) => 'w',
         (_, 0) => '.',
         (sent, lost) if lost == sent => '#',

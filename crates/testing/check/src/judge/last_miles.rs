@@ -4,7 +4,7 @@ use scenario::{Bandwidth, Profile, Scenario};
 use wire::{IP_UDP_OVERHEAD, MAX_DATAGRAM, Party, Rate, Span, VideoRate};
 
 use super::story::{PARTIES, Story};
-use super::time::{Period, SECOND, Time, time};
+use super::time::{LIFETIME, MS, Period, SECOND, Time, time};
 
 /// Video may be withheld above this share of the narrowest last mile, from the scenario format...
 const USABLE_SHARE: f64 = 0.7;
@@ -30,6 +30,8 @@ pub struct LastMiles<'a> {
     /// How much longer than `access_ms` both are together, before any fault.
     pub extra_delay: Time,
     plain_delay: Time,
+    /// How much longer than usual the call's deadline is. That time is for its last miles.
+    pub extra_time: Time,
     joined: Time,
 }
 
@@ -52,7 +54,8 @@ impl<'a> LastMiles<'a> {
         });
         let plain_delay = 2 * time(world.access);
         let extra_delay = usual.map(|id| time(world.profile(id).delay)).iter().sum::<Time>() - plain_delay;
-        Self { spells, extra_delay, plain_delay, joined: story.joined() }
+        let extra_time = Time::from(scenario.groups[story.call.group].deadline.millis()) * MS - LIFETIME;
+        Self { spells, extra_delay, plain_delay, extra_time, joined: story.joined() }
     }
 
     pub fn spells(&self) -> impl Iterator<Item = Spell<'a>> + '_ {
@@ -70,11 +73,12 @@ impl<'a> LastMiles<'a> {
         })
     }
 
-    /// Periods that cover all time, each with how much longer than `access_ms` both were together.
+    /// Periods that cover all time, each with how much longer than `access_ms` both were together, beyond the extra time.
     pub fn extra_delays(&self) -> impl Iterator<Item = (Period, Time)> + '_ {
         let pairs = self.spells[0].iter().flat_map(|a| self.spells[1].iter().map(move |b| (a, b)));
         pairs.map(|(a, b)| {
-            (a.period.within(b.period), time(a.profile.delay + b.profile.delay) - self.plain_delay)
+            let counted = (time(a.profile.delay + b.profile.delay) - self.extra_time).max(0);
+            (a.period.within(b.period), counted - self.plain_delay)
         })
     }
 

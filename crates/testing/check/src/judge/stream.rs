@@ -27,12 +27,23 @@ pub struct Fate {
     pub size: u16,
     /// Its delay, until its first delivery.
     pub delay: Option<Time>,
+    /// That was after the call's deadline.
+    is_late: bool,
+}
+
+impl Fate {
+    /// Its delay, if it was delivered in time.
+    pub fn in_time(&self) -> Option<Time> {
+        self.delay.filter(|_| !self.is_late)
+    }
 }
 
 /// What the sender sent, matched with what the receiver got.
 #[derive(Default)]
 pub struct Trace {
     pub fates: Vec<Fate>,
+    /// How much longer than [`LIFETIME`] the call's deadline is. [`SLOW`] is as much longer.
+    extra_time: Time,
     /// When the sender made a frame smaller because it was told a lower rate, and by how many bytes.
     pub withheld: Vec<(Time, u32)>,
     /// The part of that which counts as lost.
@@ -70,6 +81,8 @@ pub struct Terms {
     pub best: Time,
     /// What the failures in force added to it as the call began.
     pub first_detour: Time,
+    /// How long a packet may be in flight.
+    deadline: Time,
     /// Packets sent in these periods are not counted: those left out, and the flight time before each.
     unfair_to_send: Periods,
     /// Silence in these is not counted: those left out, and the best path's delay after each.
@@ -77,14 +90,17 @@ pub struct Terms {
 }
 
 impl Terms {
-    pub fn new(lifetime: Period, best: Time, left_out: &Periods) -> Self {
-        let (unfair_to_send, unfair_to_expect) = (left_out.widened(LIFETIME, 0), left_out.widened(0, best));
-        Self { lifetime, best, first_detour: 0, unfair_to_send, unfair_to_expect }
+    pub fn new(lifetime: Period, best: Time, deadline: Time, left_out: &Periods) -> Self {
+        let (unfair_to_send, unfair_to_expect) = (left_out.widened(deadline, 0), left_out.widened(0, best));
+        Self { lifetime, best, first_detour: 0, deadline, unfair_to_send, unfair_to_expect }
     }
 
     /// The same, with other time left out.
     pub fn leaving_out(&self, left_out: &Periods) -> Self {
-        Self { first_detour: self.first_detour, ..Self::new(self.lifetime, self.best, left_out) }
+        Self {
+            first_detour: self.first_detour,
+            ..Self::new(self.lifetime, self.best, self.deadline, left_out)
+        }
     }
 
     pub fn counts(&self, fate: &Fate) -> bool {
@@ -115,22 +131,28 @@ pub struct Findings {
     pub lost: Vec<Time>,
     pub delivered: usize,
     pub slow: usize,
+    deadline: Time,
 }
 
 impl Trace {
-    pub fn new(sender: &Packets, receiver: &Packets) -> Self {
-        let fates = sender.sent.iter().map(|&(sent, size)| Fate { sent, size, delay: None }).collect();
-        let mut trace = Self { fates, ..Self::default() };
+    pub fn new(sender: &Packets, receiver: &Packets, extra_time: Time) -> Self {
+        let fates = sender
+            .sent
+            .iter()
+            .map(|&(sent, size)| Fate { sent, size, delay: None, is_late: false })
+            .collect();
+        let mut trace = Self { fates, extra_time, ..Self::default() };
         for &(now, number) in &receiver.received {
             let Some(fate) = trace.fates.get_mut(number as usize) else {
                 trace.unsent += 1;
                 continue;
             };
             let (delay, is_repeat) = (now - fate.sent, fate.delay.is_some());
-            fate.delay.get_or_insert(delay);
+            let deadline = LIFETIME + extra_time;
+            fate.is_late = *fate.delay.get_or_insert(delay) > deadline;
             trace.duplicates += u64::from(is_repeat);
-            trace.late += u64::from(delay > LIFETIME);
-            if !is_repeat && delay <= LIFETIME {
+            trace.late += u64::from(delay > deadline);
+            if !is_repeat && delay <= deadline {
                 trace.deliveries.push(now);
             }
         }
@@ -158,8 +180,9 @@ impl Trace {
 
     /// Counts as merely lost each late packet that would have been in time but for how long it was `held`.
     pub fn excuse_late(&mut self, held: impl Fn(u32) -> Time) {
+        let deadline = LIFETIME + self.extra_time;
         for (number, fate) in (0..).zip(&mut self.fates) {
-            if fate.delay.take_if(|delay| *delay > LIFETIME && *delay - held(number) <= LIFETIME).is_some() {
+            if fate.delay.take_if(|delay| *delay > deadline && *delay - held(number) <= deadline).is_some() {
                 self.late -= 1;
             }
         }
@@ -190,20 +213,21 @@ impl Trace {
         self.judge_with(terms, SLOW)
     }
 
-    /// With another delay from which a packet counts as `slow`.
+    /// With another delay from which a packet counts as `slow` under the usual deadline.
     pub fn judge_with(&self, terms: &Terms, slow: Time) -> Findings {
         let mut findings = Findings {
             gaps: self.gaps(&self.deliveries, terms),
             owed: self.forgiven,
             delivered: self.forgiven,
+            deadline: terms.deadline,
             ..Findings::default()
         };
         for fate in self.fates.iter().filter(|fate| terms.lifetime.contains(fate.sent) && terms.counts(fate))
         {
-            let in_time = fate.delay.filter(|&delay| delay <= LIFETIME);
+            let in_time = fate.in_time();
             findings.delivered += usize::from(in_time.is_some());
-            findings.slow += usize::from(in_time.is_some_and(|delay| delay >= slow));
-            if fate.sent < terms.lifetime.end - LIFETIME {
+            findings.slow += usize::from(in_time.is_some_and(|delay| delay >= slow + self.extra_time));
+            if fate.sent < terms.lifetime.end - terms.deadline {
                 findings.owed += 1;
                 findings.lost.extend(in_time.is_none().then_some(fate.sent));
             }
@@ -218,8 +242,9 @@ impl Trace {
 
     /// When each packet's worth of withheld bytes began. They are summed over the stream, and rounded up.
     pub fn withheld_packets(&self, terms: &Terms) -> impl Iterator<Item = Time> {
-        let is_owed =
-            |at| terms.lifetime.contains(at) && terms.counts_at(at) && at < terms.lifetime.end - LIFETIME;
+        let is_owed = |at| {
+            terms.lifetime.contains(at) && terms.counts_at(at) && at < terms.lifetime.end - terms.deadline
+        };
         let mut sum = 0_u64;
         self.unexcused.iter().filter(move |&&(at, _)| is_owed(at)).flat_map(move |&(at, bytes)| {
             let before = sum.div_ceil(FULL_PACKET);
@@ -233,7 +258,7 @@ impl Trace {
         let (size, mut flowing, mut taken) = (FLOW_PACKETS.min(self.fates.len()).max(1), Vec::new(), 0);
         for (first, run) in self.fates.windows(size).enumerate() {
             let arrived = run.iter().filter(|fate| completed(&[**fate]).is_some()).count() as f64;
-            let sent = Period { start: run[0].sent, end: run[size - 1].sent + LIFETIME };
+            let sent = Period { start: run[0].sent, end: run[size - 1].sent + terms.deadline };
             let owed = || run.iter().filter(|fate| terms.counts(fate)).count() as f64 * possible(sent);
             if arrived >= FLOWING * size as f64 || arrived >= (FLOWING * owed()).floor() {
                 flowing.extend(self.fates[taken.max(first)..first + size].chunks(1).filter_map(completed));
@@ -264,7 +289,7 @@ impl Trace {
 
 /// When the last packet of a frame arrived, if all did in time.
 pub fn completed(frame: &[Fate]) -> Option<Time> {
-    let arrival = |fate: &Fate| Some(fate.sent + fate.delay.filter(|&delay| delay <= LIFETIME)?);
+    let arrival = |fate: &Fate| Some(fate.sent + fate.in_time()?);
     frame.iter().try_fold(Time::MIN, |latest, fate| Some(latest.max(arrival(fate)?)))
 }
 
@@ -308,7 +333,7 @@ impl Findings {
 
     /// The packets lost that were sent in `window`, or could have been in flight when it began.
     pub fn lost_in(&self, window: Period) -> usize {
-        self.lost.iter().filter(|&&sent| window.widened(LIFETIME, 0).contains(sent)).count()
+        self.lost.iter().filter(|&&sent| window.widened(self.deadline, 0).contains(sent)).count()
     }
 
     pub fn is_usable(&self, window: Option<Period>) -> bool {

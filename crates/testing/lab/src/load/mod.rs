@@ -127,6 +127,7 @@ impl Load {
             let is_here = |party: Party| shard.has(call.homes[party as usize], call.number);
             let here =
                 issuer.mint(&directory, &invitation).into_iter().filter(|minted| is_here(minted.party));
+            let here = here.map(|minted| issuer.with_deadline(minted, call.deadline));
             here.map(|minted| ice_key.iter().fold(minted, |it, key| it.with_ice(key, &issuer))).collect()
         })
     }

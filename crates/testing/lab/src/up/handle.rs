@@ -11,7 +11,7 @@ use check::{Struck, Target};
 use parking_lot::Mutex;
 use scenario::Fault;
 use serde::{Deserialize, Serialize};
-use wire::{Credential, Directory, SiteId, VideoRate};
+use wire::{Credential, Deadline, Directory, SiteId, VideoRate};
 
 use super::Cluster;
 use crate::addresses::relay_ip;
@@ -91,12 +91,19 @@ impl Handle {
     }
 
     /// The credentials of a new call's parties, whose traffic will come from the two sites. They may be web `pages`.
-    pub fn call(&self, from: &str, to: &str, video: VideoRate, pages: bool) -> Result<[Credential; 2]> {
+    pub fn call(
+        &self,
+        from: &str,
+        to: &str,
+        video: VideoRate,
+        deadline: Deadline,
+        pages: bool,
+    ) -> Result<[Credential; 2]> {
         let homes = [self.site(from)?, self.site(to)?];
         let random = daemon::secrets::random().0;
         let name = format!("lab-{:016x}", u64::from_be_bytes(std::array::from_fn(|index| random[index])));
-        let mut credentials =
-            self.world.mint(&name, video, homes).map(|it| self.world.fleet.issuer.first(it, pages));
+        let (issuer, minted) = (&self.world.fleet.issuer, self.world.mint(&name, video, homes));
+        let mut credentials = minted.map(|it| issuer.first(issuer.with_deadline(it, deadline), pages));
         for (credential, home) in credentials.iter_mut().zip(homes) {
             for edge in &mut credential.edges {
                 edge.address.set_ip(relay_ip(edge.id, Some(home)).into());

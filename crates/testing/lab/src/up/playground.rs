@@ -18,6 +18,7 @@ impl Playground for Handle {
     }
 
     fn call(&self, from: &str, to: &str) -> Result<[Credential; 2], String> {
-        Handle::call(self, from, to, VideoRate::USUAL, true).map_err(|error| format!("{error:#}"))
+        Handle::call(self, from, to, VideoRate::USUAL, wire::Deadline::USUAL, true)
+            .map_err(|error| format!("{error:#}"))
     }
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use nix::poll::{PollFd, PollFlags, poll};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use wire::{Credential, VideoRate};
+use wire::{Credential, Deadline, VideoRate};
 
 use super::{Blow, Handle};
 use crate::Stop;
@@ -24,7 +24,7 @@ const IDLE_MS: u8 = 50;
 #[derive(Serialize, Deserialize)]
 enum Request {
     Fault(String),
-    Call { from: String, to: String, video: VideoRate, pages: bool },
+    Call { from: String, to: String, video: VideoRate, deadline: Deadline, pages: bool },
 }
 
 /// A lab that another process has brought up.
@@ -42,8 +42,15 @@ impl Remote {
     }
 
     /// As [`Handle::call`].
-    pub fn call(&self, from: &str, to: &str, video: VideoRate, pages: bool) -> Result<[Credential; 2]> {
-        self.ask(&Request::Call { from: from.into(), to: to.into(), video, pages })
+    pub fn call(
+        &self,
+        from: &str,
+        to: &str,
+        video: VideoRate,
+        deadline: Deadline,
+        pages: bool,
+    ) -> Result<[Credential; 2]> {
+        self.ask(&Request::Call { from: from.into(), to: to.into(), video, deadline, pages })
     }
 
     fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
@@ -80,8 +87,8 @@ fn answer(stream: &UnixStream, lab: &Handle) -> io::Result<()> {
     let in_words = |error: anyhow::Error| format!("{error:#}");
     match hear(stream)? {
         Request::Fault(line) => say(stream, &lab.fault(&line).map_err(in_words)),
-        Request::Call { from, to, video, pages } => {
-            say(stream, &lab.call(&from, &to, video, pages).map_err(in_words))
+        Request::Call { from, to, video, deadline, pages } => {
+            say(stream, &lab.call(&from, &to, video, deadline, pages).map_err(in_words))
         }
     }
 }

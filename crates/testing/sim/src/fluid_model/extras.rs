@@ -388,7 +388,12 @@ impl Extras {
             let homes = [extra.leg.party, extra.leg.party.other()].map(|party| extra.homes[party as usize]);
             extra.tell(
                 ground,
-                ToEdge::Join { video_limit: VideoRate::MOST, homes, last_mile: wire::Span::ZERO },
+                ToEdge::Join {
+                    video_limit: VideoRate::MOST,
+                    homes,
+                    last_mile: wire::Span::ZERO,
+                    deadline: wire::Deadline::USUAL,
+                },
             );
         }
         let attachment = extra.attachment(ground.site, false);
