@@ -80,9 +80,9 @@ export class Lab {
     return until("every relay", async () => (await Promise.all(this.cluster.relays.map(isReady))).every(Boolean));
   }
 
-  /** The `iceServers` of a site. */
-  turnServers(site) {
-    const [{ relays, turn_secret }, username] = [this.cluster, `${Math.floor(Date.now() / 1000) + 3600}:someone`];
+  /** The `iceServers` of a site. The `terms` follow the expiry in the user name. */
+  turnServers(site, terms = "") {
+    const [{ relays, turn_secret }, username] = [this.cluster, `${Math.floor(Date.now() / 1000) + 3600}${terms}:someone`];
     const credential = createHmac("sha1", turn_secret).update(username).digest("base64");
     return relays
       .filter((relay) => relay.site === site)

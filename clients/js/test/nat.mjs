@@ -23,6 +23,8 @@ export class Nat {
   audio = [];
   /** How many more of the handshakes that reach the party are replaced by a fatal alert. */
   handshakesToSpoil = 0;
+  /** How long each packet takes, either way. */
+  delayMs = 0;
   /** @type {(() => void)[] | undefined} */
   #held;
   #sources = new Set();
@@ -70,6 +72,7 @@ export class Nat {
 
   async #open(host, port) {
     const [inner, outers] = [createSocket("udp4").unref(), new Map()];
+    const delayed = (send) => (this.delayMs ? setTimeout(send, this.delayMs).unref() : send());
     inner.on("message", (packet, party) => {
       const source = `${party.address}:${party.port}`;
       const answer = (packet) => {
@@ -83,8 +86,8 @@ export class Nat {
         inner.send(packet, party.port, party.address);
       };
       this.#sources.add(source);
-      if (!outers.has(source)) outers.set(source, createSocket("udp4", answer).unref());
-      if (!this.#dead.has(source)) outers.get(source).send(packet, Number(port), host);
+      if (!outers.has(source)) outers.set(source, createSocket("udp4", (it) => delayed(() => answer(it))).unref());
+      if (!this.#dead.has(source)) delayed(() => outers.get(source).send(packet, Number(port), host));
     });
     await new Promise((resolve) => inner.bind(0, OWN_IP, resolve));
     return inner.address().port;

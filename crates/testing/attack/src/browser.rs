@@ -2,7 +2,7 @@
 
 use caller::{Event, Stream};
 use emulation::WebRtcClient;
-use wire::{Credential, Instant, LIFETIME, Outbox, Party, Span};
+use wire::{Claims, Credential, Deadline, Instant, Outbox, Party, Span};
 
 use crate::phone::{AUDIO_BYTES, FRAME, VIDEO_BYTES};
 
@@ -29,6 +29,7 @@ pub struct Browser {
     /// Whether what it hears is checked. An attacker can replay its own call's packets.
     pub is_judged: bool,
     call: String,
+    deadline: Deadline,
     last_heard: Option<Instant>,
     next_frame: Instant,
 }
@@ -47,6 +48,7 @@ impl Browser {
             is_refused: false,
             is_judged: true,
             call: credential.call.clone(),
+            deadline: Claims::peek(&credential.token).map_or(Deadline::USUAL, |it| it.deadline),
             last_heard: None,
             next_frame: Instant::NEVER,
         }
@@ -87,7 +89,7 @@ impl Browser {
     fn hear(&mut self, now: Instant, stream: Stream, payload: &[u8]) {
         let (call, sent_at): (String, Instant) = wire::decode(payload).expect("a packet is whole");
         assert_eq!(call, self.call, "a packet came from another call");
-        assert!(now - sent_at <= LIFETIME, "a packet came late");
+        assert!(now - sent_at <= self.deadline.span(), "a packet came late");
         (self.last_heard, self.longest_delay) = (Some(now), self.longest_delay.max(now - sent_at));
         self.heard[stream as usize] += 1;
     }

@@ -137,6 +137,7 @@ impl Phone {
         // A forged timestamp hides the age that the packet had then, but not the delay since.
         let is_excused =
             |&(about, at): &(u32, Instant)| (about, 0) == (frame, number) && now - at <= LIFETIME;
-        assert!(now - sent_at <= LIFETIME || self.lies.iter().any(is_excused), "a packet came late");
+        let is_in_time = now - sent_at <= self.caller.media_deadline().span();
+        assert!(is_in_time || self.lies.iter().any(is_excused), "a packet came late");
     }
 }

@@ -81,3 +81,27 @@ fn forty_kilobits_of_audio_take_at_most_seventy() {
     let kbps = 40.0 * (after.1 - before.1) / (after.0 - before.0) / 2.0;
     assert!(kbps <= 70.0, "{kbps}");
 }
+
+#[test]
+fn calls_by_satellite_are_usable_under_a_deadline_of_800_ms_and_refused_without() {
+    for client in ["library", "webrtc"] {
+        let calls = format!(
+            "count = 2, from = 'london', to = 'new-york', ramp_s = 1, video_share = 0.5, access = 'satellite', client = '{client}'"
+        );
+        let report = run(
+            &format!(
+                "duration_s = 14
+                access = [{{ name = 'satellite', delay_ms = 300, jitter_ms = 4 }}]
+                world = {{ sites = ['london', 'new-york'], relays_per_site = 2, relay_mbps = 100, link_mbps = 100 }}
+                calls = [{{ name = 'patient', deadline_ms = 800, {calls} }}, {{ name = 'usual', {calls} }}]"
+            ),
+            1,
+        );
+        let [patient, usual] = ["patient", "usual"].map(|group| &report.groups[group]);
+        assert_eq!(
+            (patient.calls.admitted, patient.calls.usable_share, patient.media.lost),
+            (2, Some(1.0), 0)
+        );
+        assert_eq!((usual.calls.admitted, usual.calls.refused, report.exit_status()), (0, 2, 0));
+    }
+}

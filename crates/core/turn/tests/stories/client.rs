@@ -39,6 +39,8 @@ pub struct User {
     pub password: String,
     pub nonce: Option<String>,
     pub relayed: SocketAddr,
+    /// The reason phrase of the last error.
+    pub phrase: String,
     transactions: u128,
 }
 
@@ -48,7 +50,20 @@ impl User {
         let address = (Ipv4Addr::new(192, 0, 2, number), 5_000).into();
         let username = format!("{}:ada", UNIX_START + 600);
         let (client, password) = (Client { address, connection: None }, password(SHARED_SECRET, &username));
-        Self { client, server, username, password, nonce: None, relayed: address, transactions: 0 }
+        Self {
+            client,
+            server,
+            username,
+            password,
+            nonce: None,
+            relayed: address,
+            phrase: String::new(),
+            transactions: 0,
+        }
+    }
+
+    pub fn named(self, username: String) -> Self {
+        Self { password: password(SHARED_SECRET, &username), username, ..self }
     }
 
     #[track_caller]
@@ -132,6 +147,7 @@ impl User {
             Err(_) if self.nonce.is_some() => drop(answer.validate_integrity(&self.credentials()).unwrap()),
             Err(_) => {}
         }
+        self.phrase = answer.attribute::<ErrorCode>().map(|it| it.reason().to_owned()).unwrap_or_default();
         answer.attribute::<ErrorCode>().map_or(Ok(bytes.clone()), |error| Err(error.code()))
     }
 

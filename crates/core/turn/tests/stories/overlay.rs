@@ -498,12 +498,54 @@ fn packets_that_wait_for_a_call_expire_whatever_the_order_of_their_stamps() {
 
 /// An allocation whose client answers the server's challenge after this RTT.
 fn far_user(world: &mut World, server: RelayId, number: u8, last_mile_ms: u64) -> User {
-    let mut user = User::new(server, number);
+    allocate_from_afar(world, User::new(server, number), last_mile_ms)
+}
+
+fn allocate_from_afar(world: &mut World, mut user: User, last_mile_ms: u64) -> User {
     let request = user.write(MessageClass::Request, ALLOCATE, &[], &[]);
     assert_eq!(user.exchange(world, &request), Err(401));
     world.run(Span::from_millis(last_mile_ms));
     user.allocate(world, &[]).unwrap();
     user
+}
+
+fn user_with_deadline(server: RelayId, number: u8, deadline_ms: u64) -> User {
+    let user = User::new(server, number);
+    let username = user.username.replace(':', &format!("+{deadline_ms}:"));
+    User::named(user, username)
+}
+
+/// The overlay takes 36 ms, and the first client's RTT is 600.
+#[test]
+fn a_user_name_can_ask_for_the_deadline_that_a_satellite_needs() {
+    let outcomes = [[400, 400], [800, 400], [800, 800]].map(|[own, far]| {
+        let mut world = World::new(100.0, Rules::default());
+        let mut a = allocate_from_afar(&mut world, user_with_deadline(LONDON, 1, own), 600);
+        let mut b = allocate_from_afar(&mut world, user_with_deadline(NEW_YORK, 2, far), 0);
+        let request =
+            a.write(MessageClass::Request, turn_types::message::CREATE_PERMISSION, &[], &[b.relayed]);
+        b.bind(&mut world, CHANNEL, a.relayed).unwrap();
+        assert_eq!(a.exchange(&mut world, &request), Err(438));
+        world.run(Span::from_millis(600));
+        let answer = a.bind(&mut world, CHANNEL, b.relayed).map_err(|code| (code, a.phrase[..8].to_owned()));
+        for (user, waited_ms) in [(&a, 0), (&b, 0), (&a, 140), (&b, 140), (&a, 170), (&b, 170)] {
+            let (now, message) = (world.now, [&CHANNEL.to_be_bytes()[..], &[0, 4, 0x80, 0, 0, 0]].concat());
+            let Host { server, wires, .. } = world.host(user.server);
+            server.handle_client(now, now - Span::from_millis(waited_ms), user.client, &message, wires);
+            world.run(Span::from_millis(200));
+        }
+        (answer, [&a, &b].map(|it| it.collect(&mut world).len()))
+    });
+    let refused = (Err((508, "slow: 63".into())), [0, 0]);
+    assert_eq!(outcomes, [refused.clone(), refused, (Ok(()), [2, 2])]);
+}
+
+#[test]
+fn a_deadline_out_of_range_is_a_bad_credential() {
+    let mut world = World::lone(Rules::default());
+    for deadline_ms in [399, 1_501] {
+        assert_eq!(user_with_deadline(LONDON, 1, deadline_ms).allocate(&mut world, &[]), Err(401));
+    }
 }
 
 #[test]
