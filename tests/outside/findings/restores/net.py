@@ -58,7 +58,7 @@ class Net(Fleet):
         with contextlib.suppress(OSError, ValueError), socket.create_connection((self.address[name], 2381), 1) as s, self.tls.wrap_socket(s) as gate:
             return json.loads(gate.makefile().readline())
     def serves(self, name):
-        if name in self.stores: return super().serves(name)
+        if name in self.stores: return bool((self.report(name) or {}).get("store_status", {}).get("serving"))
         return subprocess.run(["nsenter", "-t", str(self.ns[name].pid), "-n", "curl", "-sf", "-m1", "--noproxy", "*", f"http://{self.address[name]}:9400/readyz"], capture_output=True).returncode == 0 or subprocess.run(["nsenter", "-t", str(self.ns[name].pid), "-n", "curl", "-sf", "-m1", "--noproxy", "*", "http://127.0.0.1:9400/readyz"], capture_output=True).returncode == 0
     def etcd_pid(self, name):
         p = self.running[name].pid
