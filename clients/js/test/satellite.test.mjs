@@ -1,4 +1,5 @@
 // Real browsers behind a geostationary satellite: 300 ms each way.
+/* global call, callByTurn, filters, played -- of page.html */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
