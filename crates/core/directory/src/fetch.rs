@@ -1,11 +1,11 @@
 //! The download of one directory: down its hash tree a level at a time, asking only for pieces that are not here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use wire::{Instant, RelayId, Span};
 
-use crate::pieces::hash;
-use crate::signed::Pieces;
+use crate::pieces::{Level, hash};
 use crate::{Hash, Head, Signed};
 
 /// How many pieces one request names, so that it fits a datagram.
@@ -20,31 +20,25 @@ const TIMEOUT: Span = Span::from_secs(1);
 
 pub(crate) struct Fetch {
     pub head: Head,
-    /// The pieces of this tree that are here.
-    pieces: Pieces,
-    /// Those of downloads that were given up for this one.
-    spares: Pieces,
-    /// The names of the level that is being fetched, and how many levels lie below it.
-    level: Vec<Hash>,
-    below: u8,
+    /// The pieces that have come, for this download and for those that were given up for it.
+    pieces: BTreeMap<Hash, Arc<[u8]>>,
+    /// The levels that are whole, and the names of the next.
+    levels: Vec<Level>,
+    names: Vec<Hash>,
     /// What is missing of that level.
     unasked: BTreeSet<Hash>,
     asked: BTreeMap<Hash, (RelayId, Instant)>,
 }
 
 impl Fetch {
-    /// Starts to fetch `head`, keeping what an `earlier` download had got.
-    pub fn new(head: Head, held: &Signed, earlier: Option<Self>) -> Self {
-        let spares = earlier.into_iter().flat_map(|it| it.spares.into_iter().chain(it.pieces)).collect();
-        Self::with_spares(head, held, spares)
+    /// Starts to fetch `head`, keeping what an `earlier` download had got. [`Self::descend`] must follow.
+    pub fn new(head: Head, earlier: Option<Self>) -> Self {
+        Self::with_pieces(head, earlier.map(|it| it.pieces).unwrap_or_default())
     }
 
-    pub fn with_spares(head: Head, held: &Signed, spares: Pieces) -> Self {
-        let (level, below) = (vec![head.root], head.depth);
-        let (pieces, unasked, asked) = Default::default();
-        let mut this = Self { head, pieces, spares, level, below, unasked, asked };
-        this.find_missing(held);
-        this
+    pub fn with_pieces(head: Head, pieces: BTreeMap<Hash, Arc<[u8]>>) -> Self {
+        let (levels, unasked, asked) = Default::default();
+        Self { names: vec![head.root], head, pieces, levels, unasked, asked }
     }
 
     /// Takes a piece, and says whether it was one that is missing.
@@ -60,16 +54,25 @@ impl Fetch {
     /// Goes down the tree as far as it can, and returns the directory once it is whole.
     pub fn descend(&mut self, held: &Signed) -> Option<Signed> {
         while self.asked.is_empty() && self.unasked.is_empty() {
-            let leaves = Vec::from_iter(self.level.iter().map(|name| self.pieces[name].clone()));
-            let Some(below) = self.below.checked_sub(1) else {
+            let mut found = Vec::with_capacity(self.names.len());
+            for name in &self.names {
+                match held.piece(name).or_else(|| self.pieces.get(name)) {
+                    Some(piece) => found.push(piece),
+                    None => drop(self.unasked.insert(*name)),
+                }
+            }
+            if !self.unasked.is_empty() {
+                break;
+            }
+            let level = Level::new(std::mem::take(&mut self.names), found.into_iter().cloned().collect());
+            if self.levels.len() == usize::from(self.head.depth) {
                 return Some(Signed {
                     head: self.head.clone(),
-                    pieces: std::mem::take(&mut self.pieces),
-                    leaves,
+                    levels: self.levels.drain(..).chain([level]).collect(),
                 });
-            };
-            (self.level, self.below) = (leaves.concat().as_chunks().0.to_vec(), below);
-            self.find_missing(held);
+            }
+            self.names = level.pieces.concat().as_chunks().0.to_vec();
+            self.levels.push(level);
         }
         None
     }
@@ -103,14 +106,5 @@ impl Fetch {
 
     pub fn deadline(&self) -> Instant {
         self.asked.values().map(|&(_, deadline)| deadline).min().unwrap_or(Instant::NEVER)
-    }
-
-    fn find_missing(&mut self, held: &Signed) {
-        for name in &self.level {
-            match held.pieces.get(name).or(self.spares.get(name)) {
-                Some(piece) => drop(self.pieces.insert(*name, piece.clone())),
-                None => drop(self.unasked.insert(*name)),
-            }
-        }
     }
 }

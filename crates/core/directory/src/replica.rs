@@ -325,7 +325,7 @@ impl Replica {
             }
             Message::Want(names) => {
                 let held = self.held.clone();
-                for piece in names.iter().filter_map(|name| held.pieces.get(name)) {
+                for piece in names.iter().filter_map(|name| held.piece(name)) {
                     self.send(from, &Message::Piece(piece.to_vec()));
                 }
             }
@@ -472,7 +472,7 @@ impl Replica {
         let sources: Vec<_> = offers.filter(|it| (it.1, it.2) == (strikes, head)).map(|it| it.0).collect();
         let mut fetch = match self.fetch.take() {
             Some(fetch) if fetch.head == *head => fetch,
-            earlier => Fetch::new(head.clone(), &self.held, earlier),
+            earlier => Fetch::new(head.clone(), earlier),
         };
         if let Some(signed) = fetch.descend(&self.held).map(Arc::new) {
             self.hold(signed.clone());

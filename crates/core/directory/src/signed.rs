@@ -11,19 +11,15 @@ use serde::{Deserialize, Serialize};
 use wire::{Identity, PublicKey};
 
 use crate::fetch::Fetch;
-use crate::pieces::{hash, split};
+use crate::pieces::{Level, hash};
 use crate::{Hash, Head, Refusal, Version};
-
-/// Pieces by name.
-pub(crate) type Pieces = BTreeMap<Hash, Arc<[u8]>>;
 
 /// A whole directory whose signature is good.
 #[derive(PartialEq, Eq)]
 pub struct Signed {
     pub(crate) head: Head,
-    pub(crate) pieces: Pieces,
-    /// The pieces of the text, in order.
-    pub(crate) leaves: Vec<Arc<[u8]>>,
+    /// From the root down, so the last holds the text.
+    pub(crate) levels: Vec<Level>,
 }
 
 /// A directory, as its differences from another.
@@ -71,7 +67,7 @@ impl Signed {
 
     /// The length of its text, in bytes.
     pub fn text_len(&self) -> usize {
-        self.leaves.iter().map(|it| it.len()).sum()
+        self.leaves().iter().map(|it| it.len()).sum()
     }
 
     /// The head's line, and the first `len` bytes of the text.
@@ -79,7 +75,7 @@ impl Signed {
         let mut file = format!("{}\n", self.head).into_bytes();
         let end = file.len() + len;
         file.reserve_exact(len);
-        for leaf in &self.leaves {
+        for leaf in self.leaves() {
             file.extend_from_slice(&leaf[..leaf.len().min(end - file.len())]);
         }
         String::from_utf8(file).unwrap_or_else(|it| String::from_utf8_lossy(it.as_bytes()).into())
@@ -87,22 +83,18 @@ impl Signed {
 
     /// How many bytes at the end of its text are the same in `other`. Pieces that the two share are not read.
     pub fn common_end(&self, other: &Self) -> usize {
-        let pairs = self.leaves.iter().rev().zip(other.leaves.iter().rev());
+        let pairs = self.leaves().iter().rev().zip(other.leaves().iter().rev());
         let shared = pairs.take_while(|(ours, theirs)| Arc::ptr_eq(ours, theirs) || ours == theirs);
         let (count, len) = shared.fold((0, 0), |(count, len), (leaf, _)| (count + 1, len + leaf.len()));
         let [ours, theirs] =
-            [self, other].map(|it| it.leaves.iter().rev().skip(count).flat_map(|it| it.iter().rev()));
+            [self, other].map(|it| it.leaves().iter().rev().skip(count).flat_map(|it| it.iter().rev()));
         len + ours.zip(theirs).take_while(|(ours, theirs)| ours == theirs).count()
     }
 
     /// Its pieces that `other` lacks, which is all that a holder of `other` has to fetch.
     pub fn pieces_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a [u8]> {
-        let mut theirs = other.pieces.keys().peekable();
-        let is_new = move |(name, _): &(&Hash, _)| {
-            while theirs.next_if(|it| it < name).is_some() {}
-            theirs.next_if_eq(name).is_none()
-        };
-        self.pieces.iter().filter(is_new).map(|(_, piece)| &**piece)
+        let beyond = self.levels.iter().flat_map(Level::iter).filter(|(name, _)| other.piece(name).is_none());
+        BTreeMap::from_iter(beyond).into_values().map(|piece| &**piece)
     }
 
     /// Its head and those pieces, to be stored beside the file of `base`.
@@ -117,26 +109,24 @@ impl Signed {
     pub fn patched(&self, patch: &[u8], publishers: &[PublicKey]) -> Option<Self> {
         let Patch { head, pieces } =
             wire::decode(patch).ok().filter(|it: &Patch| it.head.is_signed_by(publishers))?;
-        Fetch::with_spares(head, self, pieces.into_iter().map(|it| (hash(&it), it.into())).collect())
-            .descend(self)
+        Fetch::with_pieces(head, pieces.into_iter().map(|it| (hash(&it), it.into())).collect()).descend(self)
+    }
+
+    pub(crate) fn piece(&self, name: &Hash) -> Option<&Arc<[u8]>> {
+        self.levels.iter().rev().find_map(|level| level.get(name))
+    }
+
+    fn leaves(&self) -> &[Arc<[u8]>] {
+        &self.levels.last().expect("even an empty text is a piece").pieces
     }
 
     fn unsigned(text: &str, serial: u64) -> Self {
-        let mut pieces = Pieces::new();
-        let mut add_level = |bytes: &[u8]| {
-            let named: Vec<_> = split(bytes).into_iter().map(|piece| (hash(piece), piece.into())).collect();
-            let names: Vec<Hash> = named.iter().map(|&(name, _)| name).collect();
-            pieces.extend(named);
-            names
-        };
-        let (mut level, mut depth) = (add_level(text.as_bytes()), 0);
-        let leaves = level.clone();
-        while level.len() > 1 {
-            (level, depth) = (add_level(level.as_flattened()), depth + 1);
+        let mut levels = vec![Level::of(text.as_bytes())];
+        while levels[0].names.len() > 1 {
+            levels.insert(0, Level::of(levels[0].names.as_flattened()));
         }
-        let version = Version { serial, digest: hash(text.as_bytes()) };
-        let leaves = leaves.iter().map(|name| pieces[name].clone()).collect();
-        Self { head: Head { version, root: level[0], depth, signature: Vec::new() }, pieces, leaves }
+        let (version, depth) = (Version { serial, digest: hash(text.as_bytes()) }, levels.len() as u8 - 1);
+        Self { head: Head { version, root: levels[0].names[0], depth, signature: Vec::new() }, levels }
     }
 }
 
