@@ -1,8 +1,8 @@
-"""Measures what a denial costs a relay when 8,400 are listed, of which two sites of 60 run. With $JOINS it also times sixty joins.
+"""Measures what a denial and a change of one entry cost a relay when 8,400 are listed, of which two sites of 60 run. With $JOINS it also times sixty joins.
 
     MESHLINE=target/release/meshline PYTHONPATH=tests clients/js/test/isolated python3 tests/outside/denial_cost.py [RELAYS]
 
-The cost is the processor time of each whole process until the denial is in force at all, less that of as long an idle time.
+The cost is the processor time of each whole process until the change is in force at all, less that of as long an idle time.
 """
 
 import base64
@@ -11,6 +11,7 @@ import statistics
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from rig.upkeep import CASE, NEW, Fleet, main, need, spawn, until
 
@@ -40,23 +41,30 @@ def spend(fleet, work):
     return time.time() - began, [1e3 * (b - a) for a, b in zip(before, used(), strict=True)]
 
 
-def deny(fleet, user):
+def memory(fleet, field):
+    """The median relay's `field` of proc_pid_status(5), in MiB."""
+    texts = [Path(f"/proc/{it.pid}/status").read_text() for it in fleet.running.values()]
+    return statistics.median(int(text.split(f"{field}:")[1].split()[0]) for text in texts) / 1024
+
+
+def change(fleet, *words):
     def counts():
         return [fleet.log(name).count("new directory") for name in fleet.running]
 
     def until_stored():
-        need(until(lambda: all(b > a for a, b in zip(before, counts(), strict=True)), 60), "the denial did not spread")
+        need(until(lambda: all(b > a for a, b in zip(before, counts(), strict=True)), 60), "the change did not spread")
         time.sleep(0.3)
 
     before, began = counts(), time.time()
-    command = spawn([NEW, "deny", "--user", user], cwd=fleet.folder, stdout=subprocess.DEVNULL)
+    command = spawn([NEW, *words], cwd=fleet.folder, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     seconds, busy = spend(fleet, until_stored)
-    need(command.wait() == 0, "the denial failed")
+    need(command.wait() == 0, "the change failed")
     returned = time.time() - began
     _, idle = spend(fleet, lambda: time.sleep(seconds))
     costs = [a - b for a, b in zip(busy, idle, strict=True)]
-    print(f"in force after {seconds - 0.3:.1f} s, returned after {returned:.1f} s; "
-          f"the median relay used {statistics.median(costs):.1f} ms, and the mean {statistics.mean(costs):.1f}", flush=True)
+    print(f"{words[0]}: in force after {seconds - 0.3:.1f} s, returned after {returned:.1f} s; "
+          f"the median relay used {statistics.median(costs):.1f} ms, and the mean {statistics.mean(costs):.1f}; "
+          f"it holds {memory(fleet, 'VmRSS'):.0f} MiB, and at most held {memory(fleet, 'VmHWM'):.0f}", flush=True)
 
 
 def story(folder):
@@ -66,10 +74,13 @@ def story(folder):
     fleet.write()
     fleet.up(patience_s=90)
     fleet.edit(lambda text: text + "".join(absent_sites()))
-    fleet.run("publish", timeout=300)
+    change(fleet, "publish")
     time.sleep(15)
     for number in range(DENIALS):
-        deny(fleet, f"user-{number}")
+        change(fleet, "deny", "--user", f"user-{number}")
+    for _ in range(DENIALS):
+        fleet.edit(lambda text: "mbps = 999.0".join(text.rsplit("mbps = 1000.0", 1)))
+        change(fleet, "publish")
     if "JOINS" in os.environ:
         registrar = spawn([NEW, "enrol", "hosts", "--listen", "127.0.0.1:0"], cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
         join, began = registrar.stdout.readline().split()[1:], time.time()

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use wire::{Cell, Directory, Member, PublicKey, Rate, RelayId, Site, SiteId};
 
-use super::{Listing, format, some_sites};
+use super::{Listing, format, sections, some_sites};
 use crate::Problem;
 use crate::document::Document;
 
@@ -14,7 +14,12 @@ use crate::document::Document;
 const MBPS: std::ops::RangeInclusive<f64> = 1e-3..=1e9;
 
 pub fn listing(document: &Document) -> Result<Listing, Problem> {
-    let file: format::File = document.parse("docs/operate/configuration.md")?;
+    let whole = || document.parse("docs/operate/configuration.md");
+    of_file(document, &sections::parse(&document.text).map_or_else(whole, Ok)?)
+}
+
+/// Validates the `file` that was read from `document`.
+pub fn of_file(document: &Document, file: &format::File) -> Result<Listing, Problem> {
     if file.issuers.is_empty() {
         let remedy = "add the key that `meshline keygen --kind issuer` prints";
         return Err(document.problem("issuers", "with no issuer, no call can be placed", remedy));
@@ -31,7 +36,7 @@ pub fn listing(document: &Document) -> Result<Listing, Problem> {
     each("site", &file.site, |key, site| reader.add_neighbours(key, site))?;
     each("link", &file.link, |key, link| reader.add_link(key, link))?;
     each("cell", &file.cell, |key, cell| reader.add_cell(key, cell))?;
-    Listing { directory: reader.directory, admin: reader.admin.into() }.with_list(document, &file)
+    Listing { directory: reader.directory, admin: reader.admin.into() }.with_list(document, file)
 }
 
 /// Reads each item of the array at `key`, telling `read` the item's own key.
@@ -197,8 +202,9 @@ impl Reader<'_> {
                 && first < theirs + u32::from(other.lanes)
                 && theirs < first + u32::from(lanes)
         };
-        match self.directory.relays_at(site).find(|&id| self.directory.member(id).is_some_and(overlaps)) {
-            Some(other) => {
+        match self.directory.sites[&site].relays.iter().find(|(_, other)| overlaps(other)) {
+            Some((&index, _)) => {
+                let other = RelayId { site, index };
                 let what = format!("{} has this address and port too", self.directory.relay_name(other));
                 self.refuse(key, "private", what, "give each relay of a site its own")
             }

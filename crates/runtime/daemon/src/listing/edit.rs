@@ -1,9 +1,11 @@
 //! The differences between two directories: made in a file's text, which keeps its comments, or put in words.
 
+use std::collections::BTreeMap;
+
 use toml::{Table, Value};
 use toml_edit::{ArrayOfTables, DocumentMut, Item, TableLike};
 
-use super::{Listing, format};
+use super::{Listing, format, sections};
 use crate::publish::preamble;
 
 /// The arrays of tables, each with the key that tells its tables apart.
@@ -19,12 +21,43 @@ impl Listing {
         if let Some(body) = self.has_tables_of(old).then(|| self.with_edited_top(body, old)).flatten() {
             return format!("{start}{body}");
         }
-        let edited = body.parse::<DocumentMut>().ok().map(|mut document| {
-            edit(document.as_table_mut(), &old.table(), &self.table());
-            document.to_string()
-        });
         let is_right = |text: &String| Self::parse("directory", text.clone()).is_ok_and(|it| it == *self);
-        format!("{start}{}", edited.filter(is_right).unwrap_or_else(|| self.text()))
+        format!(
+            "{start}{}",
+            self.with_edited_tables(body, old).filter(is_right).unwrap_or_else(|| self.text())
+        )
+    }
+
+    /// Editing takes a second for the largest file. So a stub stands in for each site that stays as it is.
+    fn with_edited_tables(&self, body: &str, old: &Self) -> Option<String> {
+        let ((top, texts), mut files) = (sections::split(body), [old, self].map(format::File::from));
+        let mut read = sections::read(&texts).into_iter().flatten();
+        let (mut short, mut stubs) = (top.to_owned(), BTreeMap::new());
+        for text in texts {
+            let section = read.next().filter(|it| it.link.is_empty() && it.cell.is_empty());
+            if let Some([site]) = section.as_ref().map(|it| &it.site[..])
+                && let [before, after] = files.each_ref().map(|it| it.site.iter().find(|it| it.id == site.id))
+                && before == after
+            {
+                files.iter_mut().for_each(|it| it.site.retain(|it| it.id != site.id));
+                let stub = format!("[[site]]\nid = {}\n", site.id.0);
+                short += &stub;
+                stubs.insert(stub, text);
+            } else {
+                short += text;
+            }
+        }
+        let ([before, after], mut document) =
+            (files.map(|it| Table::try_from(it).ok()), short.parse::<DocumentMut>().ok()?);
+        edit(document.as_table_mut(), &before?, &after?);
+        let (mut edited, short) = (String::with_capacity(body.len()), document.to_string());
+        let places = stubs.iter().map(|(stub, text)| Some((short.find(stub)?, (stub.len(), *text))));
+        let mut copied = 0;
+        for (at, (len, text)) in places.collect::<Option<BTreeMap<_, _>>>()? {
+            edited.extend([&short[copied..at], text, if text.ends_with('\n') { "" } else { "\n" }]);
+            copied = at + len;
+        }
+        Some(edited + &short[copied..])
     }
 
     fn with_edited_top(&self, body: &str, old: &Self) -> Option<String> {

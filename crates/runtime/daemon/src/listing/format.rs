@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wire::{CellId, PublicKey, RelayId, SiteId};
@@ -31,14 +32,14 @@ pub struct File {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drained_sites: Vec<String>,
     pub link_mbps: f64,
-    pub site: Vec<Site>,
+    pub site: Vec<Arc<Site>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub link: Vec<Link>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cell: Vec<Cell>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Site {
     pub id: SiteId,
@@ -52,7 +53,7 @@ pub struct Site {
     pub relay: Vec<Relay>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Relay {
     pub number: u8,
@@ -72,7 +73,7 @@ pub struct Relay {
     pub generation: Option<u32>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Link {
     pub between: [String; 2],
@@ -82,7 +83,7 @@ pub struct Link {
     pub risks: Vec<String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cell {
     pub id: CellId,
@@ -146,11 +147,23 @@ impl From<&Listing> for File {
             retiring: directory.retiring.contains(&id),
             one_file: directory.one_file.contains(&id),
         });
-        Self { site: sites.collect(), link: links.collect(), cell: cells.collect(), ..Self::top(directory) }
+        Self {
+            site: sites.map(Arc::new).collect(),
+            link: links.collect(),
+            cell: cells.collect(),
+            ..Self::top(directory)
+        }
     }
 }
 
 impl File {
+    /// One with no tables, from the keys that come before the first.
+    pub fn of_top(mut keys: toml::Table) -> Option<Self> {
+        let has_tables = ["site", "link", "cell"].iter().any(|&key| keys.contains_key(key));
+        keys.insert("site".into(), toml::Value::Array(Vec::new()));
+        keys.try_into().ok().filter(|_| !has_tables)
+    }
+
     /// All but its tables.
     pub fn top(directory: &wire::Directory) -> Self {
         let (drained, name) = (&directory.drained, |site| directory.site_name(site).to_owned());

@@ -4,6 +4,7 @@ mod check;
 mod edit;
 mod format;
 mod portable;
+mod sections;
 #[cfg(test)]
 mod tests;
 mod top;
@@ -76,7 +77,9 @@ impl Listing {
 
     /// Validates it as a relay would.
     pub(crate) fn check(&self) -> Result<(), Problem> {
-        Self::parse("the new directory", self.text()).map(drop)
+        // The text is needed only to point at a mistake.
+        let unwritten = check::of_file(&Document::default(), &self.into());
+        unwritten.or_else(|_| Self::parse("the new directory", self.text())).map(drop)
     }
 
     /// Looks up a relay by name.

@@ -120,3 +120,37 @@ fn a_private_address_is_for_siblings_that_have_one_too() {
         assert!(problem.contains(said), "{problem}");
     }
 }
+
+#[test]
+fn a_file_that_is_read_by_sites_says_what_it_says_whole() {
+    let layouts = [
+        (FILE.into(), true),
+        (FILE.replace('\n', "\r\n").replace("[[site]]", "\n# a site\n[[site]] # here"), true),
+        (FILE.replace("[[site]]\nid = 1", "[[ site ]]\nid = 1"), true),
+        (format!("{FILE}[[site]]\nid = 9\nname = 'rome'\n[[link]]\nbetween = ['rome', 'paris']"), true),
+        (FILE.replace("\"http://192.0.2.1:9400\"", "'''http://\n[[site]]\nid = 9\nname = 'a'\n#'''"), false),
+        (FILE.replace("link_mbps", "link = []\nlink_mbps"), false),
+        (FILE[..FILE.find("[[site]]").unwrap()].into(), false),
+    ];
+    let text = |file: format::File| toml::to_string(&file).unwrap();
+    for (file, is_usual) in layouts {
+        let whole = toml::from_str(&file).ok().map(text);
+        assert_eq!(sections::parse(&file).map(text), is_usual.then(|| whole.unwrap()), "{file}");
+    }
+}
+
+#[test]
+fn an_edit_of_one_site_leaves_the_text_of_the_others() {
+    let file = format!(
+        "{FILE}\n# Sunny.\n[[site]]\nname = 'rome'\nid = 9\n\n# Cold.\n[[site]]\nid = 90 # far\nname = 'oslo'\n"
+    );
+    let old = parse(&file).unwrap();
+    let edits = [
+        file.replace("lanes = 2", "lanes = 3"),
+        file.replace("\n# Sunny.\n[[site]]\nname = 'rome'\nid = 9\n", ""),
+        file.replace("'oslo'", "\"bergen\""),
+    ];
+    for edited in edits {
+        assert_eq!(parse(&edited).unwrap().edited_into(&file, &old), edited);
+    }
+}

@@ -23,14 +23,12 @@ impl Listing {
         let parse = |top: &str| {
             crate::publish::preamble::split(top).1.parse::<Table>().ok().filter(|_| top.ends_with('\n'))
         };
-        let (mut old, mut new) = (parse(old)?, parse(new)?);
+        let (mut old, new) = (parse(old)?, parse(new)?);
         old.retain(|key, _| !LIST.contains(&key));
         if !new.iter().filter(|(key, _)| !LIST.contains(&key.as_str())).eq(&old) {
             return None;
         }
-        new.insert("site".into(), toml::Value::Array(Vec::new()));
-        let nowhere = Document { path: Default::default(), text: String::new() };
-        self.clone().with_list(&nowhere, &new.try_into().ok()?).ok()
+        self.clone().with_list(&Document::default(), &format::File::of_top(new)?).ok()
     }
 
     /// Whether it differs from `other` in nothing but the list.
