@@ -94,13 +94,28 @@ impl Gateways {
         is_running: impl Fn(RelayId) -> bool,
     ) -> Vec<RelayId> {
         let missing = CREW - self.ranked.iter().filter(|&&relay| has_run(relay)).take(CREW).count();
-        let Some(site) = self.ranked.first().map(|it| it.site).filter(|_| missing > 0) else {
+        if missing == 0 {
             return Vec::new();
-        };
-        let mut others: Vec<_> =
-            directory.relays_at(site).filter(|it| !self.ranked.contains(it) && is_running(*it)).collect();
-        others.sort_by_key(|relay| Reverse(relay.weight(link_key(site, other))));
-        others.truncate(missing);
+        }
+        self.next_in_rank(directory, other, is_running).into_iter().take(missing).collect()
+    }
+
+    /// The relays of their site to try in this `turn`, if none is known to run. Substitutes are among the first.
+    pub fn guesses(&self, directory: &Directory, other: SiteId, turn: usize) -> Vec<RelayId> {
+        let others = self.next_in_rank(directory, other, |_| true);
+        let mut groups = others.chunks(SMALL_SITE);
+        groups.nth(turn % groups.len().max(1)).unwrap_or_default().to_vec()
+    }
+
+    fn next_in_rank(
+        &self,
+        directory: &Directory,
+        other: SiteId,
+        is_wanted: impl Fn(RelayId) -> bool,
+    ) -> Vec<RelayId> {
+        let siblings = self.ranked.first().into_iter().flat_map(|it| directory.relays_at(it.site));
+        let mut others: Vec<_> = siblings.filter(|it| !self.ranked.contains(it) && is_wanted(*it)).collect();
+        others.sort_by_key(|relay| Reverse(relay.weight(link_key(relay.site, other))));
         others
     }
 

@@ -17,6 +17,9 @@ pub const DETOURS: usize = 4;
 /// How long substitutes stay once the listed gateways run, in which the far end's next hello reaches those.
 const HANDOVER: Span = Span::from_secs(5);
 
+/// How long a substitute dials each group of the far site's relays, while it knows of none that runs.
+const GUESS: Span = Span::from_secs(2);
+
 /// An acknowledgement that is this much later than the RTT is overdue.
 const OVERDUE: Span = Span::from_millis(30);
 
@@ -30,6 +33,8 @@ pub struct Link {
     pub far: Gateways,
     /// How many of the near gateways, and of the far, are substitutes. They come last.
     substitutes: [usize; 2],
+    /// Since when this relay has been a substitute that knows of no running relay at the far end.
+    stranded_since: Option<Instant>,
     pub capacity: Rate,
     /// How many lanes this relay has.
     lanes: u8,
@@ -69,7 +74,7 @@ impl Link {
         far: SiteId,
         neighbours: &Neighbours,
     ) -> bool {
-        let (me, mut has_changed) = (view.me, false);
+        let (me, mut has_changed, mut is_substitute) = (view.me, false, false);
         for (gateways, other, end) in [(&mut self.near, far, 0), (&mut self.far, me.site, 1)] {
             let before = gateways.ranked.split_off(gateways.ranked.len() - self.substitutes[end]);
             let wait = if before.is_empty() { Span::ZERO } else { HANDOVER };
@@ -85,11 +90,21 @@ impl Link {
             let is_running = |it| !has_stopped(&it);
             let is_needed =
                 if end == 0 { now >= neighbours.started + view.time_to_connect() } else { self.is_served };
-            let substitutes = if is_needed {
+            let mut substitutes = if is_needed {
                 gateways.substitutes(&view.directory, other, |it| !all_stopped && has_run(it), is_running)
             } else {
                 Vec::new()
             };
+            // Substitutes dial the far end's listed gateways. If both ends have lost those, they must look for each other.
+            if end == 1 {
+                let is_stranded = is_substitute && all_stopped && substitutes.is_empty();
+                self.stranded_since = is_stranded.then(|| self.stranded_since.unwrap_or(now));
+                if let Some(since) = self.stranded_since {
+                    substitutes =
+                        gateways.guesses(&view.directory, other, ((now - since).0 / GUESS.0) as usize);
+                }
+            }
+            is_substitute = substitutes.contains(&me);
             (self.substitutes[end], has_changed) = (substitutes.len(), has_changed || substitutes != before);
             gateways.ranked.extend(substitutes);
             if end == 0 {

@@ -28,7 +28,6 @@ fn a_link_that_loses_all_gateways_at_one_end_finds_others() {
 }
 
 #[test]
-#[should_panic(expected = "the call was not admitted")]
-fn known_issue_a_link_that_loses_all_gateways_at_both_ends_stays_down() {
+fn a_link_that_loses_all_gateways_at_both_ends_finds_others() {
     call_without_gateways_at(&[0, 1]);
 }
