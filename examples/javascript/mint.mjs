@@ -12,10 +12,11 @@ import { SignJWT } from "jose";
 import { parse } from "smol-toml";
 
 const EDGES_BY_SITE = [4, 2, 1]; // at the home site, then at each of its nearest neighbours
+const SPARES = 16; // more at the home site, for when its edges are all stopped
 const REGION_KM = 1000; // cells that are no farther than the nearest plus this share its calls
 const PKCS8_ED25519 = Buffer.from("302e020100300506032b657004220420", "hex"); // what precedes a bare seed
 
-// Meshline's rendezvous hash. Only the eight heaviest relays of a site take a new call.
+// Meshline's rendezvous hash. Only the eight heaviest running relays of a site take a new call.
 function mix(a, b) {
   const word = (x) => BigInt.asUintN(64, x);
   let x = a ^ word(BigInt(b + 1) * 0x9e3779b97f4a7c15n);
@@ -36,21 +37,29 @@ function fallbackSites({ id, neighbours = [], spread = 1 }, callId) {
 // Each of a relay's lanes has an equal range of the id's lowest 16 bits.
 const laneOf = (relay, callId) => (Number(callId & 0xffffn) * (relay.lanes ?? 1)) >> 16;
 
+/**
+ * How the call reaches a site's relays, best first.
+ * @param {{id: number, name: string, relay?: object[]}} site
+ * @param {bigint} callId
+ * @param {number} skip how many of the best to leave out
+ * @param {number} count
+ */
+function relaysAt(site, callId, skip, count) {
+  const relays = ranked(site.relay ?? [], callId, (relay) => (site.id << 8) | relay.number);
+  return relays.slice(skip, skip + count).map((relay) => ({
+    name: `${site.name}/${relay.number}`,
+    id: { site: site.id, index: relay.number },
+    address: relay.address.replace(/\d+$/, (port) => Number(port) + laneOf(relay, callId)),
+    ipv6: relay.ipv6,
+    tcp_port: relay.tcp_port,
+    web: relay.web,
+    key: relay.exchange_key,
+  }));
+}
+
 function edgesNear(sites, home, callId) {
   const names = [home, ...fallbackSites(sites.get(home), callId)].slice(0, EDGES_BY_SITE.length);
-  return names.flatMap((name, place) => {
-    const site = sites.get(name);
-    const relays = ranked(site.relay ?? [], callId, (relay) => (site.id << 8) | relay.number);
-    return relays.slice(0, EDGES_BY_SITE[place]).map((relay) => ({
-      name: `${name}/${relay.number}`,
-      id: { site: site.id, index: relay.number },
-      address: relay.address.replace(/\d+$/, (port) => Number(port) + laneOf(relay, callId)),
-      ipv6: relay.ipv6,
-      tcp_port: relay.tcp_port,
-      web: relay.web,
-      key: relay.exchange_key,
-    }));
-  });
+  return names.flatMap((name, place) => relaysAt(sites.get(name), callId, 0, EDGES_BY_SITE[place]));
 }
 
 function distanceKm(...sites) {
@@ -149,7 +158,8 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
     const { one_file } = directory.cell?.find((it) => it.id === cell) ?? {};
     const more = { aud, sub, since, one_file, first_exp: exp, edges: named, pages: pages || undefined };
     const token = await new SignJWT({ ...claims, ...more }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
-    return { call, party, token, secret, edges, ice: icePart(issuer, iceKey, claims, sub, callId, edges) };
+    const spares = relaysAt(sites.get(home), callId, EDGES_BY_SITE[0], SPARES);
+    return { call, party, token, secret, edges, spares, ice: icePart(issuer, iceKey, claims, sub, callId, edges) };
   }
 
   return [await credential("a", siteA, siteB), await credential("b", siteB, siteA)];

@@ -19,8 +19,11 @@ import threading
 import time
 import tomllib
 import urllib.request
+from collections.abc import Iterator
 from http.client import HTTPException
+from itertools import islice
 from pathlib import Path
+from typing import Any
 
 import jwt
 from cryptography.exceptions import InvalidSignature
@@ -28,12 +31,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 EDGES_BY_SITE = (4, 2, 1)  # at the home site, then at each of its nearest neighbours
+SPARES = 16  # more at the home site, for when its edges are all stopped
 REGION_KM = 1000  # cells that are no farther than the nearest plus this share its calls
 WORD = 2**64
 
 
 def mix(a, b):
-    """Meshline's rendezvous hash. Only the eight heaviest relays of a site take a new call."""
+    """Meshline's rendezvous hash. Only the eight heaviest running relays of a site take a new call."""
     x = a ^ ((b + 1) * 0x9E3779B97F4A7C15 % WORD)
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 % WORD
     x = (x ^ x >> 27) * 0x94D049BB133111EB % WORD
@@ -48,21 +52,24 @@ def fallback_sites(home, call_id):
     return equals[first:] + equals[:first] + neighbours[len(equals) :]
 
 
+def relays_at(site: dict[str, Any], call_id: int) -> Iterator[dict[str, Any]]:
+    """How the call reaches each of a site's relays, best first."""
+    for relay in sorted(site.get("relay", []), key=lambda relay: -mix(call_id, site["id"] << 8 | relay["number"])):
+        host, port = relay["address"].rsplit(":", 1)
+        # Each of a relay's lanes has an equal range of the id's lowest 16 bits.
+        lane = (call_id & 0xFFFF) * relay.get("lanes", 1) >> 16
+        yield {
+            "name": f"{site['name']}/{relay['number']}",
+            "id": {"site": site["id"], "index": relay["number"]},
+            "address": f"{host}:{int(port) + lane}",
+            "key": relay["exchange_key"],
+            **{key: relay[key] for key in ("ipv6", "tcp_port", "web") if key in relay},
+        }
+
+
 def edges_near(sites, home, call_id):
     for name, count in zip([home, *fallback_sites(sites[home], call_id)], EDGES_BY_SITE):
-        site = sites[name]
-        ranked = sorted(site.get("relay", []), key=lambda relay: -mix(call_id, site["id"] << 8 | relay["number"]))
-        for relay in ranked[:count]:
-            host, port = relay["address"].rsplit(":", 1)
-            # Each of a relay's lanes has an equal range of the id's lowest 16 bits.
-            lane = (call_id & 0xFFFF) * relay.get("lanes", 1) >> 16
-            yield {
-                "name": f"{name}/{relay['number']}",
-                "id": {"site": site["id"], "index": relay["number"]},
-                "address": f"{host}:{int(port) + lane}",
-                "key": relay["exchange_key"],
-                **{key: relay[key] for key in ("ipv6", "tcp_port", "web") if key in relay},
-            }
+        yield from islice(relays_at(sites[name], call_id), count)
 
 
 def distance_km(a, b):
@@ -191,7 +198,8 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(N
         }
         token = jwt.encode({key: value for key, value in claims.items() if value is not None}, issuer, algorithm="EdDSA")
         ice = ice_part(issuer, ice_key, claims, call_id, edges)
-        return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges, "ice": ice}
+        spares = list(islice(relays_at(sites[home], call_id), EDGES_BY_SITE[0], EDGES_BY_SITE[0] + SPARES))
+        return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges, "spares": spares, "ice": ice}
 
     return credential("a", *homes), credential("b", *reversed(homes))
 

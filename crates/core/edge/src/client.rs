@@ -34,9 +34,10 @@ pub(super) struct ClientSession {
     pub owes_isolation: bool,
     /// It has not been told all, while the other party has a head start.
     pub is_held_back: bool,
-    /// When it was last told what has changed in the fleet, and last sent a list of edges.
+    /// When it was last told what has changed in the fleet.
     pub told_changes: Instant,
-    pub told_edges: Instant,
+    /// When it was last sent a list of edges, and a digest of that.
+    pub told_edges: (Instant, u32),
     /// A digest of the relays that its token names, if it names any.
     pub named: Option<u32>,
     /// The issuer that signed its token, if that was listed when it came.
@@ -93,8 +94,9 @@ impl ClientSession {
             parts.out.counters.strays += 1;
             return None;
         }
-        let is_stray =
-            !claims.names(parts.view.me) && !parts.view.directory.is_near(home, leg.call, parts.view.me);
+        let is_stray = !claims.names(parts.view.me)
+            && !parts.view.directory.is_near(home, leg.call, parts.view.me)
+            && !super::stand_ins::stands_in(now, parts, home, leg.call);
         let video_limit = video_kbps.min(VideoRate::MOST);
         let pass = Pass { leg, video_limit, deadline, homes, guessed_home, cell, expires, user, is_stray };
         let named = (!claims.edges.is_empty()).then(|| super::rekeying::digest(claims.edges.iter().copied()));
@@ -137,7 +139,7 @@ impl ClientSession {
             owes_isolation: false,
             is_held_back: false,
             told_changes: Instant(0),
-            told_edges: Instant(0),
+            told_edges: (Instant(0), 0),
             named: None,
             issuer: None,
             is_evicted: false,
@@ -404,6 +406,7 @@ impl ClientSession {
             .is_none_or(|call_leg| call_leg.phase != Phase::Waiting && !call_leg.has_no_fallback_site)
         {
             self.is_sent_away = true;
+            self.name_stand_ins(cx);
             cx.out.tell_caller(self.id, Down::Elsewhere);
         }
     }

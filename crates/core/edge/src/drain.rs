@@ -61,8 +61,11 @@ impl ClientSession {
 
     /// Runs once a second.
     pub(super) fn review_drain(&mut self, cx: &mut Context) {
+        if !cx.view.is_drained() {
+            return;
+        }
+        self.name_stand_ins(cx);
         match self.call_leg.as_deref() {
-            _ if !cx.view.is_drained() => {}
             None if self.has_token() => self.send_away(cx),
             // A TURN allocation can't move.
             Some(leg)

@@ -13,6 +13,7 @@
 //! - `rate`: raising and lowering a leg's video rate
 //! - `startup_copies`: copies of a new leg's media, on its backup
 //! - `balance`: moving callers to a sibling that has less load
+//! - `stand_ins`: which relays take a call whose first choices are stopped or drained
 //! - `drain`: moving all callers away, while the operator has drained this relay
 //! - `room`: CPU time for admitted calls that move here
 //! - `remote_access`: bandwidth for a caller that is attached away from its home site
@@ -59,6 +60,7 @@ mod request_window;
 mod room;
 mod route_state;
 mod shortages;
+mod stand_ins;
 mod standby_watch;
 mod startup_copies;
 mod stretch_end;

@@ -74,6 +74,10 @@ pub(super) fn digest(relays: impl Iterator<Item = u16>) -> u32 {
     relays.fold(0, |sum, relay| sum ^ wire::mix(relay.into(), 1) as u32)
 }
 
+fn digest_of(relays: &[RelayId]) -> u32 {
+    digest(relays.iter().map(|it| u16::from_be_bytes([it.site.0, it.index])))
+}
+
 fn key_of(directory: &Directory, relay: RelayId) -> Option<PublicKey> {
     directory.member(relay).map(|member| member.exchange_key)
 }
@@ -148,29 +152,39 @@ impl ClientSession {
             }
         }
         let relays = self.present_edges(cx);
-        let present = digest(relays.iter().map(|it| u16::from_be_bytes([it.site.0, it.index])));
         let is_news =
             |&relay| changes.former_members.of(relay).any(|former| former.is_some() || self.named.is_none());
-        if self.named.is_some_and(|named| named != present) || relays.iter().any(is_news) {
+        if self.named.is_some_and(|named| named != digest_of(&relays)) || relays.iter().any(is_news) {
             self.tell_edges(cx);
         }
         self.tell_voucher(cx);
     }
 
-    /// The relays that its credential would name now.
+    /// Tells a caller that is being sent away where it can go, if its credential's relays won't do.
+    pub(super) fn name_stand_ins(&mut self, cx: &mut Context) {
+        let is_attached = self.call_leg.is_some();
+        if self.named.is_some_and(|named| is_attached && named != digest_of(&self.present_edges(cx))) {
+            self.tell_edges(cx);
+        }
+    }
+
+    /// The relays that its credential would name now, or their stand-ins.
     fn present_edges(&self, cx: &Context) -> Vec<RelayId> {
         let (directory, home) = (&cx.view.directory, self.pass.guessed_home);
         let home = if directory.sites.contains_key(&home) { home } else { cx.view.me.site };
-        directory.edges_for(home, self.pass.leg.call).collect()
+        let mut edges = directory.edges_for(home, self.pass.leg.call).collect();
+        super::stand_ins::substitute(cx, self.pass.leg.call, &mut edges);
+        edges
     }
 
     /// Lists those. A list is far longer than a request for it, so one that has just been sent is not repeated.
     pub(super) fn tell_edges(&mut self, cx: &mut Context) {
-        if cx.now < self.told_edges + routing::REFRESH && cx.edge_state.changes.latest < self.told_edges {
+        let (relays, (at, told)) = (self.present_edges(cx), self.told_edges);
+        if cx.now < at + routing::REFRESH && cx.edge_state.changes.latest < at && told == digest_of(&relays) {
             return;
         }
-        self.told_edges = cx.now;
-        let list = self.present_edges(cx).into_iter().filter_map(|id| {
+        self.told_edges = (cx.now, digest_of(&relays));
+        let list = relays.into_iter().filter_map(|id| {
             let hint = EdgeHint::new(&cx.view.directory, id, self.pass.leg.call)?;
             let members = cx.edge_state.changes.former_members.of(id).rev().flatten();
             let address = |&(first, lanes): &(SocketAddr, u8)| {

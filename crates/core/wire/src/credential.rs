@@ -23,6 +23,9 @@ pub struct Credential {
     pub secret: Secret,
     /// The edges to try, best first: those of the home site, then those of its neighbours.
     pub edges: Vec<EdgeHint>,
+    /// More relays of the home site, for when none of its edges is running.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spares: Vec<EdgeHint>,
     /// The same edges and claims, for a stock WebRTC client.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ice: Option<IceCredential>,
@@ -147,9 +150,18 @@ impl Issuer {
                 one_file: cell.is_some_and(|cell| directory.one_file.contains(&cell)),
                 deadline: Deadline::USUAL,
             };
-            let edges =
-                directory.edges_for(home, id).filter_map(|edge| EdgeHint::new(directory, edge, id)).collect();
-            Credential { call: call.clone(), party, token: self.sign(&claims), secret, edges, ice: None }
+            let hint = |relay| EdgeHint::new(directory, relay, id);
+            let edges = directory.edges_for(home, id).filter_map(hint).collect();
+            let spares = directory.spares_for(home, id).filter_map(hint).collect();
+            Credential {
+                call: call.clone(),
+                party,
+                token: self.sign(&claims),
+                secret,
+                edges,
+                spares,
+                ice: None,
+            }
         })
     }
 }
@@ -173,8 +185,15 @@ mod tests {
             web: None,
         }];
         let secret = Secret([2; 32]);
-        let credential =
-            Credential { call: "c".into(), party: Party::A, token: "t".into(), secret, edges, ice: None };
+        let credential = Credential {
+            call: "c".into(),
+            party: Party::A,
+            token: "t".into(),
+            secret,
+            edges,
+            spares: Vec::new(),
+            ice: None,
+        };
         let mut json = serde_json::to_value(&credential).unwrap();
         json["added_later"] = 1.into();
         json["edges"][0]["added_later"] = 2.into();

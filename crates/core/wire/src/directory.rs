@@ -15,6 +15,10 @@ const EDGES_BY_SITE: [usize; 3] = [EDGES_AT_HOME, 2, 1];
 /// How many relays of its home site a credential names: the first by rendezvous hashing of the call.
 pub const EDGES_AT_HOME: usize = 4;
 
+/// How many more relays of its home site a credential has as spares. With two thirds of a fleet of large sites stopped,
+/// one party in 100,000 then knows no relay that runs, where it would be one in 19.
+const SPARES: usize = 16;
+
 /// How many removed issuers are remembered: far more than are removed in the life of one token.
 const FORMER_ISSUERS: usize = 16;
 
@@ -264,9 +268,15 @@ impl Directory {
         counts.flat_map(move |(site, count)| self.ranked(site, call).take(count))
     }
 
-    fn ranked(&self, site: SiteId, call: CallId) -> impl Iterator<Item = RelayId> + use<> {
+    /// The relays at `home` that come next, for a party that finds those stopped.
+    pub fn spares_for(&self, home: SiteId, call: CallId) -> impl Iterator<Item = RelayId> {
+        self.ranked(home, call).skip(EDGES_AT_HOME).take(SPARES)
+    }
+
+    /// The relays at `site`, in the order in which `call` prefers them.
+    pub fn ranked(&self, site: SiteId, call: CallId) -> impl Iterator<Item = RelayId> + use<> {
         let mut relays: Vec<_> = self.relays_at(site).collect();
-        relays.sort_by_key(|relay| Reverse(relay.weight(call.0)));
+        relays.sort_by_cached_key(|relay| Reverse(relay.weight(call.0)));
         relays.into_iter()
     }
 

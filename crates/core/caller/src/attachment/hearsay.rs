@@ -75,16 +75,17 @@ impl Attachment {
             }
             return;
         }
-        let next = |of: fn(&Edge) -> usize| self.candidates.iter().map(of).max().map_or(0, |last| last + 1);
-        let sibling = self.candidates.iter().find(|it| it.hint.id.site == id.site);
         let Addresses { address, ipv6, tcp_port } = addresses;
-        let mut edge = Edge::new(
-            EdgeHint { name, id, address, ipv6, tcp_port, key, web: None },
-            sibling.map_or(next(|it| it.distance), |it| it.distance),
-            next(|it| it.priority),
-        );
+        let mut edge = self.last_choice(EdgeHint { name, id, address, ipv6, tcp_port, key, web: None });
         edge.is_hearsay = true;
         self.candidates.push(edge);
+    }
+
+    /// A new candidate, which comes after the others at its site.
+    pub(super) fn last_choice(&self, hint: EdgeHint) -> Edge {
+        let next = |of: fn(&Edge) -> usize| self.candidates.iter().map(of).max().map_or(0, |last| last + 1);
+        let sibling = self.candidates.iter().find(|it| it.hint.id.site == hint.id.site);
+        Edge::new(hint, sibling.map_or(next(|it| it.distance), |it| it.distance), next(|it| it.priority))
     }
 
     /// Dials `relay` at another `port` from now on.

@@ -3,7 +3,8 @@
 //! The logic is level-triggered. Whenever something changes, `failure_detection` decides whether the edge has failed,
 //! `failover` assigns the roles among the existing trunks, `dialling` opens the missing trunks, and `admission` tells
 //! the edge. Before all that, `nearest_site` checks the credential's guess of the caller's home.
-//! A move by choice first asks for `room`, and every move ends with a `replay`. `hearsay` keeps the credential's relays up to date.
+//! A move by choice first asks for `room`, and every move ends with a `replay`. `hearsay` keeps the credential's relays up to date,
+//! and `spares` finds others if they are all stopped.
 
 mod admission;
 mod dialling;
@@ -17,6 +18,7 @@ mod nearest_site;
 mod rate;
 mod replay;
 mod room;
+mod spares;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Peer};
 use wire::access::{Down, Greeting, Isolation, Reason, STAY_AWAY_FOR, Up, Voucher};
@@ -31,6 +33,7 @@ pub use self::hearsay::Hearsay;
 use self::nearest_site::NearestSite;
 pub use self::rate::Video;
 use self::replay::HeldVideo;
+use self::spares::Spares;
 use crate::backoff::Backoff;
 use crate::event::Events;
 
@@ -60,6 +63,7 @@ pub struct Attachment {
     /// The token's.
     pub media_deadline: Deadline,
     pub nearest_site: NearestSite,
+    pub spares: Spares,
     /// The encoded [`Greeting`] for its hellos.
     greeting: Vec<u8>,
     voucher: Option<Voucher>,
@@ -114,6 +118,7 @@ impl Attachment {
             trunks,
             jitter: f64::from(admission.epoch.incarnation) / f64::from(u32::MAX),
             nearest_site: NearestSite::new(now, &credential.edges, admission.epoch.incarnation),
+            spares: Spares::new(&credential.spares, !admission.epoch.incarnation),
             admission,
             meter: Meter::default(),
             media_deadline: Deadline::USUAL,
@@ -152,6 +157,9 @@ impl Attachment {
 
     /// Handles a datagram that may answer a ping, and starts afresh if it shows that another site is nearer.
     pub fn handle_pong(&mut self, now: Instant, datagram: &[u8]) {
+        if self.spares.handle_datagram(datagram) {
+            self.review_at = now;
+        }
         let Some(sites) = self.nearest_site.handle_datagram(now, datagram) else { return };
         if self.admission.has_asked() {
             return;
@@ -286,6 +294,7 @@ impl Attachment {
             self.choose(now);
             self.judge_rejections(now);
             self.tend_sessions(now);
+            self.tend_spares(now);
             self.set_idle_probes(now);
             self.appoint_witness(now);
             self.probe_witnesses(now);
@@ -305,7 +314,11 @@ impl Attachment {
     pub fn deadline(&self) -> Instant {
         let admission = self.active.map_or(Instant::NEVER, |_| self.admission.deadline());
         let replay = self.held_video.as_ref().map_or(Instant::NEVER, |held| held.due);
-        self.review_at.min(admission).min(replay).min(self.nearest_site.deadline())
+        self.review_at
+            .min(admission)
+            .min(replay)
+            .min(self.nearest_site.deadline())
+            .min(self.spares.deadline())
     }
 
     /// Notes what the trunks have reported. Whatever follows from it is left to [`Self::advance`].

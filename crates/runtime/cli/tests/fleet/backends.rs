@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use daemon::publish;
-use wire::{Cell, CellId, Claims, IceKey, Invitation, Issuer, VideoRate};
+use wire::{Cell, CellId, Claims, IceKey, Identity, Invitation, Issuer, Member, Rate, VideoRate};
 
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4, repository, succeed};
@@ -21,6 +21,12 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
         member.tcp_port = (number != 3).then_some(443);
         member.web = Some(format!("wss://relay-{number}.example"));
     }
+    // And a site that is large enough for spares.
+    let paris = listing.site("paris").unwrap();
+    listing.directory.sites.get_mut(&paris).unwrap().relays.extend((2..24).map(|index| {
+        let identity = Identity::new(&daemon::secrets::random());
+        (index, Member::new(([127, 9, 0, index], 7_400).into(), &identity, Rate::from_mbps(1.0)))
+    }));
     fleet.start();
     listing.write(&fleet.shared("directory.toml")).unwrap();
     let signed = publish::sign(&fleet.shared("directory.toml"), None).unwrap().file();
@@ -55,8 +61,9 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
     let issuer = Issuer::new(&daemon::secrets::read(&fleet.shared("issuer.key")).unwrap());
     let ours = issuer.mint(&directory, &invitation).map(|credential| issuer.first(credential, false));
     let ice_key = IceKey::of_fleet(&daemon::secrets::read(&fleet.shared("fleet.key")).unwrap());
+    assert_eq!(theirs.each_ref().map(|it| it.spares.len()), [16, 0]);
     for (theirs, ours) in theirs.iter().zip(&ours) {
-        assert_eq!(theirs.edges, ours.edges);
+        assert_eq!((&theirs.edges, &theirs.spares), (&ours.edges, &ours.spares));
         assert_eq!(Claims { exp, ..claims(&theirs.token) }, claims(&ours.token));
         assert_eq!(theirs.ice, theirs.clone().with_ice(&ice_key, &issuer).ice);
     }

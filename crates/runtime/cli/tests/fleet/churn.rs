@@ -21,12 +21,10 @@ use crate::deployment::{Deployment, PATIENCE, eventually, ipv4, succeed};
 use crate::joining::Registrar;
 
 /// Places one new call after another, each of which must be admitted without a refusal.
-///
-/// A party knows only the relays in its credential. So if stopped relays stay listed, each must name one of the `lasting` ones.
 struct Dialler(Arc<AtomicBool>, JoinHandle<(usize, Duration)>);
 
 impl Dialler {
-    fn start(fleet: &Deployment, from: &str, to: &str, lasting: Option<Vec<String>>) -> Self {
+    fn start(fleet: &Deployment, from: &str, to: &str) -> Self {
         let mut mint = fleet.command(&format!("mint --from {from} --to {to} c.json d.json"));
         let (files, is_over) =
             (["c.json", "d.json"].map(|it| fleet.folder.path().join(it)), Arc::<AtomicBool>::default());
@@ -35,23 +33,14 @@ impl Dialler {
             let (mut calls, mut slowest) = (0, Duration::ZERO);
             while !seen.load(Relaxed) {
                 succeed(&mut mint);
-                let credentials = files.each_ref().map(|file| sdk::read_credential(file).unwrap());
-                let edges =
-                    credentials.each_ref().map(|it| Vec::from_iter(it.edges.iter().map(|it| &it.name)));
-                let is_lasting = |name: &&String| lasting.as_ref().is_none_or(|it| it.contains(name));
-                if !edges.iter().all(|it| it.iter().any(is_lasting)) {
-                    continue;
-                }
-                let join = |credential| sdk::Call::join(credential, Default::default()).unwrap();
-                let (began, parties) = (Instant::now(), credentials.each_ref().map(join));
+                let join =
+                    |file| sdk::Call::join(&sdk::read_credential(file).unwrap(), Default::default()).unwrap();
+                let (began, parties) = (Instant::now(), files.each_ref().map(join));
                 for party in &parties {
                     let mut events = std::iter::from_fn(|| party.next_event(Some(PATIENCE)));
                     let verdict =
                         events.find(|it| matches!(it, sdk::Event::Admitted(_) | sdk::Event::Refused(_)));
-                    assert!(
-                        matches!(verdict, Some(sdk::Event::Admitted(_))),
-                        "call {calls} at {edges:?}: {verdict:?}"
-                    );
+                    assert!(matches!(verdict, Some(sdk::Event::Admitted(_))), "call {calls}: {verdict:?}");
                 }
                 (calls, slowest) = (calls + 1, slowest.max(began.elapsed()));
                 parties.iter().for_each(sdk::Call::hang_up);
@@ -138,25 +127,21 @@ fn assert_unbroken(calls: impl IntoIterator<Item = Conversation>) {
     }
 }
 
-/// Credentials of which `both` name one of the `lasting` relays, or else not both.
-fn mint_naming(fleet: &Deployment, lasting: &[String], both: bool) -> [sdk::Credential; 2] {
-    let names_one = |it: &sdk::Credential| it.edges.iter().any(|it| lasting.contains(&it.name));
-    let mut pairs = std::iter::repeat_with(|| fleet.mint("london", "paris")).take(1_000);
-    pairs.find(|pair| pair.iter().all(names_one) == both).unwrap()
-}
-
 #[test]
-#[should_panic(expected = "assertion `left == right` failed")]
-fn known_issue_a_call_ends_when_all_the_relays_in_a_credential_are_stopped() {
+fn calls_go_on_and_begin_though_all_the_edges_in_their_credentials_are_stopped() {
     let sites = ["london", "paris", "rome"].repeat(2);
     let mut fleet = start(&sites);
-    let (registrar, lasting) = (Registrar::with(&fleet, ""), fleet.names());
+    let registrar = Registrar::with(&fleet, "");
     let new = join_all(&mut fleet, &registrar, "", &sites.repeat(2));
     fleet.start();
     fleet.run("publish");
-    let call = Conversation::start(mint_naming(&fleet, &lasting, false));
+    let is_doomed = |it: &sdk::Credential| it.edges.iter().all(|it| new.contains(&it.name));
+    let mut pairs = std::iter::repeat_with(|| fleet.mint("london", "paris")).take(2_000);
+    let [earlier, later] = [(); 2].map(|()| pairs.find(|pair| pair.iter().any(is_doomed)).unwrap());
+    // An admitted call needs no spares.
+    let call = Conversation::start(earlier.map(|it| sdk::Credential { spares: Vec::new(), ..it }));
     terminate(&mut fleet, &new);
-    assert_unbroken([call]);
+    assert_unbroken([Conversation::start(later), call]);
 }
 
 /// Hosts that are not ephemeral stay listed. They get no votes that the fleet would miss.
@@ -166,15 +151,12 @@ fn a_fleet_trebles_and_shrinks_back() {
         let sites = ["london", "paris", "rome"].repeat(each);
         let mut fleet = start(&sites);
         let (registrar, before) = (Registrar::with(&fleet, ""), (fleet.names(), hosts(&fleet)));
-        let lasting = options.is_empty().then(|| fleet.names());
-        let (first, dialler) = (
-            Conversation::start(fleet.mint("london", "rome")),
-            Dialler::start(&fleet, "paris", "rome", lasting),
-        );
+        let (first, dialler) =
+            (Conversation::start(fleet.mint("london", "rome")), Dialler::start(&fleet, "paris", "rome"));
         let new = join_all(&mut fleet, &registrar, options, &sites.repeat(2));
         fleet.start();
         fleet.run("publish");
-        let later = [(); 3].map(|()| Conversation::start(mint_naming(&fleet, &before.0, true)));
+        let later = [(); 3].map(|()| Conversation::start(fleet.mint("london", "paris")));
         terminate(&mut fleet, &new);
         fleet.run("deny --user eve");
         assert!(
@@ -198,7 +180,7 @@ fn hosts_pass_through_a_site_and_use_its_numbers_again() {
     }
     let registrar = Registrar::with(&fleet, "");
     let (first, dialler) =
-        (Conversation::start(fleet.mint("paris", "london")), Dialler::start(&fleet, "paris", "rome", None));
+        (Conversation::start(fleet.mint("paris", "london")), Dialler::start(&fleet, "paris", "rome"));
     let (mut names, mut tokens, mut keys) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
     for _ in 0..count / WAVE {
         let wave = join_all(&mut fleet, &registrar, "--ephemeral", &["paris"; WAVE]);
@@ -262,7 +244,7 @@ fn most_voters_can_leave_at_once() {
     let new = join_all(&mut fleet, &registrar, "--ephemeral", &["paris", "rome"].repeat(3));
     fleet.start();
     eventually("they vote", || voters(&fleet).is_some_and(|it| it.len() == 5));
-    let dialler = Dialler::start(&fleet, "london", "london", None);
+    let dialler = Dialler::start(&fleet, "london", "london");
     terminate(&mut fleet, &new);
     assert_eq!((fleet.names(), voters(&fleet)), (vec!["london/0".into()], Some(vec!["london/0".into()])));
     // A site that has no relays left is served by its neighbours.

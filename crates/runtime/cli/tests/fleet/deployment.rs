@@ -95,14 +95,16 @@ impl Deployment {
     pub fn mint_at(&self, relay: &str, user: &str) -> [Credential; 2] {
         let site = relay.split_once('/').unwrap().0;
         // In a large site a credential names only some of the relays.
-        loop {
+        for _ in 0..2_000 {
             self.run(&format!("mint --from {site} --to {site} --users {user} bob a.json b.json"));
             let mut credentials = self.credentials();
             credentials[0].edges.retain(|edge| edge.name == relay);
+            credentials[0].spares.clear();
             if !credentials[0].edges.is_empty() {
                 return credentials;
             }
         }
+        panic!("no credential names {relay}")
     }
 
     /// Whether `relay` admits a call of `user`, rather than refusing it as denied.

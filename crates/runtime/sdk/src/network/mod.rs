@@ -64,6 +64,8 @@ fn bind_missing(udp: &mut Vec<Socket>, edges: &[EdgeHint], poll: &Poll) -> io::R
 pub struct Network {
     sockets: Sockets,
     edges: Vec<EdgeHint>,
+    /// They are only pinged, until the caller makes one an edge.
+    spares: Vec<EdgeHint>,
     /// A route to each edge that the caller has sent to.
     routes: Vec<Route>,
     /// When any edge last answered a ping, and whether that was over IPv6.
@@ -84,7 +86,17 @@ impl Network {
         let pongs = [pong, trunk::busy_pong(u32::from_le_bytes(nonce))];
         let sockets =
             Sockets { poll, udp, ping, pongs, preface: framing::preface(CallId::named(&credential.call)) };
-        Ok((Self { sockets, edges, routes: Vec::new(), last_pong: Instant(0), prefers_ipv6: true }, waker))
+        Ok((
+            Self {
+                sockets,
+                edges,
+                spares: credential.spares.clone(),
+                routes: Vec::new(),
+                last_pong: Instant(0),
+                prefers_ipv6: true,
+            },
+            waker,
+        ))
     }
 
     /// Returns when the call is over.
@@ -162,7 +174,12 @@ impl Network {
         for (to, datagram) in out.iter() {
             // The caller is measuring its RTT to this edge, which is that of the quicker address family.
             if trunk::is_ping(datagram) {
-                let addresses = self.edges.iter().filter(|edge| edge.address == to).flat_map(EdgeHint::udp);
+                let addresses = self
+                    .edges
+                    .iter()
+                    .chain(&self.spares)
+                    .filter(|edge| edge.address == to)
+                    .flat_map(EdgeHint::udp);
                 addresses.for_each(|address| _ = self.sockets.send(address, datagram));
                 continue;
             }
