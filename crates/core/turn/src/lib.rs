@@ -93,7 +93,9 @@ pub struct Server {
     commons: Arc<Commons>,
     wall_clock: WallClock,
     random: ChaCha20Rng,
+    /// Whether it has been told to stop, and whether the operator has drained its relay.
     is_draining: bool,
+    is_drained: bool,
     is_catching_up: bool,
     /// The requests that have come over TCP meanwhile, which their clients will not repeat (RFC 8489, section 6.2.2).
     waiting: BTreeMap<u64, (Client, Vec<u8>)>,
@@ -123,6 +125,7 @@ impl Server {
             wall_clock: WallClock::read(now, unix_time),
             random,
             is_draining: false,
+            is_drained: settings.directory.drained.has_relay(settings.relay),
             is_catching_up: false,
             waiting: BTreeMap::new(),
             current_until: Instant::NEVER,
@@ -140,6 +143,7 @@ impl Server {
         });
         self.overlay.follow(&settings);
         self.peers = Peers::new(&settings);
+        self.is_drained = settings.directory.drained.has_relay(settings.relay);
         self.rules = settings.rules;
     }
 

@@ -211,3 +211,16 @@ fn a_user_that_releases_its_allocations_can_not_use_up_the_ports() {
     world.run(Span::from_secs(1));
     assert_eq!(eve.allocate(&mut world, &[]).err(), None);
 }
+
+#[test]
+fn a_drained_relay_keeps_its_allocations_and_makes_no_more() {
+    let mut world = World::lone(Rules::default());
+    User::allocated(&mut world, LONDON, 1);
+    for (sites, refusal) in [(vec![LONDON.site], Some(508)), (Vec::new(), None)] {
+        let host = world.host(LONDON);
+        std::sync::Arc::make_mut(&mut host.settings.directory).drained.sites = sites.into_iter().collect();
+        host.server.follow(host.settings.clone());
+        assert_eq!(User::new(LONDON, 2).allocate(&mut world, &[]).err(), refusal);
+    }
+    assert_eq!(world.host(LONDON).server.population().allocations, 2);
+}
