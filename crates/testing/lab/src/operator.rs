@@ -16,9 +16,6 @@ use crate::{Options, time};
 /// What a relay logs when it has put a change in force.
 const IN_FORCE: &str = "new directory";
 
-/// A new directory lists this share of the links' capacity, so every relay must work out its links again.
-const NEW_CAPACITY: f64 = 0.99;
-
 const DAY: Span = Span::from_secs(86_400);
 
 /// Runs each command in the background.
@@ -96,7 +93,7 @@ fn command(change: Upkeep, at: Span, options: &Options) -> Result<()> {
         command.args(["--user", &format!("user-{}", at.0)]);
     } else {
         // The file is edited as an operator would, so that it keeps the serial number that it was made from.
-        let mbps = Listing::read(&directory)?.directory.link_rate.as_mbps() * NEW_CAPACITY;
+        let mbps = Listing::read(&directory)?.directory.link_rate.as_mbps() * Upkeep::NEW_CAPACITY;
         let text = std::fs::read_to_string(&directory)?;
         let line = text.lines().find(|it| it.starts_with("link_mbps")).context("there is no `link_mbps`")?;
         std::fs::write(&directory, text.replacen(line, &format!("link_mbps = {mbps:.3}"), 1))?;

@@ -96,6 +96,9 @@ pub enum Upkeep {
 }
 
 impl Upkeep {
+    /// A new directory lists this share of the links' capacity, so every relay must work out its links again.
+    pub const NEW_CAPACITY: f64 = 0.99;
+
     /// Its `kind`. For a denial or a directory, that is also the name of the command.
     pub fn kind(self) -> &'static str {
         match self {

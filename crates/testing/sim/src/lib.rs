@@ -9,6 +9,7 @@ mod fluid_model;
 mod layout;
 mod loadgen;
 mod machine;
+mod operator;
 pub mod publication;
 mod sample;
 pub mod scale;

@@ -9,6 +9,7 @@ use scenario::Scenario;
 use wire::{Instant, RelayId, Span, mix};
 
 use crate::machine::Costs;
+use crate::operator::Operator;
 use crate::sample::{STRATUM, Sample};
 use crate::world::World;
 
@@ -47,9 +48,6 @@ const MODELLED: [&str; 2] = [
     "Store cells are modelled: elections, quorums, gates and disks around the mailbox's own rules.",
 ];
 
-/// From this many relays, each keeps a lease as the daemon does. In a smaller world its lease never ends.
-const LARGE_WORLD: usize = 200;
-
 /// Something that a person debugging a run would want to see.
 #[derive(Debug)]
 pub enum Happening<'a> {
@@ -78,6 +76,7 @@ pub(crate) struct Simulation<'a> {
     script: Arc<Script>,
     workload: Workload,
     faults: Faults,
+    operator: Operator,
     sample: Sample,
     watcher: &'a mut dyn Watcher,
 }
@@ -93,12 +92,8 @@ impl<'a> Simulation<'a> {
         watcher: &'a mut dyn Watcher,
     ) -> Self {
         let mut world = World::new(scenario, &sample, costs, policy, threads);
-        if scenario.world.relays().count() >= LARGE_WORLD {
-            let directory = world.machines().next().expect("a world has relays").directory();
-            let disk = crate::machine::Disk::new([(String::new(), directory)]);
-            world.machines().for_each(|machine| machine.insert_disk(disk.clone()));
-        }
-        Self::start_in(world, scenario, sample, costs, policy, watcher)
+        let operator = Operator::new(scenario, &mut world);
+        Self { operator, ..Self::start_in(world, scenario, sample, costs, policy, watcher) }
     }
 
     /// The same, for a `world` that has been made for that scenario.
@@ -128,7 +123,16 @@ impl<'a> Simulation<'a> {
         run.invalid
             .extend(unready.map(|relay| format!("{} never became ready", scenario.world.relay_name(relay))));
         let (workload, faults) = (Workload::new(scenario, zero), Faults::new(scenario, zero));
-        Self { world, run, script: Script::new(scenario, &policy, zero), workload, faults, sample, watcher }
+        Self {
+            world,
+            run,
+            script: Script::new(scenario, &policy, zero),
+            workload,
+            faults,
+            operator: Operator::default(),
+            sample,
+            watcher,
+        }
     }
 
     /// The scenario's time.
@@ -144,9 +148,7 @@ impl<'a> Simulation<'a> {
                 Ok(actions) => actions.iter().for_each(|action| {
                     self.watcher.happened(Some(now - zero), Happening::Fault(action));
                     if let emulation::Action::Command(change) = action {
-                        self.run
-                            .invalid
-                            .push(format!("a `{}` needs real processes: run it in the lab", change.kind()));
+                        self.operator.begin(*change, &mut self.world, &mut self.run);
                     }
                     self.world.act(zero, action);
                 }),
@@ -157,6 +159,7 @@ impl<'a> Simulation<'a> {
         {
             self.world.loadgens().for_each(|loadgen| loadgen.finish(now));
             self.world.fluid_models().for_each(|fluid_model| fluid_model.extras.finish());
+            self.operator.watch(&mut self.world, &mut self.run, true);
             return false;
         }
         let until = (now + STRETCH).min(self.faults.deadline()).min(end + COLLECTION);
@@ -171,6 +174,7 @@ impl<'a> Simulation<'a> {
             }
         }
         self.run_until(until);
+        self.operator.watch(&mut self.world, &mut self.run, false);
         true
     }
 

@@ -67,3 +67,21 @@ fn it_goes_round_a_cut_link_and_reaches_a_site_that_was_dark() {
     let (_, spreading) = spread(false, faults);
     assert!(spreading.all_s.is_some_and(|seconds| (5.0..9.0).contains(&seconds)), "{spreading:?}");
 }
+
+#[test]
+fn a_scenarios_commands_reach_each_relay_as_soon_as_it_can_be_reached() {
+    let faults = r#"fault = [
+        { at_s = 3, kind = "deny" },
+        { at_s = 7, kind = "isolate", target = "sydney/2", for_s = 5 },
+        { at_s = 8, kind = "publish" },
+    ]"#;
+    let scenario = Scenario::parse(&[faults, WORLD].concat(), Path::new("test"), Atlas::built_in()).unwrap();
+    let (run, _) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    let seconds = |line: &String| line.split_once("in force after ")?.1.strip_suffix(" s.")?.parse().ok();
+    let times: Vec<f64> = run.modelled.iter().filter_map(seconds).collect();
+    assert!(
+        run.invalid.is_empty() && matches!(times[..], [0.3..2.0, 4.0..8.0]),
+        "{:?}",
+        (run.invalid, run.modelled)
+    );
+}

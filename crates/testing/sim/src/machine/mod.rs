@@ -161,6 +161,11 @@ impl Machine {
         self.disk.as_ref().map_or(&self.fleet.directory, |it| &it.catalogue.versions[it.version].1).clone()
     }
 
+    /// The serial of that, if it has a disk.
+    pub fn serial(&self) -> u64 {
+        self.disk.as_ref().map_or(0, |it| it.catalogue.versions[it.version].0.version().serial)
+    }
+
     /// Has its relay, which is yet to start, keep a replica of the directory and a lease.
     pub fn insert_disk(&mut self, disk: Disk) {
         self.disk = Some(disk);
