@@ -55,6 +55,8 @@ pub(super) struct EdgeState {
     pub changes: FleetChanges,
     random: u64,
     pub is_draining: bool,
+    /// The sites out of its reach, while this relay is on an [island](super::island).
+    pub beyond_island: Vec<wire::SiteId>,
     pub isolation: Isolation,
     /// When it last came to have no way to other sites.
     pub isolated_since: Instant,
@@ -88,6 +90,7 @@ impl EdgeState {
             vouched: Vouched::default(),
             random,
             is_draining: false,
+            beyond_island: Vec::new(),
             isolation: Isolation::None,
             isolated_since: now,
             window: RequestWindow::default(),

@@ -13,6 +13,7 @@
 //! - `rate`: raising and lowering a leg's video rate
 //! - `startup_copies`: copies of a new leg's media, on its backup
 //! - `balance`: moving callers to a sibling that has less load
+//! - `island`: being cut off together with a few other relays
 //! - `stand_ins`: which relays take a call whose first choices are stopped or drained
 //! - `drain`: moving all callers away, while the operator has drained this relay
 //! - `room`: CPU time for admitted calls that move here
@@ -48,6 +49,7 @@ mod failover;
 mod fallback_site;
 mod flow;
 mod history;
+mod island;
 mod orphans;
 mod pass;
 mod phase;
@@ -339,6 +341,7 @@ impl Edge {
             }
         }
         self.review_own_loss(now, parts);
+        self.review_island(now, parts, phase == 0);
         Context::new(now, parts, &mut self.edge_state).report_load();
         self.edge_state.shortages.forget(now);
         self.edge_state.vouched.forget(now);

@@ -97,6 +97,9 @@ impl ClientSession {
                 // A call inside the site needs no link.
                 Isolation::Site if site == cx.view.me.site => Isolation::None,
                 Isolation::Relay if site == cx.view.me.site => Isolation::Siblings,
+                Isolation::None | Isolation::Siblings if super::island::is_beyond(cx, (site, edge)) => {
+                    Isolation::Relay
+                }
                 _ => isolation,
             };
             // Two sites of one relay each find themselves cut off at the same moment.

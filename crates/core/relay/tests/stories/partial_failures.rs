@@ -78,3 +78,36 @@ fn relays_that_are_listed_before_they_run_take_no_link_from_those_that_do() {
         }
     }
 }
+
+#[test]
+fn callers_leave_relays_that_are_cut_off_together_with_part_of_another_site() {
+    for index in 0..3 {
+        let mut world = World::new(directory(&[3, 3, 3], 100.0));
+        let placed = calls(&mut world, &[[0, 1], [1, 0], [0, 2], [2, 1]].repeat(2));
+        let browsers = [(); 4].map(|()| crate::webrtc::call(&mut world, VideoRate::NONE).1);
+        let (island, rest): (Vec<_>, Vec<_>) = world
+            .directory
+            .relays()
+            .partition(|&id| id.site.0 == 0 && id.index != index || id == relay(2, index));
+        for (&a, &b) in island.iter().flat_map(|a| rest.iter().map(move |b| (a, b))) {
+            world.sever(address(a), address(b), true);
+        }
+        world.run(Span::from_secs(15));
+        println!(
+            "{:?}",
+            Vec::from_iter(placed.concat().into_iter().map(|it| (
+                world.phone(it).longest_gap.0 / 1000,
+                world.phone(it).placement.as_ref().unwrap().edge.clone()
+            )))
+        );
+        println!(
+            "{:?}",
+            Vec::from_iter(browsers.concat().into_iter().map(|it| (
+                world.browser(it).longest_gap.0 / 1000,
+                world.browser(it).said[0] - world.browser(it).heard[0].min(world.browser(it).said[0]),
+                world.browser(it).client.edge()
+            )))
+        );
+    }
+    panic!();
+}
