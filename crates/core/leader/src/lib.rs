@@ -98,6 +98,7 @@ struct Term {
     next_lsa: Instant,
     has_news: bool,
     has_published: bool,
+    silent_voters: u8,
     next_sweep: Instant,
 }
 
@@ -413,6 +414,12 @@ impl Leader {
                 _ => {}
             }
         }
+        if term.silent_voters > 0 && lsa.links.len() <= site.index() {
+            lsa.links.resize(site.index() + 1, LinkMetrics::default());
+        }
+        if let Some(own) = lsa.links.get_mut(site.index()) {
+            *own = LinkMetrics::of_own_site(term.silent_voters);
+        }
         // If the fault is this relay's own, its siblings have another site leader, which knows better. The LSA is not
         // even stored, since a sibling's next digest would fetch it.
         if now < term.mute_until || cx.neighbours.is_alone(now) {
@@ -463,6 +470,7 @@ impl Term {
             next_lsa: now + HESITATION,
             has_news: false,
             has_published: false,
+            silent_voters: 0,
             next_sweep: now,
         }
     }
@@ -484,6 +492,11 @@ impl Term {
             _ if gateway == cx.view.me && cx.neighbours.is_slow_itself() => Some(1),
             tier => Some(u8::from(!tier.is_sound())),
         };
+        let silent_voters =
+            cx.view.voters.iter().filter(|&&it| now >= cx.neighbours.given_up_at(it)).count() as u8;
+        if std::mem::replace(&mut self.silent_voters, silent_voters) != silent_voters {
+            self.hurry(now);
+        }
         let (site, idle_review) = (cx.view.me.site, cx.view.idle_review());
         // When one of many sites goes dark, every leader would otherwise tell every other at once.
         let needed =

@@ -58,6 +58,11 @@ impl LinkMetrics {
         }
     }
 
+    /// A site has no link to itself. That entry of its LSA tells relays of `61ee3f41` how many voters there are silent.
+    pub fn of_own_site(silent_voters: u8) -> Self {
+        Self { half_percents: silent_voters >> 5, twenty_fifths: silent_voters & 31, ..Self::default() }
+    }
+
     /// These metrics as they will be when the hold-down has ended.
     pub(crate) fn settled(self) -> Self {
         if self.link_status == LinkStatus::Unsettled {

@@ -9,6 +9,7 @@
 //! - `guards`: changes that are refused
 //! - `rotation`: which secrets the fleet has
 //! - `unconfirmed`: the directories that were sent from the file since
+//! - `upgrade`: how long to wait for relays of the first release
 //! - `preamble`: what a directory says of the one before it, and of who votes
 
 mod edition;
@@ -18,6 +19,7 @@ mod proposal;
 pub(crate) mod rotation;
 mod survey;
 mod unconfirmed;
+mod upgrade;
 mod voting;
 
 use std::collections::BTreeSet;

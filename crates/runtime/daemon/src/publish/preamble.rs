@@ -27,6 +27,9 @@ pub(super) const SECRET: &str = "secret.";
 /// The record's key for the fact that every voter keeps a lease. All do, but the commands of `61ee3f41` look for it.
 const HAVE_LEASES: &str = "voters.have_leases";
 
+/// The record's key for whether every relay has been upgraded from `61ee3f41`.
+const UPGRADED: &str = "voters.are_upgraded";
+
 /// The record's key for the voters that were overruled, and have not answered since. They may have a quorum by an older
 /// directory of their own.
 const OVERRULED: &str = "voters.overruled";
@@ -89,9 +92,15 @@ pub(crate) fn removals(old: &Directory, new: &Directory) -> Vec<(String, String)
     old.relays().filter_map(|id| entry(old, id).filter(|it| entry(new, id).as_ref() != Some(it))).collect()
 }
 
-/// The `file`, with [`HAVE_LEASES`] in its record.
-pub(crate) fn with_leases(file: &str) -> String {
-    with_record(file, [(HAVE_LEASES.into(), "true".into())])
+/// The `file`, with [`HAVE_LEASES`] and [`UPGRADED`] in its record.
+pub(crate) fn with_leases(file: &str, is_upgraded: bool) -> String {
+    with_record(file, [(HAVE_LEASES.into(), "true".into()), (UPGRADED.into(), is_upgraded.to_string())])
+}
+
+/// What [`UPGRADED`] says. The commands of `61ee3f41` wrote [`HAVE_LEASES`] without it.
+pub(super) fn is_upgraded(file: &str) -> bool {
+    let record = record(split(file).0);
+    record.get(UPGRADED).map_or(!record.contains_key(HAVE_LEASES), |it| it == "true")
 }
 
 /// The record's key for a publisher's `key` that has been replaced.
@@ -123,7 +132,9 @@ pub(super) fn with_unconfirmed(file: &str, version: Version) -> String {
 
 /// The operator's `file`, under the head and the preamble of one that was `published`, which knows the fleet better.
 pub(super) fn rebase(file: &str, published: &str) -> String {
-    let own = record(file).into_iter().filter(|(key, _)| !key.starts_with(SECRET) && key != OVERRULED);
+    let own = record(file)
+        .into_iter()
+        .filter(|(key, _)| !key.starts_with(SECRET) && key != OVERRULED && key != UPGRADED);
     with_record(&(split(published).0.to_owned() + &without_record(split(file).1)), own)
 }
 

@@ -10,7 +10,7 @@ use wire::{Directory, PublicKey, RelayId};
 
 use super::survey::{FILE_TIMEOUT, Office, Survey, VOTE_TIMEOUT};
 use super::voting::Poll;
-use super::{Change, Confirmed, Edition, Unreached, guards, preamble, rotation, unconfirmed};
+use super::{Change, Confirmed, Edition, Unreached, guards, preamble, rotation, unconfirmed, upgrade};
 use crate::admin::{Client, in_parallel};
 use crate::{Listing, Problem, document};
 
@@ -104,7 +104,7 @@ impl<'a> Proposal<'a> {
             && voters.present.iter().all(|id| is_listed(newest, id));
         let mut next = self.noting_the_former_key(if demotes { newest.clone() } else { next }, newest);
         let overruled = self.survey.overruled(&next, overrules);
-        next.file = preamble::with_leases(&next.file);
+        next.file = preamble::with_leases(&next.file, upgrade::is_over(newest, &next, votes));
         if next.listing.directory.relays().any(|id| !voters.present.contains(&id)) {
             next.file = preamble::with_overruled(&next.file, &overruled);
         }
@@ -125,6 +125,7 @@ impl<'a> Proposal<'a> {
             }),
             reachable: votes.relays(),
             awaited: running.filter(|_| waits).collect(),
+            leases_end: upgrade::leases_end(newest).max(upgrade::leases_end(&next)),
             publishers: self.office.keys.clone(),
             voters,
         };
