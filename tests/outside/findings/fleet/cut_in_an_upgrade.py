@@ -8,9 +8,14 @@ from rig.operators import CONTROL, OPTIONS, Fleet, main
 
 
 def last_relay(fleet: Fleet) -> tuple[bool, str]:
+    fleet.tool = os.environ["RELEASED"]
     fleet.write([*(f"127.0.1.{host} london" for host in range(1, 17)), "127.0.1.20 paris"], *OPTIONS)
-    fleet.programs["paris/0"] = os.environ["RELEASED"]
+    fleet.programs = dict.fromkeys(fleet.addresses, fleet.tool)
     fleet.up()
+    fleet.tool, fleet.programs = None, {"paris/0": fleet.tool}
+    for name in (f"london/{number}" for number in range(16)):
+        fleet.stop(name)
+        fleet.up(name)
     fleet.run("deny", "--user", "trudy")
     time.sleep(3)
     followers = re.findall("# non-voters (.*)", (fleet.office / "fleet/directory.toml").read_text())[0].split()
