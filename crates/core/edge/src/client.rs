@@ -196,11 +196,11 @@ impl ClientSession {
         link
     }
 
-    /// The other party's site, and its edge if that is known.
-    pub fn other_party(&self) -> (wire::SiteId, Option<RelayId>) {
+    /// The other party's site, and its edge and standby if those are known.
+    pub fn other_party(&self) -> (wire::SiteId, Option<wire::Location>) {
         let known = self.call_leg.as_ref().map_or(self.overheard.as_deref().copied(), |it| it.contact.peer);
-        let edge = known.map(|peer| peer.location.edge);
-        (edge.map_or(self.pass.homes[1], |edge| edge.site), edge)
+        let location = known.map(|peer| peer.location);
+        (location.map_or(self.pass.homes[1], |it| it.edge.site), location)
     }
 
     /// Takes over the token buckets of the leg's previous session.

@@ -6,18 +6,21 @@
 use std::cmp::Reverse;
 
 use trunk::Health;
-use wire::{Instant, RelayId, SiteId};
+use wire::{Instant, Location, RelayId, SiteId};
 
 use super::{Context, Edge};
 use forward::parts::Parts;
 
+/// Callers are told every so many ticks. One may move to another relay of the island, which does not know its call yet.
+const REPEAT_TICKS: u64 = 3;
+
 impl Edge {
-    /// Tells those callers when this changes, and whenever that `is_due` again.
-    pub(super) fn review_island(&mut self, now: Instant, parts: &mut Parts, is_due: bool) {
+    /// Tells those callers when this changes, and again for those who have come since.
+    pub(super) fn review_island(&mut self, now: Instant, parts: &mut Parts) {
         let beyond = if parts.flows.is_empty() { Vec::new() } else { sites_beyond(now, parts) };
         let is_news = beyond != self.edge_state.beyond_island;
         self.edge_state.beyond_island = beyond;
-        if self.edge_state.beyond_island.is_empty() || !(is_news || is_due) {
+        if self.edge_state.beyond_island.is_empty() || !(is_news || self.ticks.is_multiple_of(REPEAT_TICKS)) {
             return;
         }
         let cx = Context::new(now, parts, &mut self.edge_state);
@@ -28,14 +31,17 @@ impl Edge {
     }
 }
 
-/// Whether this relay is on an island, and a party at this `site` and `edge` is not.
-pub(super) fn is_beyond(cx: &Context, (site, edge): (SiteId, Option<RelayId>)) -> bool {
+/// Whether this relay is on an island, and a party at this `site` and `location` may not be. If it has moved to a
+/// standby that is out of reach, nothing says so.
+pub(super) fn is_beyond(cx: &Context, (site, location): (SiteId, Option<Location>)) -> bool {
     let (beyond, neighbours) = (&cx.edge_state.beyond_island, &cx.neighbours);
-    let is_lost = |edge| {
+    let is_lost = |edge: RelayId| {
         neighbours.health(edge) >= Health::Silent
-            && (site == cx.view.me.site || neighbours.far_gateways.contains(&edge))
+            && (edge.site == cx.view.me.site || neighbours.far_gateways.contains(&edge))
     };
-    beyond.contains(&site) || !beyond.is_empty() && edge.is_some_and(is_lost)
+    beyond.contains(&site)
+        || !beyond.is_empty()
+            && location.is_some_and(|it| is_lost(it.edge) || it.standby.is_some_and(is_lost))
 }
 
 /// The sites out of reach, if this relay is on an island. One that is most of a large site shows only by a lapsed lease.

@@ -341,7 +341,7 @@ impl Edge {
             }
         }
         self.review_own_loss(now, parts);
-        self.review_island(now, parts, phase == 0);
+        self.review_island(now, parts);
         Context::new(now, parts, &mut self.edge_state).report_load();
         self.edge_state.shortages.forget(now);
         self.edge_state.vouched.forget(now);

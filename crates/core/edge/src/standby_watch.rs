@@ -91,13 +91,15 @@ impl ClientSession {
         }
         let its_turn = cx.edge_state.isolated_since + HEAD_START;
         if std::mem::take(&mut self.owes_isolation) || self.is_held_back && cx.now >= its_turn {
-            let (isolation, (site, edge)) = (cx.edge_state.isolation, self.other_party());
+            let (isolation, (site, location)) = (cx.edge_state.isolation, self.other_party());
             let isolation = match isolation {
-                _ if self.call_leg.is_some() && edge == Some(cx.view.me) => Isolation::None,
+                _ if self.call_leg.is_some() && location.is_some_and(|it| it.edge == cx.view.me) => {
+                    Isolation::None
+                }
                 // A call inside the site needs no link.
                 Isolation::Site if site == cx.view.me.site => Isolation::None,
                 Isolation::Relay if site == cx.view.me.site => Isolation::Siblings,
-                Isolation::None | Isolation::Siblings if super::island::is_beyond(cx, (site, edge)) => {
+                Isolation::None | Isolation::Siblings if super::island::is_beyond(cx, (site, location)) => {
                     Isolation::Relay
                 }
                 _ => isolation,

@@ -92,22 +92,9 @@ fn callers_leave_relays_that_are_cut_off_together_with_part_of_another_site() {
         for (&a, &b) in island.iter().flat_map(|a| rest.iter().map(move |b| (a, b))) {
             world.sever(address(a), address(b), true);
         }
-        world.run(Span::from_secs(15));
-        println!(
-            "{:?}",
-            Vec::from_iter(placed.concat().into_iter().map(|it| (
-                world.phone(it).longest_gap.0 / 1000,
-                world.phone(it).placement.as_ref().unwrap().edge.clone()
-            )))
-        );
-        println!(
-            "{:?}",
-            Vec::from_iter(browsers.concat().into_iter().map(|it| (
-                world.browser(it).longest_gap.0 / 1000,
-                world.browser(it).said[0] - world.browser(it).heard[0].min(world.browser(it).said[0]),
-                world.browser(it).client.edge()
-            )))
-        );
+        world.run(Span::from_secs(6));
+        let mut gaps = Vec::from_iter(placed.concat().into_iter().map(|it| world.phone(it).longest_gap));
+        gaps.extend(browsers.concat().into_iter().map(|it| world.browser(it).longest_gap));
+        assert!(gaps.iter().all(|&gap| gap < ms(1_500)), "{gaps:?}");
     }
-    panic!();
 }
