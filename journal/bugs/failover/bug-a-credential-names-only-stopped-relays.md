@@ -1,15 +1,16 @@
 # A credential names only stopped relays
 
-Status: open
+Status: mended for the library; open for WebRTC
 
-**How it shows.** `a_fleet_trebles_and_shrinks_back` once had a new call go unanswered. Twelve of its 18 relays had been stopped, and stayed listed because they were not ephemeral.
+**How it showed.** `a_fleet_trebles_and_shrinks_back` once had a new call go unanswered. Twelve of its 18 relays had been stopped, and stayed listed because they were not ephemeral.
+An admitted call was dropped too, if all seven relays of a credential were stopped.
 
-**Cause.** A credential names seven relays, which are chosen from the directory alone. With two thirds of each site stopped, all seven are among those for 1.8% of parties.
-That party is refused as `unreachable`, and the other waits. Credentials picked to be so failed in 2 runs of 2. With only the four at home stopped, every call of 6 runs was admitted, within 2.6 s.
+**Cause.** A credential's relays are chosen from the directory alone. With two thirds of each site stopped, all seven are among those for 1.8% of parties in sites of six, and for 5% in sites of 60.
 
-**What to do.** Join hosts with `--ephemeral`, or run `meshline leave`. A fix needs a minter that knows which relays answer.
+**Fix.** [An edge names siblings that are in service, and a credential has spares](../../decisions/operations/calls-whose-relays-are-stopped.md).
+The test, which had been made to skip such credentials, takes any again.
 
-**The test** now places only calls whose credentials name a relay that will keep running, in its half with hosts that stay listed. Its half with ephemeral hosts is unchanged.
+**What is left.** A stock WebRTC client knows only its candidates. Nor is there help for a new call from a client that has only TCP, from a library of `61ee3f41`, or from a backend that mints no spares.
+Join hosts with `--ephemeral`, or run `meshline leave`.
 
-**An admitted call is dropped too** if all seven are stopped and stay listed. `known_issue_a_call_ends_when_all_the_relays_in_a_credential_are_stopped` is expected to fail.
-A draining edge could name siblings that are not draining. That has not been tried.
+**Tests.** `relay/tests/stories/stopped_relays.rs`, and `calls_go_on_and_begin_though_all_the_edges_in_their_credentials_are_stopped` on real processes.
