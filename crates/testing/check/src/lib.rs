@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 pub use records::folder::{clear, save};
 pub use records::network::{Meter, Network, Totals, WINDOW};
 pub use records::packets::Stream;
-pub use records::party_record::{Call, PartyRecord};
+pub use records::party_record::{Call, Datagram, PartyRecord};
 pub use records::payload::MIN_PAYLOAD;
 pub use records::recording::{Recorder, Recording};
 pub use records::run::{Cargo, LeftInCell, Mode, Run, Struck, Target};

@@ -243,9 +243,12 @@ impl Actor {
         (!self.is_done()).then_some(&mut self.party_record)
     }
 
-    /// Records that its last mile held a `payload`. An uplink may do so until after the party record was closed.
-    pub(crate) fn note_held(&mut self, now: Instant, payload: &[u8], by: Span, log: &mut Log) {
-        self.party_record.held(now, payload, by);
+    /// Records that its last mile `held` a `payload`, or else lost it. An uplink may do so after the record was closed.
+    pub(crate) fn note_last_mile(&mut self, now: Instant, payload: &[u8], held: Option<Span>, log: &mut Log) {
+        match held {
+            Some(by) => self.party_record.held(now, payload, by),
+            None => self.party_record.lost(now, payload),
+        }
         if self.is_done() {
             self.party_record.close(&mut log.recorder);
         }

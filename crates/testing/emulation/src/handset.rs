@@ -3,11 +3,13 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use check::Datagram;
 use scenario::{Client, Profile, ProfileId};
 use wire::prefetch::Pass;
 use wire::{Credential, Instant, Outbox, Party, RelayId, Span};
 
 use crate::edge_watch::EdgeWatch;
+use crate::network::Crossing;
 use crate::webrtc::srtp;
 use crate::{Actor, Call, Dice, LastMile, Log, Script, Use};
 
@@ -83,8 +85,8 @@ impl Handset {
     ///
     /// That is a stall of the access leg, after the last relay has let go. A party's own last mile keeps its own count.
     pub fn note_overdue(&mut self, now: Instant, datagram: &[u8], by: Span, log: &mut Log) {
-        if self.last_mile.is_none() {
-            self.note_held(now, datagram, by, log);
+        if self.last_mile.is_none() && self.client == Client::Webrtc {
+            self.note_packet(now, datagram, Some(by), log);
         }
     }
 
@@ -93,7 +95,7 @@ impl Handset {
         let Some(mut last_mile) = self.last_mile.take() else { return self.run_actor(now, out, log) };
         let mut is_due = self.actor.deadline() <= now;
         while let Some(mut crossing) = last_mile.poll_down(now, &self.script.world) {
-            self.note_held(now, &crossing.datagram, crossing.held, log);
+            self.note_crossing(now, &crossing, false, Some(crossing.held), log);
             self.actor.handle_datagram(now, crossing.remote, &mut crossing.datagram);
             is_due = true;
         }
@@ -105,11 +107,14 @@ impl Handset {
             log.spare_outbox = sent;
         }
         while let Some(crossing) = last_mile.poll_up(now, &self.script.world) {
-            self.note_held(now, &crossing.datagram, crossing.held, log);
+            self.note_crossing(now, &crossing, true, Some(crossing.held), log);
             out.push(crossing.remote, &crossing.datagram);
         }
-        if let (bytes @ 1.., Some(party_record)) = (last_mile.take_lost_bytes(), self.actor.party_record()) {
-            party_record.lost_on_uplink(now, bytes);
+        for (crossing, is_uplink) in last_mile.take_lost() {
+            self.note_crossing(now, &crossing, is_uplink, None, log);
+            if let Some(party_record) = self.actor.party_record().filter(|_| is_uplink) {
+                party_record.lost_on_uplink(now, crossing.wire_bytes());
+            }
         }
         self.last_mile = Some(last_mile);
     }
@@ -164,13 +169,27 @@ impl Handset {
         }
     }
 
-    /// A WebRTC client can't tell a packet's age, so the judge needs to know what the last mile added to it.
-    fn note_held(&mut self, now: Instant, datagram: &[u8], by: Span, log: &mut Log) {
-        if self.client == Client::Webrtc
-            && by > Span::ZERO
-            && let Some(payload) = srtp::payload(datagram)
-        {
-            self.actor.note_held(now, payload, by, log);
+    /// Records how long the last mile `held` a datagram, or else that it lost it, so that no relay is blamed for that.
+    fn note_crossing(
+        &mut self,
+        now: Instant,
+        crossing: &Crossing,
+        is_uplink: bool,
+        held: Option<Span>,
+        log: &mut Log,
+    ) {
+        if self.client == Client::Webrtc {
+            self.note_packet(now, &crossing.datagram, held, log);
+        } else if let Some(party_record) = self.actor.party_record().filter(|_| held != Some(Span::ZERO)) {
+            let (size, age) = (crossing.datagram.len() as u16, now - crossing.entered);
+            party_record.crossed(now, Datagram { is_uplink, size, age, held });
+        }
+    }
+
+    /// The same for a WebRTC client, whose datagrams show which packet they hold.
+    fn note_packet(&mut self, now: Instant, datagram: &[u8], held: Option<Span>, log: &mut Log) {
+        if let Some(payload) = srtp::payload(datagram).filter(|_| held != Some(Span::ZERO)) {
+            self.actor.note_last_mile(now, payload, held, log);
         }
     }
 

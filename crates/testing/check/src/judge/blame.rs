@@ -3,14 +3,14 @@
 //! What a relay drops or delays inside itself can't be seen on the network. But the judge knows all that the
 //! emulated world does to a call. If the call fared worse than that can explain, the relays did the rest.
 
-use scenario::{Action, Bandwidth, LinkHarm, Profile, RelayHarm};
-use wire::{SiteId, Span, VideoRate};
+use scenario::{Action, LinkHarm, RelayHarm};
+use wire::SiteId;
 
 use super::Setting;
 use super::call::Examination;
 use super::faults::{AFTERMATH, Strike};
 use super::stream::{AUDIBLE_GAP, Findings, SLOW};
-use super::time::{Period, Periods, RECOVERY, SECOND, Time, time};
+use super::time::{Period, Periods, RECOVERY, Time, time};
 use crate::Target;
 
 /// Links on a plausible path, each of which may add its loss and its jitter.
@@ -19,36 +19,30 @@ const HOPS: u8 = 3;
 /// Above this share of random loss, unrepaired, six video frames in a row may be incomplete by chance.
 const LOSS_THAT_MAKES_GAPS: f64 = 0.05;
 
-/// A burst of loss is longer than so many times its mean once in 20,000.
-const LONGEST_BURST: u64 = 10;
-
-/// A call sees few bursts, so its own loss may be this many times their mean share.
-const BURST_LUCK: f64 = 2.0;
-
-/// The most that the world's own conditions could do to a call if relays repaired nothing.
+/// The most that the world's links and hosts could do to a call if relays repaired nothing.
 struct Allowance {
     /// A share of packets.
     loss: f64,
     delay: Time,
 }
 
-/// Whether the call is unusable by more than its links, its last miles, its hosts and the faults on its way can explain.
+/// Whether the call is unusable by more than its links, its hosts and the faults on its way can explain.
 pub fn spoiled_by_relays(call: &Examination, setting: &Setting) -> bool {
     if call.is_usable(None) {
         return false;
     }
     let faults = setting.faults.strikes.iter().filter_map(|strike| explained_by(strike, call));
     let long_path = setting.paths.long(call.story.call.homes, &call.last_miles);
-    let tight = call.last_miles.spells().filter_map(|spell| spell.too_tight_for(call.story.call.video));
-    let left_out: Periods = faults.chain(long_path.iter()).chain(tight).chain(call.offline.iter()).collect();
-    // A call on a long way round needs a moment to come back from it. That excuses its delay, and nothing else.
-    let returning = long_path.iter().map(|period| period.widened(0, AFTERMATH));
-    let left_out_of_delay = left_out.iter().chain(returning).collect();
-    let terms = [&left_out, &left_out_of_delay].map(|it| call.terms.leaving_out(it));
+    let left_out: Periods = faults.chain(long_path.iter()).chain(call.offline.iter()).collect();
     let allowance = Allowance::of(call, setting);
     call.flows.iter().any(|flow| {
-        let [findings, of_delay] =
-            terms.each_ref().map(|it| flow.trace.judge_with(it, SLOW + allowance.delay));
+        let left_out: Periods =
+            left_out.iter().chain(call.too_tight(flow.sender, call.story.call.video)).collect();
+        // A call on a long way round needs a moment to come back from it. That excuses its delay, and nothing else.
+        let returning = long_path.iter().map(|period| period.widened(0, AFTERMATH));
+        let left_out_of_delay = left_out.iter().chain(returning).collect();
+        let terms = [&left_out, &left_out_of_delay].map(|it| call.terms.leaving_out(it));
+        let [findings, of_delay] = terms.map(|it| flow.trace.judge_with(&it, SLOW + allowance.delay));
         allowance.is_exceeded_by(&findings, &of_delay)
     })
 }
@@ -85,20 +79,7 @@ impl Allowance {
         let (loss, jitter) =
             links.fold((0.0, 0), |(loss, jitter), link| (link.loss.max(loss), time(link.jitter).max(jitter)));
         let stalls: Time = setting.scenario.stalls.iter().map(|stall| time(stall.longest)).sum();
-        let of_links = Self { loss: loss * f64::from(HOPS), delay: (jitter + stalls) * Time::from(HOPS) };
-        let video = call.story.call.video;
-        call.last_miles
-            .profiles_in(call.terms.lifetime)
-            .fold(of_links, |sum, profile| sum.and(profile, video))
-    }
-
-    /// This, and what one last mile can do.
-    fn and(self, profile: &Profile, video: VideoRate) -> Self {
-        let narrowest = [&profile.up, &profile.down].into_iter().filter_map(Bandwidth::mean).min();
-        let key_frame = narrowest.map_or(0, |rate| video.key_frame_bits() * SECOND as u64 / rate.0.max(1));
-        let delay = time(profile.jitter + profile.stall + profile.burst * LONGEST_BURST) + key_frame as Time;
-        let loss = profile.loss * if profile.burst == Span::ZERO { 1.0 } else { BURST_LUCK };
-        Self { loss: self.loss + loss, delay: self.delay + delay }
+        Self { loss: loss * f64::from(HOPS), delay: (jitter + stalls) * Time::from(HOPS) }
     }
 
     fn is_exceeded_by(&self, findings: &Findings, of_delay: &Findings) -> bool {

@@ -2,13 +2,13 @@
 
 use wire::{Party, SiteId, VideoRate};
 
-use super::Setting;
 use super::census::Head;
 use super::last_miles::LastMiles;
 use super::queues::Place;
 use super::story::{PARTIES, Story};
 use super::stream::{AUDIBLE_GAP, Findings, Gap, SLOW, Terms, Trace};
 use super::time::{LIFETIME, MS, Period, Periods, Time, millis, seconds, time};
+use super::{Setting, toll};
 use crate::{Case, Stream};
 
 /// A queue is taken to be on a call's way if a path through it is within this of the best, whatever the
@@ -30,6 +30,7 @@ pub struct Flow {
 pub struct Examination<'a> {
     setting: &'a Setting<'a>,
     pub story: Story,
+    pub is_webrtc: bool,
     pub offline: Periods,
     pub last_miles: LastMiles<'a>,
     pub no_path: Periods,
@@ -53,11 +54,21 @@ impl<'a> Examination<'a> {
         terms.first_detour = setting.paths.detour_at(story.call.homes, lifetime.start);
         let packets = PARTIES.map(|party| head.dossier.packets(party));
         let group = &setting.scenario.groups[story.call.group];
-        let asks_by_sending = group.client == scenario::Client::Webrtc && group.video_from.is_some();
+        let is_webrtc = group.client == scenario::Client::Webrtc;
+        let asks_by_sending = is_webrtc && group.video_from.is_some();
         let flow = |(sender, stream): (Party, Stream)| {
             let of = |party: Party| &packets[party as usize][stream as usize];
             let mut trace = Trace::new(of(sender), of(sender.other()), last_miles.extra_time);
-            trace.excuse_late(|number| story.held(sender, stream, number));
+            toll::mark_packets(
+                &mut trace.fates,
+                &story,
+                (sender, stream),
+                LIFETIME + last_miles.extra_time - terms.best,
+            );
+            trace.excuse_late();
+            if !is_webrtc {
+                toll::match_datagrams(&mut trace.fates, &story, sender, terms.best);
+            }
             if stream == Stream::Video {
                 let excused = |now| last_miles.excused_share(sender, now, story.call.video);
                 trace.withhold(&story.sides[sender as usize].withheld, excused);
@@ -69,7 +80,7 @@ impl<'a> Examination<'a> {
             Flow { sender, stream, findings: trace.judge(&terms), trace }
         };
         let flows = PARTIES.into_iter().flat_map(|party| Stream::ALL.map(|stream| (party, stream))).map(flow);
-        Self { setting, flows: flows.collect(), story, offline, last_miles, no_path, terms }
+        Self { setting, flows: flows.collect(), story, is_webrtc, offline, last_miles, no_path, terms }
     }
 
     /// The same call, as if its parties had been offline in these `periods` of faults too. A sender may be told to send
@@ -84,6 +95,20 @@ impl<'a> Examination<'a> {
             flow.findings = flow.trace.judge(&self.terms);
         }
         self
+    }
+
+    /// Judges it from now on without what its own last miles lost or held.
+    pub fn leave_out_last_miles(&mut self) {
+        for flow in &mut self.flows {
+            flow.trace.leave_out_last_miles(flow.stream, self.terms.best);
+            flow.findings = flow.trace.judge(&self.terms);
+        }
+    }
+
+    /// When a last mile on the way from `sender` was too tight for a call with this `video`. The library then drops and
+    /// holds packets before the last mile can, so they can't be left out one by one.
+    pub fn too_tight(&self, sender: Party, video: VideoRate) -> impl Iterator<Item = Period> {
+        self.last_miles.too_tight(sender, video).filter(|_| !self.is_webrtc)
     }
 
     /// Whether the call was usable: as a whole, or judging only the gaps in a fault's window.
@@ -117,14 +142,13 @@ impl<'a> Examination<'a> {
     /// The longest time after a single failure in which only a trickle of audio arrived, if it is so long.
     pub fn unexcused_trickle(&self, at_least: Time) -> Option<Gap> {
         let faults = &self.setting.faults;
-        let tight = self.last_miles.spells().filter_map(|it| it.too_tight_for(VideoRate::NONE));
         let only_just = self.setting.paths.only_just(self.story.call.homes, &self.last_miles);
-        let tight: Periods = tight.chain(only_just.iter()).collect();
-        let possible = |period: Period| {
+        let tight =
+            PARTIES.map(|it| Periods::from_iter(self.too_tight(it, VideoRate::NONE).chain(only_just.iter())));
+        let possible = |sender: Party, period: Period| {
             let in_force = faults.strikes.iter().filter(|strike| strike.in_force.overlap(period) > 0);
             let left = in_force.map(|strike| strike.audio_left());
-            let left = left.chain(self.last_miles.profiles_in(period).map(|profile| 1.0 - profile.loss));
-            if tight.overlap(period) > 0 { 0.0 } else { left.product() }
+            if tight[sender as usize].overlap(period) > 0 { 0.0 } else { left.product() }
         };
         let audio =
             self.flows.iter().filter(|flow| flow.stream == Stream::Audio && flow.findings.lost.len() > 1);
@@ -132,7 +156,7 @@ impl<'a> Examination<'a> {
             faults.strikes.iter().any(|it| it.is_single_failure() && it.window.overlap(gap.0) > 0)
         };
         audio
-            .flat_map(|flow| flow.trace.trickles(&self.terms, possible))
+            .flat_map(|flow| flow.trace.trickles(&self.terms, |period| possible(flow.sender, period)))
             .filter(|gap| gap.len() >= at_least && follows_a_failure(gap) && !faults.excuse(gap.0.start))
             .max_by_key(|gap| gap.len())
     }
@@ -140,8 +164,7 @@ impl<'a> Examination<'a> {
     /// An overfilled queue on the call's way, if the call is unusable but would not be without the time
     /// in which such queues were overfilled.
     pub fn spoiled_by_overfilling(&self) -> Option<Place> {
-        let is_by_chance = || self.lost_only_on_last_miles() || self.has_only_one_resent_packet();
-        if self.is_usable(None) || self.terms.best >= self.slow() || is_by_chance() {
+        if self.is_usable(None) || self.terms.best >= self.slow() || self.has_only_one_resent_packet() {
             return None;
         }
         let suspects = self.setting.overfilled.iter().filter(|(place, periods)| {
@@ -166,18 +189,6 @@ impl<'a> Examination<'a> {
             && self.terms.best * 2 >= self.slow()
             && findings().map(|it| it.slow).sum::<usize>() == 1
             && findings().all(|it| is_smooth(it) && !it.lost_too_many())
-    }
-
-    /// Whether it is usable but for the loss that its last miles make, which nobody repairs for a WebRTC client.
-    fn lost_only_on_last_miles(&self) -> bool {
-        let client = self.setting.scenario.groups[self.story.call.group].client;
-        let loss: f64 = self.last_miles.profiles_in(self.terms.lifetime).map(|profile| profile.loss).sum();
-        let is_explained = |Flow { findings, .. }: &Flow| {
-            let is_smooth = findings.longest_gap(None).is_none_or(|gap| gap.len() < AUDIBLE_GAP);
-            let by_chance = (loss * findings.owed as f64).ceil() as usize;
-            is_smooth && !findings.too_slow() && !findings.lost_too_many_beyond(by_chance)
-        };
-        client == scenario::Client::Webrtc && self.flows.iter().all(is_explained)
     }
 
     pub fn might_cross(&self, [enter, leave]: [SiteId; 2]) -> bool {

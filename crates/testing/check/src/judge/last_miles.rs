@@ -17,9 +17,9 @@ const ALWAYS: Period = Period { start: Time::MIN / 4, end: Time::MAX / 4 };
 
 /// A time in which one party had one profile.
 #[derive(Clone, Copy)]
-pub struct Spell<'a> {
-    pub period: Period,
-    pub profile: &'a Profile,
+struct Spell<'a> {
+    period: Period,
+    profile: &'a Profile,
     /// Added to a moment, it gives the place in the traces.
     shift: Time,
 }
@@ -58,19 +58,15 @@ impl<'a> LastMiles<'a> {
         Self { spells, extra_delay, plain_delay, extra_time, joined: story.joined() }
     }
 
-    pub fn spells(&self) -> impl Iterator<Item = Spell<'a>> + '_ {
-        self.spells.iter().flatten().copied()
+    /// When the uplink of `sender`, or the other party's downlink, may alone have spoiled a stream with this `video`.
+    pub fn too_tight(&self, sender: Party, video: VideoRate) -> impl Iterator<Item = Period> {
+        self.on_the_way(sender).filter_map(move |(spell, bandwidth)| spell.too_tight_for(bandwidth, video))
     }
 
-    /// The profiles that either party had at some time in `period`, each once for a party.
-    pub fn profiles_in(&self, period: Period) -> impl Iterator<Item = &'a Profile> + '_ {
-        self.spells.iter().flat_map(move |spells| {
-            let mut had: Vec<_> =
-                spells.iter().filter(|it| it.period.overlap(period) > 0).map(|it| it.profile).collect();
-            had.sort_by_key(|profile| &profile.name);
-            had.dedup_by_key(|profile| &profile.name);
-            had
-        })
+    /// The spells of the uplink of `sender`, and of the other party's downlink.
+    fn on_the_way(&self, sender: Party) -> impl Iterator<Item = (&Spell<'a>, &'a Bandwidth)> {
+        let [own, far] = [sender, sender.other()].map(|party| self.spells[party as usize].iter());
+        own.map(|spell| (spell, &spell.profile.up)).chain(far.map(|spell| (spell, &spell.profile.down)))
     }
 
     /// Periods that cover all time, each with how much longer than `access_ms` both were together, beyond the extra time.
@@ -85,11 +81,10 @@ impl<'a> LastMiles<'a> {
     /// The share of its full `video` that `sender` may withhold `now`, since the last miles had no capacity for it.
     pub fn excused_share(&self, sender: Party, now: Time, video: VideoRate) -> f64 {
         let recently = Period { start: self.joined.max(now - RAMP_UP), end: now + 1 };
-        let [own, far] = [sender, sender.other()].map(|party| self.spells[party as usize].iter());
-        let up = own.filter_map(|spell| spell.narrowest(&spell.profile.up, recently));
-        let down = far.filter_map(|spell| spell.narrowest(&spell.profile.down, recently));
+        let rates =
+            self.on_the_way(sender).filter_map(|(spell, bandwidth)| spell.narrowest(bandwidth, recently));
         let fits = |narrowest: Rate| USABLE_SHARE * narrowest.0 as f64 / video.payload().0.max(1) as f64;
-        up.chain(down).min().map_or(0.0, |narrowest| (1.0 - fits(narrowest)).max(0.0))
+        rates.min().map_or(0.0, |narrowest| (1.0 - fits(narrowest)).max(0.0))
     }
 }
 
@@ -104,11 +99,11 @@ impl Spell<'_> {
         seconds.map(|second| Rate(8 * (before(second + 1) - before(second)))).min()
     }
 
-    /// When the last mile alone may have spoiled a call with this `video`, by its rate, its buffer or its MTU.
-    pub fn too_tight_for(&self, video: VideoRate) -> Option<Period> {
-        let Profile { up, down, buffer, stall, mtu, .. } = self.profile;
+    /// When one direction alone may have spoiled a stream with this `video`, by its rate, its buffer or its MTU.
+    fn too_tight_for(&self, bandwidth: &Bandwidth, video: VideoRate) -> Option<Period> {
+        let Profile { buffer, stall, mtu, .. } = self.profile;
         let burst = video.key_frame_bits() / 8 + video.wire_rate().bytes_in(*stall);
-        let is_tight = |bandwidth: &Bandwidth| match *bandwidth {
+        let is_tight = match *bandwidth {
             Bandwidth::Unlimited => false,
             Bandwidth::Fixed(rate) => {
                 rate.scaled(USABLE_SHARE) < video.wire_rate() || buffer.bytes(rate) < burst
@@ -116,7 +111,6 @@ impl Spell<'_> {
             Bandwidth::Trace(_) => true,
         };
         let is_small = mtu.is_some_and(|mtu| usize::from(mtu) < MAX_DATAGRAM + IP_UDP_OVERHEAD);
-        (is_small || is_tight(up) || is_tight(down))
-            .then(|| self.period.widened(0, time(buffer.depth) + RAMP_UP))
+        (is_small || is_tight).then(|| self.period.widened(0, time(buffer.depth) + RAMP_UP))
     }
 }

@@ -22,6 +22,7 @@ mod story;
 mod stream;
 mod time;
 mod timeline;
+mod toll;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;

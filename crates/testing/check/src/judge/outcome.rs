@@ -105,7 +105,7 @@ impl Tally {
 
 impl<'a> Outcome<'a> {
     pub fn of(head: &'a Head, setting: &Setting, tally: &mut Tally) -> Self {
-        let call = Examination::new(head, setting);
+        let mut call = Examination::new(head, setting);
         let lifetime = call.terms.lifetime;
         let hitting = setting.faults.hitting(head.call.number);
         let was_hit = hitting.clone().next().is_some();
@@ -117,7 +117,7 @@ impl<'a> Outcome<'a> {
         });
         let hits = hitting.clone().filter(|_| call.terms.judges(lifetime));
         let (counts, median) = count(&call, head.weight, tally);
-        Self {
+        let mut outcome = Self {
             head,
             whole: call.terms.judges(lifetime).then(|| experience(&call, was_hit, None)),
             windows: windows.collect(),
@@ -131,12 +131,22 @@ impl<'a> Outcome<'a> {
             unrecovered: call.unexcused_gap(RECOVERY),
             trickle: call.unexcused_trickle(RECOVERY),
             audio_usable: call.is_audio_usable(),
-            crowded_out: if call.is_usable(None) {
-                None
-            } else {
-                culprit(&call.leaving_out(excused), setting)
-            },
+            crowded_out: None,
+        };
+        // The figures above are what the parties heard. The promises are only about what the relays did.
+        let is_usable = call.is_usable(None);
+        if !is_usable || outcome.trickle.is_some() {
+            call.leave_out_last_miles();
+            // The library repairs its last miles, and so must recover in spite of them.
+            if call.is_webrtc {
+                outcome.unrecovered = outcome.unrecovered.and(call.unexcused_gap(RECOVERY));
+                outcome.trickle = outcome.trickle.and(call.unexcused_trickle(RECOVERY));
+            }
         }
+        if !is_usable {
+            outcome.crowded_out = culprit(&call.leaving_out(excused), setting);
+        }
+        outcome
     }
 
     /// Its line in `verdicts.jsonl`, unless it was never admitted or is wholly left out.

@@ -1,14 +1,13 @@
 //! The history of one call, read from its parties' records.
 
-use std::collections::BTreeMap;
-
 use scenario::{ProfileId, Scenario};
 use wire::{Party, RelayId, SiteId, Span};
 
 use super::record_index::Dossier;
 use super::time::{Period, Periods, Time, time};
+use super::toll::Toll;
+use crate::Call;
 use crate::records::party_record::Entry;
-use crate::{Call, Stream};
 
 pub const PARTIES: [Party; 2] = [Party::A, Party::B];
 
@@ -40,8 +39,7 @@ pub struct Side {
     pub routes: Vec<Route>,
     pub edges: Vec<EdgeChange>,
     pub profiles: Vec<ProfileChange>,
-    /// For a WebRTC party: how long its last mile held each packet, by its sender, stream and number.
-    held: BTreeMap<(Party, u8, u32), Time>,
+    pub toll: Toll,
     /// Bytes that it sent, and that its own last mile lost.
     pub lost_on_uplink: u64,
     pub offline: Periods,
@@ -110,11 +108,6 @@ impl Story {
         self.sides.iter().filter(|side| !side.routes.is_empty()).map(|side| changes(side) as u64).max()
     }
 
-    /// How long the last miles' jitter, queues and stalls held one packet. It is 0 unless the parties use WebRTC.
-    pub fn held(&self, sender: Party, stream: Stream, number: u32) -> Time {
-        self.sides.iter().filter_map(|side| side.held.get(&(sender, stream as u8, number))).sum()
-    }
-
     /// The call's requests for video that were refused, and those that were granted. Both parties hear each answer.
     pub fn upgrades(&self) -> [u32; 2] {
         [0, 1].map(|answer| self.sides.iter().map(|side| side.upgrades[answer]).max().unwrap_or(0))
@@ -165,9 +158,7 @@ impl Side {
                 Entry::LastMile { profile, position } => {
                     side.profiles.push(ProfileChange { since: now, profile, position })
                 }
-                Entry::Held { sender, channel, number, by } => {
-                    side.held.entry((sender, channel, number)).or_insert(time(by));
-                }
+                Entry::Held { .. } | Entry::Lost { .. } | Entry::Crossed(_) => side.toll.note(now, &entry),
                 Entry::LostOnUplink { bytes } => side.lost_on_uplink += bytes,
                 Entry::Offline(true) => away_since = away_since.or(Some(now)),
                 Entry::Offline(false) => {

@@ -4,6 +4,7 @@ use std::fmt;
 
 use super::faults::LEAD;
 use super::time::{LIFETIME, MS, Period, Periods, Time, seconds};
+use crate::Stream;
 use crate::records::packets::Packets;
 
 /// A usable stream has no gap this long...
@@ -27,6 +28,10 @@ pub struct Fate {
     pub size: u16,
     /// Its delay, until its first delivery.
     pub delay: Option<Time>,
+    /// How long the jitter, queues and stalls of the last miles held it.
+    pub held: Time,
+    /// A last mile lost it, or held it for too long.
+    pub is_last_miles: bool,
     /// That was after the call's deadline.
     is_late: bool,
 }
@@ -50,6 +55,8 @@ pub struct Trace {
     unexcused: Vec<(Time, u32)>,
     /// The moments at which a packet, or for video a complete frame, first arrived in time, in order.
     deliveries: Vec<Time>,
+    /// Once last miles are left out: the silences that they account for. Those shorten a gap, but do not end it.
+    accounted_for: Option<Periods>,
     pub duplicates: u64,
     pub late: u64,
     /// Deliveries that bear the sender's label, but which it never sent.
@@ -139,7 +146,14 @@ impl Trace {
         let fates = sender
             .sent
             .iter()
-            .map(|&(sent, size)| Fate { sent, size, delay: None, is_late: false })
+            .map(|&(sent, size)| Fate {
+                sent,
+                size,
+                delay: None,
+                is_late: false,
+                held: 0,
+                is_last_miles: false,
+            })
             .collect();
         let mut trace = Self { fates, extra_time, ..Self::default() };
         for &(now, number) in &receiver.received {
@@ -178,12 +192,13 @@ impl Trace {
         self.unexcused.retain(|&(at, _)| !periods.contains(at));
     }
 
-    /// Counts as merely lost each late packet that would have been in time but for how long it was `held`.
-    pub fn excuse_late(&mut self, held: impl Fn(u32) -> Time) {
+    /// Counts as merely lost each late packet that would have been in time but for how long it was held.
+    pub fn excuse_late(&mut self) {
         let deadline = LIFETIME + self.extra_time;
-        for (number, fate) in (0..).zip(&mut self.fates) {
-            if fate.delay.take_if(|delay| *delay > deadline && *delay - held(number) <= deadline).is_some() {
+        for fate in &mut self.fates {
+            if fate.delay.take_if(|delay| *delay > deadline && *delay - fate.held <= deadline).is_some() {
                 self.late -= 1;
+                fate.is_last_miles = true;
             }
         }
     }
@@ -194,6 +209,29 @@ impl Trace {
         deliveries.sort();
         self.deliveries = deliveries;
         self
+    }
+
+    /// Takes from each packet's delay what the last miles added, and leaves out the packets that they lost.
+    ///
+    /// No relay could have completed the frame of such a packet, so the time until the next frame is in no gap.
+    pub fn leave_out_last_miles(&mut self, stream: Stream, best: Time) {
+        for fate in &mut self.fates {
+            fate.delay = fate.delay.map(|delay| delay - std::mem::take(&mut fate.held));
+        }
+        let frames: Vec<_> =
+            if stream == Stream::Video { self.frames().collect() } else { self.fates.chunks(1).collect() };
+        let (mut usual_delay, mut accounted_for) = (best, Vec::new());
+        for &[frame, next] in frames.array_windows() {
+            if frame.iter().any(|fate| fate.is_last_miles) {
+                accounted_for
+                    .push(Period { start: frame[0].sent + usual_delay, end: next[0].sent + usual_delay });
+            } else if let Some(arrival) = completed(frame) {
+                usual_delay = arrival - frame[0].sent;
+            }
+        }
+        self.deliveries = frames.into_iter().filter_map(completed).collect();
+        self.deliveries.sort();
+        self.accounted_for = Some(accounted_for.into_iter().collect());
     }
 
     /// Forgets the frames that were sent before the first one to arrive whole, or all if none did.
@@ -224,7 +262,7 @@ impl Trace {
         };
         for fate in self.fates.iter().filter(|fate| terms.lifetime.contains(fate.sent) && terms.counts(fate))
         {
-            let in_time = fate.in_time();
+            let in_time = if self.leaves_out(fate) { Some(0) } else { fate.in_time() };
             findings.delivered += usize::from(in_time.is_some());
             findings.slow += usize::from(in_time.is_some_and(|delay| delay >= slow + self.extra_time));
             if fate.sent < terms.lifetime.end - terms.deadline {
@@ -256,10 +294,11 @@ impl Trace {
     /// As gaps, but only audio that flows ends one. `possible` is the share that could arrive of what is sent in a period.
     pub fn trickles(&self, terms: &Terms, possible: impl Fn(Period) -> f64) -> Vec<Gap> {
         let (size, mut flowing, mut taken) = (FLOW_PACKETS.min(self.fates.len()).max(1), Vec::new(), 0);
+        let is_owed = |fate: &Fate| terms.counts(fate) && !self.leaves_out(fate);
         for (first, run) in self.fates.windows(size).enumerate() {
             let arrived = run.iter().filter(|fate| completed(&[**fate]).is_some()).count() as f64;
             let sent = Period { start: run[0].sent, end: run[size - 1].sent + terms.deadline };
-            let owed = || run.iter().filter(|fate| terms.counts(fate)).count() as f64 * possible(sent);
+            let owed = || run.iter().filter(|fate| is_owed(fate)).count() as f64 * possible(sent);
             if arrived >= FLOWING * size as f64 || arrived >= (FLOWING * owed()).floor() {
                 flowing.extend(self.fates[taken.max(first)..first + size].chunks(1).filter_map(completed));
                 taken = first + size;
@@ -281,9 +320,16 @@ impl Trace {
         let deliveries = deliveries.iter().copied().filter(|&now| start < now && now < end);
         for now in deliveries.chain([end]) {
             let silence = Period { start: std::mem::replace(&mut previous, now), end: now };
-            terms.unfair_to_expect.cut_from(silence, |rest| gaps.push(Gap(rest)));
+            let accounted_for = |rest| self.accounted_for.as_ref().map_or(0, |it| it.overlap(rest));
+            terms
+                .unfair_to_expect
+                .cut_from(silence, |rest| gaps.push(Gap(rest.widened(0, -accounted_for(rest)))));
         }
         gaps
+    }
+
+    fn leaves_out(&self, fate: &Fate) -> bool {
+        fate.is_last_miles && self.accounted_for.is_some()
     }
 }
 

@@ -29,6 +29,19 @@ pub struct Call {
     pub homes: [SiteId; 2],
 }
 
+/// A datagram of the library that a last mile held or lost. It is encrypted, so nobody knows which packets it had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Datagram {
+    /// Whether it was on its way from the party.
+    pub is_uplink: bool,
+    /// Its bytes, without IP and UDP headers.
+    pub size: u16,
+    /// How long ago it came to the last mile.
+    pub age: Span,
+    /// How long jitter, queues and stalls held it, unless it was lost.
+    pub held: Option<Span>,
+}
+
 /// Everything in a party record but the ordinary media packets.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -56,6 +69,8 @@ pub(crate) enum Entry {
     Withheld { bytes: u32 },
     Ended { is_settled: bool },
     Overtime,
+    Lost { sender: Party, channel: u8, number: u32 },
+    Crossed(Datagram),
 }
 
 /// The record that one party keeps. It makes the payloads that the party sends, and examines those it gets.
@@ -130,6 +145,21 @@ impl PartyRecord {
         {
             self.note(now, &Entry::Held { sender: party, channel, number, by });
         }
+    }
+
+    /// A WebRTC party's last mile lost this `payload`, in either direction.
+    pub fn lost(&mut self, now: Instant, payload: &[u8]) {
+        if let Some(label) = Label::read(payload).filter(|it| it.call == self.call) {
+            self.note(
+                now,
+                &Entry::Lost { sender: label.party, channel: label.channel, number: label.number },
+            );
+        }
+    }
+
+    /// The last mile of a party that uses the library has just passed this `datagram` on, or has lost it.
+    pub fn crossed(&mut self, now: Instant, datagram: Datagram) {
+        self.note(now, &Entry::Crossed(datagram));
     }
 
     /// The party's last mile lost so many of the `bytes` that it sent, which no other counter saw.

@@ -8,3 +8,4 @@ mod last_miles;
 mod media;
 mod play;
 mod sampling;
+mod tolls;

@@ -94,7 +94,9 @@ fn a_distant_site_takes_over_with_time_to_spare() {
 #[test]
 #[should_panic(expected = "media flows again within a second")]
 fn known_issue_video_outlives_an_uplink_that_its_own_sender_overfills() {
-    recovers(include_str!("webrtc-narrow-uplink.toml"));
+    // No relay is to blame, so the judge's verdict would not show it.
+    let report = run(include_str!("webrtc-narrow-uplink.toml"));
+    assert!(figure(&report, "gap_ms.max") < 1_000.0, "media flows again within a second: {report}");
 }
 
 /// Echoes waited in the uplink's queue, and their whole RTT was counted against what the party was sent.

@@ -11,8 +11,8 @@ use crate::network::codel::Codel;
 /// A first-in, first-out queue. Behind a policer it holds only what a stall keeps back.
 #[derive(Debug, Default)]
 pub(super) struct Bottleneck {
-    /// What it has dropped.
-    pub dropped_bytes: u64,
+    /// What it has dropped, or its wire has lost, and nobody has been told of yet.
+    pub lost: Vec<Crossing>,
     queue: VecDeque<Crossing>,
     queued_bytes: u64,
     /// When the first datagram of the queue is through.
@@ -28,8 +28,7 @@ impl Bottleneck {
     pub fn push(&mut self, now: Instant, crossing: Crossing, conditions: Conditions) {
         let bytes = crossing.wire_bytes();
         if !self.admits(now, bytes, conditions) {
-            self.dropped_bytes += bytes;
-            return;
+            return self.lost.push(crossing);
         }
         self.queued_bytes += bytes;
         self.queue.push_back(crossing);
@@ -97,7 +96,7 @@ impl Bottleneck {
             self.codel.drops(now, now - head.entered, self.queued_bytes - head.wire_bytes())
         }) {
             self.queued_bytes -= dropped.wire_bytes();
-            self.dropped_bytes += dropped.wire_bytes();
+            self.lost.push(dropped);
         }
     }
 }

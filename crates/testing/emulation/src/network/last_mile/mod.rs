@@ -26,11 +26,13 @@ pub struct Crossing {
     pub datagram: Vec<u8>,
     /// How long jitter, queues and stalls held it, beyond the fixed delay.
     pub held: Span,
-    entered: Instant,
+    /// When it came to the last mile.
+    pub entered: Instant,
 }
 
 impl Crossing {
-    fn wire_bytes(&self) -> u64 {
+    /// Its size, with IP and UDP headers.
+    pub fn wire_bytes(&self) -> u64 {
         (self.datagram.len() + IP_UDP_OVERHEAD) as u64
     }
 }
@@ -70,7 +72,6 @@ struct Direction {
     loss: Loss,
     jitter: Jitter,
     dice: Dice,
-    lost_bytes: u64,
 }
 
 impl LastMile {
@@ -128,9 +129,10 @@ impl LastMile {
         self.up.deadline() != Instant::NEVER
     }
 
-    /// The bytes that the party sent and the network never saw, since this was last asked.
-    pub fn take_lost_bytes(&mut self) -> u64 {
-        std::mem::take(&mut self.up.lost_bytes) + std::mem::take(&mut self.up.bottleneck.dropped_bytes)
+    /// The datagrams that it has lost since this was last asked, each with whether it was on its way up.
+    pub fn take_lost(&mut self) -> impl Iterator<Item = (Crossing, bool)> {
+        let up = self.up.bottleneck.lost.drain(..).map(|crossing| (crossing, true));
+        up.chain(self.down.bottleneck.lost.drain(..).map(|crossing| (crossing, false)))
     }
 
     fn conditions<'a>(&self, world: &'a World) -> [Conditions<'a>; 2] {
@@ -165,14 +167,14 @@ impl Conditions<'_> {
 impl Direction {
     fn new(now: Instant, dice: Dice) -> Self {
         let (bottleneck, wire, jitter) = Default::default();
-        Self { bottleneck, wire, loss: Loss::new(now), jitter, dice, lost_bytes: 0 }
+        Self { bottleneck, wire, loss: Loss::new(now), jitter, dice }
     }
 
     fn enter(&mut self, now: Instant, remote: SocketAddr, datagram: &[u8], conditions: Conditions) {
         self.advance(now, conditions);
         let crossing = Crossing { remote, datagram: datagram.to_vec(), held: Span::ZERO, entered: now };
         if conditions.profile.mtu.is_some_and(|mtu| crossing.wire_bytes() > mtu.into()) {
-            self.lost_bytes += crossing.wire_bytes();
+            self.bottleneck.lost.push(crossing);
         } else {
             self.bottleneck.push(now, crossing, conditions);
         }
@@ -188,7 +190,7 @@ impl Direction {
         let Profile { loss, burst, jitter, .. } = *conditions.profile;
         while let Some((left, mut crossing)) = self.bottleneck.pop(now, conditions) {
             if self.loss.loses(left, loss, burst, &mut self.dice) {
-                self.lost_bytes += crossing.wire_bytes();
+                self.bottleneck.lost.push(crossing);
                 continue;
             }
             let shaken = self.jitter.shake(left, jitter, &mut self.dice);
