@@ -18,11 +18,16 @@ const PACING: Span = Span::from_millis(20);
 /// The first wait for an answer. It is above the RTT to a neighbouring site.
 const RETRANSMISSION: Span = Span::from_millis(250);
 
+/// Only the answer to a check tells of a refusal. So until the call is admitted, one candidate is checked this often.
+const WAITING_INTERVAL: Span = Span::from_millis(500);
+
 pub struct Edges {
     /// Best first.
     candidates: Vec<Probe>,
     signer: Signer,
-    /// The candidate that last sent data. None does until the call is admitted.
+    /// A packet of the other party has come. A bid shows less: an edge may send one while the call still waits.
+    pub is_admitted: bool,
+    /// The candidate that last sent data.
     edge: Option<usize>,
     /// When data or a challenge last came from it.
     heard: Instant,
@@ -35,7 +40,8 @@ impl Edges {
     pub fn new(now: Instant, signer: Signer, addresses: &[SocketAddr], edge: Option<SocketAddr>) -> Self {
         let unlisted = edge.filter(|it| !addresses.contains(it));
         let candidates = addresses.iter().chain(&unlisted).map(|&it| Probe::new(it, now)).collect();
-        let mut edges = Self { candidates, signer, edge: None, heard: now, refusal: None };
+        let mut edges =
+            Self { candidates, signer, is_admitted: false, edge: None, heard: now, refusal: None };
         edges.edge = edge.and_then(|it| edges.find(it));
         edges.check_all(now);
         edges
@@ -44,6 +50,7 @@ impl Edges {
     /// Takes a new credential. Of the candidates that it does not list, the edge stays, and so do those that answer.
     pub fn renew(&mut self, now: Instant, signer: Signer, addresses: &[SocketAddr]) {
         let old = std::mem::replace(self, Self::new(now, signer, addresses, self.edge()));
+        self.is_admitted = old.is_admitted;
         for probe in old.candidates {
             match self.find(probe.address) {
                 Some(index) => self.candidates[index].answered = probe.answered,
@@ -83,7 +90,7 @@ impl Edges {
 
     /// A new call that is refused is over, as a browser's is. One that was admitted keeps trying.
     fn has_given_up(&self) -> bool {
-        self.refusal.is_some() && self.edge.is_none()
+        self.refusal.is_some() && !self.is_admitted
     }
 
     /// Notes a datagram that is not STUN, and says whether it is of this call.
@@ -128,6 +135,9 @@ impl Edges {
             self.candidates[index].on_answer(cx, refusal.is_none());
             cx.counters.refused += u64::from(refusal.is_some() && self.refusal.is_none());
             self.refusal = refusal;
+            if !self.is_admitted && self.target(cx.now) == Some(from) {
+                self.candidates[index].begin_at(cx.now + WAITING_INTERVAL);
+            }
         }
         Some(())
     }

@@ -11,7 +11,7 @@ use wire::{IceClaims, IceCredential, Instant, Leg, Span};
 use crate::edges::Edges;
 use crate::flight::FirstFlight;
 use crate::request::reachable;
-use crate::saved::SavedParty;
+use crate::saved::{Learned, SavedParty};
 use crate::server::Server;
 use crate::stun::{Binding, Signer};
 use crate::{Context, Error, Request, Side, State, Status};
@@ -33,7 +33,7 @@ pub struct Party {
     first_flight: Option<FirstFlight>,
     /// When the app last spoke of it, or its server was last heard.
     wanted: Instant,
-    /// What the app has said. Its addresses are those of the last start.
+    /// What the app has said, and what was learned before the last start.
     given: Box<SavedParty>,
     claims: IceClaims,
     ips: [IpAddr; 2],
@@ -46,7 +46,7 @@ impl Party {
         let (claims, signer, addresses) = read_credential(&given, ips[1]);
         let mut party = Self {
             server: Server::new(&given.own_parameters()[1]),
-            edges: Edges::new(now, signer, &addresses, given.edge),
+            edges: Edges::new(now, signer, &addresses, given.learned.edge),
             delivered: RecentPackets::default(),
             passed: [0; 2],
             first_flight: Some(FirstFlight::default()),
@@ -55,6 +55,8 @@ impl Party {
             claims,
             ips,
         };
+        party.server.is_controlling = !party.given.learned.server_controls;
+        party.edges.is_admitted = party.given.learned.is_admitted;
         party.describe_server(now);
         Ok(party)
     }
@@ -68,8 +70,13 @@ impl Party {
     }
 
     pub fn save(&self) -> SavedParty {
-        let server_address = self.server.selected().map(|it| it.address).or(self.given.server_address);
-        SavedParty { server_address, edge: self.edges.edge(), ..(*self.given).clone() }
+        let learned = Learned {
+            server: self.server.selected().map(|it| it.address).or(self.given.learned.server),
+            edge: self.edges.edge(),
+            server_controls: !self.server.is_controlling,
+            is_admitted: self.edges.is_admitted,
+        };
+        SavedParty { learned, ..(*self.given).clone() }
     }
 
     /// Carries out a `request` that has been checked.
@@ -88,7 +95,7 @@ impl Party {
         given.generation = request.generation.unwrap_or(given.generation);
         given.server = request.server.or(given.server.take());
         if is_restart {
-            given.server_address = None;
+            given.learned.server = None;
             self.server = Server::new(&given.own_parameters()[1]);
             self.first_flight = Some(FirstFlight::default());
         }
@@ -99,7 +106,7 @@ impl Party {
         let Some(server) = &self.given.server else { return };
         let signer = Signer::new(&server.ufrag, &server.pwd, &self.given.own_parameters()[0]);
         let listed = reachable(&server.candidates, self.ips[0]);
-        self.server.describe(now, signer, self.given.server_address.into_iter().chain(listed));
+        self.server.describe(now, signer, self.given.learned.server.into_iter().chain(listed));
     }
 
     pub fn handle_datagram(
@@ -167,6 +174,7 @@ impl Party {
         // A standby's bid is of no protocol, and only for the sidecar.
         if Protocol::of(packet) != Protocol::Other {
             self.first_flight = None;
+            cx.has_changed |= !std::mem::replace(&mut self.edges.is_admitted, true);
             self.forward(cx, arrived, Side::Server, self.server.target(cx.now), packet);
         }
         Some(())
@@ -225,7 +233,7 @@ impl Party {
 
     pub fn state(&self, now: Instant, unix_time: u64) -> State {
         let has_edge = self.edges.answering(now).next().is_some();
-        let is_admitted = self.edges.edge().is_some();
+        let is_admitted = self.edges.is_admitted;
         match () {
             () if self.given.server.is_none() => State::NeedsServer,
             () if self.edges.refusal().is_some() && !(is_admitted && has_edge) => State::Refused,

@@ -26,17 +26,26 @@ pub struct SavedParty {
     pub pwd: String,
     pub generation: u32,
     pub server: Option<ServerIce>,
+    pub learned: Learned,
+}
+
+/// What a party has found out. A server or an edge that sends no checks would not show it again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Learned {
     /// Where its media last went, on each side.
-    pub server_address: Option<SocketAddr>,
+    pub server: Option<SocketAddr>,
     pub edge: Option<SocketAddr>,
+    pub server_controls: bool,
+    pub is_admitted: bool,
 }
 
 impl SavedParty {
     pub fn new(name: &str, credential: IceCredential, random: &mut impl Rng) -> Self {
         // 47 and 142 bits, where RFC 8445 asks for 24 and 128.
         let [ufrag, pwd] = [8, 24].map(|length| Alphanumeric.sample_string(random, length));
-        let (generation, server, server_address, edge) = Default::default();
-        Self { name: name.into(), credential, ufrag, pwd, generation, server, server_address, edge }
+        let (generation, server, learned) = Default::default();
+        Self { name: name.into(), credential, ufrag, pwd, generation, server, learned }
     }
 
     /// The ufrag and the password that the server is given.

@@ -22,9 +22,26 @@ struct Pair {
     probe: Probe,
     /// The anti-amplification budget: bytes that may still be sent there without consent. One that the app listed needs none.
     credit: Option<usize>,
+    /// The answer to a check that could pay only for this agent's own. It is sent when that is answered.
+    owed: Option<Vec<u8>>,
 }
 
 impl Pair {
+    /// Answers a check of so many `bytes`, unless that leaves no credit for one like it. A server may never send another.
+    fn answer(&mut self, cx: &mut Context, answer: Vec<u8>, bytes: usize) {
+        let needed = answer.len() + bytes + 2 * IP_UDP_OVERHEAD;
+        self.owed = Some(answer);
+        if self.probe.has_consent(cx.now) || self.credit.is_none_or(|credit| credit >= needed) {
+            self.send_owed(cx);
+        }
+    }
+
+    fn send_owed(&mut self, cx: &mut Context) {
+        if let Some(answer) = self.owed.take() {
+            self.send(cx, &answer);
+        }
+    }
+
     /// Sends `datagram` if that amplifies nothing, and says whether it did.
     fn send(&mut self, cx: &mut Context, datagram: &[u8]) -> bool {
         if let Some(credit) = self.credit.as_mut().filter(|_| !self.probe.has_consent(cx.now)) {
@@ -41,7 +58,7 @@ pub struct Server {
     own_key: Key,
     /// There is none until the app gives the server's parameters.
     signer: Option<Signer>,
-    is_controlling: bool,
+    pub is_controlling: bool,
     /// The pair that media goes to. It has answered a check.
     selected: Option<usize>,
     /// The address that a controlling server has nominated, until that has answered too.
@@ -110,8 +127,10 @@ impl Server {
             let role = message.verify(&self.own_key)?;
             let index = self.find_or_add(cx.now, from)?;
             self.earn(cx.now, index, bytes);
-            self.pairs[index].send(cx, &message.answer(from, &self.own_key));
-            self.set_role(cx.now, role == Role::Controlled);
+            self.pairs[index].answer(cx, message.answer(from, &self.own_key), bytes);
+            if self.pairs[index].probe.has_consent(cx.now) || self.target(cx.now).is_none() {
+                self.set_role(cx.now, role == Role::Controlled);
+            }
             if role == Role::Nominating {
                 self.nominated = Some(from);
             }
@@ -119,7 +138,10 @@ impl Server {
             match self.signer.as_ref()?.read(message)? {
                 // The wait bounds the exchange with a server that rejects both roles.
                 Answer::RoleConflict => self.set_role(cx.now + RETRANSMISSION, !self.is_controlling),
-                answer => self.pairs[index].probe.on_answer(cx, answer == Answer::Success),
+                answer => {
+                    self.pairs[index].probe.on_answer(cx, answer == Answer::Success);
+                    self.pairs[index].send_owed(cx);
+                }
             }
         }
         self.review_selection(cx);
@@ -148,7 +170,7 @@ impl Server {
 
     /// Credits a pair that lacks consent with `bytes` that came from it, and triggers a check (RFC 8445, section 7.3.1.4).
     fn earn(&mut self, now: Instant, index: usize, bytes: usize) {
-        let Pair { probe, credit } = &mut self.pairs[index];
+        let Pair { probe, credit, .. } = &mut self.pairs[index];
         if !probe.has_consent(now) {
             (*credit, probe.due) = (credit.map(|it| it + bytes + IP_UDP_OVERHEAD), now);
         }
@@ -191,7 +213,7 @@ impl Server {
         if let known @ Some(_) = self.find(address) {
             return known;
         }
-        let pair = Pair { probe: Probe::new(address, now), credit: Some(0) };
+        let pair = Pair { probe: Probe::new(address, now), credit: Some(0), owed: None };
         if self.pairs.len() < MOST_PAIRS {
             self.pairs.push(pair);
             return Some(self.pairs.len() - 1);
