@@ -2,7 +2,7 @@
 
 use rtp::Reservation;
 use wire::access::{VideoRequest, VideoStatus};
-use wire::{Instant, Rate, Span, VideoRate};
+use wire::{Instant, Kind, Rate, Span, VideoRate};
 
 /// The rate is measured over this long, which evens out a key frame.
 const WINDOW: Span = Span::from_secs(1);
@@ -15,6 +15,16 @@ const NEARLY_FULL: f64 = 0.85;
 
 /// Bandwidth that is unused for this long is released. It outlasts a bandwidth estimator's recovery from a drop.
 const HOLD: Span = Span::from_secs(15);
+
+/// What a `packet` adds to the rate. Every reservation provides for one stream of audio, but an SFU sends several.
+/// So audio counts too, with its headers, if it is not of the same stream as the `last`.
+pub fn bytes_to_reserve(kind: Kind, packet: &[u8], last: Option<u32>) -> usize {
+    match (kind, rtp::position(packet).zip(last)) {
+        (Kind::Video, _) => packet.len(),
+        (_, Some(((ssrc, _), last))) if ssrc != last => crate::shaper::cost(packet),
+        _ => 0,
+    }
+}
 
 pub struct Follower {
     reservation: Reservation,

@@ -69,7 +69,9 @@ impl Policer {
             return None;
         }
         let is_small = match kind {
-            Kind::Audio => self.speech.take(now, bytes, SPEECH, depth(kind)),
+            Kind::Audio if self.speech.take(now, bytes, SPEECH, depth(kind)) => true,
+            // An SFU's further streams of audio use the reservation of video, and have its priority.
+            Kind::Audio if minimum || !is_shaped || !video.is_some() => false,
             _ if minimum && is_shaped => self.minimum_video.take(now, bytes, WHOLE_FRAMES.0, WHOLE_FRAMES.1),
             _ if minimum => self.minimum_video.take(now, bytes, MINIMUM_VIDEO, MINIMUM_VIDEO_BURST),
             _ => return Some(TrafficClass::Video),
