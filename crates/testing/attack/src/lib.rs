@@ -10,9 +10,11 @@ mod network;
 mod phone;
 mod replicas;
 mod rogue;
+mod sidecar;
 mod targets;
 mod world;
 
+pub use self::sidecar::SidecarHost;
 pub use browser::Browser;
 pub use fleet::*;
 pub use phone::Phone;

@@ -5,7 +5,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use caller::{Caller, Checkpoint, Options};
+use emulation::{ServerAgent, ServerKind};
 use relay::{Event, MailJob, Policy, Relay, Setup, Status};
+use sidecar::{Request, ServerIce};
 use trunk::{Endpoint, Peer};
 use wire::{
     CallId, Credential, Directory, Identity, Instant, Invitation, Issuer, LIFETIME, Lane, Leg, Outbox,
@@ -14,7 +16,8 @@ use wire::{
 
 use crate::network::{Datagram, Network};
 use crate::{
-    APP_KEY, Browser, FLEET_SECRET, Phone, Rogue, START, UNIX_START, address, identity, private_address,
+    APP_KEY, Browser, FLEET_SECRET, Phone, Rogue, START, SidecarHost, UNIX_START, address, identity,
+    private_address,
 };
 
 /// A host is known by its address.
@@ -31,6 +34,8 @@ enum Host {
     Phone(Box<Phone>),
     Browser(Box<Browser>),
     Rogue(Box<Rogue>),
+    /// Its handle has port 0.
+    Sidecar(Box<SidecarHost>),
 }
 
 /// Relays, callers and rogues, on one virtual clock.
@@ -247,6 +252,42 @@ impl World {
         it
     }
 
+    /// Starts a sidecar at `site`.
+    pub fn start_sidecar(&mut self, site: u8) -> Handle {
+        let (seed, ip) = (self.seed(), Ipv4Addr::new(192, 168, site, self.serial as u8).into());
+        self.hosts.insert(Handle::new(ip, 0), Host::Sidecar(SidecarHost::new(ip, seed).into()));
+        Handle::new(ip, 0)
+    }
+
+    /// A sidecar.
+    pub fn sidecar(&mut self, handle: Handle) -> &mut SidecarHost {
+        let Some(Host::Sidecar(it)) = self.hosts.get_mut(&handle) else { panic!("{handle} is no sidecar") };
+        it
+    }
+
+    /// A media server starts to connect through a `sidecar`, as the party that has its call's name. It is a [`Browser`] too.
+    pub fn serve(&mut self, sidecar: Handle, credential: &Credential, kind: ServerKind) -> Handle {
+        let (now, name) = (self.now, &credential.call);
+        let seed = u64::from_le_bytes(*self.seed().first_chunk().expect("32 bytes"));
+        let host = self.sidecar(sidecar);
+        host.put(now, name, Request { credential: credential.ice.clone(), ..Request::default() })
+            .expect("valid");
+        let ice = host.sidecar.status(now, 0, name).expect("it was just added").ice;
+
+        let mut own =
+            ServerIce { ufrag: format!("{seed:x}"), pwd: format!("{seed}"), candidates: Vec::new() };
+        let agent = ServerAgent::new(kind, &own, &ice);
+        let mut server = Browser::new(now, &Credential { ice: Some(ice), ..credential.clone() }, seed);
+        server.client = server.client.serving(agent);
+        let handle = self.settle(credential.edges[0].id.site, Host::Browser(server.into()));
+        let candidate = format!("candidate:1 1 udp 1 {} {} typ host", handle.ip(), handle.port());
+        own.candidates.extend((kind == ServerKind::Lite).then_some(candidate));
+        self.sidecar(sidecar)
+            .put(now, name, Request { server: Some(own), ..Request::default() })
+            .expect("valid");
+        handle
+    }
+
     /// A hand-made caller, which has had time to shake hands with `edge`.
     pub fn intrude(&mut self, edge: RelayId, token: &str) -> Handle {
         self.greet(edge, token.as_bytes())
@@ -347,8 +388,8 @@ impl World {
         }
     }
 
-    /// Does all that is due now, and says when more will be.
-    fn turn(&mut self) -> Instant {
+    /// Hands over the datagrams that are due, and returns their receivers.
+    fn deliver(&mut self) -> Vec<Handle> {
         let (now, mut woken) = (self.now, Vec::new());
         while let Some((mut from, mut to, mut datagram)) = self.network.poll(now) {
             if let Some(receiver) = self.directory.relays().find(|&id| private_address(id) == to) {
@@ -372,15 +413,24 @@ impl World {
             if is_too_long || self.broken_paths.contains(&[from, to]) {
                 continue;
             }
+            let port = to;
+            to = Some(Handle::new(to.ip(), 0)).filter(|it| self.hosts.contains_key(it)).unwrap_or(to);
             match self.hosts.get_mut(&to).filter(|_| !self.paused.contains(&to) && !self.deaf.contains(&to)) {
                 Some(Host::Relay(relay)) => relay.handle_datagram(now, from, &mut datagram),
                 Some(Host::Phone(phone)) => phone.caller.handle_datagram(now, from, &mut datagram),
                 Some(Host::Browser(browser)) => browser.client.handle_datagram(now, from, &datagram),
                 Some(Host::Rogue(rogue)) => rogue.handle_datagram(now, from, &mut datagram),
+                Some(Host::Sidecar(sidecar)) => sidecar.receive(now, (from, port, datagram)),
                 None => {}
             }
             woken.push(to);
         }
+        woken
+    }
+
+    /// Does all that is due now, and says when more will be.
+    fn turn(&mut self) -> Instant {
+        let (now, woken) = (self.now, self.deliver());
         let (mut next, mut sent, mut for_lanes) = (Instant::NEVER, Vec::new(), Vec::new());
         for (&handle, host) in self.hosts.iter_mut().filter(|(handle, _)| !self.paused.contains(handle)) {
             if host.deadline() <= now || woken.contains(&handle) {
@@ -394,7 +444,10 @@ impl World {
                     }
                     _ => {}
                 });
-                sent.push((handle, out));
+                sent.extend(out.iter().map(|(to, datagram)| (handle, to, datagram.to_vec())));
+                if let Host::Sidecar(sidecar) = host {
+                    sent.extend(sidecar.take_output());
+                }
                 if let Host::Relay(relay) = host {
                     let messages = std::iter::from_fn(|| relay.poll_lane_message());
                     for_lanes.extend(messages.map(|it| (lane_address(handle, it.to), it)));
@@ -408,8 +461,8 @@ impl World {
                 next = next.min(relay.deadline());
             }
         }
-        for (from, out) in sent {
-            out.iter().for_each(|(to, datagram)| self.inject(from, to, datagram));
+        for (from, to, datagram) in sent {
+            self.inject(from, to, &datagram);
         }
         next.min(self.network.deadline())
     }
@@ -445,6 +498,7 @@ impl Host {
             Self::Phone(phone) => phone.deadline(),
             Self::Browser(browser) => browser.deadline(),
             Self::Rogue(rogue) => rogue.endpoint.deadline(),
+            Self::Sidecar(sidecar) => sidecar.deadline(),
         }
     }
 
@@ -453,6 +507,7 @@ impl Host {
             Self::Phone(phone) => phone.advance(now, out),
             Self::Browser(browser) => browser.advance(now, out),
             Self::Rogue(rogue) => rogue.advance(now, out),
+            Self::Sidecar(sidecar) => sidecar.advance(now),
             Self::Relay(relay) => {
                 relay.advance(now, out);
                 std::iter::from_fn(|| relay.poll_event()).for_each(handle_event);

@@ -32,7 +32,7 @@ pub use network::{
 };
 pub use plain::Forwarder;
 pub use timetable::{Nobody, Timetable};
-pub use webrtc::{CHECK_SPACING, Signer, WebRtcClient};
+pub use webrtc::{CHECK_SPACING, ServerAgent, ServerKind, Signer, WebRtcClient};
 pub use workload::{Call, News, RETRY, Workload};
 
 /// The relays' settings in a scenario's `[policy]`.

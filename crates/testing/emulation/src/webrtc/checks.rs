@@ -2,11 +2,7 @@
 
 use std::net::SocketAddr;
 
-use stun_types::attribute::{AttributeType, ErrorCode, RawAttribute, Username};
-use stun_types::message::{
-    BINDING, IntegrityAlgorithm, IntegrityKey, Message, MessageClass, MessageType, MessageWrite,
-    MessageWriteExt, MessageWriteVec, ShortTermCredentials, TransactionId,
-};
+use sidecar::stun::{Answer, Binding, Role};
 use wire::{IceCredential, Instant, Outbox, Span, mix};
 
 /// The least time between two checks, once any candidate has answered.
@@ -19,37 +15,19 @@ const FIRST_SPACING: Span = Span::from_millis(48);
 const CHECK_INTERVAL: Span = Span::from_millis(2_500);
 const FORGOTTEN: Span = Span::from_secs(15);
 
-const PRIORITY: AttributeType = AttributeType::new(0x0024);
-const ICE_CONTROLLED: AttributeType = AttributeType::new(0x8029);
-const ICE_CONTROLLING: AttributeType = AttributeType::new(0x802a);
-const GOOG_NETWORK_INFO: AttributeType = AttributeType::new(0xc057);
-
 /// Writes a party's checks.
-pub struct Signer {
-    username: Username,
-    key: IntegrityKey,
-}
+pub struct Signer(sidecar::stun::Signer);
 
 impl Signer {
     /// For the party whose own ufrag is drawn from `seed`.
     pub fn new(ice: &IceCredential, seed: u64) -> Self {
-        let username =
-            Username::new(&format!("{}:{:04x}", ice.ufrag, seed as u16)).expect("a ufrag is short");
-        Self { username, key: ShortTermCredentials::new(ice.pwd.clone()).make_key() }
+        let own_ufrag = format!("{:04x}", seed as u16);
+        Self(sidecar::stun::Signer::new(&ice.ufrag, &ice.pwd, &own_ufrag).following_media())
     }
 
     /// A check with the attributes that Chromium's have.
     pub fn check(&self, id: u64, is_controlling: bool) -> Vec<u8> {
-        let mut check = begin(MessageClass::Request, u128::from(id).into());
-        check.push_attribute_unchecked(&self.username);
-        let role = if is_controlling { ICE_CONTROLLING } else { ICE_CONTROLLED };
-        for (kind, value) in
-            [(GOOG_NETWORK_INFO, &[0; 4][..]), (role, &[0; 8]), (PRIORITY, &[110, 0, 30, 255])]
-        {
-            check.push_attribute_unchecked(&RawAttribute::new(kind, value));
-        }
-        check.add_message_integrity_with_key(&self.key, IntegrityAlgorithm::Sha1).expect("it is signed once");
-        finish(check)
+        self.0.check(u128::from(id).into(), if is_controlling { Role::Controlling } else { Role::Controlled })
     }
 }
 
@@ -78,18 +56,9 @@ pub struct Checks {
 impl Checks {
     pub fn new(now: Instant, ice: &IceCredential, is_offerer: bool, seed: u64) -> Self {
         let candidate = |line: &String| {
-            let mut fields = line.split(' ').skip(4);
-            let address = SocketAddr::new(fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
-            let is_udp = line.split(' ').nth(2) == Some("udp");
+            let address = sidecar::udp_address(line)?;
             let (checked, has_answered, is_forgotten) = (None, false, false);
-            is_udp.then_some(Candidate {
-                address,
-                checked,
-                answered: now,
-                has_answered,
-                is_forgotten,
-                last_data: 0,
-            })
+            Some(Candidate { address, checked, answered: now, has_answered, is_forgotten, last_data: 0 })
         };
         Self {
             candidates: ice.candidates.iter().filter_map(candidate).collect(),
@@ -131,25 +100,18 @@ impl Checks {
     }
 
     pub fn handle_stun(&mut self, now: Instant, candidate: usize, datagram: &[u8], out: &mut Outbox) {
-        let (Ok(message), candidate) = (Message::from_bytes(datagram), &mut self.candidates[candidate])
-        else {
+        let (Some(message), candidate) = (Binding::parse(datagram), &mut self.candidates[candidate]) else {
             return;
         };
-        if message.has_class(MessageClass::Request) {
+        if message.is_request() {
             // Nobody else knows this party's password, so no request can be signed with it.
-            let mut error = begin(MessageClass::Error, message.transaction_id());
-            error.push_attribute_unchecked(
-                &ErrorCode::builder(ErrorCode::BAD_REQUEST).build().expect("a known code"),
-            );
-            return out.push(candidate.address, &finish(error));
+            return out.push(candidate.address, &message.long_echo());
         }
-        if message.validate_integrity_with_key(&self.signer.key).is_err() {
-            return;
-        }
-        match message.attribute::<ErrorCode>().map(|error| error.code()) {
-            Err(_) => (candidate.answered, candidate.has_answered) = (now, true),
-            Ok(ErrorCode::ROLE_CONFLICT) => (self.is_controlling, candidate.checked) = (false, None),
-            Ok(_) => self.is_refused = true,
+        match self.signer.0.read(&message) {
+            None => {}
+            Some(Answer::Success) => (candidate.answered, candidate.has_answered) = (now, true),
+            Some(Answer::RoleConflict) => (self.is_controlling, candidate.checked) = (false, None),
+            Some(Answer::Refusal(_)) => self.is_refused = true,
         }
     }
 
@@ -179,13 +141,4 @@ impl Checks {
         let after = |time: Option<Instant>, wait| time.map_or(Instant(0), |time| time + wait);
         Some((index, after(self.last_check, spacing).max(after(candidate.checked, interval))))
     }
-}
-
-fn begin(class: MessageClass, id: TransactionId) -> MessageWriteVec {
-    Message::builder(MessageType::from_class_method(class, BINDING), id, MessageWriteVec::new())
-}
-
-fn finish(mut message: MessageWriteVec) -> Vec<u8> {
-    message.add_fingerprint().expect("it is finished once");
-    message.finish()
 }

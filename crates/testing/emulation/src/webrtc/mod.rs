@@ -3,10 +3,12 @@
 //!
 //! - `checks`: ICE, and the choice of the candidate to send to
 //! - `handshake`: DTLS, whose end is how a party learns that it is admitted
+//! - `server`: the ICE of a media server instead, which needs a sidecar
 //! - `srtp`: media packets
 
 mod checks;
 mod handshake;
+mod server;
 pub(crate) mod srtp;
 
 use std::collections::VecDeque;
@@ -19,11 +21,14 @@ use wire::{Credential, Instant, Outbox, Span};
 use self::checks::Checks;
 pub use self::checks::{CHECK_SPACING, Signer};
 use self::handshake::Handshake;
+pub use self::server::{ServerAgent, ServerKind};
 use self::srtp::{Opened, Srtp};
 
 /// One party. It reports what happens to it as the caller library would.
 pub struct WebRtcClient {
     checks: Checks,
+    /// If it is a server, this does its ICE, and `checks` only holds its candidate.
+    server: Option<Box<ServerAgent>>,
     handshake: Handshake,
     srtp: Srtp,
     /// The names of its candidates, and of the other party's site, for its reports only.
@@ -42,6 +47,7 @@ impl WebRtcClient {
         let ice = credential.ice.as_ref().expect("a WebRTC party's credential has an `ice` part");
         Self {
             checks: Checks::new(now, ice, is_offerer, seed),
+            server: None,
             handshake: Handshake::new(!is_offerer),
             srtp: Srtp::new(seed),
             names: (credential.edges.iter().map(|edge| edge.name.clone()).collect(), far_site.into()),
@@ -53,11 +59,19 @@ impl WebRtcClient {
         }
     }
 
+    /// Makes it a media server. Its credential's `ice` part must be the sidecar's.
+    pub fn serving(self, agent: ServerAgent) -> Self {
+        Self { server: Some(agent.into()), ..self }
+    }
+
     /// Takes a datagram.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         let Some(candidate) = self.checks.candidate_at(from).filter(|_| !self.has_ended) else { return };
         if let [0..=3, ..] = datagram {
-            return self.checks.handle_stun(now, candidate, datagram, &mut self.outbox);
+            return match &mut self.server {
+                Some(server) => server.handle_stun(from, datagram, &mut self.outbox),
+                None => self.checks.handle_stun(now, candidate, datagram, &mut self.outbox),
+            };
         }
         self.checks.note_data(candidate);
         self.handshake.handle(now, datagram);
@@ -86,7 +100,10 @@ impl WebRtcClient {
     /// Does what is due, and writes out what there is to send.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
         if !self.has_ended {
-            self.checks.advance(now, &mut self.outbox);
+            match &mut self.server {
+                Some(server) => server.advance(now, self.checks.address(0), &mut self.outbox),
+                None => self.checks.advance(now, &mut self.outbox),
+            }
             if let Some(edge) = self.edge() {
                 self.handshake.advance(now, edge, &mut self.outbox);
             }
@@ -105,11 +122,12 @@ impl WebRtcClient {
 
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
+        let next_check = self.server.as_ref().map_or_else(|| self.checks.deadline(), |it| it.deadline());
         match self.edge() {
             _ if !self.outbox.is_empty() => Instant(0),
             _ if self.has_ended => Instant::NEVER,
-            Some(_) => self.checks.deadline().min(self.handshake.deadline()),
-            None => self.checks.deadline(),
+            Some(_) => next_check.min(self.handshake.deadline()),
+            None => next_check,
         }
     }
 
@@ -125,12 +143,16 @@ impl WebRtcClient {
 
     /// The candidate that it sends to.
     pub fn edge(&self) -> Option<SocketAddr> {
-        self.checks.selected().map(|candidate| self.checks.address(candidate))
+        self.selected().map(|candidate| self.checks.address(candidate))
+    }
+
+    fn selected(&self) -> Option<usize> {
+        self.server.as_ref().map_or_else(|| self.checks.selected(), |it| it.is_connected().then_some(0))
     }
 
     /// It is not told its path, so it reports the direct one.
     fn report(&mut self) {
-        let selected = self.checks.selected().filter(|_| self.handshake.is_done());
+        let selected = self.selected().filter(|_| self.handshake.is_done());
         let Some(candidate) = selected.filter(|_| selected != self.reported) else { return };
         let (edge, far_site) = (self.names.0[candidate].clone(), &self.names.1);
         let mut path = vec![edge.rsplit_once('/').map_or("", |(site, _)| site).to_owned(), far_site.clone()];

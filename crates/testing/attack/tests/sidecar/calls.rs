@@ -1,0 +1,183 @@
+//! A call's life, from its set-up to its end.
+
+use emulation::ServerKind::Lite;
+use sidecar::{Request, State};
+use wire::{CallId, Denied, Directory, VideoRate};
+
+use crate::{Call, HOMES, KINDS, Stage, ms};
+
+#[test]
+fn every_kind_of_server_connects_in_either_role_and_has_standbys() {
+    let mut stage = Stage::new();
+    for kind in KINDS {
+        let [a, b] = stage.world.mint_ice(VideoRate::USUAL, [HOMES[1], HOMES[0]]);
+        let (offerer, answerer) = (stage.call(kind), stage.connect([b, a], kind));
+        stage.world.browser(answerer.server).video_packets = 1;
+        for call in [&offerer, &answerer] {
+            assert!(stage.assert_heard(call) < ms(40), "{kind:?}");
+            let status = stage.status(call);
+            assert_eq!((status.state, status.standbys), (State::Admitted, call.credential.edges.len() - 1));
+        }
+        assert!(stage.world.browser(answerer.browser).heard[1] > 95);
+    }
+}
+
+#[test]
+fn two_lite_servers_call_each_other_through_their_sidecars() {
+    let mut stage = Stage::new();
+    for home in HOMES {
+        let other = stage.world.start_sidecar(home);
+        let [credential, b] = stage.world.mint_ice(VideoRate::NONE, [HOMES[0], home]);
+        let server = stage.world.serve(stage.sidecar, &credential, Lite);
+        let call = Call { credential, server, browser: stage.world.serve(other, &b, Lite) };
+        stage.world.run(ms(1_000));
+        stage.assert_heard(&call);
+    }
+}
+
+#[test]
+fn a_call_that_has_rung_connects_without_waiting_for_the_servers_next_handshake() {
+    let mut stage = Stage::new();
+    let [a, credential] = stage.world.mint_ice(VideoRate::NONE, [HOMES[1], HOMES[0]]);
+    let server = stage.world.serve(stage.sidecar, &credential, Lite);
+    // The server has just sent its flight, and will not again for 3 s.
+    stage.world.run(ms(9_300));
+    assert_eq!(stage.find(&a.call).unwrap().state, State::Waiting);
+    let call = Call { credential, server, browser: stage.world.browse(&a) };
+    stage.world.run(ms(1_000));
+    stage.assert_heard(&call);
+}
+
+#[test]
+fn a_call_outlives_its_credential_even_if_the_server_only_listens() {
+    let mut stage = Stage::new();
+    let call = stage.call(Lite);
+    stage.world.browser(call.server).is_muted = true;
+    stage.world.run(ms(70_000));
+    let edge = stage.edge(&call);
+    stage.world.kill(meshline_attack::address(edge));
+    stage.world.run(ms(3_000));
+    assert_eq!(stage.status(&call).state, State::Admitted);
+    assert!(stage.world.browser(call.server).longest_gap < ms(200));
+}
+
+#[test]
+fn an_expired_credential_says_so_until_it_is_renewed_and_a_renewal_is_not_heard() {
+    let mut stage = Stage::new();
+    let [credential, _] = stage.world.mint_ice(VideoRate::NONE, HOMES);
+    stage.world.run(ms(61_000));
+    let name = credential.call.clone();
+    let mint = |it: &mut Stage| {
+        it.world.mint_named(name.clone(), VideoRate::NONE, HOMES).map(meshline_attack::with_ice)
+    };
+    let [fresh, other] = mint(&mut stage);
+    let call = stage.connect([credential, other], Lite);
+    assert_eq!(stage.status(&call).state, State::Expired);
+
+    stage.renew(&fresh);
+    stage.world.run(ms(3_000));
+    stage.assert_heard(&call);
+    let [next, _] = mint(&mut stage);
+    stage.renew(&next);
+    assert!(stage.assert_heard(&call) < ms(25));
+}
+
+#[test]
+fn a_refused_call_says_why_and_stays_refused_until_it_is_tried_again() {
+    let mut stage = Stage::with_links(0.5);
+    let credentials = stage.world.mint_ice(VideoRate::USUAL, HOMES);
+    let call = stage.connect(credentials, Lite);
+    stage.world.run(ms(1_000));
+    for _ in 0..2 {
+        let status = stage.status(&call);
+        assert_eq!((status.state, status.refusal.as_deref()), (State::Refused, Some("capacity")));
+        stage.world.run(ms(25_000));
+    }
+    stage.renew(&call.credential);
+    stage.world.run(ms(500));
+    assert_eq!((stage.status(&call).state, stage.counters().refused), (State::Waiting, 1));
+}
+
+#[test]
+fn a_denied_call_ends() {
+    let mut stage = Stage::new();
+    let call = stage.call(Lite);
+    let denied = Denied { calls: [CallId::named(&call.credential.call)].into(), ..Denied::default() };
+    stage.world.reload(Directory { denied, ..(*stage.world.directory).clone() });
+    stage.world.run(ms(5_000));
+    let before = stage.status(&call);
+    stage.world.run(ms(1_000));
+    assert_eq!(stage.status(&call).to_server, before.to_server);
+    assert!(before.refusal.as_deref().or(before.why).unwrap().contains("denied"), "{before:?}");
+}
+
+#[test]
+fn a_server_that_dies_leaves_no_reservation_and_at_last_no_port() {
+    let mut stage = Stage::new();
+    let call = stage.call(Lite);
+    [call.server, call.browser].into_iter().for_each(|party| stage.world.kill(party));
+    stage.world.run(ms(5_000));
+    assert_eq!(stage.status(&call).state, State::SeekingServer);
+    stage.world.run(ms(60_000));
+    assert_eq!(stage.world.total(|it| it.callers), 0);
+
+    stage.world.directory.clone().relays().for_each(|it| stage.world.kill(meshline_attack::address(it)));
+    stage.world.run(ms(570_000));
+    assert_eq!((stage.counters().abandoned, stage.world.sidecar(stage.sidecar).open_ports()), (1, 0));
+}
+
+#[test]
+fn a_server_that_restarts_is_connected_again_by_its_new_parameters() {
+    for (kind, down_ms) in KINDS.into_iter().zip([100, 5_000, 40_000]) {
+        let mut stage = Stage::new();
+        let credentials = stage.world.mint_ice(VideoRate::NONE, HOMES);
+        let old = stage.connect(credentials.clone(), kind);
+        // Its keys are gone, so the browser needs a new connection too.
+        [old.server, old.browser].into_iter().for_each(|party| stage.world.kill(party));
+        stage.world.run(ms(down_ms));
+        stage.put(&old.credential.call, Request { generation: Some(1), ..Request::default() }).unwrap();
+        let call = stage.connect(credentials, kind);
+        stage.world.run(ms(1_000));
+        stage.assert_heard(&call);
+    }
+}
+
+#[test]
+fn a_removed_partys_ports_go_to_no_other_while_its_server_still_sends() {
+    let mut stage = Stage::new();
+    let old = stage.call(Lite);
+    let (ports, now) = (stage.ports(&old), stage.world.now);
+    assert!(stage.world.sidecar(stage.sidecar).sidecar.remove(now, &old.credential.call));
+    assert!(stage.capture(ms(40_000)).iter().all(|(from, ..)| !ports.contains(from)));
+    let call = stage.call(Lite);
+    assert!(stage.ports(&call).iter().all(|it| !ports.contains(it)));
+    stage.world.kill(old.server);
+    stage.world.run(ms(31_000));
+    assert_eq!(stage.world.sidecar(stage.sidecar).open_ports(), 2);
+}
+
+#[test]
+fn many_streams_of_audio_in_one_call_are_reserved_as_video_is() {
+    for streams in [2, 12] {
+        let mut stage = Stage::new();
+        let credentials = stage.world.mint_ice(VideoRate::USUAL, HOMES);
+        let call = stage.connect(credentials, Lite);
+        let [port, _] = stage.ports(&call);
+        // The unused reservation has been given back by then.
+        stage.world.run(ms(20_000));
+        let (frames, mut delivered) = (1_700, 0);
+        for frame in 0..frames + 10 {
+            for ssrc in (1..streams).filter(|_| frame < frames) {
+                let words = [0x806f_0000 + frame, frame * 960, ssrc].map(u32::to_be_bytes);
+                stage.world.inject(call.server, port, &[words.as_flattened(), &[0; 99]].concat());
+            }
+            let captured = stage.capture(ms(20));
+            delivered +=
+                captured.iter().filter(|it| it.1 == call.browser && it.2.len() == 111).count() as u32;
+        }
+        assert_eq!((delivered, stage.world.total(|it| it.counters.over_limit)), (frames * (streams - 1), 0));
+        let policed = stage.world.total(|it| it.counters.policed);
+        assert!(policed < 50, "{streams} streams: {policed} packets were beyond the reservation");
+        assert!(stage.assert_heard(&call) < ms(40));
+    }
+}

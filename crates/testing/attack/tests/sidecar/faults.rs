@@ -1,0 +1,127 @@
+//! Relays, paths and the sidecar itself fail under calls.
+
+use emulation::ServerKind::Lite;
+use meshline_attack::{World, address, relay};
+use wire::{RelayId, SiteId, Span};
+
+use crate::{HOMES, KINDS, Stage, ms};
+
+/// The longest gap of six calls, when a `fault` hits the edge of each of three in turn. Relays then start again.
+fn longest_gap(fault: impl Fn(&mut World, RelayId)) -> Span {
+    let mut stage = Stage::new();
+    let calls: Vec<_> = KINDS.repeat(2).into_iter().map(|kind| stage.call(kind)).collect();
+    for (call, phase) in calls.iter().zip([0, 7, 13]) {
+        let edge = stage.edge(call);
+        assert_eq!(edge.site, SiteId(HOMES[0]));
+        fault(&mut stage.world, edge);
+        stage.world.run(ms(2_000));
+        assert_ne!(stage.edge(call), edge);
+        stage.world.wake(address(edge));
+        stage.world.start(edge);
+        stage.world.run(ms(8_000 + phase));
+    }
+    calls.iter().map(|call| stage.assert_heard(call)).max().unwrap()
+}
+
+#[test]
+fn an_edge_that_dies_or_freezes_leaves_no_gap_of_200_ms() {
+    assert!(longest_gap(|world, edge| world.kill(address(edge))) < ms(200));
+    assert!(longest_gap(|world, edge| world.pause(address(edge))) < ms(200));
+}
+
+#[test]
+fn an_edge_that_drains_leaves_no_gap() {
+    let drain = |world: &mut World, edge| {
+        let now = world.now;
+        world.relay(edge).drain(now);
+    };
+    assert!(longest_gap(drain) < ms(40));
+}
+
+#[test]
+fn a_party_leaves_a_dark_site_within_a_second_and_returns_however_late_that_does() {
+    let mut stage = Stage::new();
+    let (calls, home) = (KINDS.map(|kind| stage.call(kind)), [0, 1, 2].map(|index| relay(HOMES[0], index)));
+    home.into_iter().for_each(|it| stage.world.kill(address(it)));
+    // A browser would have forgotten those candidates after 15 s.
+    stage.world.run(ms(40_000));
+    home.into_iter().for_each(|it| stage.world.start(it));
+    stage.world.run(ms(15_000));
+    for call in &calls {
+        let gap = stage.assert_heard(call);
+        assert!(gap < ms(1_000), "{gap:?}");
+        assert!(home.contains(&stage.edge(call)));
+    }
+}
+
+#[test]
+fn a_party_leaves_an_edge_that_only_it_cannot_reach_within_a_second() {
+    for (is_up_broken, is_down_broken) in [(true, true), (true, false), (false, true)] {
+        let mut stage = Stage::new();
+        let call = stage.call(Lite);
+        let ([_, port], edge) = (stage.ports(&call), address(stage.edge(&call)));
+        stage.world.broken_paths.extend(is_up_broken.then_some([port, edge]));
+        stage.world.broken_paths.extend(is_down_broken.then_some([edge, port]));
+        stage.world.run(ms(10_000));
+        assert!(stage.assert_heard(&call) < ms(1_000));
+    }
+}
+
+#[test]
+fn a_sidecar_that_restarts_carries_on_unasked_at_the_edges_that_it_had() {
+    let mut stage = Stage::new();
+    let calls = KINDS.map(|kind| stage.call(kind));
+    let first = stage.edge(&calls[0]);
+    stage.world.kill(address(first));
+    stage.world.run(ms(62_000));
+    let (edges, now) = (calls.each_ref().map(|it| stage.edge(it)), stage.world.now);
+    for party in calls.iter().flat_map(|it| [it.server, it.browser]) {
+        stage.world.browser(party).longest_gap = Span::ZERO;
+    }
+    stage.world.sidecar(stage.sidecar).restart(now, true);
+    stage.world.run(ms(100));
+    for (call, edge) in calls.iter().zip(edges) {
+        assert!(stage.assert_heard(call) < ms(45) && stage.edge(call) == edge);
+    }
+}
+
+#[test]
+fn a_sidecar_that_has_lost_its_folder_gives_a_new_call_nothing_of_the_one_that_had_its_ports() {
+    let mut stage = Stage::new();
+    let old = stage.call(Lite);
+    let (ports, now) = (stage.ports(&old), stage.world.now);
+    stage.world.sidecar(stage.sidecar).restart(now, false);
+    let call = stage.call(Lite);
+    stage.world.run(ms(25_000));
+    stage.assert_heard(&call);
+    assert_eq!(stage.ports(&call), ports);
+}
+
+#[test]
+fn a_sidecar_that_stalls_passes_on_nothing_late() {
+    let mut stage = Stage::new();
+    let call = stage.call(Lite);
+    // A slow last mile leaves a packet little time to spare.
+    for relay in stage.world.directory.clone().relays().map(address) {
+        stage.world.slow_paths.insert([call.browser, relay], ms(250));
+    }
+    stage.world.run(ms(5_000));
+    for stall_ms in [25, 60, 150, 450, 3_000] {
+        stage.world.sidecar(stage.sidecar).stalled_until = stage.world.now + ms(stall_ms);
+        stage.world.run(ms(stall_ms + 2_000));
+        stage.assert_heard(&call);
+        assert_eq!(stage.counters().late > 0, stall_ms > 30);
+    }
+}
+
+#[test]
+fn a_packet_that_the_network_copies_is_passed_on_once() {
+    let mut stage = Stage::new();
+    let call = stage.call(Lite);
+    let ports = stage.ports(&call);
+    for (from, to, datagram) in stage.capture(ms(300)).into_iter().filter(|it| ports.contains(&it.1)) {
+        stage.world.inject(from, to, &datagram);
+    }
+    stage.assert_heard(&call);
+    assert_eq!(stage.counters().repeats, 15);
+}
