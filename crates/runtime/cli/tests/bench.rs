@@ -12,7 +12,7 @@ fn every_rig_carries_a_few_calls() {
         if best == Wiring::Veth {
             scope.spawn(|| carries_a_few_calls(Wiring::Xdp, Role::Edges(Access::Ice, 2)));
         }
-        for role in [Role::Transit(2), Role::Coturn].into_iter().chain(edges) {
+        for role in [Role::Transit(2), Role::Coturn, Role::Sidecar].into_iter().chain(edges) {
             scope.spawn(move || carries_a_few_calls(best, role));
         }
     });

@@ -23,7 +23,7 @@ use crate::media::Handle;
 const MOST_BYTES: usize = 1 << 20;
 
 /// No new party is taken while the media thread uses more of its core than this, so that the others lose nothing.
-const MOST_BUSY: f64 = 0.95;
+const MOST_BUSY: f64 = 0.9;
 
 /// All of the API.
 pub(crate) fn for_apps(media: &Handle) -> Router {

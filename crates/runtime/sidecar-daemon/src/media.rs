@@ -8,7 +8,6 @@ use std::time::Duration;
 use daemon::{Problem, secrets};
 use net::{Bell, Inbox};
 use nix::sys::epoll::{EpollEvent, EpollFlags};
-use nix::time::ClockId;
 use sidecar::{Settings, Sidecar};
 use tokio::sync::{mpsc, oneshot};
 use tracing::warn;
@@ -48,8 +47,8 @@ pub(crate) struct Media {
     pub busy: f64,
     /// How often a party could not be saved.
     pub unsaved: Arc<AtomicU64>,
-    /// When `busy` was measured, and the thread's CPU time then.
-    measured: (Instant, Duration),
+    /// When `busy` was measured, and how long the thread has worked since.
+    window: (Instant, Span),
     chores: mpsc::Sender<Chore>,
     /// Answers that wait for the changes before them.
     answers: Vec<Chore>,
@@ -95,7 +94,7 @@ pub(crate) fn start(settings: Settings, mut folder: Folder) -> Result<Handle, Pr
     let (chores, mut waiting) = mpsc::channel::<Chore>(WAITING_CHORES);
     spawn("folder", move || std::iter::from_fn(|| waiting.blocking_recv()).for_each(|it| it(&mut folder)))?;
     let (busy, unsaved, answers) = Default::default();
-    let media = Media { sidecar, ports, busy, unsaved, measured: (now(), Duration::ZERO), chores, answers };
+    let media = Media { sidecar, ports, busy, unsaved, window: (now(), Span::ZERO), chores, answers };
     let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
     let handle = Handle { orders, bell: bell.clone() };
     spawn("media", move || media.run(&bell, waiting)).map(|()| handle)
@@ -169,12 +168,13 @@ impl Media {
         false
     }
 
-    fn measure(&mut self, now: Instant) {
-        let (since, before) = self.measured;
-        if now >= since + BUSY_WINDOW {
-            let used = ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(before, Duration::from);
-            self.busy = (used - before).div_duration_f64((now - since).into());
-            self.measured = (now, used);
+    /// Counts a turn that `began` then. The time that the kernel takes from the thread meanwhile counts too.
+    fn measure(&mut self, began: Instant) {
+        let ((since, worked), now) = (&mut self.window, now());
+        *worked += now - began;
+        if now >= *since + BUSY_WINDOW {
+            self.busy = worked.0 as f64 / (now - *since).0 as f64;
+            self.window = (now, Span::ZERO);
         }
     }
 }

@@ -19,6 +19,12 @@ pub struct Party {
     is_admitted: bool,
 }
 
+impl Party {
+    pub fn new(client: Client) -> Self {
+        Self { client, is_admitted: false }
+    }
+}
+
 /// A caller's trunk to its standby, and nothing else of the caller.
 pub struct Standby {
     trunks: Endpoint,
@@ -29,7 +35,7 @@ pub struct Standby {
 pub fn crew(network: &Network, fleet: &Fleet, media: Media) -> Result<Phones<Party>> {
     let join = |credential: Credential| {
         let caller = Caller::new(now(), &credential, Options::default(), secrets::random().0);
-        Party { client: Client::Library(caller), is_admitted: false }
+        Party::new(Client::Library(caller))
     };
     Phones::new(network, exchange(fleet, media, join))
 }
@@ -38,7 +44,7 @@ pub fn crew(network: &Network, fleet: &Fleet, media: Media) -> Result<Phones<Par
 pub fn webrtc_crew(network: &Network, fleet: &Fleet, media: Media) -> Result<Phones<Party>> {
     let join = |credential: Credential| {
         let client = WebRtcClient::new(now(), &credential, "", credential.party == wire::Party::A, seed());
-        Party { client: Client::WebRtc(Box::new(client)), is_admitted: false }
+        Party::new(Client::WebRtc(Box::new(client)))
     };
     Phones::new(network, exchange(fleet, media, join))
 }
@@ -52,7 +58,11 @@ pub fn standbys(network: &Network, fleet: &Fleet) -> Result<Phones<Standby>> {
     Phones::new(network, exchange(fleet, Media::Audio, dial))
 }
 
-fn exchange<P: 'static>(fleet: &Fleet, media: Media, phone: fn(Credential) -> P) -> Exchange<P> {
+pub fn exchange<P: 'static>(
+    fleet: &Fleet,
+    media: Media,
+    phone: impl Fn(Credential) -> P + Send + 'static,
+) -> Exchange<P> {
     let (issuer, ice_key, directory) = (fleet.issuer.clone(), fleet.ice_key, fleet.directory.clone());
     let video = if media == Media::Video { VideoRate::USUAL } else { VideoRate::NONE };
     let homes = [SiteId(0), SiteId(directory.sites.len() as u8 - 1)];

@@ -34,7 +34,7 @@ pub struct Fleet {
     /// Whether its relays run their TURN servers.
     pub serves_turn: bool,
     root: Secret,
-    folder: TempDir,
+    pub folder: TempDir,
 }
 
 impl Fleet {

@@ -5,6 +5,7 @@
 //!  edges       parties ── meshline relay ══ meshline relay ── parties
 //!  lone edge   parties ── meshline relay ── parties
 //!  coturn      parties ── turnserver ────── turnserver ────── parties
+//!  sidecar     parties ── relays ══ relays ── meshline sidecar ── a server's parties
 //! ```
 //!
 //! At Meshline's edges the parties use the library, ICE or TURN. The same `talk` drives them all and checks every
@@ -22,6 +23,7 @@ pub mod peak;
 mod phones;
 mod process;
 mod rig;
+mod sidecar;
 mod talk;
 mod transit;
 mod trials;

@@ -12,7 +12,7 @@ use crate::load::{Crew, Load};
 use crate::network::{Network, Wiring};
 use crate::process::Process;
 use crate::transit::{MIDDLE, Neighbours};
-use crate::{Media, Tally, callers, coturn, now, sleep_until, turn_clients};
+use crate::{Media, Tally, callers, coturn, now, sidecar, sleep_until, turn_clients};
 
 /// Stand-ins at each side of a transit relay. Together they can outrun it, since each does a third of its work.
 const NEIGHBOURS: u8 = 3;
@@ -66,6 +66,8 @@ pub enum Role {
     LoneEdge(u8),
     /// Two coturn servers, each with the allocation of one party of every call.
     Coturn,
+    /// One sidecar, which has one party of every call. The relays between the parties are not measured.
+    Sidecar,
 }
 
 impl Role {
@@ -73,7 +75,7 @@ impl Role {
     pub fn threads(self) -> u8 {
         match self {
             Self::Transit(lanes) | Self::Edges(_, lanes) | Self::LoneEdge(lanes) => lanes,
-            Self::Coturn => 1,
+            Self::Coturn | Self::Sidecar => 1,
         }
     }
 }
@@ -136,6 +138,8 @@ impl Reading {
 pub struct Rig {
     load: Load,
     servers: Vec<Process>,
+    /// Those that are not measured.
+    _others: Vec<Process>,
     calls: usize,
     /// How many calls join at once.
     wave: usize,
@@ -170,6 +174,7 @@ impl Rig {
                 Self::of(bed, (network, fleet), media, |it, _, _| turn_clients::crew(it, turn_addresses(it)))
             }
             Role::LoneEdge(lanes) => Self::of(bed, bed.fleet(&[1], lanes)?, media, callers::crew),
+            Role::Sidecar => Self::of_sidecar(bed, media),
             Role::Coturn => {
                 let network = Network::new(bed.wiring, &bed.cores, 2, 1)?;
                 let addresses = turn_addresses(&network);
@@ -179,9 +184,35 @@ impl Rig {
                 let load = Load::start(&network, media, network.party_threads(), |_| {
                     turn_clients::crew(&network, addresses)
                 })?;
-                Ok(Self { load, servers, calls: 0, wave: JOINING.0, _fleet: None, _network: network })
+                Ok(Self::new(load, servers, None, network))
             }
         }
+    }
+
+    fn new(load: Load, servers: Vec<Process>, fleet: Option<Fleet>, network: Network) -> Self {
+        Self {
+            load,
+            servers,
+            _others: Vec::new(),
+            calls: 0,
+            wave: JOINING.0,
+            _fleet: fleet,
+            _network: network,
+        }
+    }
+
+    /// The middle site carries nothing. With it, and enough cores, a credential has all its seven candidates.
+    fn of_sidecar(bed: &Testbed, media: Media) -> Result<Self> {
+        let at_home = (bed.cores.len() / 4).clamp(1, 5) as u8;
+        let sites = [at_home, at_home.div_ceil(3), at_home];
+        let relays = sites.iter().sum();
+        let network = Network::new(bed.wiring, &bed.cores, usize::from(relays) + 1, 1)?;
+        let fleet = Fleet::new(&sites, 1, |number| network.server_ip(number))?;
+        let (others, dir) = (fleet.start_all(&bed.program, &network)?, fleet.folder.path());
+        let servers = vec![sidecar::start(&bed.program, &network, relays, dir)?];
+        let crew = |_| sidecar::crew(&network, &fleet, media, dir);
+        let load = Load::start(&network, media, network.party_threads(), crew)?;
+        Ok(Self { _others: others, ..Self::new(load, servers, Some(fleet), network) })
     }
 
     fn of_transit(bed: &Testbed, lanes: u8, media: Media) -> Result<Self> {
@@ -195,7 +226,7 @@ impl Rig {
             Neighbours::new(&fleet, places[at].0, places[at].1)
         })?;
         let servers = vec![fleet.start(&bed.program, network.host(0)?, MIDDLE)?];
-        Ok(Self { load, servers, calls: 0, wave: usize::MAX, _fleet: Some(fleet), _network: network })
+        Ok(Self { wave: usize::MAX, ..Self::new(load, servers, Some(fleet), network) })
     }
 
     /// Starts all of a fleet's relays, and a `crew` on each of the parties' threads.
@@ -208,12 +239,8 @@ impl Rig {
         let servers = fleet.start_all(&bed.program, &network)?;
         let load = Load::start(&network, media, network.party_threads(), |_| crew(&network, &fleet, media))?;
         Ok(Self {
-            load,
-            servers,
-            calls: 0,
             wave: JOINING.0 * usize::from(fleet.lanes),
-            _fleet: Some(fleet),
-            _network: network,
+            ..Self::new(load, servers, Some(fleet), network)
         })
     }
 

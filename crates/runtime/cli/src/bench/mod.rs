@@ -2,6 +2,7 @@
 
 mod peak;
 mod relay;
+mod sidecar;
 mod store;
 
 use crate::Outcome;
@@ -12,6 +13,8 @@ pub enum Args {
     Peak(peak::Args),
     /// Find what one relay can carry as transit and as edge, with coturn beside it
     Relay(relay::Args),
+    /// Carry legs of audio through one sidecar on one core, and check every packet. It wants 24 cores in all
+    Sidecar(sidecar::Args),
     /// Hold a cell of three etcd nodes at a rate, with expiry and compaction running
     Store(store::Args),
 }
@@ -21,6 +24,7 @@ impl Args {
         match self {
             Self::Peak(args) => args.run(),
             Self::Relay(args) => args.run(),
+            Self::Sidecar(args) => args.run(),
             Self::Store(args) => args.run(),
         }
     }

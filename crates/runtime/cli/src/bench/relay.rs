@@ -193,6 +193,7 @@ impl fmt::Display for Row {
             Role::Edges(Access::Turn, _) => "turn",
             Role::LoneEdge(_) => "edge",
             Role::Coturn => "coturn",
+            Role::Sidecar => "sidecar",
         };
         let media = if self.media == Media::Video { "video" } else { "audio" };
         let lanes =
@@ -383,7 +384,7 @@ fn suffix(wiring: Wiring) -> &'static str {
     }
 }
 
-fn show(label: &str, reading: &Reading) {
+pub(super) fn show(label: &str, reading: &Reading) {
     let [median, p99] = [0.5, 0.99].map(|share| reading.tally.delay(share).as_millis_f64());
     let (calls, per_core, ns) = (reading.calls, reading.calls_per_core(), reading.ns_per_packet());
     let (busy, loss) = (reading.cores * 100.0, reading.missing() * 100.0);

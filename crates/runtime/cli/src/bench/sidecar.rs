@@ -1,0 +1,51 @@
+//! `meshline bench sidecar`
+
+use std::path::PathBuf;
+
+use bench::{Media, Rig, Role, Testbed, Wiring};
+use clap::value_parser;
+use wire::Span;
+
+use crate::{Exit, Outcome};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The loads to measure, in legs of audio. Each leg has 50 packets a second each way
+    #[arg(default_values_t = [1_000, 2_000], value_parser = value_parser!(u16).range(1..=12_000))]
+    legs: Vec<u16>,
+    /// Seconds for which each is measured
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=240))]
+    seconds: u64,
+    /// Connect everything over loopback [default: over veth, if this user may]
+    #[arg(long)]
+    loopback: bool,
+    /// The program whose sidecar is measured [default: this one]
+    #[arg(long)]
+    program: Option<PathBuf>,
+}
+
+impl Args {
+    pub fn run(mut self) -> Outcome {
+        let veth = || Wiring::Veth.check().inspect_err(|why| eprintln!("Measuring over loopback: {why:#}"));
+        let wiring = if !self.loopback && veth().is_ok() { Wiring::Veth } else { Wiring::Loopback };
+        let program = self.program.map_or_else(std::env::current_exe, Ok)?;
+        let bed = Testbed { program, wiring, cores: lab::usable_cores()? };
+        let mut rig = Rig::start(&bed, Role::Sidecar, Media::Audio)?;
+        println!("{:22}  legs /core busy% ns/pkt loss% p50ms p99ms", "");
+        self.legs.sort_unstable();
+        for legs in self.legs {
+            rig.grow(legs.into())?;
+            let reading = rig.read(Span::from_secs(self.seconds))?;
+            let verdict = match (reading.is_carried(), reading.generator_fell_behind()) {
+                (true, _) => "carried",
+                (false, true) => "GENERATOR TOO SLOW",
+                (false, false) => "NOT CARRIED",
+            };
+            super::relay::show(verdict, &reading);
+            if !reading.is_carried() {
+                return Ok(Exit::passed(false));
+            }
+        }
+        Ok(Exit::OK)
+    }
+}
