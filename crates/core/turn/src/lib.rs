@@ -142,7 +142,7 @@ impl Server {
             self.authenticator.is_denied(login) || (settings.rules.signed_names && !login.is_signed)
         });
         self.overlay.follow(&settings);
-        self.peers = Peers::new(&settings);
+        self.peers.follow(&settings);
         self.is_drained = settings.directory.drained.has_relay(settings.relay);
         self.rules = settings.rules;
     }

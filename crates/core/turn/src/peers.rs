@@ -1,11 +1,12 @@
 //! Which addresses a client may reach, and which of them are the fleet's own.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use rustc_hash::{FxHashMap, FxHashSet};
-use wire::SiteId;
+use wire::{Shared, Site, SiteId};
 
 use crate::Settings;
 
@@ -52,6 +53,8 @@ pub enum Way {
 pub struct Peers {
     /// The IP address of this server's allocations.
     pub own: IpAddr,
+    /// The sites from which the next two were made.
+    sites: Shared<BTreeMap<SiteId, Site>>,
     fleet: FxHashMap<IpAddr, SiteId>,
     /// The relays' private and IPv6 addresses, which have no relayed ports.
     others: FxHashSet<IpAddr>,
@@ -61,16 +64,29 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(Settings { relay, directory, rules, .. }: &Settings) -> Self {
-        let ip = |relay| directory.member(relay).expect("the relay is in the directory").address.ip();
-        let members = directory.sites.values().flat_map(|site| site.relays.values());
-        Self {
-            own: ip(*relay),
-            fleet: directory.relays().map(|relay| (ip(relay), relay.site)).collect(),
-            others: members.flat_map(|it| [it.private, it.ipv6.map(IpAddr::V6)]).flatten().collect(),
-            ports: rules.ports.0..=rules.ports.1,
-            allowed: rules.allow_peers.clone(),
-            denied: rules.deny_peers.clone(),
+    pub fn new(settings: &Settings) -> Self {
+        let (sites, fleet, others, allowed, denied) = Default::default();
+        let mut this =
+            Self { own: Ipv4Addr::UNSPECIFIED.into(), sites, fleet, others, ports: 0..=0, allowed, denied };
+        this.follow(settings);
+        this
+    }
+
+    /// It runs on a worker's thread, so a change that leaves the relays as they are does not walk them.
+    pub fn follow(&mut self, Settings { relay, directory, rules, .. }: &Settings) {
+        self.own = directory.member(*relay).expect("the relay is in the directory").address.ip();
+        self.ports = rules.ports.0..=rules.ports.1;
+        (self.allowed, self.denied) = (rules.allow_peers.clone(), rules.deny_peers.clone());
+        if std::mem::replace(&mut self.sites, directory.sites.clone()) == self.sites {
+            return;
+        }
+        self.fleet.clear();
+        self.others.clear();
+        for (&id, site) in &self.sites {
+            for member in site.relays.values() {
+                self.fleet.insert(member.address.ip(), id);
+                self.others.extend(member.private.into_iter().chain(member.ipv6.map(IpAddr::V6)));
+            }
         }
     }
 
