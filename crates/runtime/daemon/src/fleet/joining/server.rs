@@ -1,5 +1,6 @@
 //! The registrar's port. Requests wait in a queue, and all that wait are served together.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
@@ -42,6 +43,8 @@ pub(super) struct Desk {
     challenges: Mutex<Challenges>,
     /// The newest directory that has been seen, by which those who ask to leave are known.
     fleet: Mutex<Option<Arc<(Edition, Record)>>>,
+    /// The keys whose removal it has seen confirmed. Anyone can ask for that again, which must not hold up joins.
+    gone: Mutex<BTreeSet<PublicKey>>,
 }
 
 impl Registrar {
@@ -54,6 +57,7 @@ impl Registrar {
             queue,
             challenges: Challenges::new().into(),
             fleet: None.into(),
+            gone: Mutex::default(),
         });
         let [server, keeper] = [desk.clone(), desk.clone()];
         thread::spawn(move || server.work(&requests));
@@ -153,12 +157,15 @@ async fn take_out(desk: &Arc<Desk>, request: &[u8]) -> Result<(), Problem> {
             let forged = || Problem::new("the request to leave is forged, or too old", "run this again");
             issued.filter(|_| departure.is_signed_by(member.signing_key)).ok_or_else(forged)?;
         }
+        None if lock(&desk.gone).contains(&departure.key) => return Ok(()),
         // Its removal may have been published and not confirmed, so it still takes its turn.
         None => _ = record.former_owner(departure.key, directory).ok_or_else(unknown)?,
     }
     let (reply, outcome) = oneshot::channel();
     desk.queue.send(Request::Leave(departure.key, reply)).ok();
-    outcome.await.map_err(|_| Problem::new("the registrar has crashed", "restart it"))?
+    outcome.await.map_err(|_| Problem::new("the registrar has crashed", "restart it"))??;
+    lock(&desk.gone).insert(departure.key);
+    Ok(())
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
