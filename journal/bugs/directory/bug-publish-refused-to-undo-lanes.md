@@ -1,6 +1,6 @@
 # `publish` refused lanes that the relays already ran
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: partly mended
 
 **Cause.** [The refusal of new lanes](bug-lanes-for-all-took-the-fleet-down.md) compared only with the published directory.
 
-**Fix.** A relay whose status shows the new lanes is not counted. If the status can't be read, as without `--open-admin`, it still is. The refusal then names `--serial`, and one relay at a time passes too.
+**Fix.** A relay whose vote shows the new lanes is not counted. At first its status was read, which needs a token and an open admin port.
 
 **Tests.** `lanes_that_the_relays_still_run_are_published_again`; the cases `undoing.py undo-lanes` and `bigger-hosts`.

@@ -104,6 +104,7 @@ pub struct Replica {
     promised: Ballot,
     stored_promise: Version,
     secrets: Fingerprints,
+    lanes: u8,
     fetch: Option<Fetch>,
     fetch_pace: Bucket,
     /// The bytes in which the directory differs from the one before, which is what a neighbour is likely to fetch.
@@ -141,6 +142,7 @@ impl Replica {
             kept: Version::default(),
             stored_promise: Version::default(),
             secrets: Fingerprints::new(),
+            lanes: 0,
             promised: Ballot::default(),
             fetch,
             fetch_pace,
@@ -204,9 +206,9 @@ impl Replica {
         self.stored_promise = version;
     }
 
-    /// Sets the fingerprints that its votes carry.
-    pub fn set_secrets(&mut self, secrets: Fingerprints) {
-        self.secrets = secrets;
+    /// Sets what its votes say of the running relay.
+    pub fn describe_relay(&mut self, secrets: Fingerprints, lanes: u8) {
+        (self.secrets, self.lanes) = (secrets, lanes);
     }
 
     /// Notes the directory that is both in force and on disk.
@@ -242,6 +244,7 @@ impl Replica {
             in_force: self.lease.in_force,
             secrets: self.secrets.clone(),
             incarnation: self.lease.incarnation,
+            lanes: self.lanes,
         })
     }
 

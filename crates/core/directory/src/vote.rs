@@ -69,6 +69,9 @@ pub struct Vote {
     /// A number that differs each time the relay starts. A relay of `61ee3f41` gives 0.
     #[serde(default)]
     pub incarnation: u64,
+    /// How many lanes it runs, whatever the directory says. A relay of `61ee3f41` gives 0.
+    #[serde(default)]
+    pub lanes: u8,
 }
 
 impl Vote {

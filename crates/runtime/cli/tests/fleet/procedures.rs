@@ -270,10 +270,14 @@ fn a_directory_is_waited_for_through_a_tunnel() {
 
 #[test]
 fn lanes_that_the_relays_still_run_are_published_again() {
-    let fleet = start(&["london", "paris", "rome"]);
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "--open-admin");
+    fleet.leave_home();
+    fleet.start();
     fleet.run("fleet hosts --lanes 2");
     fleet.run("publish --serial 2");
     fleet.run("fleet hosts --lanes 1");
+    // No relay's status can be read without it.
+    fs::remove_file(fleet.shared("admin.key")).unwrap();
     // It also fails while the relays have yet to catch up, which the lost trunks may delay.
     let said = fleet.attempt("publish");
     assert!(!String::from_utf8_lossy(&said.stderr).contains("other lanes"), "{said:?}");

@@ -1,18 +1,15 @@
 //! Changes that are refused, since the fleet could not carry on with them.
 
-use std::path::Path;
-
 use directory::Votes;
 use wire::Directory;
 
 use super::Edition;
 use crate::Problem;
-use crate::admin::Console;
 
-/// Checks the `next` directory against the `old` one, and the `votes` of the relays. The operator's file is at `path`.
-pub(super) fn check(old: &Edition, next: &Edition, votes: &Votes, path: &Path) -> Result<(), Problem> {
+/// Checks the `next` directory against the `old` one, and the `votes` of the relays.
+pub(super) fn check(old: &Edition, next: &Edition, votes: &Votes) -> Result<(), Problem> {
     keeps_cells(&old.listing.directory, &next.listing.directory)?;
-    keeps_trunks(&old.listing.directory, &next.listing.directory, votes, path)?;
+    keeps_trunks(&old.listing.directory, &next.listing.directory, votes)?;
     keeps_quorum(old, next, votes)?;
     let outdated = votes.iter().find(|vote| vote.incarnation == 0 && next.key(vote.relay).is_some());
     match outdated.filter(|_| next.listing.needs_upgraded_relays() && !old.listing.needs_upgraded_relays()) {
@@ -80,22 +77,16 @@ fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Prob
 }
 
 /// Refuses new lanes for several running relays. Each has no trunks until it restarts, and can't get ready without the others.
-/// One that runs them already, as it says at its URL in the file at `path`, loses nothing.
-fn keeps_trunks(old: &Directory, next: &Directory, votes: &Votes, path: &Path) -> Result<(), Problem> {
-    let mut changed = Vec::from_iter(crate::fleet::changed_lanes(old, next).filter(|id| votes.has(*id)));
-    if changed.len() > 1
-        && let Ok(console) = Console::open(path, None)
-    {
-        let running = console.ask_each(changed.clone(), |relay| relay.status().ok().map(|it| it.lanes));
-        changed.retain(|&id| running.get(&id).copied().flatten() != next.member(id).map(|it| it.lanes));
-    }
-    match changed.len() {
+/// One that runs them already loses nothing.
+fn keeps_trunks(old: &Directory, next: &Directory, votes: &Votes) -> Result<(), Problem> {
+    let changed = crate::fleet::changed_lanes(old, next).collect();
+    match votes.count(&changed, |vote| vote.lanes != next.lanes(vote.relay)) {
         0 | 1 => Ok(()),
         count => Err(Problem::new(
             format!(
                 "nothing was published: {count} running relays would get other lanes, and lose all their trunks"
             ),
-            "set the lanes back, by `meshline fleet` as they were changed, and change one relay at a time as docs/design/lanes.md says; if they run these lanes already, overrule this with --serial",
+            "set the lanes back, by `meshline fleet` as they were changed, and change one relay at a time as docs/design/lanes.md says",
         )),
     }
 }

@@ -154,7 +154,7 @@ impl<'a> Proposal<'a> {
             rotation::check_new_relays(newest, &next, out)?;
         }
         if !overrules {
-            guards::check(newest, &next, votes, self.office.path)?;
+            guards::check(newest, &next, votes)?;
         }
         Ok([fleet, next])
     }
