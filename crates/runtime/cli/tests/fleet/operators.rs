@@ -309,7 +309,12 @@ impl World {
         let relay = VOTERS[self.roll(VOTERS.len())];
         self.fleet.stop(relay, SIGKILL);
         self.fleet.spawn(relay);
-        eventually("it is back", || self.fleet.admin(relay).is_ready());
+        let (admin, id) = (self.fleet.admin(relay), self.model.relay(relay).unwrap());
+        // A drained relay never calls itself ready, but it must have caught up, and hold a lease.
+        eventually("it is back", || match self.model.directory.drained.has_relay(id) {
+            true => admin.status().is_ok_and(|it| it.status.draining && it.directory.problem.is_none()),
+            false => admin.is_ready(),
+        });
     }
 }
 
