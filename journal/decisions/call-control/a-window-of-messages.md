@@ -21,7 +21,7 @@ The record names the widest window that the party has had. A later incarnation m
 - **It does so even with a state file.** An old copy looks just like the latest state.
 - **It does not mark a message that was written after the sender had met it.** Without that, a window of 256 would mark nearly the whole rest of the call.
 - **A first join has a window of one until its record is written,** since nothing else would tell a successor.
-- **`connect` prints the mark only if `--window` is given,** so the lines of existing apps are unchanged.
+- **`connect` prints the mark only if some run has given `--window`,** so the lines of existing apps are unchanged.
 
 We first took the bound to be the window of the incarnation that had a message first. Histories with mixed windows showed that it is the window of the one that *started* first: a slow app that runs on can be the second to get its queued messages.
 

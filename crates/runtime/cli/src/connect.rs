@@ -309,7 +309,7 @@ impl Session {
 
     fn deliver(&self, seq: u64, mut message: Value) -> io::Result<()> {
         let unmarked = line(&message);
-        if self.marks_repeats && self.call.may_be_repeat() {
+        if (self.marks_repeats || self.call.widest_window() > 1) && self.call.may_be_repeat() {
             message["may_be_repeat"] = true.into();
         }
         self.printer().deliver(&self.call, (seq, &unmarked), &line(&message))

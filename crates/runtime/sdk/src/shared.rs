@@ -31,10 +31,11 @@ pub struct Inner {
 }
 
 impl Inner {
-    /// The next event for the app. Deliveries wait while the last is unconfirmed or unrecorded, or after a pause. The rest overtake them.
+    /// The next event for the app. Deliveries wait while the last is unconfirmed or unrecorded, or after a pause or cut. The rest overtake them.
     pub fn take_event(&mut self, now: wire::Instant) -> Option<Event> {
-        if self.caller.summary().reason == EndReason::Superseded {
-            // They have had no receipt, so the later incarnation gets them.
+        let reason = self.caller.summary().reason;
+        if reason == EndReason::Superseded || self.over && reason == EndReason::Lost {
+            // They have had no receipt, so a later incarnation gets them.
             self.events.retain(|event| !event.is_delivery());
         }
         self.awaits_waking = !self.over && self.caller.is_waking(now);

@@ -123,4 +123,14 @@ def cut_off(folder, control):
     return bool(came), f"after its successor it was handed {came} without a mark"
 
 
-main({"kills": kills, "both-full": both_full, "woken": woken, "cut-off": cut_off})
+def narrower(folder, control):
+    """A receiver dies with a full window, and its next run asks for none. Control: it asks for the same."""
+    b = slow_receiver(folder)
+    b.kill()
+    later = Party(b.credential).start(*(("--window", WINDOW) if control else ()))
+    need(lambda: later.last("control") == WINDOW, 30, "the later run's messages")
+    came = [it["seq"] for it in later.saw("control") if not it.get("may_be_repeat")]
+    return bool(came), f"the later run was handed {came} without a mark"
+
+
+main({"narrower": narrower, "kills": kills, "both-full": both_full, "woken": woken, "cut-off": cut_off})

@@ -703,7 +703,17 @@ impl History {
                 );
             }
             let widest = of(party).map(|it| usize::from(it.window)).max();
-            assert!(Some(life.doubtful.len()) <= widest, "too many messages came with a warning");
+            let forgotten = Event::ControlFailed(ControlError::Forgotten);
+            if let Some(&(told, _)) = life.events.iter().find(|it| it.1 == forgotten) {
+                // Any number can come again, so any number needs the warning.
+                for (_, id) in life.got().into_iter().filter(|(at, id)| *at >= told && got[id].1 < life.born)
+                {
+                    let is_warned = life.doubtful.contains(&body(id));
+                    assert!(is_warned, "message {id} came again after a loss, without a warning");
+                }
+            } else {
+                assert!(Some(life.doubtful.len()) <= widest, "too many messages came with a warning");
+            }
             let is_alone = of(party).count() == 1 && !self.is_in_doubt();
             assert!(!is_alone || life.doubtful.is_empty(), "a party that never restarted was warned");
         }

@@ -76,6 +76,25 @@ fn queued_messages_wait_after_a_pause_until_the_record_has_been_read() {
 }
 
 #[test]
+fn they_also_wait_during_a_cut_and_after_it() {
+    let mut world = far_apart(256, false).joined();
+    let is_waking = |world: &World| world.apps[B].caller.as_ref().unwrap().is_waking(world.now);
+    world.apps[B].pace = Some(ms(60_000));
+    numbered(0..4).iter().for_each(|body| world.send(A, body));
+    world.run(ms(2_000));
+    assert!(!is_waking(&world));
+    (world.apps[B].offline, world.store.down) = (true, true);
+    world.run(ms(4_000));
+    assert!(is_waking(&world));
+    world.apps[B].offline = false;
+    world.run(ms(4_000));
+    assert!(is_waking(&world));
+    world.store.down = false;
+    world.run(ms(4_000));
+    assert!(!is_waking(&world));
+}
+
+#[test]
 fn a_call_that_was_cancelled_stops_ringing_at_once() {
     let mut world = far_apart(64, false);
     world.join(A);

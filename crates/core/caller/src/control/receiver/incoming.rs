@@ -302,6 +302,11 @@ impl Incoming {
         oldest.is_some_and(|at| at <= self.saved.cursor.slot) && self.has_unread() || !self.early.is_empty()
     }
 
+    /// Whether a message waits behind the one that the owner has in hand.
+    pub fn has_queue(&self) -> bool {
+        self.window.is_some() && self.unhandled.as_ref().is_some_and(|it| it.len() > 1)
+    }
+
     /// Whether the owner is working through several messages.
     pub fn has_backlog(&self) -> bool {
         self.window.is_some() && self.unhandled.as_ref().is_some_and(|it| it.len() > 2)
