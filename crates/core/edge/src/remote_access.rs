@@ -32,9 +32,6 @@ const WATCH: Span = Span::from_millis(150);
 /// from a distant site, and of callers that would together overload the link.
 const GIVING_WAY: Span = Span::from_millis(400);
 
-/// A fixed attempt number, so that each request replaces the last and repeated attaches pile up no grants.
-const ATTEMPT: u32 = u32::MAX;
-
 pub(super) struct RemoteAccess {
     /// The request is for one direction of the link only, since the leader of the other site may be dead. It stands for
     /// both directions, at the greater of their rates.
@@ -112,8 +109,8 @@ impl RemoteAccess {
             cx.neighbours.endpoint.quality(Peer::Access(id)).is_some_and(|it| it.rtt > FAR_FALLBACK_SITE);
         let gives_way = admission.is_none_or(|it| it.is_fallback_site_narrow || (is_far && video.is_some()));
         let next_request = if gives_way { cx.now + GIVING_WAY } else { cx.now };
-        let request =
-            ReservationRequest { leg: pass.leg, attempt: ATTEMPT, route, stream, back: None, requester };
+        let attempt = ReservationRequest::REMOTE_ACCESS;
+        let request = ReservationRequest { leg: pass.leg, attempt, route, stream, back: None, requester };
         let place = PlaceAtHome::new(cx.now, home, admission);
         Some(Box::new(Self { request, tenure: Tenure::Awaited, growth: None, next_request, place }))
     }

@@ -100,8 +100,10 @@ impl Priority {
             (is_new && is_listed(&self.wanted, own))
                 || matches!(own, Resource::Link(_, to) if exceeds_estimate(own, to) || cx.load.is_full_towards(now, to, cx.view, cx.neighbours, cx.links))
         };
+        // What is sent to a caller takes no detour, and the link to its home may flap for as long as that is in trouble.
+        let may_detour = request.attempt != ReservationRequest::REMOTE_ACCESS;
         let must_wait = |own| {
-            is_listed(&self.unsettled, own)
+            (may_detour && is_listed(&self.unsettled, own))
                 || (now < self.hold_down_until && reservation_table.tight().contains(&own))
         };
         // A call that is well where it is loses nothing by waiting for the verdict on a link.

@@ -52,6 +52,10 @@ pub struct Shortage {
 }
 
 impl ReservationRequest {
+    /// The attempt number of a request for the link to a caller that is away from home. It is fixed, so that each
+    /// request replaces the last and repeated attaches pile up no grants.
+    pub const REMOTE_ACCESS: u32 = u32::MAX;
+
     pub(crate) fn streams(&self) -> impl Iterator<Item = (Leg, Route, Stream)> + use<> {
         let back = self.back.map(|back| (self.leg.other(), self.route.reversed(), back));
         [(self.leg, self.route, self.stream)].into_iter().chain(back)
