@@ -29,8 +29,7 @@ pub(super) const PATIENCE: Span = Span::from_secs(6);
 /// After this long a call does without a transit site whose leader is silent. One change of leader takes less.
 const WAIT_FOR_TRANSIT: Span = Span(PATIENCE.0 / 2);
 
-/// A call is refused after this many routes were full, so that a refusal is prompt.
-pub(super) const MOST_ROUTES: u8 = 12;
+pub(super) const MOST_ROUTES: u8 = Trip::MOST_DENIALS;
 
 /// How soon a call looks again for a path when there is none.
 const NO_PATH_RETRY: Span = Span::from_millis(250);

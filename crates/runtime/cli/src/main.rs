@@ -26,6 +26,7 @@ mod load;
 mod mint;
 #[cfg(feature = "test-rigs")]
 mod netem;
+mod plan;
 mod publish;
 mod relay;
 mod renew;
@@ -103,6 +104,8 @@ enum Command {
     Status(status::Args),
     /// Show the path and the backup that a new call between two sites would get
     Route(route::Args),
+    /// Say how many of the expected calls fit after any single failure, what fills first, and what the bytes cost
+    Plan(plan::Args),
     /// Follow a live call, hop by hop
     Trace(trace::Args),
     /// Serve a live map of a fleet, for a browser
@@ -170,6 +173,7 @@ fn main() -> ExitCode {
         Command::Sidecar(args) => args.run(),
         Command::Status(args) => args.run(),
         Command::Route(args) => args.run(),
+        Command::Plan(args) => args.run(),
         Command::Trace(args) => args.run(),
         Command::Dashboard(args) => args.run(),
         Command::Keygen(args) => args.run(),

@@ -30,6 +30,7 @@ mod watchdog;
 mod web;
 
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};
+pub use document::read_text;
 pub use listing::Listing;
 pub use log::start as start_log;
 pub use problem::Problem;

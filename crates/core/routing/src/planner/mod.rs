@@ -54,6 +54,9 @@ impl Trip {
         let extra = deadline.extra();
         Self { access: self.access - extra, age_error: self.age_error - (extra - self.access), ..self }
     }
+
+    /// A call is refused after this many routes were full, so that a refusal is prompt.
+    pub const MOST_DENIALS: u8 = 12;
 }
 
 /// Computes paths from the link-state database and the routing policy.

@@ -20,7 +20,8 @@ pub use self::overbooking::{Holdings, Overbooking};
 use crate::bandwidth_model::FILL;
 use crate::sequence::Sequence;
 use crate::{
-    BandwidthModel, Demand, REFRESH, Refresh, Requester, ReservationRequest, Resource, Role, Shortage, Table,
+    BandwidthModel, Demand, REFRESH, Refresh, Requester, Reservation, ReservationRequest, Resource, Role,
+    Shortage, Table,
 };
 
 /// How long a refresh is valid. Three in a row may be lost before the reservation expires.
@@ -148,6 +149,16 @@ impl ReservationTable {
         }
         self.withdraw(request);
         Err(short)
+    }
+
+    /// Adds so many streams that hold the same reservation at `site` for good, or takes them away. It is for planning.
+    pub fn suppose(&mut self, site: SiteId, held: Reservation, count: i32, directory: &Directory) {
+        for (resource, _, demand) in Demand::of(held).filter(|(resource, ..)| resource.owner() == site) {
+            self.totals
+                .entry(resource)
+                .or_default()
+                .adjust(&demand.with_shared_risks(resource, directory), count);
+        }
     }
 
     /// Revokes what `request` was granted, unless a later attempt has replaced it.

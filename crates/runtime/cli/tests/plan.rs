@@ -1,0 +1,82 @@
+//! `meshline plan`, beside what simulated relays admit.
+
+use std::fmt::Write;
+use std::path::Path;
+use std::process::Command;
+
+use scenario::{Atlas, Scenario};
+use serde_json::Value;
+
+/// Calls with video: from, to, and how many.
+type Rows<'a> = &'a [(&'a str, &'a str, u32)];
+
+fn scenario(world: &str, rows: Rows) -> Scenario {
+    let mut text = format!("seed = 1\nduration_s = 9\n[world]\naccess_ms = 10\n{world}\n");
+    for (from, to, count) in rows {
+        let ends = format!("name = '{from}-{to}'\nfrom = '{from}'\nto = '{to}'");
+        writeln!(text, "[[calls]]\n{ends}\ncount = {count}\nvideo_share = 1.0\nramp_s = 6").unwrap();
+    }
+    Scenario::parse(&text, Path::new("plan.toml"), Atlas::built_in()).unwrap()
+}
+
+/// Whether all fits, and what the command prints.
+fn plan(scenario: &Scenario, rows: Rows, flags: &[&str]) -> (bool, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let address = |id: wire::RelayId| ([127, 0, id.site.0, id.index + 1], 7400).into();
+    let fleet = emulation::Fleet::new(scenario, wire::Secret([1; 32]), |_| 1, address);
+    let listing = daemon::Listing { directory: (*fleet.directory).clone(), admin: Default::default() };
+    listing.write(&folder.path().join("directory.toml")).unwrap();
+    let lines: Vec<_> = rows.iter().map(|(from, to, count)| format!("{from},{to},{count},100%")).collect();
+    std::fs::write(
+        folder.path().join("calls.csv"),
+        format!("\u{feff}from,to,calls,video_share\n{}", lines.join("\n")),
+    )
+    .unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshline"));
+    let output =
+        command.args(["plan", "calls.csv", "--dir", "."]).args(flags).current_dir(&folder).output().unwrap();
+    assert!(output.stderr.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
+#[test]
+fn it_is_within_a_tenth_of_what_relays_admit() {
+    let sites = "sites = ['london', 'paris', 'madrid', 'new-york']\nrelays_per_site = 3";
+    let rows = [("london", "new-york", 50), ("paris", "madrid", 30), ("london", "paris", 20)];
+    for (sizes, full) in [
+        ("relay_mbps = 1000\nlink_mbps = 25", "the link from"),
+        ("relay_mbps = 70\nlink_mbps = 1000", "the relays at london"),
+    ] {
+        let scenario = scenario(&format!("{sites}\n{sizes}"), &rows);
+        let (run, records) = sim::run(&scenario, Default::default(), 1, &mut ());
+        let admitted = check::judge(&run, &records).all.calls.admitted as f64;
+        let (fits, printed) = plan(&scenario, &rows, &["--json"]);
+        let plan: Value = serde_json::from_str(&printed).unwrap();
+        let planned = plan["admitted"].as_f64().unwrap();
+        assert!(
+            !fits && admitted < 85.0 && (planned / admitted - 1.0).abs() <= 0.1,
+            "{planned}, not {admitted}"
+        );
+        assert!(plan["limit"]["full"].as_str().unwrap().starts_with(full), "{}", plan["limit"]);
+    }
+}
+
+#[test]
+fn calls_fit_only_if_they_would_outlive_any_single_failure() {
+    let rows = [("london", "paris", 10)];
+    for (world, should_fit, words) in [
+        ("sites = ['london', 'paris', 'madrid']\nrelays_per_site = 2", true, "All 10 calls fit"),
+        ("sites = ['london', 'paris']\nrelays_per_site = 2", false, "10 have no backup path"),
+        (
+            "sites = ['london', 'paris', 'madrid']\nrelays_per_site = 1",
+            false,
+            "only relay at: london, paris.",
+        ),
+    ] {
+        let (fits, printed) =
+            plan(&scenario(&format!("{world}\nrelay_mbps = 1000\nlink_mbps = 1000"), &rows), &rows, &[]);
+        assert!(fits == should_fit && printed.contains(words), "{printed}");
+        // Twenty streams of 1.74 Mbit/s, for an hour.
+        assert!(printed.contains("15.7 GB to callers, and 15.7 GB between sites"), "{printed}");
+    }
+}

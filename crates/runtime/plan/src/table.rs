@@ -1,0 +1,167 @@
+//! The table of expected calls, as a spreadsheet saves it.
+
+use wire::{Directory, SiteId, VideoRate};
+
+/// The most calls that a table may hold.
+pub const MOST_CALLS: u64 = 20_000_000;
+
+const COLUMNS: [&str; 5] = ["from", "to", "calls", "video_share", "video_kbps"];
+const REQUIRED: usize = 3;
+
+/// Calls of one kind that are up at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Calls {
+    /// One party's home site.
+    pub from: SiteId,
+    /// The other's.
+    pub to: SiteId,
+    /// What each party sends, beside its audio.
+    pub video: VideoRate,
+    /// How many there are.
+    pub count: u64,
+}
+
+/// What is wrong with a table.
+#[derive(Debug, PartialEq, Eq)]
+pub struct TableError {
+    /// The line, from 1.
+    pub line: usize,
+    /// What is wrong there.
+    pub what: String,
+}
+
+/// Reads values under a line of headings, separated by commas, semicolons or tabs.
+pub fn read_table(text: &str, directory: &Directory) -> Result<Vec<Calls>, TableError> {
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    let mut format = csv::ReaderBuilder::new();
+    format.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
+    // Text in memory can't fail to be read.
+    let rows = format.from_reader(text.as_bytes()).into_records().flatten();
+    let mut rows = rows.filter(|row| row.iter().any(|cell| !cell.is_empty()));
+    let error = |row: &csv::StringRecord, what| {
+        // A row's offset is before any empty lines that precede it.
+        let rest = text[row.position().map_or(0, |it| it.byte() as usize)..].trim_start_matches('\n');
+        TableError { line: text[..text.len() - rest.len()].matches('\n').count() + 1, what }
+    };
+
+    let headings = rows.next().unwrap_or_default();
+    let columns = find_columns(&headings).map_err(|what| error(&headings, what))?;
+    let (mut table, mut total) = (Vec::new(), 0);
+    for row in rows {
+        if let Some(cell) =
+            row.iter().enumerate().find(|(at, it)| !it.is_empty() && !columns.contains(&Some(*at)))
+        {
+            return Err(error(&row, format!("\"{}\" is under no heading", cell.1)));
+        }
+        let cells = columns.map(|column| column.and_then(|at| row.get(at)).unwrap_or_default());
+        let calls = read_row(cells, directory).map_err(|what| error(&row, what))?;
+        total += calls[0].count + calls[1].count;
+        if total > MOST_CALLS {
+            return Err(error(&row, format!("the table has over {MOST_CALLS} calls")));
+        }
+        table.extend(calls.into_iter().filter(|it| it.count > 0));
+    }
+    if table.is_empty() { Err(error(&headings, "the table has no calls".into())) } else { Ok(table) }
+}
+
+fn find_columns(headings: &csv::StringRecord) -> Result<[Option<usize>; 5], String> {
+    let mut columns = [None; 5];
+    for (at, heading) in headings.iter().enumerate().filter(|(_, it)| !it.is_empty()) {
+        let known = COLUMNS.iter().position(|it| it.eq_ignore_ascii_case(&heading.replace(' ', "_")));
+        let known = known.ok_or_else(|| format!("\"{heading}\" is no known heading"))?;
+        if columns[known].replace(at).is_some() {
+            return Err(format!("\"{heading}\" heads two columns"));
+        }
+    }
+    match columns[..REQUIRED].iter().position(Option::is_none) {
+        Some(missing) => Err(format!("there is no column \"{}\"", COLUMNS[missing])),
+        None => Ok(columns),
+    }
+}
+
+/// One row's calls without video, and those with it.
+fn read_row([from, to, count, share, kbps]: [&str; 5], directory: &Directory) -> Result<[Calls; 2], String> {
+    let site = |name: &str| {
+        let found = directory.site_named(name).or_else(|| directory.site_named(&name.to_lowercase()));
+        found.ok_or_else(|| format!("the directory has no site \"{name}\""))
+    };
+    let whole = |cell: &str, least: u64, most: u64| {
+        let number = cell.parse().ok().filter(|it| (least..=most).contains(it));
+        number.ok_or_else(|| {
+            format!("\"{cell}\" is not a whole number from {least} to {most}, in digits alone")
+        })
+    };
+    let (from, to, count) = (site(from)?, site(to)?, whole(count, 0, MOST_CALLS)?);
+    let video = match kbps {
+        "" => VideoRate::USUAL,
+        _ => VideoRate(whole(kbps, VideoRate::LEAST.0.into(), VideoRate::MOST.0.into())? as u32),
+    };
+    let share = match share {
+        "" if kbps.is_empty() => 0.0,
+        "" => 1.0,
+        _ => read_share(share).ok_or_else(|| format!("\"{share}\" is not a share, such as 0.25 or 25%"))?,
+    };
+    let with_video = (count as f64 * share).round() as u64;
+    Ok([
+        Calls { from, to, video: VideoRate::NONE, count: count - with_video },
+        Calls { from, to, video, count: with_video },
+    ])
+}
+
+fn read_share(cell: &str) -> Option<f64> {
+    let (number, whole) = cell.strip_suffix('%').map_or((cell, 1.0), |percent| (percent.trim_end(), 100.0));
+    let share = number.replace(',', ".").parse::<f64>().ok()? / whole;
+    (0.0..=1.0).contains(&share).then_some(share)
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Rate, Site};
+
+    use super::*;
+
+    fn read(text: &str) -> Result<Vec<Calls>, TableError> {
+        let sites =
+            (0..).map(SiteId).zip(["london", "paris"].map(|name| Site::new(name, Default::default())));
+        read_table(text, &Directory::new(sites.collect(), Rate::ZERO))
+    }
+
+    #[test]
+    fn a_table_reads_the_same_however_it_was_saved() {
+        let plain = "from,to,calls,video_share\nlondon,paris,100,0.25\n";
+        let calls = |video, count| Calls { from: SiteId(0), to: SiteId(1), video, count };
+        for text in [
+            plain,
+            &plain.replace('\n', "\r\n"),
+            &plain.replace('\n', "\r"),
+            &plain.replace(',', "\t"),
+            "\nFrom;To;Calls;Video share;\n\"London\"; paris ;100;0,25;\n;;;;",
+            "video_share,calls,to,from,video_kbps\n25 %,100,paris,london",
+        ] {
+            assert_eq!(
+                read(text),
+                Ok(vec![calls(VideoRate::NONE, 75), calls(VideoRate::USUAL, 25)]),
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn an_error_names_its_line_and_its_cause() {
+        for (text, line, cause) in [
+            ("", 1, "no column \"from\""),
+            ("from,to,calls,vidoe_share\n", 1, "vidoe_share"),
+            ("from,to,calls,to\n", 1, "two columns"),
+            ("from,to,calls\nlondon,paris,0\n", 1, "no calls"),
+            ("from,to,calls\r\n\r\nlondon,rome,1\r\n", 3, "rome"),
+            ("from,to,calls\nlondon,paris,1,000\n", 2, "under no heading"),
+            ("from;to;calls\nlondon;paris;1.000\n", 2, "digits alone"),
+            ("from,to,calls,video_share\nlondon,paris,10,25\n", 2, "not a share"),
+            ("from,to,calls\nlondon,paris,20000000\nparis,paris,1\n", 3, "over 20000000"),
+        ] {
+            let error = read(text).unwrap_err();
+            assert!(error.line == line && error.what.contains(cause), "{text}: {error:?}");
+        }
+    }
+}
