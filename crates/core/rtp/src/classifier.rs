@@ -43,8 +43,11 @@ pub const VIDEO_MEMORY: Span = Span::from_secs(15);
 pub(crate) const AUDIO_TICKS: RangeInclusive<u64> = 80..=1_200;
 const OPUS_TICKS: u64 = 960;
 
-/// The most SSRCs tracked: audio, three video layers and their retransmissions, and a few more.
-const MOST_STREAMS: usize = 10;
+/// The most SSRCs tracked: those that an SFU sends of twenty speakers.
+const MOST_STREAMS: usize = 64;
+
+/// The most that are named to another relay: audio, three video layers and their retransmissions, and a few more.
+const MOST_NAMED: usize = 10;
 
 /// A stream is video from this score on, so that the marker which starts a talk spurt does not make it so.
 const VIDEO_SCORE: u8 = 2;
@@ -122,12 +125,12 @@ impl Classifier {
 
     /// The SSRCs of those streams, latest first.
     pub fn streams(&self) -> Vec<u32> {
-        self.streams.iter().map(|it| it.ssrc).collect()
+        self.streams.iter().take(MOST_NAMED).map(|it| it.ssrc).collect()
     }
 
     /// Adds the `streams` that another relay has seen.
     pub fn learn(&mut self, streams: &[u32]) {
-        streams.iter().take(MOST_STREAMS).rev().for_each(|&ssrc| self.put_first(ssrc));
+        streams.iter().take(MOST_NAMED).rev().for_each(|&ssrc| self.put_first(ssrc));
     }
 
     /// Prefetches what [`Self::classify`] will need.

@@ -175,6 +175,10 @@ impl Uplink {
             }
             None => {}
         }
+        // An SFU sends more streams than are followed. If they replaced each other, none would stay long enough to be dated.
+        if self.streams.len() == MOST_STREAMS && self.streams.iter().all(|it| arrived < it.arrived + PAUSE) {
+            return self.bound(arrived, longest);
+        }
         self.streams.sort_by_key(|it| std::cmp::Reverse(it.arrived));
         self.streams.truncate(MOST_STREAMS - 1);
         let wait = self.bound(arrived, longest);
