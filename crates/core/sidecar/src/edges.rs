@@ -21,6 +21,10 @@ const RETRANSMISSION: Span = Span::from_millis(250);
 /// Only the answer to a check tells of a refusal. So until the call is admitted, one candidate is checked this often.
 const WAITING_INTERVAL: Span = Span::from_millis(500);
 
+/// The most SSRCs remembered, and the least time between the checks that new ones cause.
+const MOST_STREAMS: usize = 64;
+const STREAM_CHECK_SPACING: Span = Span::from_millis(10);
+
 pub struct Edges {
     /// Best first.
     candidates: Vec<Probe>,
@@ -33,6 +37,8 @@ pub struct Edges {
     heard: Instant,
     /// The reason in the last answer, if that was a refusal.
     refusal: Option<String>,
+    /// The SSRCs that have been sent to this edge, and when the last was added.
+    streams: (Vec<u32>, Instant),
 }
 
 impl Edges {
@@ -40,8 +46,15 @@ impl Edges {
     pub fn new(now: Instant, signer: Signer, addresses: &[SocketAddr], edge: Option<SocketAddr>) -> Self {
         let unlisted = edge.filter(|it| !addresses.contains(it));
         let candidates = addresses.iter().chain(&unlisted).map(|&it| Probe::new(it, now)).collect();
-        let mut edges =
-            Self { candidates, signer, is_admitted: false, edge: None, heard: now, refusal: None };
+        let mut edges = Self {
+            candidates,
+            signer,
+            is_admitted: false,
+            edge: None,
+            heard: now,
+            refusal: None,
+            streams: Default::default(),
+        };
         edges.edge = edge.and_then(|it| edges.find(it));
         edges.check_all(now);
         edges
@@ -104,9 +117,23 @@ impl Edges {
         if self.edge != sender {
             cx.counters.moves += u64::from(self.edge.is_some());
             (self.edge, cx.has_changed) = (sender, true);
+            self.streams.0.clear();
         }
         self.heard = cx.now;
         true
+    }
+
+    /// Follows the first packet of a stream with a check. An SFU may send one SSRC in many calls, and until its next check
+    /// the edge would take this party for another of those, to which a NAT has given its address.
+    pub fn note_stream(&mut self, cx: &mut Context, to: SocketAddr, ssrc: u32) {
+        let (known, added) = &mut self.streams;
+        if !known.contains(&ssrc) && cx.now >= *added + STREAM_CHECK_SPACING {
+            known.truncate(MOST_STREAMS - 1);
+            known.insert(0, ssrc);
+            *added = cx.now;
+            let id = cx.transaction();
+            cx.send(Side::Overlay, to, &self.signer.check(id, Role::Controlled));
+        }
     }
 
     /// Handles STUN of so many `bytes`. Returns nothing if it is not from a candidate.

@@ -27,7 +27,7 @@ pub mod stun;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use slab::Slab;
 use wire::{Instant, Leg, Span, Timers};
@@ -92,6 +92,10 @@ struct Context<'a> {
 }
 
 impl Context<'_> {
+    fn transaction(&mut self) -> stun::TransactionId {
+        (self.random.random::<u128>() >> 32).into()
+    }
+
     fn send(&mut self, side: Side, to: SocketAddr, datagram: &[u8]) {
         self.sockets.send(self.slot, side, to, datagram, Instant::NEVER);
     }

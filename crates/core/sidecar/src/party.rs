@@ -200,6 +200,9 @@ impl Party {
         }
         self.passed[side as usize] += 1;
         cx.sockets.send(cx.slot, side, to, packet, expires);
+        if let Some((ssrc, _)) = rtp::position(packet).filter(|_| side == Side::Overlay) {
+            self.edges.note_stream(cx, to, ssrc);
+        }
     }
 
     /// Does what is due, and returns when to come again.

@@ -41,7 +41,7 @@ impl Probe {
         }
         (self.waited, self.wait) = (self.waited + self.wait, (self.wait + step).min(INTERVAL));
         self.due = cx.now + self.wait;
-        Some(*self.open.get_or_insert_with(|| (cx.random.random::<u128>() >> 32).into()))
+        Some(*self.open.get_or_insert_with(|| cx.transaction()))
     }
 
     pub fn awaits(&self, id: TransactionId) -> bool {

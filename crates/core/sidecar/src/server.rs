@@ -129,7 +129,7 @@ impl Server {
             self.earn(cx.now, index, bytes);
             self.pairs[index].answer(cx, message.answer(from, &self.own_key), bytes);
             if self.pairs[index].probe.has_consent(cx.now) || self.target(cx.now).is_none() {
-                self.set_role(cx.now, role == Role::Controlled);
+                self.set_role(cx, Span::ZERO, role == Role::Controlled);
             }
             if role == Role::Nominating {
                 self.nominated = Some(from);
@@ -137,7 +137,7 @@ impl Server {
         } else if let Some(index) = self.find(from).filter(|&it| self.pairs[it].probe.awaits(message.id())) {
             match self.signer.as_ref()?.read(message)? {
                 // The wait bounds the exchange with a server that rejects both roles.
-                Answer::RoleConflict => self.set_role(cx.now + RETRANSMISSION, !self.is_controlling),
+                Answer::RoleConflict => self.set_role(cx, RETRANSMISSION, !self.is_controlling),
                 answer => {
                     self.pairs[index].probe.on_answer(cx, answer == Answer::Success);
                     self.pairs[index].send_owed(cx);
@@ -176,10 +176,11 @@ impl Server {
         }
     }
 
-    /// A change voids the open checks, so that their role conflicts do not undo it. New ones begin `at` that time.
-    fn set_role(&mut self, at: Instant, is_controlling: bool) {
+    /// A change voids the open checks, so that their role conflicts do not undo it. New ones begin after a `wait`.
+    fn set_role(&mut self, cx: &mut Context, wait: Span, is_controlling: bool) {
         if std::mem::replace(&mut self.is_controlling, is_controlling) != is_controlling {
-            self.pairs.iter_mut().for_each(|pair| pair.probe.begin_at(at));
+            self.pairs.iter_mut().for_each(|pair| pair.probe.begin_at(cx.now + wait));
+            cx.has_changed |= self.selected.is_some();
         }
     }
 

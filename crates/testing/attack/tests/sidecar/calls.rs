@@ -155,29 +155,3 @@ fn a_removed_partys_ports_go_to_no_other_while_its_server_still_sends() {
     stage.world.run(ms(31_000));
     assert_eq!(stage.world.sidecar(stage.sidecar).open_ports(), 2);
 }
-
-#[test]
-fn many_streams_of_audio_in_one_call_are_reserved_as_video_is() {
-    for streams in [2, 12] {
-        let mut stage = Stage::new();
-        let credentials = stage.world.mint_ice(VideoRate::USUAL, HOMES);
-        let call = stage.connect(credentials, Lite);
-        let [port, _] = stage.ports(&call);
-        // The unused reservation has been given back by then.
-        stage.world.run(ms(20_000));
-        let (frames, mut delivered) = (1_700, 0);
-        for frame in 0..frames + 10 {
-            for ssrc in (1..streams).filter(|_| frame < frames) {
-                let words = [0x806f_0000 + frame, frame * 960, ssrc].map(u32::to_be_bytes);
-                stage.world.inject(call.server, port, &[words.as_flattened(), &[0; 99]].concat());
-            }
-            let captured = stage.capture(ms(20));
-            delivered +=
-                captured.iter().filter(|it| it.1 == call.browser && it.2.len() == 111).count() as u32;
-        }
-        assert_eq!((delivered, stage.world.total(|it| it.counters.over_limit)), (frames * (streams - 1), 0));
-        let policed = stage.world.total(|it| it.counters.policed);
-        assert!(policed < 50, "{streams} streams: {policed} packets were beyond the reservation");
-        assert!(stage.assert_heard(&call) < ms(40));
-    }
-}

@@ -125,3 +125,35 @@ fn a_packet_that_the_network_copies_is_passed_on_once() {
     stage.assert_heard(&call);
     assert_eq!(stage.counters().repeats, 15);
 }
+
+/// `SIDECAR_SEEDS=500` tries more.
+#[test]
+fn after_random_faults_every_call_is_heard_and_no_packet_was_late_or_repeated() {
+    for seed in 0..std::env::var("SIDECAR_SEEDS").map_or(4, |it| it.parse().unwrap()) {
+        println!("seed {seed}");
+        let mut stage = Stage::new();
+        let calls = KINDS.map(|kind| stage.call(kind));
+        for step in 0..8 {
+            let [kind, call, length, rest, ..] = wire::mix(seed, step).to_le_bytes();
+            let (call, length) = (&calls[usize::from(call) % calls.len()], ms(u64::from(length).pow(2) / 16));
+            let (edge, now) = (stage.edge(call), stage.world.now);
+            let Stage { world, sidecar } = &mut stage;
+            match kind % 6 {
+                0 => world.kill(address(edge)),
+                1 => world.relay(edge).drain(now),
+                2 => world.pause(address(edge)),
+                3 => world.deafen(*sidecar),
+                4 => world.sidecar(*sidecar).stalled_until = now + length,
+                _ => world.sidecar(*sidecar).restart(now, true),
+            }
+            world.run(length);
+            [address(edge), *sidecar].into_iter().for_each(|host| world.wake(host));
+            if kind % 6 < 2 {
+                world.start(edge);
+            }
+            world.run(ms(100 + u64::from(rest) * 10));
+        }
+        stage.world.run(ms(5_000));
+        calls.iter().for_each(|call| _ = stage.assert_heard(call));
+    }
+}

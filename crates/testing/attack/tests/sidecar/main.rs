@@ -4,6 +4,7 @@ mod calls;
 mod faults;
 mod forgery;
 mod requests;
+mod streams;
 
 use emulation::ServerKind;
 use meshline_attack::{Handle, World, address, directory};
