@@ -1,5 +1,6 @@
 //! A server under measurement.
 
+use std::ffi::OsString;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ const START_LIMIT: Span = Span::from_secs(30);
 pub struct Process {
     child: Child,
     host: Host,
+    /// Its program, and then the arguments.
+    words: Vec<OsString>,
 }
 
 impl Process {
@@ -27,7 +30,17 @@ impl Process {
         Ok(Self {
             child: started.with_context(|| format!("starting {}", command.get_program().display()))?,
             host,
+            words: [command.get_program()].into_iter().chain(command.get_args()).map(Into::into).collect(),
         })
+    }
+
+    /// Kills it, and starts it again at once with the same arguments.
+    pub fn restart(&mut self) -> Result<()> {
+        self.child.kill().and_then(|()| self.child.wait())?;
+        let mut command = Command::new(&self.words[0]);
+        self.child =
+            self.host.enter(|| Ok(command.args(&self.words[1..]).stdout(Stdio::null()).spawn()?))?;
+        Ok(())
     }
 
     /// Waits until it `is_ready`, which is asked on its own host.

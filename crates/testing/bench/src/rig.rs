@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use wire::{Instant, LIFETIME, Span};
 
 use crate::fleet::{Fleet, TURN_PORT};
@@ -29,6 +29,9 @@ const JOINING: (usize, Span) = (20, Span::from_millis(100));
 /// the delay limit, a queue that is still growing would pass.
 const MOST_LOSS: f64 = 0.001;
 const LONGEST_DELAY: Span = Span::from_millis(50);
+
+/// For how long after a fault its losses are counted.
+const AFTER_FAULT: Span = Span::from_secs(3);
 
 /// A reading counts only if the generator sent this share of the calls' packets. Video's vary a little by chance.
 const LEAST_SENT: f64 = 0.99;
@@ -139,7 +142,7 @@ pub struct Rig {
     load: Load,
     servers: Vec<Process>,
     /// Those that are not measured.
-    _others: Vec<Process>,
+    others: Vec<Process>,
     calls: usize,
     /// How many calls join at once.
     wave: usize,
@@ -193,7 +196,7 @@ impl Rig {
         Self {
             load,
             servers,
-            _others: Vec::new(),
+            others: Vec::new(),
             calls: 0,
             wave: JOINING.0,
             _fleet: fleet,
@@ -212,7 +215,7 @@ impl Rig {
         let servers = vec![sidecar::start(&bed.program, &network, relays, dir)?];
         let crew = |_| sidecar::crew(&network, &fleet, media, dir);
         let load = Load::start(&network, media, network.party_threads(), crew)?;
-        Ok(Self { _others: others, ..Self::new(load, servers, Some(fleet), network) })
+        Ok(Self { others, ..Self::new(load, servers, Some(fleet), network) })
     }
 
     fn of_transit(bed: &Testbed, lanes: u8, media: Media) -> Result<Self> {
@@ -265,6 +268,31 @@ impl Rig {
         })
     }
 
+    /// Kills the server and starts it again. Returns how much of each stream was lost, on average.
+    pub fn restart_server(&mut self) -> Result<Span> {
+        self.loss_after(|rig| rig.servers[0].restart())
+    }
+
+    /// The same for the death of a relay at the site of a sidecar.
+    pub fn kill_edge(&mut self) -> Result<Span> {
+        self.loss_after(|rig| rig.others.pop().map(drop).context("this rig has no such relay"))
+    }
+
+    fn loss_after(&mut self, fault: impl FnOnce(&mut Self) -> Result<()>) -> Result<Span> {
+        let start = now() + LONGEST_DELAY;
+        self.load.watch(start..start + AFTER_FAULT);
+        sleep_until(start + LONGEST_DELAY);
+        fault(self)?;
+        sleep_until(start + AFTER_FAULT + LIFETIME);
+        Ok(Span::from_millis_f64(self.take_tally()?.loss() * AFTER_FAULT.as_millis_f64()))
+    }
+
+    fn take_tally(&mut self) -> Result<Tally> {
+        let tally = self.load.take_tally()?;
+        anyhow::ensure!(tally.wrong == 0, "{} packets were damaged, repeated or misdelivered", tally.wrong);
+        Ok(tally)
+    }
+
     /// Measures for as long as `event` takes.
     pub(crate) fn read_during(&mut self, event: impl FnOnce() -> Result<()>) -> Result<Reading> {
         // The window's ends lie a little ahead, so that every crew knows of them in time.
@@ -277,10 +305,9 @@ impl Rig {
         let cpu = self.cpu_at(end)? - before;
         sleep_until(end + LIFETIME);
 
-        let (tally, servers) = (self.load.take_tally()?, self.servers.len());
+        let (tally, servers) = (self.take_tally()?, self.servers.len());
         let memory =
             self.servers.iter().try_fold(0, |most, server| server.peak_memory().map(|own| own.max(most)))?;
-        anyhow::ensure!(tally.wrong == 0, "{} packets were damaged, repeated or misdelivered", tally.wrong);
         Ok(Reading::new(self.calls, tally, end - start, cpu, servers, memory))
     }
 

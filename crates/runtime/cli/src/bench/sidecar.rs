@@ -19,6 +19,9 @@ pub struct Args {
     /// Connect everything over loopback [default: over veth, if this user may]
     #[arg(long)]
     loopback: bool,
+    /// At the last load, restart the sidecar and then kill one of its edges
+    #[arg(long)]
+    faults: bool,
     /// The program whose sidecar is measured [default: this one]
     #[arg(long)]
     program: Option<PathBuf>,
@@ -33,6 +36,7 @@ impl Args {
         let mut rig = Rig::start(&bed, Role::Sidecar, Media::Audio)?;
         println!("{:22}  legs /core busy% ns/pkt loss% p50ms p99ms", "");
         self.legs.sort_unstable();
+        let mut all_carried = true;
         for legs in self.legs {
             rig.grow(legs.into())?;
             let reading = rig.read(Span::from_secs(self.seconds))?;
@@ -42,10 +46,12 @@ impl Args {
                 (false, false) => "NOT CARRIED",
             };
             super::relay::show(verdict, &reading);
-            if !reading.is_carried() {
-                return Ok(Exit::passed(false));
-            }
+            all_carried &= reading.is_carried();
         }
-        Ok(Exit::OK)
+        if self.faults {
+            println!("a restart cost the mean stream {:.0} ms", rig.restart_server()?.as_millis_f64());
+            println!("an edge's death cost it {:.0} ms", rig.kill_edge()?.as_millis_f64());
+        }
+        Ok(Exit::passed(all_carried))
     }
 }
