@@ -24,6 +24,7 @@ from backend import Backend
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
+SFU = ROOT / "target/tools/sfu"
 SFU_SITE, SITES = "frankfurt", ["london", "new-york", "madrid"]
 FAULTS = {
     "crash": "the SFU's edge is killed",
@@ -54,9 +55,9 @@ class Room:
         self.arrivals: dict[tuple[int, int], list[float]] = {(seat, it): [] for seat in range(3) for it in range(2)}
         self.energy = dict.fromkeys(self.arrivals, 0.0)
 
-        subprocess.run(["go", "build", "-buildvcs=false", "-o", self.folder / "sfu"], cwd=HERE, check=True)
+        subprocess.run(["go", "build", "-buildvcs=false", "-o", SFU], cwd=HERE, check=True)
         self.start(meshline, "lab", "up", HERE / "world.toml", "--dir", self.folder / "lab")
-        sfu_url = self.first_line(self.start(self.folder / "sfu"))
+        sfu_url = self.first_line(self.start(SFU))
         self.backend = Backend(self.start_sidecar(), sfu_url)
         wait_for("the relays", (self.folder / "lab/cluster.json").exists)
         for site in SITES:

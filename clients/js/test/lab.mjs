@@ -8,7 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const MESHLINE = process.env.MESHLINE ?? fileURLToPath(new URL("../../../target/debug/meshline", import.meta.url));
+export const MESHLINE = process.env.MESHLINE ?? fileURLToPath(new URL("../../../target/debug/meshline", import.meta.url));
 
 /** Returns the first truthy result of `attempt`. The patience is for a small, busy machine. */
 export async function until(what, attempt, patienceMs = 45_000) {

@@ -8,7 +8,9 @@ mod folder;
 mod media;
 mod ports;
 
+use std::fs::{Permissions, set_permissions};
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use daemon::{LogFormat, Problem};
@@ -45,9 +47,11 @@ async fn serve(options: &Options) -> Result<(), Problem> {
     let mut terminate = signal(SignalKind::terminate()).map_err(Problem::exhausted)?;
     let folder = Folder::open(&options.dir)?;
     let path = folder.vacate_socket();
-    let socket = UnixListener::bind(&path).map_err(|error| {
-        Problem::new(format!("cannot listen at {}: {error}", path.display()), "give `--dir` a short path")
-    })?;
+    let socket = UnixListener::bind(&path)
+        .and_then(|it| set_permissions(&path, Permissions::from_mode(0o660)).map(|()| it))
+        .map_err(|error| {
+            Problem::new(format!("cannot listen at {}: {error}", path.display()), "give `--dir` a short path")
+        })?;
     let listeners = [bind("--listen", options.listen).await?, bind("--metrics", options.metrics).await?];
     let [listen, metrics] = listeners.each_ref().map(|it| it.as_ref()?.local_addr().ok());
     let media = media::start(options.settings, folder)?;

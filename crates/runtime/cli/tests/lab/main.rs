@@ -13,6 +13,7 @@ mod pages;
 mod readers;
 mod records;
 mod run;
+mod sidecar;
 mod starved;
 mod up;
 mod webrtc;
