@@ -24,8 +24,8 @@ pub struct Args {
     /// The address of this host from which edges are reached. Give :: for IPv6
     #[arg(long, value_name = "IP", default_value = "0.0.0.0")]
     overlay_side: IpAddr,
-    /// Refuse more parties than this
-    #[arg(long, default_value_t = 4_000, value_parser = clap::value_parser!(u16).range(1..))]
+    /// Refuse more parties than this. The default is the legs of audio that fit one core
+    #[arg(long, default_value_t = 800, value_parser = clap::value_parser!(u16).range(1..))]
     parties: u16,
 }
 

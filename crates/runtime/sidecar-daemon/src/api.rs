@@ -75,7 +75,10 @@ impl From<Error> for Failure {
         let status = match error {
             Error::NoCredential => StatusCode::NOT_FOUND,
             Error::OtherLeg | Error::LegTaken(_) => StatusCode::CONFLICT,
-            Error::Full(_) | Error::NoPort(_) => StatusCode::SERVICE_UNAVAILABLE,
+            Error::Full(_) => {
+                return Self::new(StatusCode::SERVICE_UNAVAILABLE, format!("{error} (`--parties`)"));
+            }
+            Error::NoPort(_) => StatusCode::SERVICE_UNAVAILABLE,
             _ => StatusCode::BAD_REQUEST,
         };
         Self::new(status, error)

@@ -11,7 +11,7 @@ use crate::{Exit, Outcome};
 #[derive(clap::Args)]
 pub struct Args {
     /// The loads to measure, in legs of audio. Each leg has 50 packets a second each way
-    #[arg(default_values_t = [1_000, 2_000], value_parser = value_parser!(u16).range(1..=12_000))]
+    #[arg(default_values_t = [400, 800], value_parser = value_parser!(u16).range(1..=12_000))]
     legs: Vec<u16>,
     /// Seconds for which each is measured
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=240))]
