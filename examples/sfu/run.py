@@ -106,8 +106,8 @@ class Room:
         wait_for("packets of every voice", lambda: all(it and it[-1] > since for it in self.arrivals.values()))
         wait_for("sound of every voice", lambda: all(self.energy[it] > energy[it] for it in energy))
 
-    def suffer(self, fault: str, seat: int) -> list[int]:
-        """Hits the SFU's leg of a seat's call, and returns the longest gap of each voice at each seat, in ms."""
+    def suffer(self, fault: str, seat: int) -> float:
+        """Hits the SFU's leg of a seat's call, and returns when that was."""
         own = self.credentials[seat][1]["edges"]
         wait_for("standbys", lambda: self.backend.party("GET", seat)["standbys"] == len(own) - 1)
         # A relay that has just started is a last resort for 5 s.
@@ -123,7 +123,12 @@ class Room:
             wait_for("another edge", lambda: self.backend.party("GET", seat)["edge"] != address)
         time.sleep(FAULT_S)
         self.wait_until_all_hear()
-        return [round(1000 * max(b - a for a, b in pairwise(it) if b > began)) for it in self.arrivals.values()]
+        return began
+
+    def gaps(self, start: float, end: float) -> list[int]:
+        """The longest gap of each voice at each seat that ended between these times, in ms."""
+        each = ([b - a for a, b in pairwise(it) if start < b < end] for it in self.arrivals.values())
+        return [round(1000 * max(it, default=0)) for it in each]
 
 
 def serve_pages(room: Room) -> str:
@@ -167,8 +172,9 @@ def main() -> None:
         room.wait_until_all_hear()
         print(f"Browsers in {', '.join(SITES)} hear each other through an SFU in {SFU_SITE}.", flush=True)
         for turn, fault in enumerate(options.faults):
-            gaps = room.suffer(fault, turn % len(SITES))
-            print(f"{FAULTS[fault]}: the six streams' longest gaps are {gaps} ms", flush=True)
+            began = room.suffer(fault, turn % len(SITES))
+            usual, gaps = max(room.gaps(began - FAULT_S, began)), room.gaps(began, time.time())
+            print(f"{FAULTS[fault]}: longest gaps {gaps} ms, and {usual} before it", flush=True)
             longest = max(longest, *gaps)
     sys.exit(longest >= options.limit_ms)
 
