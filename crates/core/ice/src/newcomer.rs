@@ -8,7 +8,8 @@ use std::net::SocketAddr;
 use wire::{Instant, Span};
 
 use crate::Agent;
-use crate::session::{REBINDING, STOPPED};
+use crate::rebinding::MOST_MISSING;
+use crate::session::STOPPED;
 
 /// Bounds the search among sessions that use one SSRC.
 const MOST_SENDERS: usize = 64;
@@ -47,7 +48,7 @@ impl Agent {
         let known = owner.newcomer.filter(|it| it.address == from);
         let (step, its_step) =
             (distance(position, owner.position), distance(position, known.map(|it| it.latest)));
-        let is_near = |step: Option<u16>| step.is_some_and(|step| step <= REBINDING.1);
+        let is_near = |step: Option<u16>| step.is_some_and(|step| step <= MOST_MISSING);
         let newcomer = match (known, position) {
             // With one SSRC for both, the newcomer's numbers may come to where the party's had stopped.
             _ if is_near(step) && (!is_near(its_step) || now < owner.paths.last_media() + STOPPED) => None,
@@ -101,7 +102,7 @@ impl Agent {
 
     /// The sessions whose stream had got to just before this position.
     fn continued_by(&self, (ssrc, sequence): Position) -> impl Iterator<Item = usize> {
-        let is_next = move |last: Position| (1..=REBINDING.1).contains(&sequence.wrapping_sub(last.1));
+        let is_next = move |last: Position| (1..=MOST_MISSING).contains(&sequence.wrapping_sub(last.1));
         let senders = self.sessions.sending(ssrc).take(MOST_SENDERS);
         senders.filter(move |&other| self.sessions[other].position.is_some_and(is_next))
     }

@@ -123,7 +123,7 @@ pub struct Counters {
     pub without_consent: u64,
     /// Duplicate packets for a party, or from one.
     pub repeats: u64,
-    /// Packets for a party that became late while they were held for reordering.
+    /// Packets for a party that became late while they were held for reordering, or for its new address.
     pub late: u64,
     /// Packets that waited, to hold their party to its reservation.
     pub shaped: u64,

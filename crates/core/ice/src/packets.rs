@@ -53,6 +53,12 @@ impl Agent {
             if datagram.len() > rtp::pieces::MAX_PACKET {
                 self.shared.counters.too_large += 1;
                 return None;
+            } else if self.sessions[slot]
+                .rebinding
+                .as_mut()
+                .is_some_and(|it| it.takes(arrived, from, datagram))
+            {
+                return None;
             } else if self.is_newcomers(now, slot, from, datagram) {
                 self.shared.counters.without_consent += 1;
                 return None;
@@ -74,14 +80,6 @@ impl Agent {
             None => self.shared.counters.malformed += 1,
         }
         None
-    }
-
-    /// Takes a datagram that neither it nor the trunks know. It may be from a party whose address has changed.
-    pub fn handle_stray(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
-        let sender = rtp::position(datagram).and_then(|(ssrc, _)| self.sessions.only_sender(ssrc));
-        let Some(slot) = sender.filter(|&slot| !self.sessions.is_anothers(slot, from)) else { return };
-        let evicted = self.with(Some(slot), |it, shared| it.on_stray_audio(now, shared, from, datagram));
-        evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
     }
 
     /// Whether this standby may take a packet for the party of `leg`, which was `sent` then to its `edge`.

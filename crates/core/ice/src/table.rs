@@ -23,6 +23,8 @@ pub struct Table {
     by_address: FxHashMap<SocketAddr, usize>,
     /// Whose check last came from an address, which it may not have validated yet.
     by_check: FxHashMap<SocketAddr, usize>,
+    /// Whose stream last seemed to go on from an address that was not validated.
+    by_stray: FxHashMap<SocketAddr, usize>,
     by_ssrc: BTreeSet<(u32, usize)>,
     /// All the streams that each session knew when it last heard from its edge.
     by_name: BTreeSet<(u32, usize)>,
@@ -138,6 +140,14 @@ impl Table {
         self.by_check.insert(address, slot);
     }
 
+    pub fn note_stray(&mut self, slot: usize, address: SocketAddr) {
+        self.by_stray.insert(address, slot);
+    }
+
+    pub fn strayed_to(&self, address: SocketAddr) -> Option<usize> {
+        self.by_stray.get(&address).copied()
+    }
+
     /// Whether a session other than that in `slot` has validated `address`, or had the last check from it.
     pub fn is_anothers(&self, slot: usize, address: SocketAddr) -> bool {
         [&self.by_address, &self.by_check]
@@ -146,7 +156,7 @@ impl Table {
     }
 
     pub fn unbind(&mut self, slot: usize, address: SocketAddr) {
-        for index in [&mut self.by_address, &mut self.by_check] {
+        for index in [&mut self.by_address, &mut self.by_check, &mut self.by_stray] {
             if index.get(&address) == Some(&slot) {
                 index.remove(&address);
             }

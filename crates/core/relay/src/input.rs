@@ -111,7 +111,7 @@ impl Relay {
         }
         match peer {
             Some(peer) => self.input.senders.extend((0..count).map(|nth| (peer, nth + 1 == count))),
-            None => self.parts.webrtc.agent.handle_stray(now, from, datagram),
+            None => self.parts.webrtc.agent.handle_stray(now, arrived, from, datagram),
         }
         if !is_usual {
             self.switch_all(now);

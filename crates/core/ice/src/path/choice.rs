@@ -72,6 +72,22 @@ impl Paths {
         (0..index).filter(move |&older| self.all[older].origin == origin && self.all[older].has_consent(now))
     }
 
+    /// Whether the party has moved to `address`, whose originals have had time to answer `since` then. If so they are
+    /// left. It is not known while nothing has answered.
+    pub fn settle_move(&mut self, now: Instant, address: SocketAddr, since: Instant) -> Option<bool> {
+        let index = self.all.iter().position(|path| path.address == address)?;
+        let originals: Vec<_> = self.originals(now, index).collect();
+        if self.last_media() > since || originals.iter().any(|&old| self.all[old].worked > since) {
+            return Some(false);
+        }
+        self.all[index].has_consent(now).then(|| {
+            for old in originals {
+                (self.all[old].worked, self.all[old].sent) = (Instant(0), Instant(0));
+            }
+            true
+        })
+    }
+
     /// The first address that the socket at `address` has had.
     pub fn first_address(&self, now: Instant, address: SocketAddr) -> SocketAddr {
         let index = self.all.iter().position(|path| path.address == address);

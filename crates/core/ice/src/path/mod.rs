@@ -84,7 +84,7 @@ pub struct Path {
     /// The open challenges, and when each was sent.
     challenges: VecDeque<(TransactionId, Instant)>,
     echoed: Option<Instant>,
-    /// When an echo or media last came.
+    /// When an echo or media last came. It is zero once the party has moved on, until either comes again.
     worked: Instant,
     /// When the party last showed that it, and no other, is here: by a check, or by a stream that it has sent before.
     proved: Instant,
@@ -147,7 +147,9 @@ impl Path {
     fn answers(&self, now: Instant) -> bool {
         let is_overdue =
             |&(_, sent): &(_, Instant)| now > sent.max(self.sent) + self.round_trip() + AWAY_INTERVAL;
-        !self.may_be_anothers(now) && !self.challenges.get(1).is_some_and(is_overdue)
+        self.worked > Instant(0)
+            && !self.may_be_anothers(now)
+            && !self.challenges.get(1).is_some_and(is_overdue)
     }
 
     fn is_sent_on(&self, now: Instant) -> bool {
@@ -215,7 +217,7 @@ impl Path {
         now - self.worked - self.round_trip()
     }
 
-    fn round_trip(&self) -> Span {
+    pub fn round_trip(&self) -> Span {
         self.round_trips.into_iter().flatten().min().unwrap_or_default()
     }
 }

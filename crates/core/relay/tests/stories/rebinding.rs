@@ -79,3 +79,48 @@ fn a_party_that_checks_from_its_new_address_stays_whatever_was_guessed() {
         assert!(served_for(Sender { wrong_guesses, checks: true, roams: false }) > ms(39_000));
     }
 }
+
+/// For a second, a party's audio comes from a new port, whose echoes take 60 ms. If it `stays`, that is an observer's
+/// copy, which has overtaken the party's own. Gives how many packets reach the other party, the old port and the new one.
+fn passed_around_a_move(stays: bool) -> [usize; 3] {
+    let mut world = three_sites(100.0);
+    let (_, [party, other]) = call(&mut world, VideoRate::NONE);
+    let (edge, mut audio) = (address(edge_of(&mut world, party)), next_audio(&mut world, party));
+    let sequence = u16::from_be_bytes([audio[2] ^ 0x40, audio[3]]);
+    let timestamp = u32::from_be_bytes(audio[4..8].try_into().unwrap());
+    let (moved, mut echoes, mut passed) = (SocketAddr::new(party.ip(), 6_000), Vec::new(), [0; 3]);
+    world.kill(party);
+    world.browser(other).is_judged = false;
+    for tick in 1..=55_u16 {
+        world.tap = Some(Vec::new());
+        audio[2..4].copy_from_slice(&sequence.wrapping_add(tick).to_be_bytes());
+        audio[4..8].copy_from_slice(&timestamp.wrapping_add(u32::from(tick) * 960).to_be_bytes());
+        for from in [moved, party].into_iter().filter(|&from| tick <= 50 && (stays || from == moved)) {
+            world.inject(from, edge, &audio);
+        }
+        world.run(ms(20));
+        for (from, to, datagram) in world.tap.take().unwrap() {
+            let Some(place) = [other, party, moved].iter().position(|&it| it == to) else { continue };
+            passed[place] += usize::from(datagram[0] >> 6 == 2);
+            if datagram[..2] == [0, 1] && (to == moved || (to == party && stays)) {
+                let due = if to == moved { tick + 2 } else { tick };
+                echoes.push((due, to, from, [&[1, 0x11, 0, 0], &datagram[4..20]].concat()));
+            }
+        }
+        echoes
+            .extract_if(.., |it| it.0 <= tick)
+            .for_each(|(_, from, to, echo)| world.inject(from, to, &echo));
+    }
+    passed
+}
+
+#[test]
+fn packets_wait_both_ways_until_a_new_address_is_proved() {
+    let [up, lost, down] = passed_around_a_move(false);
+    assert!(up == 50 && lost <= 1 && lost + down == 55, "{up}, {lost}, {down}");
+}
+
+#[test]
+fn an_observer_whose_copies_come_first_gets_nothing_and_costs_no_packet() {
+    assert_eq!(passed_around_a_move(true), [50, 55, 0]);
+}
