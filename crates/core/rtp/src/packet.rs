@@ -1,7 +1,7 @@
 //! The parts of a client's packet that are not encrypted.
 
 use wire::reception::Sample;
-use wire::{Instant, Kind};
+use wire::{Instant, Kind, Span};
 
 /// The rate of the timestamps of G.711, G.722, G.729 and their comfort noise (RFC 3551), of Opus (RFC 7587), and of video.
 pub(crate) const TELEPHONE_KHZ: u64 = 8;
@@ -75,6 +75,11 @@ impl Header {
     pub fn of(packet: &[u8]) -> Option<Self> {
         let Protocol::Rtp(header) = Protocol::of(packet) else { return None };
         Some(header)
+    }
+
+    /// Its timestamp as a time, if it is video.
+    pub fn video_time(self) -> Span {
+        Span(u64::from(self.timestamp) * 1_000 / VIDEO_KHZ)
     }
 
     /// Whether it has one of the fixed payload types that count 8 kHz.

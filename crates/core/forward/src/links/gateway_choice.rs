@@ -3,7 +3,7 @@
 //! Flows are hashed over the healthiest gateways, as in ECMP.
 
 use routing::Gateways;
-use wire::{Address, Header, Instant, RelayId, Span};
+use wire::{Address, Header, Instant, Kind, RelayId, Span};
 
 use super::Link;
 use super::link::Choice;
@@ -83,9 +83,7 @@ impl Link {
         let addressee = (self.far.whole_site && packet.header.path.sites().len() == 2)
             .then(|| addressee(&mut packet.header, sound))
             .flatten();
-        // If two hops in a row took equal turns, both strands of the first could fall on one strand of the second.
-        let turn = STRAND * (1 + packet.header.path.sites().len() as u64 % 2);
-        let second_strand = braid && *is_braided && is_media && packet.sent_at.at.0 / turn.0 % 2 == 1;
+        let second_strand = braid && *is_braided && is_media && is_on_second_strand(packet);
         if is_media
             && (addressee.is_none() || second_strand)
             && let Some(assigned) = round_robin.pick(packet.body.len(), addressee)
@@ -96,6 +94,18 @@ impl Link {
         let mut others = (1..=far.len()).map(|step| far[(place + step) % far.len()]);
         if second_strand { others.find(|&other| other != first).unwrap_or(first) } else { first }
     }
+}
+
+/// A frame is of use only whole, so its packets must share a strand. A WebRTC party's are dated one by one, and only
+/// their RTP timestamp is the same.
+fn is_on_second_strand(packet: &Packet) -> bool {
+    let is_webrtc_video = packet.header.is_pinned && packet.header.kind == Kind::Video;
+    let frame = rtp::Header::of(packet.body).filter(|_| is_webrtc_video);
+    // If two hops in a row took equal turns, both strands of the first could fall on one strand of the second.
+    // The longer turn suits the usual frame rates better, so frames have it on the last hop.
+    let hop = packet.header.path.sites().len() as u64 + u64::from(frame.is_some());
+    let turn = STRAND * (1 + hop % 2);
+    frame.map_or(packet.sent_at.at.0, |it| it.video_time().0) / turn.0 % 2 == 1
 }
 
 /// Puts in `chosen` the first gateways of the best tier that any of them has, and returns that tier.
@@ -127,6 +137,31 @@ fn addressee(header: &mut Header, sound: &[RelayId]) -> Option<RelayId> {
                 *location = choice;
             }
             Some(choice.edge)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_webrtc_frame_keeps_to_one_strand_and_no_three_in_a_row_do() {
+        let via = RelayId { site: wire::SiteId(0), index: 0 };
+        let path = wire::Path::new([via.site, wire::SiteId(1)]).unwrap();
+        let header = Header { is_pinned: true, ..Header::new(Kind::Video, Address::Relay(0), path) };
+        let strand = |frame: u32, sent_ms: u64| {
+            let body = [[0x80, 96, 0, 0], (frame * 3_000).to_be_bytes(), [0; 4]].concat();
+            is_on_second_strand(&Packet {
+                header,
+                sent_at: Instant(sent_ms * 1_000).into(),
+                body: &body,
+                via,
+            })
+        };
+        for frame in 0..30 {
+            assert!([20, 40, 60].into_iter().all(|sent_ms| strand(frame, sent_ms) == strand(frame, 0)));
+            assert!((1..=2).any(|step| strand(frame + step, 0) != strand(frame, 0)));
         }
     }
 }
