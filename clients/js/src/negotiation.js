@@ -75,7 +75,8 @@ export class Negotiation {
       const isOffering = this.#peer.signalingState === "have-local-offer";
       if (type === "answer") return isOffering ? this.#takeAnswer(sdp) : undefined;
       if (isOffering && this.#credential.party === "a") return;
-      await this.#setRemote(type, sdp);
+      // The first offerer is usually party A, whose edge learns first that the call is admitted. So it begins DTLS.
+      await this.#setRemote(type, this.#peer.remoteDescription ? sdp : sdp.replaceAll("a=setup:actpass", "a=setup:active"));
       await this.#peer.setLocalDescription();
       this.#sendLocal();
     });

@@ -124,6 +124,7 @@ impl Session {
             self.election.timers.run_until(Period::Carrying, now + CHECK_INTERVAL);
             self.release_handshake(now, shared);
         }
+        self.election.held.clear();
         // The media that a lost bid has drawn here does not show that the party has left the winner.
         if was_edge || (has_moved && self.election.timers.is_set(Timer::Bid)) {
             self.election
