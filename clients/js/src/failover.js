@@ -9,10 +9,10 @@ import { IS_FIREFOX } from "./description.js";
 
 /** @typedef {import("./credential.js").Edge} Edge */
 
-/** Edges move a libwebrtc party within a second, so after longer the fault is at this end. */
+/** Edges move a party within a second, so after longer the fault is at this end, even if the edge hears it. */
 const MOVED_WITHIN_MS = 1200;
 
-/** After this much silence Firefox asks its edge whether it hears the party, to have the answer before it must decide. */
+/** After this much silence a page asks its edge whether it hears the party, to have the answer before it must decide. */
 const DOUBT_MS = 100;
 
 /**
@@ -111,9 +111,9 @@ export class Failover {
     const hasCarried = stats.some((it) => it.type === "inbound-rtp" && it.packetsReceived > 0);
     const overdueMs = arrivals.silenceMs - arrivals.usualMs;
     const isEdgeWell = performance.now() - this.heardAt < overdueMs - DOUBT_MS;
-    const patienceMs = !IS_FIREFOX ? MOVED_WITHIN_MS : isEdgeWell ? FAR_END_MS : 0;
+    const patienceMs = !isEdgeWell ? 0 : IS_FIREFOX ? FAR_END_MS : MOVED_WITHIN_MS;
     const isSilent = hasCarried && arrivals.hasStopped && overdueMs > patienceMs;
-    this.isInDoubt = IS_FIREFOX && overdueMs > DOUBT_MS && overdueMs < FAR_END_MS;
+    this.isInDoubt = overdueMs > DOUBT_MS && overdueMs < FAR_END_MS;
     this.isBlind = IS_FIREFOX && (!hasCarried || arrivals.hasStopped);
     const isBroken = ["disconnected", "failed"].includes(this.#peer.iceConnectionState);
     this.#hasTried &&= isSilent;
@@ -152,7 +152,9 @@ export class Failover {
   restart(edges = this.#credential.edges) {
     this.#restartedAt = performance.now();
     this.#renewals = 0;
-    this.#negotiation.restartAlone(candidatesOf(this.#credential, edges));
+    const later = IS_FIREFOX || !this.edge ? [] : edges.filter((edge) => edge !== this.edge);
+    const first = edges.filter((edge) => !later.includes(edge));
+    this.#negotiation.restartAlone(candidatesOf(this.#credential, first), candidatesOf(this.#credential, later));
   }
 
   get #isRestarting() {

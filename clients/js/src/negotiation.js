@@ -7,6 +7,9 @@ import { IS_FIREFOX, throughEdges, ufragOf, withoutCandidates } from "./descript
  * @typedef {{to: string, type: "offer" | "answer", sdp: string}} Signal
  */
 
+/** Time for libwebrtc to check one edge from two interfaces. */
+const HEAD_START_MS = 200;
+
 export class Negotiation {
   /** A description has come for this connection, which ties it to one incarnation of the other page. */
   hasDescription = false;
@@ -86,12 +89,13 @@ export class Negotiation {
    * Restarts ICE without the other party, which is possible because the far end of ICE is an edge.
    * It does nothing while an offer is open.
    * @param {string[]} candidates
+   * @param {string[]} later More, for libwebrtc. It checks all that it has from one interface, before it tries the next.
    */
-  restartAlone(candidates) {
+  restartAlone(candidates, later = []) {
     return this.#queue(async () => {
       const remote = this.#peer.remoteDescription;
       if (!remote || this.isOffering) return;
-      if (remote.type === "offer" || !IS_FIREFOX) return this.#restartAsAnswerer(remote.sdp, candidates);
+      if (remote.type === "offer" || !IS_FIREFOX) return this.#restartAsAnswerer(remote.sdp, candidates, later);
       await this.#peer.setLocalDescription(await this.#peer.createOffer({ iceRestart: true }));
       await this.#setRemote("answer", remote.sdp, candidates);
     });
@@ -109,8 +113,8 @@ export class Negotiation {
     await this.#restartAsAnswerer(sdp, this.#candidates());
   }
 
-  /** @param {string} sdp The other party's description. @param {string[]} candidates */
-  async #restartAsAnswerer(sdp, candidates) {
+  /** @param {string} sdp The other party's description. @param {string[]} candidates @param {string[]} later */
+  async #restartAsAnswerer(sdp, candidates, later = []) {
     this.#generation++;
     // Given the choice, Firefox would now answer as the DTLS client, though it may be the server.
     const isServer = /^a=setup:passive/m.test(this.#peer.currentLocalDescription?.sdp ?? "");
@@ -118,7 +122,10 @@ export class Negotiation {
     // Until it has answered, libwebrtc would check them from its old sockets, and in its old role.
     await this.#setRemote("offer", sdp, IS_FIREFOX ? candidates : []);
     await this.#peer.setLocalDescription();
-    for (const candidate of IS_FIREFOX ? [] : candidates) await this.#peer.addIceCandidate({ candidate, sdpMLineIndex: 0 });
+    for (const candidate of IS_FIREFOX ? [] : [...candidates, ...later]) {
+      if (candidate === later[0]) await new Promise((resolve) => setTimeout(resolve, HEAD_START_MS));
+      await this.#peer.addIceCandidate({ candidate, sdpMLineIndex: 0 });
+    }
   }
 
   /** @param {RTCOfferOptions} [options] */

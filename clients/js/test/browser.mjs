@@ -39,15 +39,16 @@ const OPTIONS = {
 };
 
 export class Browser {
-  /** It ends with `test`. */
-  static async start(test, name = "chromium") {
+  /** It ends with `test`. The `launch` options are puppeteer's. */
+  static async start(test, name = "chromium", { args = [], ...launch } = {}) {
     const server = createServer(async ({ url, headers }, response) => {
       if (url === "/src/age-worker.js" && headers.referer?.endsWith("?no-worker")) return response.writeHead(404).end();
       response.setHeader("content-type", url.startsWith("/src/") ? "text/javascript" : "text/html");
       response.end(await readFile(new URL(url.startsWith("/src/") ? `..${url}` : "page.html", import.meta.url)));
     });
     await new Promise((resolve) => server.listen(0, "127.0.0.1", resolve).unref());
-    const program = await puppeteer.launch({ ...OPTIONS[name](), acceptInsecureCerts: true, timeout: 90_000 });
+    const options = { args: [], ...OPTIONS[name](), ...launch, acceptInsecureCerts: true, timeout: 90_000 };
+    const program = await puppeteer.launch({ ...options, args: [...options.args, ...args] });
     test.after(() => program.close());
     return Object.assign(new Browser(), { program, url: `http://127.0.0.1:${server.address().port}/` });
   }

@@ -25,6 +25,8 @@ export class Nat {
   handshakesToSpoil = 0;
   /** How long each packet takes, either way. */
   delayMs = 0;
+  /** The IP address from which the party last sent media. */
+  sender = "";
   /** @type {(() => void)[] | undefined} */
   #held;
   #sources = new Set();
@@ -46,9 +48,9 @@ export class Nat {
     return { ...server, urls: `turn:${OWN_IP}:${await this.#open(...server.urls.split(":").slice(1))}` };
   }
 
-  /** Nothing more passes for the sockets that the party has now, as if it had left their network. */
-  changeNetwork() {
-    this.#dead = new Set(this.#sources);
+  /** Nothing more passes for the sockets that the party has now in this `subnet`, as if it had left it. */
+  changeNetwork(subnet = "") {
+    this.#dead = new Set([...this.#sources].filter((source) => source.startsWith(subnet)));
   }
 
   /** Holds up the media that comes for the party, as a sudden queue after the last edge would. */
@@ -86,6 +88,7 @@ export class Nat {
         inner.send(packet, party.port, party.address);
       };
       this.#sources.add(source);
+      if (packet[0] >> 6 === RTP) this.sender = party.address;
       if (!outers.has(source)) outers.set(source, createSocket("udp4", (it) => delayed(() => answer(it))).unref());
       if (!this.#dead.has(source)) delayed(() => outers.get(source).send(packet, Number(port), host));
     });
