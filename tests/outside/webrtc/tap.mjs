@@ -1,6 +1,7 @@
-// A NAT in front of one party, which changes nothing and notes when its packets pass.
+// A NAT in front of one party, which notes when its packets pass. It may have a last mile before it.
 
 import { createSocket } from "node:dgram";
+import { LastMile } from "./last-mile.mjs";
 
 /** libwebrtc's payload type for Opus. */
 const OPUS = 111;
@@ -34,8 +35,25 @@ export class Tap {
   overtaken = [];
   /** When the last packet of each frame of video left the party, and when that of the other's reached it. */
   frames = { sent: [], heard: [] };
+  /** How many packets of SRTP have reached the party for a second time. */
+  repeats = 0;
+  #tags = new Set();
   #seen = new Map();
   #newest = new Map();
+  #lastMile;
+  /** @type {Map<string, import("node:dgram").Socket>} The outside socket for each of the party's. */
+  #outers = new Map();
+
+  /** @param {string} [profile] That of its last mile. */
+  constructor(profile) {
+    this.#lastMile = new LastMile(profile);
+  }
+
+  /** Gives the party new ports. What is on its way to the old ones is lost. */
+  rebind() {
+    this.#outers.forEach((socket) => socket.close());
+    this.#outers.clear();
+  }
 
   /** Returns the credential's `ice` part, with candidates that lead through here. */
   async front(ice) {
@@ -49,15 +67,16 @@ export class Tap {
   }
 
   async #open(index, host, port) {
-    const [inner, outers] = [createSocket("udp4"), new Map()];
+    const inner = createSocket("udp4");
     inner.on("message", (packet, party) => {
-      const key = `${party.address}:${party.port}`;
-      if (!outers.has(key)) {
-        const answer = (packet) => (this.#noteDown(packet), inner.send(packet, party.port, party.address));
-        outers.set(key, createSocket("udp4", answer));
-      }
-      this.#noteUp(packet, index, key);
-      outers.get(key).send(packet, port, host);
+      const source = `${party.address}:${party.port}`;
+      const answer = (packet) => this.#lastMile.carry("down", () => (this.#noteDown(packet), inner.send(packet, party.port, party.address)));
+      this.#noteUp(packet, index, source);
+      this.#lastMile.carry("up", () => {
+        const key = `${index} ${source}`;
+        if (!this.#outers.has(key)) this.#outers.set(key, createSocket("udp4", answer));
+        this.#outers.get(key).send(packet, port, host);
+      });
     });
     await new Promise((resolve) => inner.bind(0, "127.0.0.1", resolve));
     return inner;
@@ -73,6 +92,9 @@ export class Tap {
     if (endsFrame(packet)) this.frames.heard.push(performance.now());
     const isRtcp = packet[1] >= 192 && packet[1] < 224;
     if (packet[0] >> 6 !== 2 || isRtcp) return;
+    const tag = packet.subarray(-10).toString("hex");
+    if (this.#tags.has(tag)) this.repeats++;
+    this.#tags.add(tag);
     const [sequence, timestamp] = [packet.readUInt16BE(2), packet.readUInt32BE(4)];
     if ((packet[1] & 127) !== OPUS) return this.#noteVideo(packet.readUInt32BE(8), sequence, performance.now());
     if (this.#seen.get(sequence) !== timestamp) this.audio.push(performance.now());

@@ -19,6 +19,8 @@ const DEFAULTS = {
   video: "180", // the picture's height, or 0
   picture: "test", // or "noise", of which Chromium sends as much as it may
   "video-kbps": "1500", // the tokens' limit
+  "last-miles": "", // A's and B's, as in "lte,wifi"
+  "loss-percent": "10", // of a lossy edge
   "age-s": "60",
   trials: "20",
   "down-s": "3",
@@ -31,7 +33,8 @@ const downS = Number(given["down-s"]);
 const folder = mkdtempSync(`${tmpdir()}/meshline-trials-`);
 const lab = (verb, ...rest) => promisify(execFile)(given.meshline, ["lab", verb, "--dir", `${folder}/lab`, ...rest]);
 const cluster = () => JSON.parse(readFileSync(`${folder}/lab/cluster.json`));
-const fault = (kind, target) => lab("fault", `kind = "${kind}", target = "${target}", for_s = ${downS}`);
+const KEYS = { lossy: `, loss_percent = ${given["loss-percent"]}` };
+const fault = (kind, target) => lab("fault", `kind = "${kind}", target = "${target}", for_s = ${downS}${KEYS[kind] ?? ""}`);
 const report = (line) => console.log(JSON.stringify(line));
 const load = () => `${loadavg()[0].toFixed(1)} on ${availableParallelism()} cores`;
 
@@ -54,7 +57,7 @@ async function place(stack, number) {
   const [files, video] = [["a", "b"].map((party) => `${folder}/${number}${party}.json`), Number(given.video)];
   await lab("call", "--from", given.from, "--to", given.to, ...(video ? ["--video-kbps", given["video-kbps"]] : []), ...files);
   const credentials = files.map((file) => JSON.parse(readFileSync(file)));
-  const taps = [new Tap(), new Tap()];
+  const taps = [0, 1].map((party) => new Tap(given["last-miles"].split(",")[party]));
   const ice = await Promise.all(taps.map((tap, party) => tap.front(credentials[party].ice)));
   const read = await stack.connect({ ice, offerer: number % 2, video });
   return { taps, read, role: number % 2 ? "answerer" : "offerer", edge: () => credentials[0].edges[taps[0].edge]?.name };
@@ -91,6 +94,7 @@ async function observe(calls, act) {
     frame_gap_at_sender_ms: worst((call, party) => longestGap(calls[call].taps[1 - party].frames.sent, began, ended)),
     nacks: worst(grew("video", "nackCount")),
     freezes: worst(grew("video", "freezeCount")),
+    frozen_ms: worst(grew("video", "totalFreezesDuration")).map((seconds) => Math.round(1000 * seconds)),
     is_connected: after.flat().every((party) => party.state === "connected"),
   };
 }
@@ -106,22 +110,27 @@ async function recovery(calls) {
 }
 
 async function strike(calls, kind) {
-  const [gaps, lost] = [[], []];
+  const [gaps, lost, frameGaps, freezes] = [[], [], [], []];
   for (let trial = 0; trial < Number(given.trials); trial++) {
     const { edge, role } = calls[trial % calls.length];
     const target = kind === "outage" ? given.from : edge();
     const hit = calls.filter((call) => call.edge().startsWith(target));
-    const felt = await observe(hit, () => fault(kind, target).then(() => sleep(downS * 1000 + 1500)));
+    const act = async () => (kind === "rebind" ? hit.forEach(({ taps }) => taps[0].rebind()) : fault(kind, target));
+    const felt = await observe(hit, () => act().then(() => sleep(downS * 1000 + 1500)));
     report({ kind, target, role, calls_hit: hit.length, ...felt });
     gaps.push(Math.max(...felt.gap_ms));
     lost.push(...felt.audio_lost);
+    frameGaps.push(Math.max(...felt.frame_gap_ms));
+    freezes.push(Math.max(...felt.frozen_ms));
     await recovery(calls);
   }
-  report({ summary: kind, gaps_ms: gaps.sort((a, b) => a - b), most_audio_lost: Math.max(...lost), load: load() });
+  const [gaps_ms, frame_gaps_ms, frozen_ms] = [gaps, frameGaps, freezes].map((all) => all.sort((a, b) => a - b));
+  const repeats = calls.flatMap(({ taps }) => taps).reduce((sum, tap) => sum + tap.repeats, 0);
+  report({ summary: kind, gaps_ms, frame_gaps_ms, frozen_ms, most_audio_lost: Math.max(...lost), repeats, load: load() });
 }
 
 const TRIALS = {
-  ...Object.fromEntries(["crash", "pause", "isolate", "drain", "outage"].map((kind) => [kind, (calls) => strike(calls, kind)])),
+  ...Object.fromEntries(["crash", "pause", "isolate", "drain", "outage", "lossy", "rebind"].map((kind) => [kind, (calls) => strike(calls, kind)])),
   async steady(calls) {
     const before = await counted("shaped");
     const felt = await observe(calls, () => sleep(given["steady-s"] * 1000));
