@@ -7,7 +7,11 @@
 //! - The edge holds a *lease* for as long as its standby, or a third sibling that is their *witness*, acknowledges it.
 //! - The standby takes packets only just after neither of those two has heard the edge for a whole lease.
 //! - It takes only packets that would have been younger than the edge's *floor* when that lease ended.
-//! - The edge *lends* the standby each packet that it may take or have taken. The standby hands it back unless it has.
+//! - So the edge sends only packets that will be older than that when its lease ends. Others wait until it is renewed.
+//! - After a lapse, the edge *lends* the standby each packet that it may have taken. That hands it back unless it has.
+//!
+//! What is lost with an edge is what its lease covered, and it never got. So its floor is well above its packets' age, and
+//! it renews the lease as they come.
 //!
 //! A backlog at either relay makes the lease lapse, and lending would then triple their work. So the edge asks for a
 //! *waiver*: the standby's promise to take no packet of the next second.
@@ -25,7 +29,13 @@ const LEASE: Span = Span::from_millis(52);
 /// How long the standby takes packets after it has last found the lease lapsed.
 const TAKING: Span = Span::from_millis(100);
 
-/// A floor is this much below the least age that was seen.
+/// A lease covers the quickest packets for only so long after it was asked for.
+const COVER: Span = Span::from_millis(20);
+
+/// It is renewed this long before a packet would have to wait, which is time for a busy sibling to answer.
+const RENEWAL: Span = Span::from_millis(6);
+
+/// A floor falls only by more than this.
 const SLACK: Span = Span::from_millis(3);
 
 /// The edge repeats its floor at this interval until that is confirmed, and its request while it needs a waiver.
@@ -38,6 +48,14 @@ const WAIVER: Span = Span::from_secs(1);
 pub fn witness(directory: &Directory, edge: RelayId, standby: RelayId) -> Option<RelayId> {
     let others = directory.relays_at(edge.site).filter(|&it| it != edge && it != standby);
     others.min_by_key(|it| it.index.wrapping_sub(edge.index)).filter(|_| standby.site == edge.site)
+}
+
+/// What an edge may do with a packet.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Right {
+    Send,
+    Wait,
+    Lend,
 }
 
 /// What an edge holds from one standby and their witness.
@@ -70,11 +88,21 @@ pub struct Custody {
     started: Instant,
     leases: BTreeMap<RelayId, Lease>,
     lapses: BTreeMap<RelayId, Lapse>,
+    /// The siblings that have been asked for a renewal, and when.
+    renewals: Vec<(RelayId, Instant)>,
+    /// If any packet waits: whether a trunk has been read since, so that it may have another [`Right`].
+    news: Option<bool>,
 }
 
 impl Custody {
     pub fn new(now: Instant) -> Self {
-        Self { started: now, leases: BTreeMap::new(), lapses: BTreeMap::new() }
+        Self {
+            started: now,
+            leases: BTreeMap::new(),
+            lapses: BTreeMap::new(),
+            renewals: Vec::new(),
+            news: None,
+        }
     }
 
     /// Begins a lease, or keeps it. Returns the siblings whose trunks must be probed for it, once a second.
@@ -107,11 +135,42 @@ impl Custody {
         self.leases.contains_key(&standby)
     }
 
-    /// Whether the lease from `standby` holds, and has ever since before a packet was `sent`.
-    pub fn is_clear(&self, now: Instant, standby: RelayId, sent: Timestamp) -> bool {
-        self.leases
-            .get(&standby)
-            .is_some_and(|lease| now < lease.until && sent.earliest() >= lease.clear_since)
+    /// The right to a packet that was `sent` then, for a party with this `standby` and `floor`. Also gives the sibling to
+    /// probe, if a renewal is due. That is the witness unless it `has_failed`, since most leases share it.
+    pub fn right(
+        &mut self,
+        now: Instant,
+        (standby, floor): (RelayId, Span),
+        sent: Timestamp,
+        has_failed: impl FnOnce(RelayId) -> bool,
+    ) -> (Right, Option<RelayId>) {
+        // Those that wait go on in this turn, and must not be overtaken.
+        if self.news == Some(true) {
+            return (Right::Wait, None);
+        }
+        let is_clear = |lease: &&Lease| now < lease.until && sent.earliest() >= lease.clear_since;
+        let Some(lease) = self.leases.get(&standby).filter(is_clear) else { return (Right::Lend, None) };
+        let spare = lease.until - (sent.at + sent.error + floor);
+        if spare >= RENEWAL {
+            return (Right::Send, None);
+        }
+        if spare == Span::ZERO {
+            self.news = Some(false);
+        }
+        let sibling = if has_failed(lease.witness) { standby } else { lease.witness };
+        let is_due = self.renewals.iter().all(|&(it, _)| it != sibling);
+        self.renewals.extend(is_due.then_some((sibling, now)));
+        (if spare > Span::ZERO { Right::Send } else { Right::Wait }, is_due.then_some(sibling))
+    }
+
+    /// Whether the packets that wait should ask again.
+    pub fn take_news(&mut self) -> bool {
+        self.news.take_if(|has_news| *has_news).is_some()
+    }
+
+    /// A sibling that has answered its renewal, by when the newest datagram that it has `confirmed` was sent.
+    pub fn renewed_by(&self, confirmed: impl Fn(RelayId) -> Option<Instant>) -> Option<RelayId> {
+        self.renewals.iter().find(|&&(it, asked)| confirmed(it) >= Some(asked)).map(|&(it, _)| it)
     }
 
     /// The standbys to ask for a waiver now, of those from which one `is_wanted`.
@@ -148,6 +207,8 @@ impl Custody {
 
     /// Takes a reading of the trunk to a `sibling`. Says whether it has been silent for a whole lease.
     pub fn on_trunk(&mut self, now: Instant, sibling: RelayId, heard: Instant, confirmed: Instant) -> bool {
+        self.news = self.news.map(|_| true);
+        self.renewals.retain(|&(it, asked)| (it != sibling || confirmed < asked) && now < asked + LEASE);
         for (_, lease) in self.leases.iter_mut().filter(|(to, it)| [**to, it.witness].contains(&sibling)) {
             if now >= lease.until {
                 lease.clear_since = now + TAKING;
@@ -178,7 +239,7 @@ impl Custody {
     }
 }
 
-/// The age below which an edge lets no packet for one party go on without its standby. It only ever falls.
+/// The age that a packet for one party must reach by the end of the lease, for the edge to send it. It only ever falls.
 #[derive(Default)]
 pub struct Floor {
     /// As the edge: the latest that it has named, to which standby, and when it is due again.
@@ -191,17 +252,16 @@ pub struct Floor {
 }
 
 impl Floor {
-    /// Notes a packet. Says whether it is below the floor, and gives the floor if the `standby` must be told it.
-    pub fn on_packet(&mut self, now: Instant, standby: RelayId, sent: Timestamp) -> (bool, Option<Span>) {
-        let age = now - (sent.at + sent.error);
-        let in_force =
-            self.confirmed.filter(|&(by, _)| by == standby).map_or(self.highest, |(_, floor)| floor);
-        let floor = self.named.map(|it| it.0).filter(|&floor| floor <= age).unwrap_or(age - SLACK);
+    /// Notes a packet. Gives the floor that is in force, and a new one if the `standby` must be told it.
+    pub fn on_packet(&mut self, now: Instant, standby: RelayId, sent: Timestamp) -> (Span, Option<Span>) {
+        let fitting = now - (sent.at + sent.error) + (LEASE - COVER);
+        let in_force = self.confirmed.filter(|&(by, _)| by == standby).map(|(_, floor)| floor);
+        let floor = self.named.map(|it| it.0).filter(|&floor| floor <= fitting + SLACK).unwrap_or(fitting);
         let is_due = self.named.is_none_or(|(was, to, due)| (was, to) != (floor, standby) || now >= due);
         if is_due {
             (self.named, self.highest) = (Some((floor, standby, now + REPEAT)), self.highest.max(floor));
         }
-        (age < in_force, is_due.then_some(floor))
+        (in_force.unwrap_or(self.highest), is_due.then_some(floor))
     }
 
     pub fn confirm(&mut self, standby: RelayId, floor: Span) {

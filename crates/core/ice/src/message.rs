@@ -64,7 +64,7 @@ pub enum Message {
         #[serde(default)]
         streams: Vec<u32>,
     },
-    /// From the edge to its standby: "I lend you any packet for this party that is younger than this."
+    /// From the edge to its standby: "I send this party no packet that will be younger than this when my lease ends."
     Floor {
         /// The party.
         leg: Leg,

@@ -93,6 +93,8 @@ pub enum Delivery {
     },
     /// Hand it to this relay, which is the party's edge or may have become it.
     Through(RelayId),
+    /// Keep it, and ask again once the agent [has news](crate::Agent::take_lease_news).
+    Later,
     /// Drop it: it is a duplicate.
     Repeat,
     /// This relay knows no path to the party.

@@ -8,6 +8,22 @@ use super::drops::Fate;
 use super::{Packet, Switch};
 
 impl Switch<'_> {
+    /// Forwards again the packets that wait for a lease, if that may have changed. Says whether there were any.
+    pub fn resume_webrtc(&mut self, now: Instant) -> bool {
+        let trunk = |sibling| self.neighbours.quality(sibling).map(|it| (it.heard, it.confirmed));
+        if !self.webrtc.agent.take_lease_news(now, trunk) || self.webrtc.waiting[0].is_empty() {
+            return false;
+        }
+        self.webrtc.waiting.swap(0, 1);
+        let mut due = std::mem::take(&mut self.webrtc.waiting[1]);
+        for ((header, sent_at), body) in due.iter() {
+            self.forward(now, Packet { header, sent_at, body, via: self.view.me });
+        }
+        due.clear();
+        self.webrtc.waiting[1] = due;
+        true
+    }
+
     /// The `payload` is what a party with a trunk would be sent.
     pub(super) fn deliver_to_webrtc(
         &mut self,
@@ -37,6 +53,10 @@ impl Switch<'_> {
                 // A detour could take a copy to a third relay.
                 let header = Header { is_pinned: false, detours: Header::MAX_DETOURS, ..packet.header };
                 self.redirect(now, Packet { header, ..packet }, party.leg, Location { edge, standby: None })
+            }
+            Delivery::Later => {
+                self.webrtc.waiting[0].push((packet.header, packet.sent_at), packet.body);
+                Fate::Sent
             }
             Delivery::Repeat => {
                 self.out.counters.repeats += 1;

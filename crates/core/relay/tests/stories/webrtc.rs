@@ -945,6 +945,36 @@ fn a_new_edge_repeats_nothing_after_a_plain_kill() {
 
 /// Whatever befalls the edge or its standby, and at whatever moment. A young call's start-up copies are still being sent.
 #[test]
+fn an_edges_death_costs_its_party_at_most_two_packets_of_audio() {
+    for phase_ms in [0, 5, 10, 15] {
+        let mut world = World::new(directory(&[3; 3], 100.0));
+        let (_, [party, other]) = call(&mut world, VideoRate::NONE);
+        world.run(ms(phase_ms));
+        let edge = edge_of(&mut world, party);
+        world.kill(address(edge));
+        world.run(ms(600));
+        world.browser(other).is_muted = true;
+        world.run(ms(400));
+        let lost = world.browser(other).said[0] - world.browser(party).heard[0];
+        assert!(lost <= 2, "{lost}, at {phase_ms} ms");
+    }
+}
+
+/// By then the first party repeats its hello only every 3 s.
+#[test]
+fn a_party_that_has_waited_long_connects_as_soon_as_the_other_joins() {
+    for first in [0, 1] {
+        let mut world = three_sites(100.0);
+        let credentials = world.mint_ice(VideoRate::NONE, [1, 0]);
+        let waiting = world.browse(&credentials[first]);
+        world.run(ms(6_500));
+        world.browse(&credentials[1 - first]);
+        world.run(ms(1_500));
+        assert!(world.browser(waiting).heard[0] > 0, "party {first} waited for its next hello");
+    }
+}
+
+#[test]
 fn no_fault_of_an_edge_or_a_standby_gets_a_packet_sent_twice() {
     let faults: [fn(&mut World, RelayId, RelayId); 5] = [
         |world, edge, standby| world.sever(address(edge), address(standby), true),
