@@ -80,7 +80,7 @@ impl Agent {
         let session = &mut self.sessions[slot];
         let Some(mut rebinding) = session.rebinding.take_if(|it| now >= it.due) else { return };
         match session.paths.settle_move(now, rebinding.address, rebinding.since) {
-            None if now < rebinding.since + LIFETIME => {
+            None if now < rebinding.since + LIFETIME + session.claims.deadline.extra() => {
                 rebinding.due = now + POLL;
                 return session.rebinding = Some(rebinding);
             }
