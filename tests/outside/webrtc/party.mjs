@@ -22,8 +22,9 @@ export async function takeFirstAnswer(party, answer, ice) {
 /**
  * Connects two parties, each with its credential's `ice` part. Returns a function that reads their statistics.
  * If the call `isTimed`, which only Chromium can do, those say when each packet of audio came.
+ * Unless it `isGuided`, the offerer leaves out `takeFirstAnswer`, and on a slow last mile gives up some candidates.
  */
-export async function connect({ RTCPeerConnection, MediaStream, tracks, play }, { ice, offerer, video, isTimed }) {
+export async function connect({ RTCPeerConnection, MediaStream, tracks, play }, { ice, offerer, video, isTimed, isGuided }) {
   const parties = ice.map(() => new RTCPeerConnection({ bundlePolicy: "max-bundle", encodedInsertableStreams: isTimed }));
   for (const party of parties) {
     // In one stream, so that the receiver keeps the sound in step with the picture.
@@ -38,7 +39,8 @@ export async function connect({ RTCPeerConnection, MediaStream, tracks, play }, 
   await parties[answerer].setRemoteDescription(throughMeshline(offer, ice[answerer]));
   const answer = await parties[answerer].createAnswer();
   await parties[answerer].setLocalDescription(answer);
-  await parties[offerer].setRemoteDescription(throughMeshline(answer, ice[offerer]));
+  if (isGuided) await takeFirstAnswer(parties[offerer], answer, ice[offerer]);
+  else await parties[offerer].setRemoteDescription(throughMeshline(answer, ice[offerer]));
   return () => Promise.all(parties.map(statistics));
 }
 

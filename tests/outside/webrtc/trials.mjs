@@ -59,7 +59,7 @@ async function place(stack, number) {
   const credentials = files.map((file) => JSON.parse(readFileSync(file)));
   const taps = [0, 1].map((party) => new Tap(given["last-miles"].split(",")[party]));
   const ice = await Promise.all(taps.map((tap, party) => tap.front(credentials[party].ice)));
-  const read = await stack.connect({ ice, offerer: number % 2, video });
+  const read = await stack.connect({ ice, offerer: number % 2, video, isGuided: given["last-miles"] !== "" });
   return { taps, read, role: number % 2 ? "answerer" : "offerer", edge: () => credentials[0].edges[taps[0].edge]?.name };
 }
 
