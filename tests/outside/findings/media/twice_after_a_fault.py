@@ -5,7 +5,9 @@ from rig import call_records
 
 
 def story():
-    fleet = Fleet(["london", "london", "paris", "paris", "rome", "rome"])
+    # The first site has the mailbox, for which a hang-up waits a minute.
+    sites = ["rome", "london", "paris"] if "site" in WORDS else ["london", "paris", "rome"]
+    fleet = Fleet([site for site in sites for _ in range(2)])
     pairs = [fleet.call("london", "paris") for _ in range(12)]
     until(lambda: all(party.hears(0) > 100 for pair in pairs for party in pair), 30, "media")
     heal, relay, since = lambda: None, fleet.relays["london/0"], time.time()
