@@ -90,8 +90,8 @@ pub struct Custody {
     lapses: BTreeMap<RelayId, Lapse>,
     /// The siblings that have been asked for a renewal, and when.
     renewals: Vec<(RelayId, Instant)>,
-    /// If any packet waits: whether a trunk has been read since, so that it may have another [`Right`].
-    news: Option<bool>,
+    /// Counts the readings of trunks. After each, the packets that wait must ask again, before any other.
+    pub readings: u64,
 }
 
 impl Custody {
@@ -101,7 +101,7 @@ impl Custody {
             leases: BTreeMap::new(),
             lapses: BTreeMap::new(),
             renewals: Vec::new(),
-            news: None,
+            readings: 0,
         }
     }
 
@@ -144,28 +144,16 @@ impl Custody {
         sent: Timestamp,
         has_failed: impl FnOnce(RelayId) -> bool,
     ) -> (Right, Option<RelayId>) {
-        // Those that wait go on in this turn, and must not be overtaken.
-        if self.news == Some(true) {
-            return (Right::Wait, None);
-        }
         let is_clear = |lease: &&Lease| now < lease.until && sent.earliest() >= lease.clear_since;
         let Some(lease) = self.leases.get(&standby).filter(is_clear) else { return (Right::Lend, None) };
         let spare = lease.until - (sent.at + sent.error + floor);
         if spare >= RENEWAL {
             return (Right::Send, None);
         }
-        if spare == Span::ZERO {
-            self.news = Some(false);
-        }
         let sibling = if has_failed(lease.witness) { standby } else { lease.witness };
         let is_due = self.renewals.iter().all(|&(it, _)| it != sibling);
         self.renewals.extend(is_due.then_some((sibling, now)));
         (if spare > Span::ZERO { Right::Send } else { Right::Wait }, is_due.then_some(sibling))
-    }
-
-    /// Whether the packets that wait should ask again.
-    pub fn take_news(&mut self) -> bool {
-        self.news.take_if(|has_news| *has_news).is_some()
     }
 
     /// A sibling that has answered its renewal, by when the newest datagram that it has `confirmed` was sent.
@@ -207,7 +195,7 @@ impl Custody {
 
     /// Takes a reading of the trunk to a `sibling`. Says whether it has been silent for a whole lease.
     pub fn on_trunk(&mut self, now: Instant, sibling: RelayId, heard: Instant, confirmed: Instant) -> bool {
-        self.news = self.news.map(|_| true);
+        self.readings += 1;
         self.renewals.retain(|&(it, asked)| (it != sibling || confirmed < asked) && now < asked + LEASE);
         for (_, lease) in self.leases.iter_mut().filter(|(to, it)| [**to, it.witness].contains(&sibling)) {
             if now >= lease.until {
@@ -247,6 +235,8 @@ pub struct Floor {
     /// The highest that it has named, and the lowest that a standby has confirmed.
     highest: Span,
     confirmed: Option<(RelayId, Span)>,
+    /// The [`Custody::readings`] when a packet last had to wait. Those that follow it must not overtake it.
+    pub waited_at: Option<u64>,
     /// As the standby: the lowest that an edge has named.
     known: Option<(RelayId, Span)>,
 }

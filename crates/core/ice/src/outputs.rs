@@ -93,7 +93,7 @@ pub enum Delivery {
     },
     /// Hand it to this relay, which is the party's edge or may have become it.
     Through(RelayId),
-    /// Keep it, and ask again once the agent [has news](crate::Agent::take_lease_news).
+    /// Keep it, and ask again after the next [reading of a trunk](crate::Agent::handle_trunk).
     Later,
     /// Drop it: it is a duplicate.
     Repeat,

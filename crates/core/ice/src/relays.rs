@@ -120,19 +120,9 @@ impl Agent {
         }
     }
 
-    /// Reads the `trunk` of each sibling whose renewal of a lease is awaited, as for [`Self::handle_trunk`]. Says whether
-    /// packets that were [put off](crate::Delivery::Later) should be routed again.
-    pub fn take_lease_news(
-        &mut self,
-        now: Instant,
-        trunk: impl Fn(RelayId) -> Option<(Instant, Instant)>,
-    ) -> bool {
-        while let Some(sibling) = self.shared.custody.renewed_by(|it| Some(trunk(it)?.1))
-            && let Some((heard, confirmed)) = trunk(sibling)
-        {
-            self.handle_trunk(now, sibling, heard, confirmed);
-        }
-        self.shared.custody.take_news()
+    /// A sibling that has renewed a lease, by what it has `confirmed`. Its trunk should be read at once.
+    pub fn renewed_by(&self, confirmed: impl Fn(RelayId) -> Option<Instant>) -> Option<RelayId> {
+        self.shared.custody.renewed_by(confirmed)
     }
 
     /// Whether `message` goes to another site, from or to a relay that no credential of its party would name,

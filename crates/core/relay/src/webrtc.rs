@@ -62,6 +62,16 @@ impl Relay {
         }
     }
 
+    /// Passes on the acknowledgements for which packets to parties may be waiting.
+    pub(super) fn take_lease_renewals(&mut self, now: Instant) {
+        while let Some(sibling) =
+            self.parts.webrtc.agent.renewed_by(|it| Some(self.parts.neighbours.quality(it)?.confirmed))
+        {
+            self.parts.switch().read_trunk_for_agent(now, sibling);
+            self.handle_signals(now);
+        }
+    }
+
     pub(super) fn send_for_agent(&mut self, site: SiteId, to: Address, message: Message) {
         // One credential can be shown at every relay of the fleet.
         let is_assured = !self.parts.webrtc.agent.is_stray(site, to, &message);
@@ -102,7 +112,7 @@ impl Relay {
                 let is_unproven =
                     |trunk: trunk::Quality| trunk.health < Health::Silent && trunk.confirmed < unless_since;
                 let trunk = parts.neighbours.quality(sibling);
-                trunk.inspect(|it| parts.webrtc.agent.handle_trunk(now, sibling, it.heard, it.confirmed));
+                parts.switch().read_trunk_for_agent(now, sibling);
                 if parts.load.cpu_overload.is_overloaded(now) || trunk.is_some_and(|it| it.is_overloaded) {
                     parts.webrtc.agent.expect_backlog(now, parts.view.lane.count(), |it| it == sibling);
                 }

@@ -2,18 +2,16 @@
 
 use ice::{Delivery, Title};
 use trunk::{AccessId, LinkId, Payload};
-use wire::{Address, Header, Instant, Location};
+use wire::{Address, Header, Instant, Location, RelayId};
 
 use super::drops::Fate;
 use super::{Packet, Switch};
 
 impl Switch<'_> {
-    /// Forwards again the packets that wait for a lease, if that may have changed. Says whether there were any.
-    pub fn resume_webrtc(&mut self, now: Instant) -> bool {
-        let trunk = |sibling| self.neighbours.quality(sibling).map(|it| (it.heard, it.confirmed));
-        if !self.webrtc.agent.take_lease_news(now, trunk) || self.webrtc.waiting[0].is_empty() {
-            return false;
-        }
+    /// Gives the agent a reading of the trunk to a `sibling`, and forwards again the packets that waited for one.
+    pub fn read_trunk_for_agent(&mut self, now: Instant, sibling: RelayId) {
+        let Some(trunk) = self.neighbours.quality(sibling) else { return };
+        self.webrtc.agent.handle_trunk(now, sibling, trunk.heard, trunk.confirmed);
         self.webrtc.waiting.swap(0, 1);
         let mut due = std::mem::take(&mut self.webrtc.waiting[1]);
         for ((header, sent_at), body) in due.iter() {
@@ -21,7 +19,6 @@ impl Switch<'_> {
         }
         due.clear();
         self.webrtc.waiting[1] = due;
-        true
     }
 
     /// The `payload` is what a party with a trunk would be sent.

@@ -82,6 +82,7 @@ fn a_party_that_checks_from_its_new_address_stays_whatever_was_guessed() {
 
 /// For a second, a party's audio comes from a new port, whose echoes take 60 ms. If it `stays`, that is an observer's
 /// copy, which has overtaken the party's own. Gives how many packets reach the other party, the old port and the new one.
+/// The first count has one more, which was on its way.
 fn passed_around_a_move(stays: bool) -> [usize; 3] {
     let mut world = three_sites(100.0);
     let (_, [party, other]) = call(&mut world, VideoRate::NONE);
@@ -117,10 +118,10 @@ fn passed_around_a_move(stays: bool) -> [usize; 3] {
 #[test]
 fn packets_wait_both_ways_until_a_new_address_is_proved() {
     let [up, lost, down] = passed_around_a_move(false);
-    assert!(up == 50 && lost <= 1 && lost + down == 55, "{up}, {lost}, {down}");
+    assert!(up == 51 && lost <= 1 && lost + down == 55, "{up}, {lost}, {down}");
 }
 
 #[test]
 fn an_observer_whose_copies_come_first_gets_nothing_and_costs_no_packet() {
-    assert_eq!(passed_around_a_move(true), [50, 55, 0]);
+    assert_eq!(passed_around_a_move(true), [51, 55, 0]);
 }
