@@ -53,10 +53,12 @@ impl Paths {
             let sent = self.source.filter(|&(source, _)| source == path.address).map(|(_, at)| at);
             let is_recent = |at: Instant| now < at + CHECK_INTERVAL;
             let is_source = sent.is_some_and(is_recent);
+            let works = (is_source && path.answers(now)) || now < path.worked + path.round_trip() + FOLLOWING;
             (
                 is_source || is_recent(path.heard),
                 path.origin.generation == newest,
-                is_source || now < path.worked + path.round_trip() + FOLLOWING,
+                works,
+                works || is_source,
                 path.origin.priority,
                 is_source,
                 path.heard,
@@ -100,6 +102,18 @@ impl Paths {
             self.all[index].has_consent(now) && self.originals(now, index).next().is_none()
         };
         (0..self.all.len()).filter(is_own).chain(self.best_index(now)).map(|index| &self.all[index])
+    }
+
+    /// The paths of the party's other interfaces, while the best path owes an echo. It may have lost that network.
+    pub fn alternatives(&mut self, now: Instant) -> impl Iterator<Item = &mut Path> {
+        let is_failing = |it: &&mut Path| it.silence(now).min(it.queue(now)) >= AWAY_INTERVAL;
+        let mut seen = Vec::from_iter(self.best(now).filter(is_failing).map(|best| best.origin));
+        self.all.iter_mut().filter(move |path| {
+            let is_current = seen.first().is_some_and(|best| best.generation == path.origin.generation);
+            let is_other = is_current && !seen.contains(&path.origin) && path.has_consent(now);
+            seen.extend(is_other.then_some(path.origin));
+            is_other && !path.may_be_anothers(now)
+        })
     }
 
     /// Of two paths of one socket, makes the one at these `addresses` the original. An observer may have come first.

@@ -85,3 +85,19 @@ fn a_party_is_drawn_to_a_path_that_it_likes_better_and_followed_if_it_leaves_tha
     assert_eq!(paths.best(at(3_030)).unwrap().address.port(), UDP);
     assert_eq!(after_media(&mut paths, 4_000, TCP), TCP);
 }
+
+#[test]
+fn another_interface_is_tried_while_the_one_in_use_owes_an_echo_and_is_used_once_it_answers() {
+    let (mut paths, wifi, cellular) = (Paths::default(), 2, 1);
+    validate(&mut paths, 0, wifi);
+    validate(&mut paths, 100, cellular);
+    assert_eq!(after_media(&mut paths, 1_000, wifi), wifi);
+    paths.best(at(1_100)).unwrap().note_challenge(at(1_100), 1_u128.into());
+    assert_eq!(paths.alternatives(at(1_130)).count(), 0);
+
+    paths.best(at(1_200)).unwrap().note_challenge(at(1_200), 2_u128.into());
+    paths.alternatives(at(1_200)).for_each(|path| path.note_challenge(at(1_200), 3_u128.into()));
+    assert_eq!(paths.best(at(1_270)).unwrap().address.port(), wifi);
+    assert!(paths.on_echo(at(1_270), address(cellular), 3_u128.into()));
+    assert_eq!(paths.best(at(1_270)).unwrap().address.port(), cellular);
+}
