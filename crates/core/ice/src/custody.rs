@@ -151,7 +151,7 @@ impl Custody {
             return (Right::Send, None);
         }
         let sibling = if has_failed(lease.witness) { standby } else { lease.witness };
-        let is_due = self.renewals.iter().all(|&(it, _)| it != sibling);
+        let is_due = lease.until < now + LEASE && self.renewals.iter().all(|&(it, _)| it != sibling);
         self.renewals.extend(is_due.then_some((sibling, now)));
         (if spare > Span::ZERO { Right::Send } else { Right::Wait }, is_due.then_some(sibling))
     }
