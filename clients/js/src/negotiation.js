@@ -78,8 +78,7 @@ export class Negotiation {
       const isOffering = this.#peer.signalingState === "have-local-offer";
       if (type === "answer") return isOffering ? this.#takeAnswer(sdp) : undefined;
       if (isOffering && this.#credential.party === "a") return;
-      // The first offerer is usually party A, whose edge learns first that the call is admitted. So it begins DTLS.
-      await this.#setRemote(type, this.#peer.remoteDescription ? sdp : sdp.replaceAll("a=setup:actpass", "a=setup:active"));
+      await this.#setRemote(type, sdp);
       await this.#peer.setLocalDescription();
       this.#sendLocal();
     });
@@ -139,7 +138,9 @@ export class Negotiation {
   /** @param {RTCSessionDescriptionInit | null} description */
   #sendLocal(description = this.#peer.localDescription) {
     const { type, sdp } = /** @type {{type: "offer" | "answer", sdp: string}} */ (description);
-    this.#send({ to: this.#peerIncarnation, type, sdp: withoutCandidates(sdp) });
+    // The first offer is party A's, whose edge learns first that the call is admitted. So A begins DTLS.
+    const setup = this.#peer.remoteDescription || IS_FIREFOX ? "$&" : "a=setup:active";
+    this.#send({ to: this.#peerIncarnation, type, sdp: withoutCandidates(sdp).replaceAll("a=setup:actpass", setup) });
   }
 
   /** @param {"offer" | "answer"} type @param {string} sdp */
