@@ -478,7 +478,8 @@ impl Session {
             (self.outflow, self.decoder, self.reassembly) = (None, None, Reassembly::default());
             self.flight.rest();
         }
-        if self.worked.is_none() {
+        // A trunk that is probed many times a second would otherwise derive its keys for each probe.
+        if self.worked.is_none() && self.steady_meter.rate(now) < wire::Rate::from_kbps(10) {
             self.sealer.rest();
             self.opener.rest();
         }
