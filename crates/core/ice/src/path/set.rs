@@ -226,6 +226,10 @@ impl Paths {
         self.all.iter().find(|path| path.address == address)
     }
 
+    pub fn unvalidated(&mut self) -> impl Iterator<Item = &mut Path> {
+        self.all.iter_mut().filter(|path| path.echoed.is_none())
+    }
+
     pub fn take_owed_answer(&mut self, address: SocketAddr) -> Option<Vec<u8>> {
         self.all.iter_mut().find(|path| path.address == address)?.signer.as_mut()?.owed_answer.take()
     }
