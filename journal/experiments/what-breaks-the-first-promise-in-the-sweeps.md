@@ -31,3 +31,17 @@ Three of these 16 failed at `84367a9` too. So most of the rise was the work of o
 | **all** | **34** | **525** | |
 
 With jitter on its last miles, a stock client's margin silences paths from about 260 ms. Each last mile counts in full, and jitter is taken for stalls of the host.
+
+## The WebRTC sweep again
+
+Of 200 seeds from 57,000,000, 35 broke promise 1 or 4 at `161ee140`, by the judge that still blamed relays for a party's own last mile. The shorter lease and the holding of packets left that at 38, since few of the failures have to do with a takeover.
+Eleven seeds in which no last mile narrows were looked at. Each is given by its last three digits.
+
+| seeds | cause | with library clients |
+|---|---|---|
+| 007, 033, 122, 164; probably 083 and 104 | A link's congestion has ended, but its estimate takes 3.5 s to recover. The edge drops frames meanwhile | they pass. The library is told to send less, which the judge excuses for longer |
+| 007, 033 | The only link is congested, and few [whole frames](../bugs/webrtc/bug-webrtc-shaper-spoils-video.md) cross it | they pass |
+| 008, 044, 096, 131 | Nearly nothing arrives on the only path left, which is very long. It is presumably [within the last edge's margin](../bugs/packet-age/bug-silent-on-a-path-just-in-time.md) | 131 fails and 044 passes; the others were not run |
+| 079 | Relays of 8 Mbit/s are [overfilled](../bugs/webrtc/bug-webrtc-fills-a-small-relay.md) | it fails |
+
+None was mended. A narrower margin for a party that has shown no stall would help only the simulator's perfect hosts, and risk promise 2 on real ones.

@@ -16,7 +16,7 @@ in `webrtc-failures`, only 61% and 47% of the calls that a crash and a pause hit
 - The edge has told the standby the least age at which it passes packets on. The standby takes only those that were younger when the lease ended.
 - An edge without a lease, or just after a lapse, sends each packet through the standby's filter first. A copy of it that still waits in the edge's own queue is dropped.
 
-**What it cost.** When its edge fails, a party loses about four packets of audio that were sent to it, and used to lose none. At a site of one or two relays it loses the call's round trip as well: a gap of about 360 ms from Sydney to London.
+**What it cost.** When its edge fails, a party loses about four packets of audio that were sent to it, and used to lose none. That is now [two](../../decisions/clients/what-a-standby-may-send.md). At a site of one or two relays it loses the call's round trip as well: a gap of about 360 ms from Sydney to London.
 Two relays can't do better, since neither can tell the other's death from a cut between them. An edge probes two siblings every 20 ms, and sends one signal for each party every 8 s.
 If an edge loses its standby and its witness together, its parties lose a round trip.
 

@@ -1,7 +1,7 @@
 # The rules of the ICE agent
 
 These are the agent's rules as they stood at `61ee3f41`, most of them made for one bug. [The manual](../../../docs/use/webrtc.md) has what an app needs,
-and [the design](the-edge-as-the-far-end-of-ice.md) the reasons. Later changes: [an unknown age](an-unknown-age-counts-as-old.md), [the two ways of a last mile](a-queue-on-the-uplink.md) and [following a stream](following-a-party-by-its-stream.md).
+and [the design](the-edge-as-the-far-end-of-ice.md) the reasons. Later changes: [the lease](what-a-standby-may-send.md), [a new address](a-browser-changes-its-network.md), [an unknown age](an-unknown-age-counts-as-old.md), [the two ways of a last mile](a-queue-on-the-uplink.md) and [following a stream](following-a-party-by-its-stream.md).
 
 Towards the relay, the ICE agent stands in for the caller library. It attaches, holds the ticket, and obeys a drain, so the party
 is admitted, steered and policed as any other. It shares each lane's port: STUN is known by its cookie, and media by its source.
