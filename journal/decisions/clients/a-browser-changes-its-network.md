@@ -29,7 +29,12 @@ So an observer whose copies overtake the party's packets can delay it three time
 2. A restart offers its own edge first. Chromium checks all candidates from one interface, 60 ms apart, before it tries the next.
 3. An edge that is owed an echo challenges the party's other interfaces, and sends to one that answers. That also serves apps without the page's code.
 
-ROAMTABLE
+| silence in ms, when cellular is up | before | with the first change |
+|---|---|---|
+| from before the call | | 520 to 622 |
+| the same, and Wi-Fi only falls silent | | 900 to 1,140 |
+| five seconds before | 1,462 to 1,658 | 500 to 722 |
+| only as Wi-Fi goes | 2,196 to 2,397 | 2,279 to 2,508 |
 
 **What can't be mended.** Chromium tells its WebRTC of a new interface 2.0 s after it appears, at least on Linux. A restart that began at 0.3 s sent its first check at 2,019 ms. So the last row stays. A phone usually has cellular up already.
 
