@@ -17,7 +17,7 @@ const LAST_MILE_COST: f64 = 3.0;
 const PER_SWITCH: f64 = 50_000.0;
 
 /// The datagrams a second that each relay of a large fleet sends to others while it starts.
-const EACH_RELAY: f64 = 250.0;
+const EACH_RELAY: f64 = 500.0;
 
 /// In a large run one relay may inherit all the transit at once, and a replay of three times as much on top.
 const PER_TRANSIT_LANE: f64 = 220_000.0;
@@ -91,15 +91,13 @@ impl Sizing {
         );
         // A switch sleeps while it has nothing to carry, and one that falls behind makes every link look slow.
         let most_switches = (cores / 8).max(cores.min(8) / 2);
+        let for_relays = threads(EACH_RELAY * world.relays().count() as f64, PER_SWITCH, cores / 2);
         let calls: usize = scenario.groups.iter().map(|group| group.count as usize).sum();
         Self {
             lanes,
-            switches_per_lane: threads(
-                total.max(EACH_RELAY * world.relays().count() as f64),
-                PER_SWITCH,
-                most_switches,
-            )
-            .div_ceil(lanes.into()),
+            switches_per_lane: threads(total, PER_SWITCH, most_switches)
+                .max(for_relays)
+                .div_ceil(lanes.into()),
             // The same number for each lane, if there are enough to go round.
             loadgens: if loadgens > lanes.into() {
                 loadgens - loadgens % usize::from(lanes)

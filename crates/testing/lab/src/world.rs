@@ -162,7 +162,11 @@ impl World {
                 return Ok(());
             };
             let (name, log) = (&laggard.name, laggard.log().display());
-            ensure!(time::now() < limit, "{name} did not become ready; see {log}");
+            ensure!(
+                time::now() < limit,
+                "{name} did not become ready; see {log}. Timing of the emulated network: {}",
+                self.network.switches_pace.lock()
+            );
             ensure!(!stop.is_asked(), "interrupted");
             if let Some(surprise) = hosts.tend()?.first() {
                 bail!("while the world was starting, {surprise}");
