@@ -12,9 +12,14 @@ const NOTICEABLE: Span = Span::from_millis(20);
 /// How often `getrusage` is read. The logged figures cover a stall and at most this long before it.
 const ACCOUNT_EVERY: Span = Span::from_millis(10);
 
+/// For this long after a stall is logged, only one of twice its length is. Each line costs a late host more time.
+const QUIET: Span = Span::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct Stalls {
     account: Option<(Instant, Usage)>,
+    /// When the last stall was logged, and its length.
+    logged: (Instant, Span),
 }
 
 impl Stalls {
@@ -26,7 +31,9 @@ impl Stalls {
         let Ok(usage) = getrusage(UsageWho::RUSAGE_THREAD) else { return };
         if let Some((_, before)) = self.account.replace((now, usage))
             && now - due > NOTICEABLE
+            && (now - self.logged.0 >= QUIET || now - due >= self.logged.1 * 2)
         {
+            self.logged = (now, now - due);
             let grew = |figure: fn(&Usage) -> i64| figure(&usage) - figure(&before);
             tracing::warn!(
                 target: "stall",
