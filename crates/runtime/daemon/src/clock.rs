@@ -1,5 +1,6 @@
 //! The only place where a relay reads the time.
 
+use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 pub(crate) use net::since_boot;
@@ -7,6 +8,14 @@ use wire::{Instant, Span};
 
 /// A trunk's timestamps wrap after so many µs.
 const WRAP: u64 = 1 << 32;
+
+/// Sleeps until the next multiple of `period`. Periodic tasks that do so share their wake-ups, and those of the lanes
+/// that they ask, which are most of an idle relay's cost.
+pub(crate) async fn next_period(period: Duration) {
+    static ORIGIN: LazyLock<tokio::time::Instant> = LazyLock::new(tokio::time::Instant::now);
+    let next = (ORIGIN.elapsed().as_millis() + 1).next_multiple_of(period.as_millis());
+    tokio::time::sleep_until(*ORIGIN + Duration::from_millis(next as u64)).await;
+}
 
 /// A monotonic clock, and the wall clock. The first begins with the second's timestamp, so that trunks can see which
 /// way a link is slower.

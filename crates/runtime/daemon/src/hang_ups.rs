@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use relay::HangUp;
-use tokio::time::sleep;
 use tracing::warn;
 
+use crate::clock::next_period;
 use crate::document;
 use crate::node::Node;
 use crate::problem::off_thread;
@@ -47,6 +47,6 @@ pub(crate) async fn keep(node: Arc<Node>) {
                 move || document::write_text(&path, &serde_json::to_string(&all).expect("it is plain data"));
             is_saved = off_thread(write).await.inspect_err(|problem| warn!("{problem}")).is_ok();
         }
-        sleep(if is_saved { SAVE_EVERY } else { RETRY }).await;
+        next_period(if is_saved { SAVE_EVERY } else { RETRY }).await;
     }
 }

@@ -44,7 +44,7 @@ impl Turns {
             return tracing::error!(%error, "cannot start a watchdog");
         }
         while !is_stuck.load(Relaxed) {
-            tokio::time::sleep(LOOK_EVERY).await;
+            crate::clock::next_period(LOOK_EVERY).await;
         }
         tracing::error!("a thread of the packet path has stopped turning");
     }

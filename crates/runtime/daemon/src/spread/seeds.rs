@@ -16,6 +16,7 @@ use wire::RelayId;
 
 use super::disk;
 use crate::admin::{self, Client};
+use crate::clock::next_period;
 use crate::config::DIRECTORY_FILE;
 use crate::document::Document;
 use crate::node::Node;
@@ -77,7 +78,7 @@ pub fn await_offer(path: &Path) -> Option<Signed> {
 /// Asks the seeds until the relay has caught up, and whenever it hears none of its siblings, or no other site.
 pub(crate) async fn consult(node: Arc<Node>) {
     loop {
-        sleep(ASK_EVERY).await;
+        next_period(ASK_EVERY).await;
         let heard = node.lanes.first().ask(|lane, _| lane.relay.hears_neighbours()).await.unwrap_or_default();
         if node.spread.is_serving() && heard != [None; 2] && !heard.contains(&Some(false)) {
             continue;
@@ -117,7 +118,7 @@ pub(crate) async fn offer(node: Arc<Node>) {
 
 async fn offer_to(node: &Node, mut pick: impl FnMut(Vec<RelayId>) -> Option<RelayId>) {
     loop {
-        sleep(OFFER_EVERY).await;
+        next_period(OFFER_EVERY).await;
         let silent =
             node.lanes.first().ask(|lane, _| lane.relay.silent_neighbours()).await.unwrap_or_default();
         let settings = node.settings();
