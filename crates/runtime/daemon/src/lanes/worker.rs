@@ -68,6 +68,9 @@ impl Worker {
             };
             let woke = clock.now();
             stalls.note("waking", due, woke);
+            if worked < due && due <= woke {
+                beat.note_lateness(woke - due);
+            }
             let slept = if due > worked { woke - worked } else { Span::ZERO };
             if let Some(share) = busy.note(woke, slept, thread_time) {
                 self.lanes.iter_mut().for_each(|(lane, _)| {
