@@ -363,7 +363,9 @@ impl<'a> Proposal<'a> {
         let (Survey { urls, answers, .. }, mut refusals, mut first_problem) =
             (&self.survey, Vec::new(), None);
         let mut listed: Vec<_> = urls.listed.iter().collect();
-        listed.sort_by_key(|&(&relay, _)| (!answers.votes.has(relay), !voters.contains(relay), relay.index));
+        listed.sort_by_key(|&(&relay, _)| {
+            (!answers.votes.has(relay), !voters.contains(relay), answers.distances.get(&relay), relay.index)
+        });
         let listed = listed.into_iter().map(|(_, url)| url).filter(|_| urls.named.is_empty());
         for url in urls.named.iter().chain(listed) {
             match give(url, file, ballot) {

@@ -64,7 +64,8 @@ impl<'a> Office<'a> {
             answers = urls.ask(&ballot, timeout);
         }
         let mut sources = Vec::from_iter(answers.votes.iter());
-        sources.sort_by_key(|vote| (Reverse(vote.held), vote.relay.index));
+        sources
+            .sort_by_key(|vote| (Reverse(vote.held), answers.distances.get(&vote.relay), vote.relay.index));
         let shown = sources
             .into_iter()
             .find_map(|vote| self.fetch(&answers.urls[&vote.relay]).filter(|it| it.version >= vote.held));

@@ -1,13 +1,16 @@
 //! Asks a fleet's relays for their votes, over HTTP.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use directory::{Ballot, Version, Votes};
 use wire::RelayId;
 
 use crate::Problem;
 use crate::admin::{Client, in_parallel};
+
+/// Relays whose answers take about as long, by this measure, count as equally near.
+const DISTANCE_STEP: Duration = Duration::from_millis(100);
 
 /// Where the relays can be asked.
 #[derive(Clone)]
@@ -24,6 +27,8 @@ pub(super) struct Answers {
     pub votes: Votes,
     /// The URL by which each came.
     pub urls: BTreeMap<RelayId, String>,
+    /// How far away each is, by the time that it took. A large directory takes seconds to cross an ocean.
+    pub distances: BTreeMap<RelayId, u128>,
     /// Why one of the others did not.
     pub problem: Option<Problem>,
 }
@@ -55,16 +60,19 @@ impl Urls {
             in_parallel(unlisted.map(|url| (None, url)).chain(listed).collect(), |(relay, url)| {
                 let timeout =
                     timeout + if relay.is_none() { crate::spread::GATHERING } else { Duration::ZERO };
-                (relay, url, Client::new(url, None).with_timeout(timeout).vote(ballot, relay.is_none()))
+                let began = Instant::now();
+                let answer = Client::new(url, None).with_timeout(timeout).vote(ballot, relay.is_none());
+                (relay, url, answer, began.elapsed().as_millis() / DISTANCE_STEP.as_millis())
             });
         // What a relay says itself comes last, and so replaces what was passed on.
         answers.sort_by_key(|&(relay, ..)| relay);
         let mut all = Answers::default();
-        for (relay, url, answer) in answers {
+        for (relay, url, answer, distance) in answers {
             match answer {
                 Ok(votes) => {
                     for vote in votes.into_iter().filter(|vote| relay.is_none_or(|it| it == vote.relay)) {
                         all.urls.insert(vote.relay, url.clone());
+                        all.distances.insert(vote.relay, distance);
                         all.votes.insert(vote);
                     }
                 }
@@ -86,6 +94,7 @@ impl Answers {
     pub fn extend(&mut self, more: Self) {
         more.votes.iter().for_each(|vote| self.votes.insert(vote.clone()));
         self.urls.extend(more.urls);
+        self.distances.extend(more.distances);
         self.problem = self.problem.take().or(more.problem);
     }
 }
