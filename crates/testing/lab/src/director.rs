@@ -20,6 +20,7 @@ const ROUND: Span = Span::from_millis(10);
 
 /// Calls are handed to the load generators so far ahead that a census does not make them late.
 const LOOKAHEAD: Span = Span::from_millis(250);
+const LOOKAHEAD_PER_RELAY: Span = Span::from_millis(3);
 
 /// A cell that has no leader just now should have one within three election timeouts.
 const ELECTION: Span = Span::from_secs(3);
@@ -84,7 +85,8 @@ impl Director {
         );
         let now = time::now();
         self.loadgens.take_news().into_iter().for_each(|news| self.workload.note(now, news));
-        while let Some(call) = self.workload.next_call(now + LOOKAHEAD) {
+        let lookahead = LOOKAHEAD.max(LOOKAHEAD_PER_RELAY * self.machinery.hosts.relays.len() as u64);
+        while let Some(call) = self.workload.next_call(now + lookahead) {
             self.placed.iter_mut().for_each(|placed| placed.push(call));
             self.loadgens.place(call);
         }

@@ -119,7 +119,7 @@ impl Faults {
 
     /// When [`Self::step`] is next needed.
     pub fn deadline(&self) -> Instant {
-        let notice = if self.watching_since.is_some() { Span::ZERO } else { CENSUS };
+        let notice = if self.watching_since.is_some() || self.census.is_some() { Span::ZERO } else { CENSUS };
         let start = self.starts.first().map_or(Instant::NEVER, |start| start.0 - notice);
         let restart = self.restarts.first().map_or(Instant::NEVER, |restart| restart.0);
         start.min(restart).min(self.undos.first().map_or(Instant::NEVER, |undo| undo.0))
@@ -152,7 +152,7 @@ impl Faults {
             if self.watching_since.take().is_some() {
                 witness.take_census();
             }
-        } else if self.watching_since.is_none() {
+        } else if self.watching_since.is_none() && self.needs_new_census(now) {
             self.watching_since = Some(now);
             witness.start_census();
         }
@@ -206,6 +206,13 @@ impl Faults {
             capacity: fell_to(number),
         };
         self.begun.iter().map(struck).collect()
+    }
+
+    /// Whether the last census will not do for all the faults that are near. Asking a thousand real relays takes so long
+    /// that faults which belong together would come apart.
+    fn needs_new_census(&self, now: Instant) -> bool {
+        let later = (now + LEAST_CENSUS, 0)..=(now + LEAST_CENSUS + CENSUS, usize::MAX);
+        self.census.is_none() || self.starts.range(later).next().is_some()
     }
 
     fn plan(&mut self, origin: Instant, faults: &[Fault]) {
