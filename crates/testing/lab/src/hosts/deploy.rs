@@ -24,9 +24,6 @@ use crate::addresses::Service;
 use crate::cores::Cores;
 use crate::{Options, Store};
 
-/// More relays than this on one machine run at a low priority.
-const CROWD: usize = 100;
-
 pub struct Deployment<'a> {
     pub scenario: &'a Scenario,
     pub fleet: &'a Fleet,
@@ -57,14 +54,14 @@ impl Deployment<'_> {
         let program = self.options.relays.as_ref().unwrap_or(&self.options.program);
         // A starved lane needs a core to be starved on. Those that have none of their own are spread over the rest.
         let mut borrowed = self.cores.shared.iter().copied().cycle();
-        let here = || world.relays().filter(|relay| self.places.is_here(relay.site));
-        let is_nice = here().count() > CROWD;
+        let here = || world.relays().filter(|&relay| self.places.has_relay(relay));
+        let scheduling = self.places.scheduling(here().count());
         let start = |relay| {
             let name = world.relay_name(relay);
             let recipe = Recipe {
                 shim: Some(shim.clone()),
                 program: program.clone(),
-                is_nice,
+                scheduling,
                 ..self.recipe(command, &name)?
             };
             let config = self.relay_config(relay, &recipe)?;
@@ -107,7 +104,7 @@ impl Deployment<'_> {
             fs::write(recipe.config(), config?)?;
             Ok((node, Host::start(self.store_name(node), recipe)?))
         };
-        nodes.filter(|it| self.places.is_here(self.fleet.cells[it.cell][it.node])).map(start).collect()
+        nodes.filter(|&it| self.places.has_store(it)).map(start).collect()
     }
 
     fn admin_secret(&self) -> Secret {
@@ -123,7 +120,7 @@ impl Deployment<'_> {
             .and_then(|()| fs::write(&log, ""))
             .with_context(|| format!("preparing {}", folder.display()))?;
         let program = self.options.program.clone();
-        Ok(Recipe { tether: program.clone(), program, command, folder, log, is_nice: false, shim: None })
+        Ok(Recipe { tether: program.clone(), program, command, folder, log, scheduling: &[], shim: None })
     }
 
     fn relay_config(&self, relay: RelayId, recipe: &Recipe) -> Result<Config> {

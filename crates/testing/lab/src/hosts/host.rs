@@ -26,8 +26,8 @@ pub struct Recipe {
     /// The folder that has the host's configuration and disk.
     pub folder: PathBuf,
     pub log: PathBuf,
-    /// It runs at the lowest priority, or hundreds like it would make the emulated network and the callers late.
-    pub is_nice: bool,
+    /// The command that sets its scheduling policy, if it has one of its own.
+    pub scheduling: &'static [&'static str],
     /// With this, the host's wall clock can be moved.
     pub shim: Option<Arc<Shim>>,
 }
@@ -177,7 +177,7 @@ impl Host {
 fn launch(recipe: &Recipe, clock: &WallClock) -> Result<Process> {
     let mut command = Command::new(&recipe.tether);
     command.args(["lab", "tether", &std::process::id().to_string(), "--"]);
-    command.args(recipe.is_nice.then_some(["nice", "-n", "19"]).into_iter().flatten()).arg(&recipe.program);
+    command.args(recipe.scheduling).arg(&recipe.program);
     command.args([recipe.command, "--config"]).arg(recipe.config()).current_dir(recipe.disk());
     if let Some(shim) = &recipe.shim {
         clock.impose(shim, &mut command);

@@ -8,6 +8,9 @@ use wire::{RelayId, SiteId};
 
 use crate::addresses::{Addresses, Service};
 
+/// More relays than this would keep the emulated network from the cores.
+const CROWD: usize = 100;
+
 /// Where one relay listens.
 pub struct RelayPorts {
     pub first_lane: SocketAddr,
@@ -19,8 +22,13 @@ pub struct RelayPorts {
 
 /// An address plan.
 pub trait Places {
-    /// Whether this machine runs the programs of `site`.
-    fn is_here(&self, site: SiteId) -> bool;
+    /// Whether this machine runs it.
+    fn has_relay(&self, relay: RelayId) -> bool;
+    fn has_store(&self, node: StoreNode) -> bool;
+
+    /// The command under which so many `relays` run on this machine. As a batch job, a relay that is sent a datagram does not
+    /// preempt its sender. See journal/experiments/a-thousand-relays-on-one-machine.md.
+    fn scheduling(&self, relays: usize) -> &'static [&'static str];
 
     fn relay(&self, relay: RelayId) -> RelayPorts;
 
@@ -32,8 +40,16 @@ pub trait Places {
 }
 
 impl Places for Addresses {
-    fn is_here(&self, _: SiteId) -> bool {
+    fn has_relay(&self, _: RelayId) -> bool {
         true
+    }
+
+    fn has_store(&self, _: StoreNode) -> bool {
+        true
+    }
+
+    fn scheduling(&self, relays: usize) -> &'static [&'static str] {
+        if relays > CROWD { &["chrt", "--batch", "0", "nice", "-n", "19"] } else { &[] }
     }
 
     fn relay(&self, relay: RelayId) -> RelayPorts {

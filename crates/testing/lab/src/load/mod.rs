@@ -84,7 +84,8 @@ impl Load {
         let totals = Arc::default();
         let mut loadgens =
             LoadGenerators::gather(&muster, &script, &Audience::Records, || Sockets::new(zero, &totals))?;
-        let is_played = |call: &&Call| call.homes.iter().any(|&home| self.shard.has(home, call.number));
+        let is_played =
+            |call: &&Call| call.homes.iter().any(|&home| self.shard.has_party(directory, call, home));
         timetable.calls.iter().filter(is_played).for_each(|&call| loadgens.place(call));
         let watch = Watch::start(self, &sites, &timetable.calls, zero)?;
 
@@ -124,7 +125,7 @@ impl Load {
                 (call.guessed_homes.map(|home| sites[home.index()]), key.derive(call.name().as_bytes()));
             let invitation =
                 Invitation { call: call.name(), video: [call.video; 2], homes, since, expires, secret };
-            let is_here = |party: Party| shard.has(call.homes[party as usize], call.number);
+            let is_here = |party: Party| shard.has_party(&directory, call, call.homes[party as usize]);
             let here =
                 issuer.mint(&directory, &invitation).into_iter().filter(|minted| is_here(minted.party));
             let here = here.map(|minted| issuer.with_deadline(minted, call.deadline));

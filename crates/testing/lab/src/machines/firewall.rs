@@ -11,7 +11,6 @@ use scenario::{Capacity, Discipline, LinkHarm, World};
 use wire::{SiteId, Span};
 
 use super::layout::Layout;
-use crate::hosts::Places;
 
 /// A policer holds at least one full packet.
 const LEAST_BURST: u64 = 1_500;
@@ -35,11 +34,14 @@ impl Firewall {
                     2
                 });
                 let rule = |(from, to)| {
-                    let ((source, sports), (target, dports)) = (layout.site(from), layout.site(to));
+                    let ((sources, sports), (targets, dports)) = (layout.site(from), layout.site(to));
                     let [sports, dports] = [sports, dports].map(|it| format!("{}-{}", it.start, it.end - 1));
-                    let limit = limit(harm, world, [from, to]).unwrap_or_default();
+                    let limit = limit(harm, world, [from, to], targets.len()).unwrap_or_default();
+                    let [sources, targets] = [sources, targets]
+                        .map(|it| Vec::from_iter(it.iter().map(ToString::to_string)).join(", "));
                     format!(
-                        "ip saddr {source} ip daddr {target} udp sport {sports} udp dport {dports} {limit} drop; "
+                        "ip saddr {{ {sources} }} ip daddr {{ {targets} }} \
+                         udp sport {sports} udp dport {dports} {limit} drop; "
                     )
                 };
                 let rules: String = ways.filter(|&(_, to)| layout.is_here(to)).map(rule).collect();
@@ -65,11 +67,12 @@ impl Drop for Firewall {
 }
 
 /// Which datagrams `harm` drops, as the rest of a rule. `None` if no rule can do that harm.
-pub fn limit(harm: LinkHarm, world: &World, [from, to]: [SiteId; 2]) -> Option<String> {
+/// Each of the receiving site's `hosts` polices an equal share of a rate.
+pub fn limit(harm: LinkHarm, world: &World, [from, to]: [SiteId; 2], hosts: usize) -> Option<String> {
     match harm {
         LinkHarm::Cut { .. } => Some(String::new()),
         LinkHarm::Congest(Capacity::Rate(rate), keys) => {
-            let buffer = world.link(from, to).buffer.with(keys);
+            let (buffer, rate) = (world.link(from, to).buffer.with(keys), rate / hosts as u64);
             let (each_second, burst) = (rate.bytes_in(Span::from_secs(1)), rate.bytes_in(buffer.depth));
             let rule =
                 format!("limit rate over {each_second} bytes/second burst {} bytes", burst.max(LEAST_BURST));

@@ -28,7 +28,7 @@ use crate::cores::{Cores, usable_cores};
 use crate::hosts::{Deployment, Hosts, Places};
 use crate::operator::{Operator, Uptake};
 use crate::world::claim_folder;
-use crate::{Load, Options, Shard, Stop, Store, time};
+use crate::{Load, Options, Stop, Store, time};
 
 /// How often processes are looked after, and how often the machine's load is read.
 const ROUND: Span = Span::from_millis(10);
@@ -97,8 +97,6 @@ impl HostRun {
         let mut stage = Stage { scenario, layout, options, stop, hosts, operator, account };
         stage.await_readiness(began, began + self.warm_up - PREPARATION)?;
 
-        let here = scenario.world.ids().filter(|&site| layout.is_here(site));
-        let sites: Vec<_> = here.map(|site| scenario.world.name(site).to_owned()).collect();
         let load = Load {
             scenario: scenario.clone(),
             console: Console::open(&options.dir.join("directory.toml"), None)?,
@@ -106,7 +104,7 @@ impl HostRun {
             ice_key: Some(fleet.ice_key()),
             start: self.start + self.warm_up,
             clock_error: None,
-            shard: Shard::new(&scenario.world, &sites, "0/1")?,
+            shard: layout.shard(&scenario.world),
             threads: cores.shared.len().div_ceil(2),
             out: options.dir.clone(),
         };
@@ -125,7 +123,7 @@ impl HostRun {
                     RelayHarm::Crash(Disk::Kept | Disk::Empty) | RelayHarm::Pause | RelayHarm::Drain,
                 ) => true,
                 Link(LinkTarget::Between(ends), harm)
-                    if firewall::limit(harm, &self.scenario.world, ends).is_some() =>
+                    if firewall::limit(harm, &self.scenario.world, ends, 1).is_some() =>
                 {
                     Firewall::check().map(|()| true)?
                 }
@@ -179,7 +177,7 @@ impl Stage<'_> {
         });
         let (deaths, mut run) = (deaths?, run?);
         run.modelled.extend(deaths.iter().map(|death| format!("Though no fault asked it to, {death}.")));
-        if self.layout.is_here(wire::SiteId(0)) {
+        if self.layout.is_first() {
             run.faults.extend(faults.records(|_| None));
         }
         Ok(run)
@@ -200,13 +198,13 @@ impl Stage<'_> {
             while faults.deadline() <= now {
                 for action in faults.step(now, &mut Nobody, &no_calls)? {
                     match action {
-                        Action::Relay(relay, act) if self.layout.is_here(relay.site) => {
+                        Action::Relay(relay, act) if self.layout.has_relay(relay) => {
                             self.hosts.relay(relay).act(now - zero, act)
                         }
                         Action::Network(change) => {
                             firewall.apply(&change, &self.scenario.world, self.layout)?
                         }
-                        Action::Command(change) if self.layout.is_here(wire::SiteId(0)) => {
+                        Action::Command(change) if self.layout.is_first() => {
                             self.operator.begin(now - zero, change, self.options)?
                         }
                         _ => {}
