@@ -25,10 +25,6 @@ const ONE_WAY_CONFIRMATION: Span = Span::from_millis(200);
 const STEADY: Span = Span::from_millis(3);
 const FLAWLESS: Span = Span::from_millis(1);
 
-/// Jitter is taken for the last mile's once it has lasted this long. A shorter spell is more likely a busy relay's, and
-/// a witness's probes would keep that relay busy.
-const LASTING_JITTER: Span = Span::from_millis(500);
-
 /// On a lossless last mile with a shorter RTT, a caller gets its own second opinion before a witness could report.
 const NEAR: Span = Span::from_millis(5);
 
@@ -54,10 +50,8 @@ impl Attachment {
     /// Asks a standby at the edge's site to watch the edge. That costs probes, so a wired last mile does without.
     pub(super) fn appoint_witness(&mut self, now: Instant) {
         let Some((edge, standby)) = self.active.zip(self.standby) else { return };
-        let Some(trunk) = self.quality(edge) else { return };
-        self.jitter_since = (trunk.queueing_delay >= STEADY).then(|| self.jitter_since.unwrap_or(now));
-        let is_unsteady = self.has_stalled || self.jitter_since.is_some_and(|it| now >= it + LASTING_JITTER);
-        if trunk.loss == 0.0 && (trunk.rtt < NEAR || !is_unsteady) {
+        let is_near = |trunk: &Quality| trunk.loss == 0.0 && trunk.rtt < NEAR;
+        if self.quality(edge).is_none_or(|trunk| self.is_cable(&trunk) || is_near(&trunk)) {
             return;
         }
         let watched = self.candidates[edge].hint.id;

@@ -80,8 +80,6 @@ pub struct Attachment {
     overtaken: Option<Instant>,
     /// Relays at two sites have been silent together, which most likely means that the caller's own network stalled.
     has_stalled: bool,
-    /// Since when the RTT to the edge has been above its least.
-    jitter_since: Option<Instant>,
     /// Until this time a silent relay is assumed to be slow, rather than dead.
     tolerant_until: Instant,
     /// Until this time the home site is known to have no place for the call.
@@ -133,7 +131,6 @@ impl Attachment {
             reported: Instant::default(),
             overtaken: None,
             has_stalled: false,
-            jitter_since: None,
             tolerant_until: Instant::default(),
             stays_away_until: Instant::default(),
             sent_home_until: Instant::default(),
