@@ -16,9 +16,9 @@ impl Agent {
         Some(slot as u32)
     }
 
-    /// The slot of the flow whose party has validated `address`.
+    /// The slot of the flow whose party has validated `address`, and its leg.
     #[inline]
-    pub fn flow_at(&self, address: SocketAddr) -> Option<usize> {
+    pub fn flow_at(&self, address: SocketAddr) -> Option<(usize, Leg)> {
         self.sessions.flow_at(address)
     }
 

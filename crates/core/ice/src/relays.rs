@@ -3,7 +3,22 @@
 use wire::{Address, Instant, RelayId, SiteId, Span};
 
 use crate::session::Shared;
-use crate::{Agent, Message, Watched, custody};
+use crate::{Agent, BATCH, Message, Watched, custody};
+
+/// The work that is left of a verdict on another relay.
+#[derive(Default)]
+pub(crate) struct Aftermath {
+    /// How many sessions it has made due. They all run in the next turn, since a party loses what it sends until its bid.
+    pub bids: usize,
+    /// The slots of this relay's own parties that have yet to get new successors.
+    outdated: Vec<usize>,
+}
+
+impl Aftermath {
+    pub fn deadline(&self) -> Instant {
+        if self.outdated.is_empty() { Instant::NEVER } else { Instant(0) }
+    }
+}
 
 impl Agent {
     /// Takes a message from another relay's agent.
@@ -102,8 +117,25 @@ impl Agent {
     }
 
     pub(crate) fn handle_verdict(&mut self, now: Instant, target: Watched) {
+        let mut edges = 0..BATCH;
+        self.aftermath = Aftermath::default();
         for slot in self.sessions.slots() {
-            self.with(Some(slot), |session, shared| session.on_verdict(now, shared, target));
+            let Some(session) = self.sessions.get(slot) else { continue };
+            if session.election.is_edge() && edges.next().is_none() {
+                self.aftermath.outdated.push(slot);
+            } else {
+                self.with(Some(slot), |session, shared| session.on_verdict(now, shared, target));
+            }
+            self.aftermath.bids += usize::from(self.sessions[slot].alarm <= now);
+        }
+    }
+
+    /// Gives this relay's own parties new successors, once the bids have left.
+    pub(crate) fn replace_successors(&mut self, now: Instant) {
+        while let Some(slot) = self.aftermath.outdated.pop_if(|_| self.aftermath.bids == 0) {
+            let edge =
+                Some(slot).filter(|&slot| self.sessions.get(slot).is_some_and(|it| it.election.is_edge()));
+            self.with(edge, |session, shared| session.choose_successors(now, shared, None));
         }
     }
 

@@ -14,8 +14,8 @@ use crate::session::Session;
 #[derive(Default)]
 pub struct Table {
     slots: Vec<Option<Box<Session>>>,
-    /// A copy of each session's `flow`, which can be read before the session has been prefetched.
-    flows: Vec<u32>,
+    /// A copy of each session's `flow` and leg, which can be read before the session has been prefetched.
+    flows: Vec<Option<(u32, Leg)>>,
     /// The reverse, for prefetching only. An entry may be out of date.
     by_flow: Vec<u32>,
     free: Vec<usize>,
@@ -47,8 +47,8 @@ impl Table {
     }
 
     #[inline]
-    pub fn flow_at(&self, address: SocketAddr) -> Option<usize> {
-        self.flows.get(self.at(address)?).map(|&flow| flow as usize)
+    pub fn flow_at(&self, address: SocketAddr) -> Option<(usize, Leg)> {
+        self.flows.get(self.at(address)?)?.map(|(flow, leg)| (flow as usize, leg))
     }
 
     #[inline]
@@ -59,8 +59,8 @@ impl Table {
     pub fn link_flow(&mut self, slot: usize, flow: u32) {
         self.by_flow.resize(self.by_flow.len().max(flow as usize + 1), u32::MAX);
         self.by_flow[flow as usize] = slot as u32;
-        self.flows.resize(self.slots.len(), 0);
-        (self.flows[slot], self[slot].flow) = (flow, flow);
+        self.flows.resize(self.slots.len(), None);
+        (self.flows[slot], self[slot].flow) = (Some((flow, self[slot].leg())), flow);
     }
 
     /// The sessions that send this `ssrc`. An app may use one for all its calls.

@@ -5,6 +5,7 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
+use forward::parts::Parts;
 use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::{Pipeline, Way};
 use wire::{Header, Instant};
@@ -15,6 +16,7 @@ use crate::{ISOLATED_AFTER, Relay};
 const BATCH: usize = 64;
 
 const READING: Pipeline = Pipeline { way: Way::In, depth: Endpoint::PREFETCH_DEPTH, stride: 1 };
+const PASSING: Pipeline = Pipeline { way: Way::Out, ..READING };
 const SWITCHING: Pipeline = Pipeline { way: Way::Out, depth: Endpoint::PREFETCH_DEPTH, stride: 3 };
 
 /// The payloads that have been read, and not yet switched.
@@ -50,28 +52,31 @@ impl Relay {
     ) {
         let mut datagrams = datagrams.peekable();
         while datagrams.peek().is_some() {
-            let (mut batch, mut senders) = (ArrayVec::<_, BATCH>::new(), ArrayVec::<_, BATCH>::new());
-            batch.extend(datagrams.by_ref().take(BATCH));
+            let mut batch: ArrayVec<_, BATCH> = datagrams.by_ref().take(BATCH).collect();
+            let [mut senders, mut receivers] = [const { ArrayVec::<_, BATCH>::new_const() }; 2];
             if !self.parts.flows.is_empty() {
-                senders.extend(first_of_runs(batch.iter().map(|(_, from, it)| self.sender_of(*from, it))));
+                let parties: ArrayVec<_, BATCH> =
+                    batch.iter().map(|(_, from, it)| self.parties_of(*from, it)).collect();
+                senders.extend(first_of_runs(parties.iter().map(|it| it[0])));
+                receivers.extend(first_of_runs(parties.iter().map(|it| it[1])));
             }
             for (index, (arrived, from, datagram)) in batch.iter_mut().enumerate() {
                 READING.step(&senders, index, |pass, slot| self.parts.prefetch(pass, slot));
+                PASSING.step(&receivers, index, |pass, slot| self.parts.prefetch(pass, slot));
                 self.read(now, *arrived, *from, datagram);
             }
             self.switch_all(now);
         }
     }
 
-    /// The slot of the party that a datagram claims to be from, unless it will be dropped unread.
-    fn sender_of(&self, from: SocketAddr, datagram: &[u8]) -> Option<usize> {
-        let slot = self
-            .parts
-            .webrtc
-            .agent
-            .flow_at(from)
-            .or_else(|| self.parts.neighbours.endpoint.slot_of(datagram));
-        slot.filter(|&slot| !self.parts.load.cpu_overload.suspension.has_caller(slot))
+    /// The slot of the party that a datagram claims to be from, unless it will be dropped unread. A WebRTC party's
+    /// packet is switched as it is read, so there is also the slot of the other party, if that is here.
+    fn parties_of(&self, from: SocketAddr, datagram: &[u8]) -> [Option<usize>; 2] {
+        let Parts { webrtc, neighbours, flows, load, .. } = &self.parts;
+        let (slot, leg) = webrtc.agent.flow_at(from).unzip();
+        let sender = slot.or_else(|| neighbours.endpoint.slot_of(datagram));
+        let sender = sender.filter(|&slot| !load.cpu_overload.suspension.has_caller(slot));
+        [sender, sender.and(leg).and_then(|leg| flows.slot_of(&leg.other()))]
     }
 
     /// The slot of the local party that a payload is for.

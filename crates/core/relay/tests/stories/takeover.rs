@@ -188,3 +188,23 @@ fn callers_come_home_only_as_far_as_their_relay_has_room() {
     work(&mut world, &[home], 0.01, Span::from_secs(6));
     assert_eq!(world.status(home).callers, 40);
 }
+
+/// A party loses what it sends until its bid comes, and a busy lane's turns are long.
+#[test]
+fn a_standby_bids_for_all_of_a_dead_edges_webrtc_parties_in_one_turn() {
+    let (mut world, [edge, standby]) = (World::new(directory(&[2, 1], 100.0)), [relay(0, 0), relay(0, 1)]);
+    for _ in 0..100 {
+        let _ = world.mint_ice(VideoRate::NONE, [0, 0]).map(|it| world.browse(&it));
+    }
+    world.run(Span::from_secs(3));
+    let parties = world.status(edge).callers as usize;
+    let (mut now, lane) = (world.now, world.relay(standby));
+    let mut nudges = (0..200).map(|_| {
+        let mut out = wire::Outbox::default();
+        now += ms(1);
+        lane.advance(now, &mut out);
+        out.iter().filter(|(_, datagram)| *datagram == [15; 4]).count()
+    });
+    assert!(parties > 80, "{parties}");
+    assert_eq!(nudges.find(|&count| count > 0), Some(parties));
+}
