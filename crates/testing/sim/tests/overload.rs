@@ -87,3 +87,23 @@ fn a_hiccup_at_one_of_two_full_relays_starts_no_collapse() {
     let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
     assert_clean_from(&check::judge(&run, &recordings), 12.2);
 }
+
+/// Two such relays, each the only one of its site, are full of calls between them when the first meets the `fault`.
+fn run_two(fault: &str) -> Report {
+    let text = format!(
+        "duration_s = 11\nfault = [{{ at_s = 7, target = 'london/0', {fault} }}]\n\
+         [world]\nsites = ['london', 'paris']\nrelays_per_site = 1\nlanes = 1\n\
+         relay_mbps = 25000\nlink_mbps = 25000\nhost_scale = 0.1\n\
+         [[calls]]\nname = 'main'\ncount = 200\nfrom = 'london'\nto = 'paris'\nramp_s = 6"
+    );
+    let scenario = Scenario::parse(&text, "overload.toml".as_ref(), Atlas::built_in()).unwrap();
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    check::judge(&run, &recordings)
+}
+
+#[test]
+fn callers_that_a_starved_relay_suspends_are_heard_at_its_neighbour_within_a_second() {
+    let report = run_two("kind = 'starve', core_share = 0.25, for_s = 3");
+    let gap = report.get("audio_gap_ms.max").unwrap().as_f64().unwrap();
+    assert!(report.all.calls.refused > 0 && gap < 1_000.0, "{report}");
+}

@@ -183,9 +183,9 @@ impl Attachment {
             {
                 true
             }
-            // The edge has no time for this guest, and a nearer relay had time for it before.
+            // The edge has no time for this caller, which has nothing to lose. A guest only goes back towards home.
             (_, Fitness::Fit)
-                if candidate.distance < edge.distance
+                if (edge.distance == 0 || candidate.distance < edge.distance)
                     && self.quality(active).is_some_and(|it| it.is_suspended) =>
             {
                 self.quality(next).is_some_and(|it| !it.is_overloaded)

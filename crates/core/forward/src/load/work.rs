@@ -32,6 +32,11 @@ impl Work {
         self.callers
     }
 
+    /// Whether there are callers, and none has video.
+    pub fn is_only_audio(self) -> bool {
+        self.callers > 0 && self.packets == self.callers * 2 * VideoRate::NONE.packets()
+    }
+
     pub fn packets(self) -> f64 {
         self.packets as f64
     }

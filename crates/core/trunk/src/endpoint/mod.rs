@@ -199,6 +199,15 @@ impl Endpoint {
         self.shared.stall.note_overload(until);
     }
 
+    /// Tells at once each caller with media that has yet to hear of that. Its own datagrams may be deep in the backlog.
+    pub fn announce_overload(&mut self, now: Instant) {
+        for slot in self.trunks.slots() {
+            if self.session_in(slot as usize).is_some_and(|session| session.announce_overload(now)) {
+                self.schedule(now, slot);
+            }
+        }
+    }
+
     /// Notes how long the owner's input has waited in this turn.
     pub fn note_wait(&mut self, wait: wire::Span) {
         self.shared.stall.wait = wait;

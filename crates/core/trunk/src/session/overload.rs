@@ -5,7 +5,7 @@
 //! | either end is overloaded | sends no parity and few retransmissions, and waits longer before it probes or goes silent |
 //! | the peer is | also takes no samples of loss, so neither the trunk nor its link is blamed |
 //! | an edge is overloaded | it and its caller put three packets of audio in each datagram |
-//! | an edge has suspended its caller | the caller sends no media, and probes as a muted one does |
+//! | an edge has suspended its caller | the caller sends no media, and probes seldom |
 
 use wire::{Instant, Purpose, Span, TrafficClass};
 
@@ -22,6 +22,10 @@ const BUNDLE_AFTER: Span = Span::from_millis(50);
 
 /// It leaves after this long if no such packet comes. Acknowledgements wait as long, so that they travel with it.
 pub(super) const LONGEST_BUNDLE: Span = Span::from_millis(70);
+
+/// The time between a suspended caller's probes, and its patience with them. At the usual rate they would cost its edge
+/// 40% of what its bundled audio did.
+pub(super) const WHILE_SUSPENDED: Span = Span::from_millis(450);
 
 impl Session {
     /// Whether this is a caller whose edge is overloaded.
@@ -86,6 +90,15 @@ impl Session {
         self.receipts.owe_at_once(now, Purpose::Probe);
     }
 
+    /// Has an overloaded edge say so at once, unless its caller knows or is idle. Returns whether it will.
+    pub fn announce_overload(&mut self, now: Instant) -> bool {
+        let is_due = self.side == Side::Edge && self.told_overload.is_none() && self.worked.is_some();
+        if is_due {
+            self.receipts.owe_at_once(now, Purpose::Probe);
+        }
+        is_due
+    }
+
     /// What the acknowledgement that is being written must say.
     pub(super) fn tell_pressure(&mut self, now: Instant, stall: Stall) -> Pressure {
         self.told_overload = stall.is_overloaded(now).then(|| self.told_overload.unwrap_or(now));
@@ -111,6 +124,7 @@ impl Session {
 
     pub(super) fn least_patience(&self) -> Span {
         match self.is_peer_overloaded() {
+            true if self.is_suspended() => WHILE_SUSPENDED,
             // The longer wait of its acknowledgements is a part of it.
             true if self.side == Side::Caller => PATIENCE + self.side.ack_delay() - LONGEST_BUNDLE,
             true => PATIENCE,

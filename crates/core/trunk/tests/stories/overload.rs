@@ -169,6 +169,44 @@ fn a_suspended_caller_sends_no_media_until_its_edge_has_time_again() {
     }
 }
 
+#[test]
+fn a_suspended_caller_probes_seldom_and_still_finds_that_its_edge_has_died() {
+    for seed in seeds() {
+        let mut rig = caller(seed);
+        let Some(Peer::Access(id)) = rig.ends[FAR].peer else { panic!("the far end is an edge") };
+        let Some(Peer::Access(own)) = rig.ends[NEAR].peer else { panic!("the near end is a caller") };
+        let (near, now) = rig.at(NEAR);
+        near.set_idle_probe(now, own, ms(180));
+        let (edge, now) = rig.at(FAR);
+        edge.note_overload(now + ms(9_000));
+        edge.suspend(id.slot(), now + ms(9_000));
+        rig.run(ms(100));
+        rig.stop_calls();
+        rig.run(ms(400));
+        let before = rig.at(NEAR).0.counters().sent;
+        rig.run(ms(4_000));
+        assert!((8..=9).contains(&(rig.at(NEAR).0.counters().sent - before)));
+        rig.pause(FAR, ms(5_000));
+        let took = rig.run_until(|rig| rig.health(NEAR) == Health::Silent);
+        assert!(took < ms(1_100), "{took:?}");
+    }
+}
+
+#[test]
+fn an_edge_tells_a_caller_of_its_overload_without_having_read_anything_from_it() {
+    for seed in seeds() {
+        let mut rig = caller(seed);
+        rig.stop_calls();
+        rig.run(ms(100));
+        rig.ends[NEAR].wire.conditions.loss = 1.0;
+        let (edge, now) = rig.at(FAR);
+        edge.note_overload(now + ms(300));
+        edge.announce_overload(now);
+        rig.run(ms(25));
+        assert!(rig.quality(NEAR).is_overloaded);
+    }
+}
+
 /// Whatever the loss, and although its edge does not say why.
 #[test]
 fn a_callers_repair_and_probes_are_bounded_by_its_own_rate() {

@@ -33,13 +33,17 @@ pub struct Sample {
     pub is_growing: bool,
     /// Its recent growth as a share of the time, which is the share of its input that the lane has no time for.
     pub growth: f64,
+    /// The same since the last sample alone.
+    pub latest_growth: f64,
 }
 
 #[derive(Default)]
 pub struct Backlog {
     /// The longest wait of any input in this turn of the event loop.
     turn: Option<Span>,
-    /// The least of those over the turns since the last sample.
+    /// When this turn read its first datagram.
+    began: Option<Instant>,
+    /// The least of those waits over the turns since the last sample.
     least: Option<Span>,
     /// Input has been left unread since the last sample.
     has_unread: bool,
@@ -51,6 +55,12 @@ pub struct Backlog {
 }
 
 impl Backlog {
+    /// Notes that a datagram is read, which `arrived` then.
+    pub fn note_read(&mut self, now: Instant, arrived: Instant) {
+        self.began.get_or_insert(now);
+        self.note_wait(now - arrived);
+    }
+
     pub fn note_wait(&mut self, wait: Span) {
         self.turn = self.turn.max(Some(wait));
     }
@@ -66,15 +76,16 @@ impl Backlog {
     }
 
     /// Whether this turn and the last have both left input unread. Callers begin to probe at about this backlog, which
-    /// would add to it.
-    pub fn is_standing(&self) -> bool {
-        self.unfinished & 0b11 == 0b11 && self.turn >= Some(STANDING)
+    /// would add to it. A starved lane's turn is as long as two, and it can't wait for another.
+    pub fn is_standing(&self, now: Instant) -> bool {
+        let turns = if self.began.is_some_and(|began| now >= began + STANDING) { 0b1 } else { 0b11 };
+        self.unfinished & turns == turns && self.turn >= Some(STANDING)
     }
 
     /// Ends a turn, and takes a sample if one is due.
     pub fn end_turn(&mut self, now: Instant) -> Option<Sample> {
         self.least = self.least.into_iter().chain(self.turn.take()).min();
-        self.unfinished <<= 1;
+        (self.unfinished, self.began) = (self.unfinished << 1, None);
         let (at, last) = self.last;
         if now < at + LOOK {
             return None;
@@ -94,6 +105,7 @@ impl Backlog {
             elapsed,
             is_growing: is_at_limit || backlog > before && before > last.before,
             growth: last.growth + (growth - last.growth) * GROWTH_WEIGHT,
+            latest_growth: growth,
         };
         self.last = (now, sample);
         Some(sample)

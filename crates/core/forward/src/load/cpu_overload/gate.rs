@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use wire::{Instant, Span};
+use wire::{Instant, Purpose, Span};
 
 use super::CpuOverload;
 use super::backlog::TOO_OLD;
@@ -18,7 +18,7 @@ const TOLD_FOR: Span = Span::from_millis(80);
 impl Parts {
     /// Measures a datagram's wait, and says whether this lane has no time to read it.
     pub fn turns_away(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
-        self.load.cpu_overload.backlog.note_wait(now - arrived);
+        self.load.cpu_overload.backlog.note_read(now, arrived);
         let is_dropped = self.load.cpu_overload.is_overloaded(now)
             && (now - arrived >= TOO_OLD
                 || self.load.cpu_overload.is_on() && self.is_shed(now, from, datagram));
@@ -31,17 +31,17 @@ impl Parts {
     fn is_shed(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
         let CpuOverload { video, suspension, .. } = &mut self.load.cpu_overload;
         let (agent, endpoint) = (&self.webrtc.agent, &mut self.neighbours.endpoint);
-        if let Some(leg) = agent.leg_at(from) {
-            let flow = self.flows.get(&leg).filter(|flow| suspension.has_caller(flow.id.slot()));
+        if let Some((slot, leg)) = agent.flow_at(from) {
             return video.drops(leg.call) && agent.is_video(from, datagram)
-                || flow.is_some_and(|flow| {
-                    is_rtp(datagram) && !suspension.take_keepalive(now, flow.id.slot(), WEBRTC_KEEPALIVE)
-                });
+                || suspension.has_caller(slot)
+                    && is_rtp(datagram)
+                    && !suspension.take_keepalive(now, slot, WEBRTC_KEEPALIVE);
         }
         let Some(slot) = endpoint.slot_of(datagram).filter(|&slot| suspension.has_caller(slot)) else {
             return false;
         };
-        let is_dropped = trunk::may_hold_media(datagram) && !suspension.take_keepalive(now, slot, KEEPALIVE);
+        let is_routine = trunk::may_hold_media(datagram) || Purpose::of(datagram) == Purpose::Probe;
+        let is_dropped = is_routine && !suspension.take_keepalive(now, slot, KEEPALIVE);
         if !is_dropped {
             endpoint.suspend(slot, now + TOLD_FOR);
         }

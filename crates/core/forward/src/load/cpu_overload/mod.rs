@@ -31,6 +31,13 @@ use crate::switch::Packet;
 /// a sender hears it with every report of what was dropped.
 const SAID_FOR: Span = Span::from_millis(300);
 
+/// From this backlog on, callers are told of the overload without waiting for their turns. They would otherwise probe and
+/// resend, which doubles the input, and then flee.
+const ANNOUNCED_FROM: Span = Span::from_millis(20);
+
+/// From this backlog on, guests wait to be taken over. Their gap is audible by then, and the lane's own calls' is not yet.
+const GUESTS_WAIT_FROM: Span = Span::from_millis(110);
+
 /// A lane that is less busy than this takes as many callers again without a backlog.
 const BUSY_FOR_A_RUSH: f64 = 0.3;
 
@@ -54,9 +61,13 @@ pub struct CpuOverload {
     was_overloaded: bool,
     /// A sibling has failed or has only just returned, so its callers may be here.
     pub is_standing_in: bool,
+    /// It has callers, and none with video. So shedding video would gain little.
+    pub has_only_audio: bool,
     overflows: u64,
     overflowed_until: Instant,
     overloaded_until: Instant,
+    /// All callers have been told of the present overload.
+    is_announced: bool,
     held_down_until: Instant,
     video: VideoShedding,
     video_trial_ends: Instant,
@@ -108,6 +119,15 @@ impl CpuOverload {
         now < self.overloaded_until
     }
 
+    /// Whether a caller from another site must wait to be taken over.
+    pub fn keeps_guests_waiting(&self, now: Instant) -> bool {
+        self.is_behind(now, GUESTS_WAIT_FROM)
+    }
+
+    fn is_behind(&self, now: Instant, by: Span) -> bool {
+        self.is_overloaded(now) && self.backlog.latest_wait() >= by
+    }
+
     /// Takes a reading of how busy the lane is, and returns whether it has been overloaded since the last.
     pub fn note_busy(&mut self, share: f64) -> bool {
         self.busy = share;
@@ -145,8 +165,12 @@ impl CpuOverload {
     /// Ends a turn, and samples the backlog if that is due. Returns it if other calls' video is now limited.
     /// `dropped` counts all packets that the switch has [dropped](Self::drops).
     pub fn review(&mut self, now: Instant, dropped: u64, endpoint: &mut Endpoint) -> Option<Span> {
-        if self.backlog.is_standing() || self.suspension.percent > 0.0 {
+        if self.backlog.is_standing(now) || self.suspension.percent > 0.0 {
             self.declare(now, endpoint);
+        }
+        self.is_announced &= self.is_overloaded(now);
+        if self.is_behind(now, ANNOUNCED_FROM) && !std::mem::replace(&mut self.is_announced, true) {
+            endpoint.announce_overload(now);
         }
         // An acknowledgement that the socket has dropped is as late as can be.
         endpoint.note_wait(if now < self.overflowed_until { TOO_OLD } else { self.backlog.latest_wait() });
@@ -172,8 +196,8 @@ impl CpuOverload {
         if !is_video_gone {
             self.video_trial_ends = now + VIDEO_TRIAL;
         }
-        let is_audios_turn =
-            is_video_gone && (suspends || !is_dropping_video || now >= self.video_trial_ends);
+        let is_audios_turn = self.has_only_audio && !self.spares_own_calls()
+            || is_video_gone && (suspends || !is_dropping_video || now >= self.video_trial_ends);
         if is_audios_turn && (self.rush.since.is_none() || self.suspension.is_by_age()) {
             self.suspension.review(now, sample, self.busy);
         } else {
@@ -182,8 +206,8 @@ impl CpuOverload {
             let rush = self.rush.since.filter(|_| is_pressed || self.spares_own_calls());
             self.suspension.review_rush(now, sample, rush);
         }
-        if is_video_gone && self.suspension.percent > 0.0 {
-            return;
+        if is_video_gone && self.suspension.percent > 0.0 || self.suspension.is_by_age() {
+            return self.video.drop_all();
         }
         let most = if self.spares_own_calls() { SPARED_UNTIL } else { f64::MAX };
         self.video.review(sample);

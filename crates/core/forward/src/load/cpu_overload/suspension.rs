@@ -36,7 +36,7 @@ const HALF_IDLE: f64 = 0.5;
 /// How often the calls are put in order, while any are suspended.
 const RANK_EVERY: Span = Span::from_millis(100);
 
-/// One datagram of a suspended caller's media is read this often. Its acknowledgement tells the caller to stop, and
+/// One datagram of a suspended caller's media and probes is read this often. Its acknowledgement tells the caller to stop, and
 /// keeps one that can't from failing over: this is less than a trunk's patience with an overloaded peer.
 pub const KEEPALIVE: Span = Span::from_millis(150);
 
@@ -67,13 +67,15 @@ impl Suspension {
         if self.rush.take().is_some() {
             self.next_ranking = now;
         }
-        let is_short = sample.growth > -DRAIN && (sample.is_growing || self.percent > 0.0);
+        // The average still shows the growth that the last step has ended.
+        let growth = if self.percent > 0.0 { sample.growth.min(sample.latest_growth) } else { sample.growth };
+        let is_short = growth > -DRAIN && (sample.is_growing || self.percent > 0.0);
         let settling = if sample.backlog >= PRESSING { SETTLING / 2 } else { SETTLING };
         let is_settled = now >= self.stepped + settling || !self.has_risen;
         let is_news = std::mem::replace(&mut self.busy, busy) != busy || now >= self.stepped + BUSY_EVERY * 2;
         let kept = 1.0 - self.percent / 100.0;
         let kept = if sample.backlog >= FROM && is_short && is_settled {
-            kept * (1.0 - sample.growth - DRAIN)
+            kept * (1.0 - growth - DRAIN)
         } else if sample.backlog == Span::ZERO && is_news {
             Some(kept * (REFILL_TO - WAKING) / (busy - WAKING).max(0.01))
                 .filter(|&it| it < NEARLY_ALL && busy >= HALF_IDLE)
@@ -126,7 +128,7 @@ impl Suspension {
         callers.iter().enumerate().filter(move |(_, (rank, _))| has_returned(*rank)).map(|(slot, _)| slot)
     }
 
-    /// Whether to read a datagram with media from the suspended caller in `slot` all the same.
+    /// Whether to read media or a probe from the suspended caller in `slot` all the same.
     pub fn take_keepalive(&mut self, now: Instant, slot: usize, every: Span) -> bool {
         let (_, read) = &mut self.callers[slot];
         let is_due = now >= *read + every;

@@ -68,6 +68,37 @@ fn a_standing_backlog_or_an_overflow_is_an_overload_and_one_stall_is_not() {
 }
 
 #[test]
+fn a_lane_that_loses_its_core_again_while_it_catches_up_is_overloaded_after_one_turn() {
+    let is_overloaded = |turn_ms| {
+        let mut lane = Lane::new();
+        lane.overload.backlog.note_read(lane.now, lane.now - Span::from_millis(15));
+        lane.overload.backlog.note_unread();
+        lane.now += Span::from_millis(turn_ms);
+        lane.overload.review(lane.now, 0, &mut lane.endpoint);
+        lane.is_overloaded()
+    };
+    assert_eq!([7, 15].map(is_overloaded), [false, true]);
+}
+
+#[test]
+fn a_lane_without_video_does_not_wait_for_video_to_be_shed() {
+    let suspends = |has_only_audio| {
+        let mut lane = Lane::new();
+        lane.overload.has_only_audio = has_only_audio;
+        lane.turns((0..=130).step_by(10)).overload.suspension.percent > 0.0
+    };
+    assert_eq!([false, true].map(suspends), [false, true]);
+}
+
+#[test]
+fn a_backlog_that_has_stopped_growing_costs_few_more_calls() {
+    let mut lane = Lane::at_twice_its_work();
+    let first = lane.overload.suspension.percent;
+    let second = lane.turns((160..=250).step_by(10)).turns([250; 3]).overload.suspension.percent;
+    assert!(first < second && second < first + 3.0, "{first} {second}");
+}
+
+#[test]
 fn a_backlog_that_shrinks_sheds_nothing_however_long_it_is() {
     let mut lane = Lane::new();
     for wait in [3_000].into_iter().chain((0..250).rev().step_by(5)) {

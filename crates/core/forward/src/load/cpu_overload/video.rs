@@ -45,6 +45,10 @@ impl VideoShedding {
         self.level = (self.level + change - released).clamp(0.0, ALL_DROPPED);
     }
 
+    pub fn drop_all(&mut self) {
+        self.level = ALL_DROPPED;
+    }
+
     pub fn is_all_dropped(&self) -> bool {
         self.level >= ALL_DROPPED
     }
