@@ -54,8 +54,6 @@ pub(super) struct ClientSession {
     is_sent_away: bool,
     /// Its status is among the lane's chores.
     is_status_queued: bool,
-    /// The latest `Attach` of a guest that is kept waiting.
-    pub waiting_attach: Option<Box<Up>>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -153,7 +151,6 @@ impl ClientSession {
             told_detached: Instant(0),
             is_sent_away: false,
             is_status_queued: false,
-            waiting_attach: None,
         }
     }
 
@@ -244,17 +241,10 @@ impl ClientSession {
                     cx.out.counters.policed += 1;
                     cx.out.counters.over_limit += 1;
                 }
-                Ok(attach) if self.must_wait(cx, &attach) => {
-                    if self.waiting_attach.replace(Box::new(attach)).is_none() {
-                        cx.edge_state.waiting_guests.push_back((cx.now, self.id));
-                    }
-                }
                 Ok(message) => return self.on_message(cx, message),
                 Err(_) => cx.out.counters.malformed += 1,
             },
-            Punt::Detached
-                if cx.now >= self.told_detached + DETACHED_EVERY && self.waiting_attach.is_none() =>
-            {
+            Punt::Detached if cx.now >= self.told_detached + DETACHED_EVERY => {
                 self.told_detached = cx.now;
                 cx.out.tell_caller(self.id, Down::Detached);
             }
@@ -273,7 +263,6 @@ impl ClientSession {
             Up::Attach { ticket: Some(ref ticket), hung_up: false, .. }
                 if self.call_leg.is_none() && self.is_turned_away(cx, ticket) =>
             {
-                cx.out.counters.guests_turned_away += 1;
                 return Stay::No;
             }
             Up::Attach {
@@ -322,7 +311,7 @@ impl ClientSession {
     fn advance_to(&mut self, epoch: Epoch) -> bool {
         let is_current = !self.epoch.is_some_and(|latest| epoch.is_before(latest));
         if is_current {
-            (self.epoch, self.waiting_attach) = (Some(epoch), None);
+            self.epoch = Some(epoch);
         }
         is_current
     }

@@ -1,6 +1,6 @@
 //! The state that all legs at one edge share, and the context that a leg is given when it runs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use routing::LocalReservations;
 use rustc_hash::FxHashMap;
@@ -61,8 +61,6 @@ pub(super) struct EdgeState {
     /// When it last came to have no way to other sites.
     pub isolated_since: Instant,
     pub window: RequestWindow,
-    /// The guests that wait to be taken over, each with when it came.
-    pub waiting_guests: VecDeque<(Instant, AccessId)>,
     /// The rate limit on start-up copies: when the next leg may have them, if no burst were allowed.
     pub next_startup_copies: Instant,
 }
@@ -96,7 +94,6 @@ impl EdgeState {
             isolation: Isolation::None,
             isolated_since: now,
             window: RequestWindow::default(),
-            waiting_guests: VecDeque::new(),
             next_startup_copies: now,
         }
     }

@@ -303,12 +303,11 @@ impl Edge {
         if self.edge_state.window.is_ready() {
             return Instant(0);
         }
-        self.alarms.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at).min(self.guests_deadline())
+        self.alarms.peek().map_or(Instant::NEVER, |Reverse((at, _))| *at)
     }
 
     /// Runs a batch of the legs whose timers have expired, or whose requests may now be sent.
     pub fn advance(&mut self, now: Instant, parts: &mut Parts) {
-        self.take_waiting_guests(now, parts);
         for _ in 0..BATCH {
             let Some(id) = self.edge_state.window.poll_turn() else { break };
             self.with_call_leg(now, parts, id, CallLeg::take_turn);

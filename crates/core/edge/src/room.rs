@@ -3,42 +3,11 @@
 //! A caller that fails over from a sibling is always taken, since time was kept for it. Any other could cost the edge its
 //! own calls. So a caller asks before it moves by choice, and a *guest*, whose home is another site, is turned away.
 
-use wire::access::{Down, Ticket, Up};
-use wire::{Instant, Span, VideoRate};
+use wire::VideoRate;
+use wire::access::{Down, Ticket};
 
-use super::client::Stay;
-use super::{ClientSession, Context, Edge};
+use super::{ClientSession, Context};
 use forward::load::{Motive, Work};
-use forward::parts::Parts;
-use record::Ending;
-
-/// The waiting guests that are taken over in one turn. That takes about as long as the turn's reading.
-const GUESTS_PER_TURN: usize = 64;
-
-/// A guest waits no longer than this for the backlog to shrink, since it must be heard within a second.
-const LONGEST_WAIT: Span = Span::from_millis(300);
-
-impl Edge {
-    pub(super) fn guests_deadline(&self) -> Instant {
-        self.edge_state.waiting_guests.front().map_or(Instant::NEVER, |&(came, _)| came + LONGEST_WAIT)
-    }
-
-    /// Takes over some of the guests that [had to wait](ClientSession::must_wait), unless they have gone elsewhere.
-    pub(super) fn take_waiting_guests(&mut self, now: Instant, parts: &mut Parts) {
-        let wait = if parts.load.cpu_overload.keeps_guests_waiting(now) { LONGEST_WAIT } else { Span::ZERO };
-        for _ in 0..GUESTS_PER_TURN {
-            let Some((_, id)) = self.edge_state.waiting_guests.pop_front_if(|it| now >= it.0 + wait) else {
-                return;
-            };
-            let attach = |client: &mut ClientSession, cx: &mut Context| {
-                client.waiting_attach.take().map(|attach| client.on_message(cx, *attach))
-            };
-            if self.with(now, parts, id, attach) == Some(Some(Stay::No)) {
-                self.on_closed(now, parts, id, Ending::Left);
-            }
-        }
-    }
-}
 
 impl ClientSession {
     /// Answers a caller that would like to move here with this `video`. Silence means yes.
@@ -53,17 +22,10 @@ impl ClientSession {
     pub(super) fn is_turned_away(&self, cx: &mut Context, ticket: &Ticket) -> bool {
         let is_guest = self.has_token() && self.pass.is_away(cx);
         let admission = is_guest.then(|| cx.edge_state.seal.open(ticket, self.pass.leg)).flatten();
-        admission.is_some_and(|it| !self.claim_room(cx, it.route_state.video, Motive::Flight))
-    }
-
-    /// Whether `message` is from a guest for which there is room, but no time now. A whole site's takeovers at once would
-    /// delay this edge's own calls audibly.
-    pub(super) fn must_wait(&self, cx: &mut Context, message: &Up) -> bool {
-        let Up::Attach { ticket: Some(ticket), hung_up: false, .. } = message else { return false };
-        (self.waiting_attach.is_some() || cx.load.cpu_overload.keeps_guests_waiting(cx.now))
-            && self.call_leg.is_none()
-            && self.pass.is_away(cx)
-            && !self.is_turned_away(cx, ticket)
+        let is_turned_away =
+            admission.is_some_and(|it| !self.claim_room(cx, it.route_state.video, Motive::Flight));
+        cx.out.counters.guests_turned_away += u64::from(is_turned_away);
+        is_turned_away
     }
 
     /// Whether to leave a guest's hello unanswered, since it would only be turned away.
