@@ -35,9 +35,6 @@ const SAID_FOR: Span = Span::from_millis(300);
 /// resend, which doubles the input, and then flee.
 const ANNOUNCED_FROM: Span = Span::from_millis(20);
 
-/// From this backlog on, guests wait to be taken over. Their gap is audible by then, and the lane's own calls' is not yet.
-const GUESTS_WAIT_FROM: Span = Span::from_millis(110);
-
 /// A lane that is less busy than this takes as many callers again without a backlog.
 const BUSY_FOR_A_RUSH: f64 = 0.3;
 
@@ -119,13 +116,9 @@ impl CpuOverload {
         now < self.overloaded_until
     }
 
-    /// Whether a caller from another site must wait to be taken over.
-    pub fn keeps_guests_waiting(&self, now: Instant) -> bool {
-        self.is_behind(now, GUESTS_WAIT_FROM)
-    }
-
-    fn is_behind(&self, now: Instant, by: Span) -> bool {
-        self.is_overloaded(now) && self.backlog.latest_wait() >= by
+    /// How long its input waits, if it is overloaded.
+    pub fn wait_if_overloaded(&self, now: Instant) -> Option<Span> {
+        self.is_overloaded(now).then(|| self.backlog.latest_wait().min(TOO_OLD))
     }
 
     /// Takes a reading of how busy the lane is, and returns whether it has been overloaded since the last.
@@ -169,7 +162,9 @@ impl CpuOverload {
             self.declare(now, endpoint);
         }
         self.is_announced &= self.is_overloaded(now);
-        if self.is_behind(now, ANNOUNCED_FROM) && !std::mem::replace(&mut self.is_announced, true) {
+        if self.wait_if_overloaded(now) >= Some(ANNOUNCED_FROM)
+            && !std::mem::replace(&mut self.is_announced, true)
+        {
             endpoint.announce_overload(now);
         }
         // An acknowledgement that the socket has dropped is as late as can be.

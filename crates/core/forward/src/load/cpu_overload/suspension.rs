@@ -8,7 +8,7 @@
 use rustc_hash::FxHashMap;
 use wire::{CallId, Instant, Span};
 
-use super::backlog::Sample;
+use super::backlog::{Sample, TOO_OLD};
 use crate::load::{BUSY_EVERY, WAKING};
 
 /// The backlog at which calls begin to be suspended.
@@ -22,6 +22,9 @@ const SETTLING: Span = Span::from_millis(450);
 
 /// From this backlog on, half of that must do: the calls that are kept would soon be late too.
 pub const PRESSING: Span = Span::from_millis(220);
+
+/// The share of its input for which a lane is taken to have no time, if a step has left its backlog at the limit.
+const GROWTH_IF_SWAMPED: f64 = 0.65;
 
 /// Some calls always stay, since the load may not be the calls'.
 const LEAST_KEPT: f64 = 0.1;
@@ -69,6 +72,9 @@ impl Suspension {
         }
         // The average still shows the growth that the last step has ended.
         let growth = if self.percent > 0.0 { sample.growth.min(sample.latest_growth) } else { sample.growth };
+        // At this backlog the calls that are kept are not heard either, and only those that are told can go elsewhere.
+        let is_swamped = self.percent > 0.0 && sample.backlog.min(sample.before) >= TOO_OLD;
+        let growth = if is_swamped { growth.max(GROWTH_IF_SWAMPED) } else { growth };
         let is_short = growth > -DRAIN && (sample.is_growing || self.percent > 0.0);
         let settling = if sample.backlog >= PRESSING { SETTLING / 2 } else { SETTLING };
         let is_settled = now >= self.stepped + settling || !self.has_risen;
