@@ -188,7 +188,8 @@ impl Attachment {
                 if (edge.distance == 0 || candidate.distance < edge.distance)
                     && self.quality(active).is_some_and(|it| it.is_suspended) =>
             {
-                self.quality(next).is_some_and(|it| !it.is_overloaded)
+                // Another site may be overloaded and yet have room, and turns the caller away if it has none.
+                !as_near || self.quality(next).is_some_and(|it| !it.is_overloaded)
             }
             // A sibling has kept time for it. A farther relay is asked early, since the move can't wait for its answer.
             (Fitness::Poor, Fitness::Fit) => {

@@ -23,9 +23,12 @@ const BUNDLE_AFTER: Span = Span::from_millis(50);
 /// It leaves after this long if no such packet comes. Acknowledgements wait as long, so that they travel with it.
 pub(super) const LONGEST_BUNDLE: Span = Span::from_millis(70);
 
-/// The time between a suspended caller's probes, and its patience with them. At the usual rate they would cost its edge
-/// 40% of what its bundled audio did.
-pub(super) const WHILE_SUSPENDED: Span = Span::from_millis(450);
+/// The time between a suspended caller's probes. At the usual rate they would cost its edge 40% of what its bundled
+/// audio did.
+const SUSPENDED_PROBE: Span = Span::from_millis(450);
+
+/// Its patience with them. With the delay of acknowledgements, that outlasts the longest backlog.
+const SUSPENDED_PATIENCE: Span = Span::from_millis(260);
 
 impl Session {
     /// Whether this is a caller whose edge is overloaded.
@@ -84,6 +87,12 @@ impl Session {
             && self.liveness.silent_since.is_none()
     }
 
+    /// The earliest time for the next probe, if this caller is suspended and its edge is not overdue.
+    pub(super) fn suspended_probe_at(&self, now: Instant) -> Instant {
+        let is_calm = self.is_suspended() && self.overdue(now) < Some(SUSPENDED_PATIENCE);
+        if is_calm { self.last_sent + SUSPENDED_PROBE } else { Instant(0) }
+    }
+
     /// Tells the caller at once that its media is carried again.
     pub fn resume(&mut self, now: Instant) {
         self.suspended_until = now;
@@ -124,7 +133,7 @@ impl Session {
 
     pub(super) fn least_patience(&self) -> Span {
         match self.is_peer_overloaded() {
-            true if self.is_suspended() => WHILE_SUSPENDED,
+            true if self.is_suspended() => SUSPENDED_PATIENCE,
             // The longer wait of its acknowledgements is a part of it.
             true if self.side == Side::Caller => PATIENCE + self.side.ack_delay() - LONGEST_BUNDLE,
             true => PATIENCE,

@@ -2,7 +2,6 @@
 
 use wire::{Instant, MAX_DATAGRAM, Outbox, Rate, Span, TrafficClass};
 
-use super::overload::WHILE_SUSPENDED;
 use super::{Challenge, DOWN_AFTER, Outflow, REST_AFTER, Session, Shared, Side, observed};
 use crate::format::{BodyKind, DATAGRAM_OVERHEAD, MAX_BUNDLE, SessionHeader};
 use crate::repair::{Encoder, ParityNeed};
@@ -124,9 +123,7 @@ impl Session {
         if now >= self.spoke + DOWN_AFTER && self.overflow(now).is_some() {
             wanted = wanted.max(self.liveness.probed_at + IDLE_SPACING_IN_OVERFLOW);
         }
-        if self.is_suspended() && self.overdue(now).is_none_or(|overdue| overdue < WHILE_SUSPENDED) {
-            wanted = wanted.max(self.last_sent + WHILE_SUSPENDED);
-        }
+        wanted = wanted.max(self.suspended_probe_at(now));
         wanted.max(self.liveness.probed_at + self.probe_spacing.max(self.overload)).max(self.probe_turn)
     }
 
