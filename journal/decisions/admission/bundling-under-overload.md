@@ -89,7 +89,7 @@ No rule helps against a core that slows after its calls are admitted: in one run
 | plain | 86.2%, 86.9% | 6, 6 |
 | `--realistic` | 82.0%, 81.9% | 7, 8 |
 
-The new side has every change since that release. `last-mile`, `lossy-links` and `lossy-long-haul` keep 97, 100 and 100% usable on both sides. But `last-mile` now loses 376 packets of 5.8 million, against 35, which was not traced.
+The new side has every change since that release. `last-mile`, `lossy-links` and `lossy-long-haul` keep 97, 100 and 100% usable on both sides. But `last-mile` now loses 376 packets of 5.8 million, against 35, which [is within the seeds' scatter](the-first-moments-of-an-overload.md#other-checks).
 
 ## What is left
 

@@ -62,6 +62,6 @@ Its profile is flat: no kernel function has 3%. One change was made, and its gai
 ## What is left
 
 - It has never run on a real card, nor under the systemd unit.
-- The lab uses loopback, so `bench peak` can't run on it.
+- The lab uses loopback, so `bench peak` needs [a detour](../testing/the-lab-on-af-xdp.md) to run on it.
 - The TURN server has its own sockets.
 - Two edges on AF_XDP, a third busy, had a p99 of 4.2 ms, and the aim is 3. The rig adds up to 1.2, each edge's beat and turn about 0.7, and a trunk's bundling up to 1.

@@ -5,6 +5,7 @@
 //! | the backlog | the lane |
 //! |---|---|
 //! | stands, or the socket overflows | says so in its acknowledgements, so that both ends of each trunk repair less, and callers' audio is bundled. It drops unread what is too old |
+//! | passes 20 ms | tells at once the callers that have yet to hear of it |
 //! | passes 60 ms | defers handshakes |
 //! | passes 90 ms, and grows | drops replayed video, limits calls' video to the minimum, and then drops it |
 //! | passes 130 ms, with all video dropped | suspends whole calls, the newest first, and drops their datagrams unread |
