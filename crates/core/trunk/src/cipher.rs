@@ -4,7 +4,7 @@ use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use wire::Secret;
 use wire::prefetch::Pass;
 
-use crate::format::CLEARTEXT_HEADER;
+use crate::format::{CLEARTEXT_HEADER, TAG};
 
 /// The key changes every 2^24 datagrams, well within AES-GCM's limit for datagrams of this size (2^28, RFC 9001
 /// appendix B). The datagram number selects the key, so a key update needs no signalling.
@@ -61,6 +61,15 @@ impl Key {
     pub fn open<'a>(&self, framing: Framing, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let (header, sealed) = datagram.split_at_mut_checked(framing.cleartext)?;
         Some(self.expanded.open_in_place(framing.nonce(), Aad::from(header), sealed).ok()?)
+    }
+
+    /// Undoes [`Self::open`]. The same bytes under the same nonce give the same datagram, so nothing is disclosed.
+    #[cold]
+    pub fn close_again(&self, framing: Framing, datagram: &mut [u8]) {
+        let (header, rest) = datagram.split_at_mut(framing.cleartext);
+        let (plain, tag) = rest.split_at_mut(rest.len() - TAG);
+        let sealed = self.expanded.seal_in_place_separate_tag(framing.nonce(), Aad::from(header), plain);
+        tag.copy_from_slice(sealed.expect("a datagram is short enough to seal").as_ref());
     }
 }
 

@@ -39,6 +39,7 @@ pub use measure::Overflow;
 pub use measure::{ClockFilter, Meter};
 pub use payloads::{Content, Payload, Payloads};
 pub use scheduler::{LinkBytes, LinkId, LinkLoad, Queued};
+pub use short_header::is_lone_audio;
 pub use short_header::may_hold_media;
 
 /// The far end of a trunk.

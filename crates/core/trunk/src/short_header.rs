@@ -121,6 +121,11 @@ impl ShortHeader {
     }
 }
 
+/// Whether `datagram` has a short header, and one packet of audio.
+pub fn is_lone_audio(datagram: &[u8]) -> bool {
+    alias_of(datagram).is_some() && datagram[0] >> KIND_SHIFT & 3 == Kind::Audio as u8
+}
+
 /// The session's alias, if `datagram` has a short header.
 pub fn alias_of(datagram: &[u8]) -> Option<u16> {
     let &[_, alias @ ..] = datagram.first_chunk::<3>()?;

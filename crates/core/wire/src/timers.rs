@@ -3,6 +3,8 @@
 //! Every packet postpones its trunk's timer, and few timers ever expire. In a heap that moves the entry from near the top
 //! to the bottom. Here it mostly writes one cache line, since few timers are the earliest of their group.
 
+use smallvec::{SmallVec, smallvec};
+
 use crate::Instant;
 use crate::prefetch::Pass;
 
@@ -28,7 +30,7 @@ impl Group {
 /// The deadlines of a table's slots.
 pub struct Timers {
     /// The levels of the tree, from the root down. Entry `n` is the earliest of group `n + 1`.
-    groups: Vec<Group>,
+    groups: SmallVec<[Group; 1]>,
     /// The entry of slot 0, in the last level.
     first_leaf: usize,
     earliest: Instant,
@@ -36,7 +38,7 @@ pub struct Timers {
 
 impl Default for Timers {
     fn default() -> Self {
-        Self { groups: vec![Group::default()], first_leaf: 0, earliest: Instant::NEVER }
+        Self { groups: smallvec![Group::default()], first_leaf: 0, earliest: Instant::NEVER }
     }
 }
 
@@ -67,9 +69,17 @@ impl Timers {
             self.add_level();
         }
         let mut entry = self.first_leaf + slot as usize;
-        while std::mem::replace(&mut self.groups[entry / GROUP].0[entry % GROUP], at) != at {
-            at = self.groups[entry / GROUP].earliest();
-            let Some(parent) = (entry / GROUP).checked_sub(1) else { return self.earliest = at };
+        let groups = &mut self.groups[..];
+        loop {
+            let (group, parent) = (entry / GROUP, (entry / GROUP).checked_sub(1));
+            let earliest = parent.map_or(self.earliest, |parent| groups[parent / GROUP].0[parent % GROUP]);
+            let before = std::mem::replace(&mut groups[group].0[entry % GROUP], at);
+            if at == before || at.min(before) > earliest {
+                return;
+            } else if at > earliest {
+                at = groups[group].earliest();
+            }
+            let Some(parent) = parent else { return self.earliest = at };
             entry = parent;
         }
     }
@@ -77,8 +87,11 @@ impl Timers {
     #[cold]
     fn add_level(&mut self) {
         let first_leaf = self.groups.len() * GROUP;
-        let larger =
-            Self { groups: vec![Group::default(); first_leaf + 1], first_leaf, earliest: Instant::NEVER };
+        let larger = Self {
+            groups: smallvec![Group::default(); first_leaf + 1],
+            first_leaf,
+            earliest: Instant::NEVER,
+        };
         let old = std::mem::replace(self, larger);
         let deadlines = old.groups.iter().flat_map(|group| group.0).skip(old.first_leaf);
         (0..).zip(deadlines).for_each(|(slot, at)| self.set(slot, at));

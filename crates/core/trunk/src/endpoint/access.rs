@@ -24,7 +24,9 @@ impl Endpoint {
 
     /// Sets how often a caller probes this edge when idle. An edge forgets a caller after 30 s.
     pub fn set_idle_probe(&mut self, now: Instant, id: AccessId, every: Span) {
-        if let Some(slot) = self.trunks.find(Peer::Access(id)) {
+        // Any change to a trunk ends its fast path, even one that changes nothing.
+        let is_settled = self.trunks.fast_path_to(id).is_some() && self.trunks[id.slot].idle_probe == every;
+        if let Some(slot) = self.trunks.find(Peer::Access(id)).filter(|_| !is_settled) {
             self.trunks[slot].set_idle_probe(every);
             self.schedule(now, slot);
         }
@@ -33,6 +35,12 @@ impl Endpoint {
     /// Where the far end of the trunk `id` now is.
     pub fn address_of(&self, id: AccessId) -> Option<SocketAddr> {
         Some(self.trunk(Peer::Access(id))?.session.as_ref()?.address)
+    }
+
+    /// Whether `id` has been heard `within` this time, and acknowledges on time. This takes far less work than
+    /// [`Self::quality`], which has the last word if it is false.
+    pub fn is_punctual(&self, now: Instant, id: AccessId, within: Span) -> bool {
+        self.trunks.fast_path_to(id).is_some_and(|fast_path| fast_path.is_punctual(now, within))
     }
 
     /// The most video that the last mile to `id` carries beside audio, if a limit has been found.
@@ -64,6 +72,8 @@ impl Endpoint {
     }
 
     fn last_mile(&self, id: AccessId) -> Option<&LastMile> {
+        // A fast path carries no video, and its session has left the cache.
+        self.trunks.fast_path_to(id).is_none().then_some(())?;
         self.trunk(Peer::Access(id))?.session.as_ref()?.last_mile()
     }
 

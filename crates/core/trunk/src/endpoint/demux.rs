@@ -22,7 +22,7 @@ impl Endpoint {
     ) -> Option<Peer> {
         self.tick(now);
         if let Some(alias) = alias_of(datagram).filter(|_| datagram.len() <= MAX_DATAGRAM) {
-            let slot = self.aliases.get(&alias.into()).copied();
+            let slot = self.slot_of_alias(alias);
             if let Some(outcome) = slot.and_then(|slot| self.receive_fast(now, from, slot, datagram, into)) {
                 return outcome;
             }
@@ -39,7 +39,13 @@ impl Endpoint {
         let shortest = if is_opening { 0 } else { DATAGRAM_OVERHEAD };
         match session_of(datagram).filter(|_| (shortest..=MAX_DATAGRAM).contains(&datagram.len())) {
             Some(id) if !is_opening => {
-                let slot = self.sessions.get(&id).copied();
+                let is_last = self.trunks.fast_path(self.last_slot).is_some_and(|it| it.session() == id);
+                let slot = if is_last { Some(self.last_slot) } else { self.sessions.get(&id).copied() };
+                if let Some(outcome) =
+                    slot.and_then(|slot| self.receive_fast(now, from, slot, datagram, into))
+                {
+                    return outcome;
+                }
                 return self.handle_sealed(now, from, (id, slot), datagram, into);
             }
             Some(id) => match Unsealed::read(datagram) {
@@ -61,6 +67,15 @@ impl Endpoint {
             None => self.shared.counters.malformed += 1,
         }
         None
+    }
+
+    /// A caller hears nearly everything from one edge, and is spared the lookup.
+    #[inline]
+    fn slot_of_alias(&mut self, alias: u16) -> Option<u32> {
+        if self.trunks.fast_path(self.last_slot).is_none_or(|it| it.alias() != alias) {
+            self.last_slot = *self.aliases.get(&alias.into())?;
+        }
+        Some(self.last_slot)
     }
 
     /// What [`Self::handle_datagram`] returns, if the trunk is on its fast path and that takes the datagram.

@@ -19,12 +19,16 @@ impl Endpoint {
 
     /// Runs expired timers, and writes the datagrams that are ready to `out`.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
-        self.answer_hellos(now);
-        self.responder.send_replies(out);
+        if self.relay.is_some() {
+            self.answer_hellos(now);
+            self.responder.send_replies(out);
+        } else {
+            self.tick(now);
+        }
         self.serve_queues(now);
         self.run_ready(now, out);
         while let Some(slot) = self.timers.due(now) {
-            self.run_trunk(now, slot, out);
+            self.run(now, slot, out);
         }
         self.pad(now, out);
     }
@@ -32,7 +36,7 @@ impl Endpoint {
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
         if self.ready.is_empty() {
-            self.timers.deadline().min(self.responder.deadline(self.now)).min(self.scheduler_deadline())
+            self.timers.deadline().min(self.handshake_deadline()).min(self.scheduler_deadline())
         } else {
             self.now
         }
@@ -40,7 +44,7 @@ impl Endpoint {
 
     /// When the next queued hello may be answered. If this is missed, the lost handshake rate is not made up.
     pub fn handshake_deadline(&self) -> Instant {
-        self.responder.deadline(self.now)
+        if self.relay.is_some() { self.responder.deadline(self.now) } else { Instant::NEVER }
     }
 
     /// Postpones answering hellos until `until`, because admitted calls need the CPU.
@@ -64,17 +68,21 @@ impl Endpoint {
             if ready.len() > STILL_CACHED {
                 RUNNING.step(&ready, index, |pass, slot: u32| self.prefetch_trunk(pass, slot as usize));
             }
-            if let Some(fast_path) = self.trunks.fast_path_mut(slot) {
-                match fast_path.transmit(now, out, &mut self.shared) {
-                    true => self.timers.set(slot, fast_path.deadline()),
-                    false => self.run_trunk(now, slot, out),
-                }
-            } else if self.trunks.get(slot).is_some_and(|trunk| trunk.ready) {
-                self.run_trunk(now, slot, out);
+            if self.trunks.fast_path(slot).is_some() || self.trunks.get(slot).is_some_and(|trunk| trunk.ready)
+            {
+                self.run(now, slot, out);
             }
         }
         ready.clear();
         self.ready = ready;
+    }
+
+    #[inline]
+    fn run(&mut self, now: Instant, slot: u32, out: &mut Outbox) {
+        match self.trunks.fast_path_mut(slot).and_then(|it| it.advance(now, out, &mut self.shared)) {
+            Some(deadline) => self.timers.set(slot, deadline),
+            None => self.run_trunk(now, slot, out),
+        }
     }
 
     fn run_trunk(&mut self, now: Instant, slot: u32, out: &mut Outbox) {

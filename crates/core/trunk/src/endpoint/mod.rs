@@ -23,6 +23,7 @@ use std::sync::Arc;
 use membership::Membership;
 use responder::Responder;
 use rustc_hash::FxSeededState;
+use smallvec::SmallVec;
 use table::Table;
 use trunk::Trunk;
 use wire::Timers;
@@ -48,11 +49,14 @@ pub struct Endpoint {
     sessions: BySession<u32>,
     /// The slot of each access trunk that has an alias.
     aliases: BySession<u32>,
-    responder: Responder,
+    /// The slot that the last alias stood for.
+    last_slot: u32,
+    /// Only a relay's has any work, so it is kept out of the memory that a caller's packets need.
+    responder: Box<Responder>,
     dial_budget: dial_budget::DialBudget,
     timers: Timers,
     /// Trunks to run at the next advance. Most packets use this list and so avoid the timer heap.
-    ready: Vec<u32>,
+    ready: SmallVec<[u32; 4]>,
     /// The links that are being probed with padding, each with the peer that the padding goes to.
     padded: Vec<(LinkId, Peer)>,
     /// Scheduled packets for callers that have no trunk. The owner collects them with [`Self::poll_plain`].
@@ -93,10 +97,14 @@ impl Endpoint {
             trunks: Table::default(),
             sessions: HashMap::with_hasher(hasher.clone()),
             aliases: HashMap::with_hasher(hasher.clone()),
-            responder: Responder::new(HashMap::with_hasher(hasher), Secret(seed).derive(b"cookies")),
+            last_slot: 0,
+            responder: Box::new(Responder::new(
+                HashMap::with_hasher(hasher),
+                Secret(seed).derive(b"cookies"),
+            )),
             dial_budget: dial_budget::DialBudget::new(now),
             timers: Timers::default(),
-            ready: Vec::new(),
+            ready: SmallVec::new(),
             padded: Vec::new(),
             plain: VecDeque::new(),
             next_padding: now,
@@ -242,16 +250,10 @@ impl Endpoint {
         self.last_heard
     }
 
-    /// Prefetches the state that every packet needs. Useful when one thread runs thousands of endpoints.
+    /// Prefetches a caller's trunk to its edge. Useful when one thread runs thousands of endpoints.
+    #[inline]
     pub fn prefetch(&self, pass: Pass) {
-        self.shared.prefetch(pass);
-        if pass.receives() && pass.is_here() {
-            // A map does not expose its address, so read an entry. The CPU does not stall for an unused load.
-            std::hint::black_box(self.sessions.values().next().copied());
-        }
-        if pass.sends() {
-            pass.fetch_end(&self.ready, 1);
-        }
+        self.trunks.prefetch(pass, self.last_slot as usize);
     }
 
     /// Prefetches the state for the next packet on the trunk in `slot`, which is up to four pointers away.

@@ -143,7 +143,7 @@ impl Endpoint {
                 self.responder.replies.push((SourcePort::LISTENING, from, offer.welcome.clone()));
             }
         } else {
-            let (now, Responder { accept_queue, cookies, replies, .. }) = (self.now, &mut self.responder);
+            let (now, Responder { accept_queue, cookies, replies, .. }) = (self.now, &mut *self.responder);
             let source = Source::new(from, cookie.is_some_and(|it| it == cookies.of(now, from, session)));
             if !source.is_proven
                 && accept_queue.is_overrun(now)

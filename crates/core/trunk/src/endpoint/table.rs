@@ -3,6 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use wire::prefetch::{Pass, Way};
 use wire::{Instant, LaneId, RelayId};
 
@@ -20,7 +21,8 @@ struct Slot {
 
 #[derive(Default)]
 pub struct Table {
-    slots: Vec<Slot>,
+    /// A caller's few are held inline, which spares each of its packets a page of memory.
+    slots: SmallVec<[Slot; 4]>,
     free: Vec<u32>,
     relays: FxHashMap<RelayId, Group>,
     generation: u32,
@@ -31,6 +33,7 @@ impl Table {
     pub fn find(&self, peer: Peer) -> Option<u32> {
         match peer {
             Peer::Relay(id) => self.relays.get(&id).map(|group| group.first),
+            Peer::Access(id) if self.fast_path_to(id).is_some() => Some(id.slot),
             Peer::Access(id) => {
                 self.get(id.slot).filter(|trunk| trunk.peer == peer && !trunk.closing).map(|_| id.slot)
             }
@@ -71,6 +74,11 @@ impl Table {
         self.slots.get(slot as usize)?.fast_path.as_deref()
     }
 
+    #[inline]
+    pub fn fast_path_to(&self, id: AccessId) -> Option<&FastPath> {
+        self.fast_path(id.slot).filter(|fast_path| fast_path.id() == id)
+    }
+
     pub fn fast_path_mut(&mut self, slot: u32) -> Option<&mut FastPath> {
         self.slots.get_mut(slot as usize)?.fast_path.as_deref_mut()
     }
@@ -88,7 +96,8 @@ impl Table {
     #[inline]
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
         let entry = self.slots.get(slot)?;
-        let (pass, trunk) = (pass.follow(entry)?, entry.trunk.as_deref()?);
+        let pass = if self.slots.spilled() { pass.follow(entry)? } else { pass };
+        let trunk = entry.trunk.as_deref()?;
         if let Some(fast_path) = &entry.fast_path {
             fast_path.prefetch(pass);
             return None;

@@ -208,7 +208,7 @@ impl Receipts {
             (self.count, self.newest) = (self.count + last - self.newest, last);
         }
         (self.arrivals, self.acked, self.news) = (arrivals, acked, acked < newest);
-        self.owed = self.news.then_some((by, Purpose::Traffic));
+        self.owed = (by != Instant::NEVER).then_some((by, Purpose::Traffic));
     }
 
     pub fn last_ack_len(&self) -> usize {

@@ -23,9 +23,7 @@ pub struct Compression {
     /// The session's name in short headers. Without one there are none.
     pub alias: Option<u16>,
     /// The newest datagram that arrived with one. An edge sends none before, since the caller may have declined the alias.
-    last_heard: Option<u64>,
-    /// The newest that also had a brief acknowledgement.
-    pub(super) last_brief: Option<u64>,
+    pub(super) last_heard: Option<u64>,
     /// How many of our datagrams the peer had missed, at its last full acknowledgement.
     pub(super) missed: u16,
 }
@@ -70,10 +68,8 @@ impl Session {
             AckForm::Brief(newest) => {
                 let [delay] = fields.array()?;
                 // One that was overtaken may be older than the last, and then `newest` is wrong.
-                (number > self.receipts.newest()).then(|| {
-                    self.compression.last_brief = Some(number);
-                    routine_ack(newest, self.compression.missed, TICK * u64::from(delay))
-                })
+                (number > self.receipts.newest())
+                    .then(|| routine_ack(newest, self.compression.missed, TICK * u64::from(delay)))
             }
         };
         let (header, lone) =
@@ -94,13 +90,6 @@ impl Session {
             && self.liveness.silent_since.is_none()
             && unanswered.end - unanswered.start < MOST_IN_FLIGHT
             && now - self.flight.confirmed < STAMP_REACH
-    }
-}
-
-impl Compression {
-    /// Notes that all datagrams up to `newest` had short headers and brief acknowledgements.
-    pub(super) fn catch_up(&mut self, newest: u64) {
-        (self.last_heard, self.last_brief) = (Some(newest), Some(newest));
     }
 }
 

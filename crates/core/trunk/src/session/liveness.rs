@@ -351,6 +351,15 @@ impl Liveness {
     /// The lateness tolerated in each acknowledgement. A caller's is short, because its acknowledgement delay is
     /// already long, and its probes cost the overlay nothing.
     fn grace(&self, side: Side) -> Span {
-        (if side == Side::Caller { self.margin / 6 } else { self.margin / 2 }).max(Span::from_millis(1))
+        grace_within(self.margin, side)
     }
+
+    /// The least that it can shrink to.
+    pub fn least_grace(&self, side: Side) -> Span {
+        grace_within(self.least_margin, side)
+    }
+}
+
+fn grace_within(margin: Span, side: Side) -> Span {
+    (if side == Side::Caller { margin / 6 } else { margin / 2 }).max(Span::from_millis(1))
 }

@@ -109,13 +109,6 @@ impl Shared {
     pub fn new(settings: Settings) -> Self {
         Self { settings, ..Self::default() }
     }
-
-    #[inline]
-    pub fn prefetch(&self, pass: Pass) {
-        if pass.sends() {
-            pass.fetch_end(&self.runs, 1);
-        }
-    }
 }
 
 /// The sending state, allocated only while a session sends payloads.

@@ -7,10 +7,16 @@ use wire::{Instant, Outbox, Span};
 use super::transmit::Load;
 use super::{Session, Shared};
 use crate::format::DATAGRAM_OVERHEAD;
+use crate::measure::RoundTrip;
 use crate::{Counters, Repair};
 
 /// An acknowledgement that is less late than this shows no loss.
 pub(super) const LEAST_LOSS_MARGIN: Span = Span::from_millis(4);
+
+/// How late an acknowledgement must be to show a loss.
+pub(super) fn loss_margin(rtt: &RoundTrip) -> Span {
+    (rtt.spread * 4).max(LEAST_LOSS_MARGIN)
+}
 
 impl Session {
     /// The retransmission timeout: how long an acknowledgement may take before its bundle counts as lost.
@@ -19,7 +25,7 @@ impl Session {
         self.rtt.usual.max(self.rtt.latest)
             + self.flight.ack_delay
             + self.liveness.patience
-            + (self.rtt.spread * 4).max(LEAST_LOSS_MARGIN)
+            + loss_margin(&self.rtt)
     }
 
     /// Queues the bundles that loss detection reports for retransmission.

@@ -113,3 +113,47 @@ fn an_edge_that_is_behind_keeps_to_it_and_one_that_is_overloaded_says_so_at_once
         assert!(rig.run_until(|rig| rig.quality(NEAR).is_overloaded) <= ms(50));
     }
 }
+
+/// As when a transit relay dies: the edge has no audio for 150 ms, and then a replay beside the live packets.
+/// For 20 ms from `lossy_at` on, it loses all that `end` sends. Returns the oldest age at which a packet arrived.
+fn gap_and_replay(rig: &mut Rig, (end, lossy_at): (usize, u64)) -> Span {
+    let since = rig.now;
+    rig.stop_calls();
+    rig.start_streams(NEAR, 1, 0);
+    for at in (0..600).step_by(10) {
+        rig.ends[end].wire.conditions.loss = f64::from(u8::from((lossy_at..lossy_at + 20).contains(&at)));
+        if at == 150 {
+            rig.start_streams(FAR, 1, 0);
+        }
+        for _ in 0..2 * usize::from([160, 200, 240].contains(&at)) {
+            rig.send_as(FAR, 100, wire::TrafficClass::AudioProtection);
+        }
+        rig.run(ms(10));
+    }
+    assert_eq!(rig.finish(since).lost, 0.0);
+    rig.packets.iter().map(|packet| packet.ages.unwrap().0).max().unwrap()
+}
+
+#[test]
+fn a_gap_and_its_replay_stay_on_it() {
+    let mut slow = 0;
+    for seed in seeds() {
+        let mut rig = talking(path(20), seed, true);
+        let count = |rig: &Rig| rig.ends.iter().map(|it| it.endpoint.counters().fast_path).sum::<u64>();
+        let (packets, fast) = (rig.packets.len(), count(&rig));
+        gap_and_replay(&mut rig, (NEAR, 600));
+        slow += ((rig.packets.len() - packets) as u64).saturating_sub(count(&rig) - fast);
+    }
+    assert!(slow <= 2 * seeds().count() as u64, "{slow} packets took the slow path");
+}
+
+#[test]
+fn a_loss_during_them_is_repaired_as_soon() {
+    for (seed, lossy_at) in (0..).zip((0..300).step_by(10)) {
+        for end in [NEAR, FAR] {
+            let [slow, fast] =
+                [false, true].map(|it| gap_and_replay(&mut talking(path(20), seed, it), (end, lossy_at)));
+            assert!(fast <= slow + ms(2), "{fast:?} against {slow:?}, from {end} at {lossy_at}");
+        }
+    }
+}

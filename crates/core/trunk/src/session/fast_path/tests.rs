@@ -2,14 +2,14 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use wire::{LIFETIME, Secret};
+use wire::{Kind, LIFETIME, Outbox, Secret, TrafficClass};
 
 use super::*;
-use crate::Content;
 use crate::cipher::Cipher;
 use crate::noise::Keys;
-use crate::session::Session;
-use crate::short_header::alias_of;
+use crate::session::{Session, Shared};
+use crate::short_header::{AckForm, ShortHeader, alias_of};
+use crate::{Content, Payload, Payloads};
 
 const KEY: Secret = Secret([1; 32]);
 const ID: AccessId = AccessId { slot: 0, generation: 1 };
@@ -33,6 +33,7 @@ struct Step {
     acked: i64,
     fields: [u8; 3],
     longer: usize,
+    more: isize,
 }
 
 impl Edge {
@@ -49,15 +50,17 @@ impl Edge {
         (&mut self.session, &mut self.shared)
     }
 
-    fn send(&mut self, len: usize) {
+    fn send(&mut self, count: usize, len: usize) {
         let (now, out, body) = (self.now, &mut Outbox::default(), &vec![7; len]);
         let (sent_at, deadline, class) = (now.into(), now + LIFETIME, TrafficClass::Audio);
         let payload =
             Payload { sent_at, deadline, class, flow: 0, content: Content::Media, head: &[0], body };
-        if !self.fast_path.as_mut().is_some_and(|it| it.send(now, &payload)) {
-            self.session().0.send(now, crate::Peer::Access(ID), &payload);
+        for _ in 0..count {
+            if !self.fast_path.as_mut().is_some_and(|it| it.send(now, &payload)) {
+                self.session().0.send(now, crate::Peer::Access(ID), &payload);
+            }
         }
-        let is_done = |it: &mut Box<FastPath>| it.transmit(now, out, &mut self.shared) && it.deadline() > now;
+        let is_done = |it: &mut Box<FastPath>| it.advance(now, out, &mut self.shared).is_some();
         if !self.fast_path.as_mut().is_some_and(is_done) {
             let (session, shared) = self.session();
             session.advance(now, false, out, shared);
@@ -87,7 +90,7 @@ impl Edge {
     }
 
     fn exchange(&mut self, step: Step) {
-        self.send(100 + step.longer);
+        self.send(1_usize.saturating_add_signed(step.more), 100 + step.longer);
         self.now += Span(20_000_u64.saturating_add_signed(step.wait));
         let header = ShortHeader {
             kind: Kind::Audio,
@@ -115,16 +118,22 @@ fn rarely<T: Strategy<Value: Default + Clone> + 'static>(odd: T) -> impl Strateg
 fn step() -> impl Strategy<Value = Step> {
     let times = (rarely(-20_000..600_000_i64), rarely(-600_000..600_000_i64));
     let numbers = (rarely(-3..30_i64), rarely(-30..30_i64));
-    (times, numbers, rarely(any::<[u8; 3]>()), rarely(0..1_100_usize)).prop_map(
-        |((wait, stamp), (skipped, acked), fields, longer)| Step {
+    (
+        times,
+        numbers,
+        rarely(any::<[u8; 3]>()),
+        rarely(0..1_100_usize),
+        prop_oneof![3 => Just(0), 1 => -2..4_isize],
+    )
+        .prop_map(|((wait, stamp), (skipped, acked), fields, longer, more)| Step {
             wait,
             skipped,
             stamp,
             acked,
             fields,
             longer,
-        },
-    )
+            more,
+        })
 }
 
 proptest! {

@@ -1,4 +1,4 @@
-//! The fast path's send buffer: the few datagrams that await an acknowledgement, each with a bundle of one payload.
+//! The fast path's send buffer: the few datagrams that await an acknowledgement, each with its bundle.
 
 use std::ops::Range;
 
@@ -20,11 +20,16 @@ struct Sent {
     at: Instant,
     /// The time from then to its deadline, in µs.
     lifetime: u32,
+    /// Where its bundle is. That of a bare acknowledgement is empty.
     start: u16,
     end: u16,
 }
 
 impl Sent {
+    fn deadline(self) -> Instant {
+        self.at + Span(self.lifetime.into())
+    }
+
     fn place(self) -> Range<usize> {
         self.start.into()..self.end.into()
     }
@@ -49,9 +54,10 @@ impl Unacked {
         self.first + u64::from(self.count)
     }
 
-    /// When the oldest was sent.
+    /// When the oldest bundle was sent.
+    #[inline]
     pub fn oldest(&self) -> Instant {
-        if self.count == 0 { Instant::NEVER } else { self.get(self.first).at }
+        self.oldest_bundle().map_or(Instant::NEVER, |sent| sent.at)
     }
 
     /// Whether two more payloads like the last would fit. With less room, jitter would soon end the fast path.
@@ -60,23 +66,38 @@ impl Unacked {
         wanted <= MOST as usize && wanted * len <= BYTES
     }
 
-    /// Stores the payload of the next datagram, and says whether there was room.
+    /// Adds a payload to the next datagram, and says whether there was room.
     #[inline]
     pub fn push(&mut self, now: Instant, payload: &Payload, ring: &mut [u8; BYTES]) -> bool {
-        let has_room = !self.has_unsent && u64::from(self.count) < MOST;
-        let Some(place) = self.place_for(payload.bundled_len()).filter(|_| has_room) else { return false };
-        let lifetime = (payload.deadline - now).min(MAX_PAYLOAD_AGE).0 as u32;
+        let open = Some(self.get(self.next_number())).filter(|_| self.has_unsent);
+        let before = open.map_or(0, |open| open.place().len());
+        let has_room = |place: &Range<usize>| {
+            u64::from(self.count) < MOST && open.is_none_or(|it| it.place().start == place.start)
+        };
+        let Some(place) = self.place_for(before + payload.bundled_len()).filter(has_room) else {
+            return false;
+        };
+        let deadline = open.map_or(payload.deadline, |open| open.deadline().max(payload.deadline));
+        let lifetime = (deadline - now).min(MAX_PAYLOAD_AGE).0 as u32;
         *self.next_mut() = Sent { at: now, lifetime, start: place.start as u16, end: place.end as u16 };
-        payload.write_bundled(now, &mut ring[place]);
+        payload.write_bundled(now, &mut ring[place.start + before..place.end]);
         self.has_unsent = true;
         true
     }
 
-    pub fn unsent<'a>(&self, ring: &'a [u8; BYTES]) -> Option<&'a [u8]> {
-        self.has_unsent.then(|| &ring[self.get(self.next_number()).place()])
+    /// The bundle of the next datagram, which is empty if no payload waits. `None` if no more may be in flight.
+    #[inline]
+    pub fn next_bundle<'a>(&self, ring: &'a [u8; BYTES]) -> Option<&'a [u8]> {
+        let place = if self.has_unsent { self.get(self.next_number()).place() } else { 0..0 };
+        (u64::from(self.count) < MOST).then(|| &ring[place])
     }
 
+    #[inline]
     pub fn note_sent(&mut self, now: Instant) {
+        if !self.has_unsent {
+            let end = self.get(self.next_number() - 1).end;
+            *self.next_mut() = Sent { at: now, lifetime: 0, start: end, end };
+        }
         let sent = self.next_mut();
         (sent.lifetime, sent.at) = ((Span(sent.lifetime.into()) - (now - sent.at)).0 as u32, now);
         (self.count, self.has_unsent) = (self.count + 1, false);
@@ -89,12 +110,15 @@ impl Unacked {
         Some(self.get(newest).at)
     }
 
-    /// The payloads in order, each with when it was sent or stored, and whether it was sent.
-    pub fn payloads<'a>(&self, ring: &'a [u8; BYTES]) -> impl Iterator<Item = (Instant, Payload<'a>, bool)> {
-        (self.first..self.next_number() + u64::from(self.has_unsent)).filter_map(move |number| {
+    /// The datagrams in order: when each was sent or stored, its payloads, and whether it was sent.
+    pub fn datagrams<'a>(
+        &self,
+        ring: &'a [u8; BYTES],
+    ) -> impl Iterator<Item = (Instant, impl Iterator<Item = Payload<'a>>, bool)> {
+        (self.first..self.next_number() + u64::from(self.has_unsent)).map(move |number| {
             let sent = self.get(number);
-            let payload = audio_in(&ring[sent.place()], sent.at, sent.at + Span(sent.lifetime.into()))?;
-            Some((sent.at, payload, number < self.next_number()))
+            let payloads = audio_in(&ring[sent.place()], sent.at, sent.deadline());
+            (sent.at, payloads, number < self.next_number())
         })
     }
 
@@ -108,15 +132,19 @@ impl Unacked {
 
     #[inline]
     fn place_for(&self, len: usize) -> Option<Range<usize>> {
-        let (oldest, end) =
-            (self.get(self.first).place().start, self.get(self.next_number() - 1).place().end);
-        let (start, limit) = match self.count {
-            0 => (0, BYTES),
-            _ if end <= oldest => (end, oldest),
-            _ if end + len <= BYTES => (end, BYTES),
-            _ => (0, oldest),
+        let end = self.get(self.next_number() - 1).place().end;
+        let (start, limit) = match self.oldest_bundle().map(|oldest| oldest.place().start) {
+            None => (0, BYTES),
+            Some(oldest) if end <= oldest => (end, oldest),
+            Some(_) if end + len <= BYTES => (end, BYTES),
+            Some(oldest) => (0, oldest),
         };
         (start + len <= limit).then_some(start..start + len)
+    }
+
+    #[inline]
+    fn oldest_bundle(&self) -> Option<Sent> {
+        (self.first..self.next_number()).map(|number| self.get(number)).find(|sent| sent.start < sent.end)
     }
 
     fn get(&self, number: u64) -> Sent {
@@ -128,10 +156,9 @@ impl Unacked {
     }
 }
 
-/// The one packet of audio in a `bundle` that was sent `at` this time.
-pub fn audio_in(bundle: &[u8], at: Instant, deadline: Instant) -> Option<Payload<'_>> {
-    let (sent_at, body) = unbundle(bundle, at.0 as u32, at.into()).next()?;
-    let payload = Payload {
+/// The packets of audio in a `bundle` that was sent `at` this time.
+pub fn audio_in(bundle: &[u8], at: Instant, deadline: Instant) -> impl Iterator<Item = Payload<'_>> {
+    unbundle(bundle, at.0 as u32, at.into()).map(move |(sent_at, body)| Payload {
         sent_at,
         deadline,
         class: TrafficClass::Audio,
@@ -139,6 +166,5 @@ pub fn audio_in(bundle: &[u8], at: Instant, deadline: Instant) -> Option<Payload
         content: crate::Content::Media,
         head: &[],
         body,
-    };
-    (payload.bundled_len() == bundle.len()).then_some(payload)
+    })
 }
