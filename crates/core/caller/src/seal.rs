@@ -83,6 +83,8 @@ pub struct Seal {
     /// The other party's incarnations, the most recently heard first. Any of them may only be paused.
     incarnations: Vec<PeerIncarnation>,
     retired: BTreeSet<u64>,
+    /// Memory for the next packet that is opened.
+    pub spare: Vec<u8>,
 }
 
 impl Seal {
@@ -93,17 +95,27 @@ impl Seal {
 
     pub fn new(root: Secret, party: Party, salt: u64) -> Self {
         let key = key_of(&root, party, salt);
-        Self { root, party, salt, key, next: [0; 3], incarnations: Vec::new(), retired: BTreeSet::new() }
+        Self {
+            root,
+            party,
+            salt,
+            key,
+            next: [0; 3],
+            incarnations: Vec::new(),
+            retired: BTreeSet::new(),
+            spare: Vec::new(),
+        }
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass) {
         let Some(incarnation) = self.incarnations.first() else { return };
         if pass.receives() {
-            pass.fetch(incarnation);
-        } else {
-            pass.fetch(&incarnation.salt);
-            pass.fetch(&incarnation.knows_us);
+            pass.fetch(&incarnation.key);
+            pass.fetch(&incarnation.windows[Kind::Audio as usize]);
         }
+        pass.fetch(&incarnation.salt);
+        pass.fetch(&incarnation.knows_us);
     }
 
     /// The salt of the other party's current incarnation.
@@ -189,9 +201,11 @@ impl Seal {
         };
         let bound = head & BOUND != 0 || form == Form::Short;
         let aad = if bound { self.salt } else { 0 }.to_be_bytes();
-        let open_with = |key: &LessSafeKey, window: &Window| {
+        let mut open_with = |key: &LessSafeKey, window: &Window| {
             let head = if form == Form::Short { widen(head >> 16, window.newest()) } else { head };
-            let mut plain = rest.to_vec();
+            let mut plain = std::mem::take(&mut self.spare);
+            plain.clear();
+            plain.extend_from_slice(rest);
             let len = key.open_in_place(nonce(kind, head), Aad::from(aad), &mut plain).ok()?.len();
             plain.truncate(len);
             Some((head & SEQUENCE, plain))

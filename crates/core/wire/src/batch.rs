@@ -1,7 +1,5 @@
 //! Many short byte strings in one buffer, so that the packet path allocates nothing.
 
-use crate::prefetch::{Pass, USUAL_PACKET};
-
 /// Tagged byte strings, stored end to end in a reusable buffer.
 #[derive(Clone, Debug)]
 pub struct Batch<Tag> {
@@ -47,12 +45,6 @@ impl<Tag: Copy> Batch<Tag> {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.ends.is_empty()
-    }
-
-    /// Prefetches the memory that the next item will use.
-    pub fn prefetch(&self, pass: Pass) {
-        pass.fetch_end(&self.bytes, USUAL_PACKET);
-        pass.fetch_end(&self.ends, 1);
     }
 
     /// Forgets them, and keeps the memory.

@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 
-use crate::prefetch::Pass;
 use crate::{Batch, Instant};
 
 /// The UDP source port of a relay's datagram: its listening port, or an alternate one.
@@ -85,11 +84,6 @@ impl Outbox {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
-    }
-
-    /// Prefetches the memory that the next datagram will use.
-    pub fn prefetch(&self, pass: Pass) {
-        self.0.prefetch(pass);
     }
 
     /// Forgets them, and keeps the memory.

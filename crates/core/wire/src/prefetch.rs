@@ -35,12 +35,16 @@ pub enum Way {
 pub struct Pass {
     way: Way,
     pointers: u8,
+    /// It reads the memory, and so waits for it. Otherwise it only gives the CPU a hint.
+    waits: bool,
 }
 
 impl Pass {
     /// The passes that reach so many `pointers` deep, in order.
+    ///
+    /// They are for a whole batch at once. AMD's CPUs drop most of the hints in so long a burst, so these passes read.
     pub fn all(way: Way, pointers: u8) -> impl Iterator<Item = Self> {
-        (0..pointers).map(move |pointers| Self { way, pointers })
+        (0..pointers).map(move |pointers| Self { way, pointers, waits: true })
     }
 
     /// Whether it is for a packet that will be received.
@@ -66,12 +70,19 @@ impl Pass {
 
     /// Prefetches a `value` whose pointers are not followed.
     pub fn fetch<T: ?Sized>(self, value: &T) {
-        self.lines(std::ptr::from_ref(value).addr(), size_of_val(value));
+        self.fetch_part(value, 0..size_of_val(value));
     }
 
     /// Prefetches only these `bytes` of it.
-    pub fn fetch_part<T>(self, value: &T, bytes: std::ops::Range<usize>) {
-        self.lines(std::ptr::from_ref(value).addr() + bytes.start, bytes.len());
+    #[inline]
+    pub fn fetch_part<T: ?Sized>(self, value: &T, bytes: std::ops::Range<usize>) {
+        if !self.waits {
+            self.lines(std::ptr::from_ref(value).addr() + bytes.start, bytes.len());
+        } else if self.is_here() && !bytes.is_empty() {
+            (0..bytes.len().div_ceil(CACHE_LINE))
+                .for_each(|line| touch(value, bytes.start + line * CACHE_LINE));
+            touch(value, bytes.end - 1);
+        }
     }
 
     /// Prefetches the last of `items`, and the space for so many `more`.
@@ -139,6 +150,7 @@ impl Pipeline {
     #[inline(always)]
     pub fn step<T>(self, items: &[impl Copy + Into<Option<T>>], index: usize, fetch: impl Fn(Pass, T)) {
         for pass in Pass::all(self.way, self.depth) {
+            let pass = Pass { waits: false, ..pass };
             let ahead = index + usize::from(self.depth - pass.pointers) * self.stride;
             if index == 0 {
                 items.iter().take(ahead).filter_map(|&item| item.into()).for_each(|item| fetch(pass, item));
@@ -148,6 +160,20 @@ impl Pipeline {
             }
         }
     }
+}
+
+/// Reads the byte at `offset` of `value`, and ignores it.
+#[inline]
+fn touch<T: ?Sized>(value: &T, offset: usize) {
+    assert!(offset < size_of_val(value));
+    let byte = std::ptr::from_ref(value).cast::<u8>().wrapping_add(offset);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: the byte is inside `value`. It may be padding, which Rust must not read but assembly may.
+    unsafe {
+        std::arch::asm!("movzx {:e}, byte ptr [{}]", lateout(reg) _, in(reg) byte, options(nostack, readonly, preserves_flags))
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    hint(byte.addr());
 }
 
 #[cfg(target_arch = "x86_64")]

@@ -59,6 +59,7 @@ pub struct Log {
     /// What its watcher has not been shown yet, if it has one.
     pub glimpses: Option<Vec<Glimpse>>,
     payload: Vec<u8>,
+    buffers: caller::Buffers,
     /// Memory for the datagrams that a party hands to its last mile.
     pub(crate) spare_outbox: Outbox,
 }
@@ -107,7 +108,7 @@ pub struct Actor {
 
 impl Actor {
     /// How many passes [`Self::prefetch`] takes.
-    pub const DEPTH: u8 = 6;
+    pub const DEPTH: u8 = 4;
 
     /// A party that joins `now`.
     pub fn new(
@@ -188,6 +189,13 @@ impl Actor {
     pub fn listen(&mut self, now: Instant, log: &mut Log) {
         while let Some(event) = self.caller.poll_event() {
             self.notice(now, event, log);
+        }
+    }
+
+    /// Lends its caller the thread's working memory, or takes it back.
+    pub(crate) fn swap_buffers(&mut self, log: &mut Log) {
+        if let Some(caller) = self.caller.library_mut() {
+            caller.swap_buffers(&mut log.buffers);
         }
     }
 
@@ -329,6 +337,9 @@ impl Actor {
                 let stream =
                     if stream == caller::Stream::Audio { check::Stream::Audio } else { check::Stream::Video };
                 self.party_record.receive(now, stream, &payload);
+                if let Some(caller) = self.caller.library_mut() {
+                    caller.recycle(payload);
+                }
             }
             Event::Acked { seq } => self.party_record.control_acked(now, seq),
             Event::Control { seq, body } => self.party_record.control_received(now, seq, &body),

@@ -81,6 +81,14 @@ impl Handset {
         }
     }
 
+    /// Takes in a datagram, and [listens](Self::listen) at once.
+    pub fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8], log: &mut Log) {
+        self.actor.swap_buffers(log);
+        self.handle_datagram(now, from, datagram);
+        self.listen(now, log);
+        self.actor.swap_buffers(log);
+    }
+
     /// Records that the runner hands over a `datagram` later than it was due, `by` so much.
     ///
     /// That is a stall of the access leg, after the last relay has let go. A party's own last mile keeps its own count.

@@ -321,8 +321,8 @@ impl Attachment {
     /// final, since the edges' clocks may be wrong, but it is the reason to give if the call does not come back.
     pub fn is_ticket_refused(&self) -> bool {
         let AdmissionState { ticket, placement, is_expired_here, .. } = &self.admission;
-        let refusals = self.candidates.iter().filter(|edge| edge.refused == Some(Reason::Expired)).count();
-        ticket.is_some() && placement.is_none() && (*is_expired_here || refusals > 1)
+        let refusals = || self.candidates.iter().filter(|edge| edge.refused == Some(Reason::Expired)).count();
+        ticket.is_some() && placement.is_none() && (*is_expired_here || refusals() > 1)
     }
 
     /// Refuses the call once enough edges have turned it away.

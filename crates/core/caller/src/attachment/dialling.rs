@@ -182,6 +182,12 @@ impl Attachment {
         edge.session = Some(Session::new(now, id, key));
     }
 
+    /// When the dial of the relay at `index` times out, or the next may begin.
+    pub(super) fn dial_deadline(&self, index: usize) -> Instant {
+        let edge = &self.candidates[index];
+        edge.session.as_ref().map_or(edge.redial.at, |session| session.since + RINGING)
+    }
+
     /// The relays that it may dial, at their present addresses.
     pub fn edges(&self) -> impl Iterator<Item = &EdgeHint> {
         self.candidates.iter().map(|edge| &edge.hint)

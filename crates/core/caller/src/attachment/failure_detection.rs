@@ -64,7 +64,8 @@ impl Attachment {
     /// Whether an acknowledgement is overdue on a wired last mile, though the edge is not yet silent. A standby at its
     /// site is then probed once, so that its answer is there by that time, and is not behind the other callers' failovers.
     pub(super) fn is_edge_overdue(&self, now: Instant) -> bool {
-        let Some((edge, standby)) = self.active.zip(self.standby) else {
+        let Some((edge, standby)) = self.active.zip(self.standby).filter(|_| !self.is_edge_punctual(now))
+        else {
             return false;
         };
         let is_overdue = |it: Quality| {
@@ -73,6 +74,11 @@ impl Attachment {
         };
         self.candidates[edge].distance == self.candidates[standby].distance
             && self.quality(edge).is_some_and(is_overdue)
+    }
+
+    /// The usual case, which is checked first because each packet asks.
+    fn is_edge_punctual(&self, now: Instant) -> bool {
+        self.active.is_some_and(|index| self.trunks.is_punctual(now, self.session(index).id, HEARD_EVERY))
     }
 
     /// While the edge is silent, probes it and then the witnesses: the best other relay, and the nearest at another site.
@@ -104,6 +110,9 @@ impl Attachment {
     /// Notes a datagram from a relay, which a failover may be waiting for. If it `brings_media` while the edge is
     /// quiet, the overlay has given up on the edge, so the edge is probed at once, even by a muted party.
     pub fn note_heard(&mut self, now: Instant, brings_media: bool) {
+        if self.is_edge_punctual(now) {
+            return;
+        }
         let Some((index, edge)) = self.active.zip(self.edge_quality()) else { return };
         if edge.health >= Health::Silent {
             self.review_at = now;

@@ -192,13 +192,10 @@ impl Attachment {
         self.quality(self.active?)
     }
 
+    #[inline]
     pub fn prefetch(&self, pass: Pass) {
         self.trunks.prefetch(pass);
-        if let Some(index) = self.active
-            && let Some(pass) = pass.follow(&self.candidates[index].session)
-        {
-            self.trunks.prefetch_trunk(pass, self.session(index).id.slot());
-        }
+        self.active.inspect(|&index| pass.fetch(&self.candidates[index].session));
     }
 
     /// Sends a payload through the edge. Without one it is lost, like any other packet.
@@ -396,14 +393,18 @@ impl Attachment {
         {
             return QUICK_REVIEW;
         }
-        let roles = [self.active, self.standby, self.fallback()].iter().flatten().count();
-        let mut connected = self.candidates.iter().filter(|edge| edge.session.is_some());
+        // A fallback that is down needs a review only when its next dial is to begin or end.
+        let missing = self.fallback().filter(|&index| !self.candidates[index].is_connected());
+        let roles = [self.active, self.standby, self.fallback().xor(missing)].iter().flatten().count();
+        let others = (0..self.candidates.len()).filter(|&index| Some(index) != missing);
+        let mut connected = others.map(|index| &self.candidates[index]).filter(|edge| edge.session.is_some());
         let calm = self.need == Need::Nothing
             && self.active.is_some_and(|index| self.candidates[index].preference() == (0, 0))
             && connected.clone().count() == roles
             && connected
                 .all(|edge| edge.fitness(now) == Fitness::Fit && edge.isolation(now) == Isolation::None);
-        if calm { CALM_REVIEW } else { REVIEW }
+        let next_dial = missing.map_or(Instant::NEVER, |index| self.dial_deadline(index));
+        if calm { (next_dial - now).clamp(REVIEW, CALM_REVIEW) } else { REVIEW }
     }
 
     fn tell(&mut self, now: Instant, index: usize, up: &Up) {

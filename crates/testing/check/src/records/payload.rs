@@ -55,7 +55,7 @@ impl Label {
         let intact = payload.len() >= MIN_PAYLOAD
             && usize::from(u16::from_le_bytes([l0, l1])) == payload.len()
             && words.iter().zip(&mut filler).fold(true, |same, (word, filler)| same & (*word == filler))
-            && filler.next()?.starts_with(tail);
+            && filler.next()?.iter().zip(tail).all(|(filler, byte)| filler == byte);
         intact.then_some(label)
     }
 

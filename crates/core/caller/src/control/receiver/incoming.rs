@@ -412,6 +412,13 @@ impl Incoming {
         self.read.cursor.closed
     }
 
+    /// Prefetches what a packet of media reads.
+    pub fn prefetch(&self, pass: wire::prefetch::Pass) {
+        pass.fetch(&self.latest);
+        pass.fetch(&self.refusal);
+        pass.fetch(&self.read.cursor.closed);
+    }
+
     /// Whether all that was read has been dealt with and saved.
     pub fn is_saved(&self) -> bool {
         let [saved, read] = [&self.saved, &self.read].map(|it| (it.cursor.slot, it.cursor.closed));

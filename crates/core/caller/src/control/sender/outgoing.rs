@@ -177,6 +177,12 @@ impl Outgoing {
         self.pending.iter().rev().take_while(is_unproven).count() as u64
     }
 
+    /// Prefetches what a packet of media reads.
+    pub fn prefetch(&self, pass: wire::prefetch::Pass) {
+        pass.fetch(&self.pending);
+        pass.fetch(&self.stream);
+    }
+
     /// The last fragment that may leave.
     pub fn released(&self) -> u64 {
         self.saved.min(self.written.number - self.withheld())
