@@ -70,7 +70,8 @@ impl World {
 
         let mut switches = Threads::new();
         for lane in (0..world.sizing.lanes).flat_map(|lane| vec![lane; world.sizing.switches_per_lane]) {
-            let switch = Switch::bind(network.clone(), lane).context("opening the emulator's socket")?;
+            let switch = Switch::bind(network.clone(), lane, world.sizing.shared_addresses)
+                .context("opening the emulator's socket")?;
             switches.spawn("switch", |stop| {
                 be_punctual();
                 switch.run(stop);

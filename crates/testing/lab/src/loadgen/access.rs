@@ -2,7 +2,6 @@
 //!
 //! Since the delay is imposed here, a datagram crosses the kernel once between a caller and its edge.
 
-use std::cmp::Reverse;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
@@ -64,10 +63,11 @@ impl Legs for Access {
         self.up.entrance.enter(&self.network, &mut self.up.held, pace);
         let now = time::now();
         while let Some((due, mut batch)) = self.up.held.take(now) {
-            // At a shared address the datagrams are of different callers, so they may change places.
-            batch.sort_by_key(|ends, length| {
-                (ends.key(), Reverse(if self.shared_addresses { length } else { 0 }))
-            });
+            batch.sort_by_key(|ends, _| ends.key());
+            if self.shared_addresses {
+                // Packets of audio in one tick are of different callers, so they may change places.
+                batch.lengthen_runs(trunk::is_lone_audio);
+            }
             self.socket.send(&batch);
             pace.note(batch.len(), time::now() - due);
             self.up.held.hand_back(batch);

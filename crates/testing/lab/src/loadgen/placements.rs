@@ -29,6 +29,8 @@ struct Placement {
     home: SiteId,
     ip: Ipv4Addr,
     sessions: Vec<Session>,
+    /// The one in which it last sent.
+    last_session: Option<Session>,
 }
 
 pub struct Placements {
@@ -98,7 +100,8 @@ impl Placements {
         let ip =
             if self.shared_addresses && !has_no_session { caller_ip(home, 0) } else { self.fresh_ip(home) };
         self.by_address.extend(has_no_session.then_some((ip, index)));
-        self.placements[index] = Some(Box::new(Placement { handset, leg, home, ip, sessions: Vec::new() }));
+        self.placements[index] =
+            Some(Box::new(Placement { handset, leg, home, ip, sessions: Vec::new(), last_session: None }));
         self.by_leg.insert(leg, index);
         self.stir(index);
     }
@@ -177,8 +180,7 @@ impl Placements {
         let Input::Waiting(place) = std::mem::replace(&mut self.inputs[index], Input::Prompt) else { return };
         let (arrived, from, datagram) = self.unread.take(place);
         if let Some(placement) = &mut self.placements[index] {
-            placement.handset.handle_datagram(arrived, from, datagram);
-            placement.handset.listen(arrived, log);
+            placement.handset.receive(arrived, from, datagram, log);
         }
     }
 
@@ -197,8 +199,7 @@ impl Placements {
         if now - by.due > ACCURACY {
             placement.handset.note_overdue(now, datagram, now - by.due, log);
         }
-        placement.handset.handle_datagram(now, by.from, datagram);
-        placement.handset.listen(now, log);
+        placement.handset.receive(now, by.from, datagram, log);
         if placement.handset.deadline() < self.alarms[index] || self.alarms[index] > now + NEXT_PACKET {
             self.stir(index);
         }
@@ -241,9 +242,8 @@ impl Placements {
                 if let Input::Waiting(place) = self.inputs[index] {
                     self.unread.prefetch(pass, place);
                 }
-                pass.follow(&placement.sessions)
-                    .into_iter()
-                    .for_each(|pass| pass.fetch_end(&placement.sessions, 0));
+                pass.fetch(&placement.ip);
+                pass.fetch(&placement.last_session);
                 placement.handset.prefetch(pass);
             }
         }
@@ -265,6 +265,7 @@ impl Placements {
         for (to, datagram) in self.outbox.iter() {
             if let Some(ends) = access.send(now, placement.ip, to, datagram)
                 && let Some(session) = trunk::session_of(datagram).map(|session| (ends.remote, session))
+                && placement.last_session.replace(session) != Some(session)
                 && !placement.sessions.iter().rev().any(|&known| known == session)
                 && !self.by_address.contains_key(&placement.ip)
             {

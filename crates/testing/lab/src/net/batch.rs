@@ -1,5 +1,6 @@
 //! A batch of datagrams, each with the addresses of both its ends.
 
+use std::cmp::Reverse;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 
@@ -75,6 +76,16 @@ impl<L: Copy> Batch<L> {
     /// Sorts by `key`, which is given each datagram's label and length. Ties keep their order.
     pub fn sort_by_key<K: Ord>(&mut self, key: impl Fn(L, usize) -> K) {
         self.entries.sort_unstable_by_key(|(label, range)| (key(*label, range.len()), range.start));
+    }
+}
+
+impl Batch {
+    /// Sorts by length each stretch of datagrams that have the same ends and `may_move`.
+    pub(crate) fn lengthen_runs(&mut self, may_move: impl Fn(&[u8]) -> bool) {
+        let may_move = |range: &Range<u32>| may_move(&self.bytes[range.start as usize..range.end as usize]);
+        for stretch in self.entries.chunk_by_mut(|a, b| a.0 == b.0 && may_move(&a.1) && may_move(&b.1)) {
+            stretch.sort_unstable_by_key(|(_, range)| (Reverse(range.len()), range.start));
+        }
     }
 }
 

@@ -27,9 +27,11 @@ pub struct Switch {
 }
 
 impl Switch {
-    pub fn bind(network: Arc<Network>, lane: u8) -> std::io::Result<Self> {
+    pub fn bind(network: Arc<Network>, lane: u8, is_large: bool) -> std::io::Result<Self> {
         let socket = Socket::bind(network.addresses.switch_port(lane))?;
-        Ok(Self { network, lane, socket, entrance: Entrance::default(), held: Wheel::new(time::now(), TICK) })
+        // A large run needs the longer batches more than the precision.
+        let tick = if is_large { TICK * 4 } else { TICK };
+        Ok(Self { network, lane, socket, entrance: Entrance::default(), held: Wheel::new(time::now(), tick) })
     }
 
     pub fn run(mut self, stop: &Stop) {
