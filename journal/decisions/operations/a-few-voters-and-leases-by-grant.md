@@ -34,6 +34,8 @@ That is the recovery of Viewstamped Replication, at second hand. It replaced the
 
 **Polls are not signed.** A signature would stop a relay on the way from forging an answer. But any neighbour can forge a grant, so it would buy nothing. A secret tag keeps out all but the relays on the way.
 A stolen relay can thus renew the leases of those that are cut off with it. It could already admit anybody, and forge tickets that every relay honours.
+This was weighed again, against `SECURITY.md`, and stands. What that says a stolen relay can't do includes signing a directory, and a forged grant can only prolong a signed one.
+Grants cross one authenticated trunk, so only a listed relay can send one. To stop that relay too, each grant would need the signatures of half of the voters over a time that the subscriber chose: 8,400 requests a second at each voter, or trust in wall clocks.
 
 **The price.** A relay that takes over 2 to 4 s to fetch a change loses its lease meanwhile. That is what bounds a denial at 5 s, and it shows only when every entry of a large directory changes.
 
@@ -62,8 +64,8 @@ A command asks the voters and 120 other relays, where it asked all. If it has no
 ## Beside `61ee3f41`
 
 An old relay answers only announcements. Its reply stands for the answer to a poll, and for a grant if it has a lease by its own rules.
-New leaders no longer count missing voters or name versions in link state. So while old relays remain, one that is cut off with *part* of a large site, or behind a narrow path, can keep its lease.
-In a large fleet it may also take longer than 5 s to notice a cut. If the whole of a mixed fleet restarts, it comes up only if its voters are neighbours.
+At first new leaders no longer counted missing voters, and the commands did not wait for an old relay's lease. [That let a denied user in](../../bugs/directory/bug-an-old-relay-missed-a-denial-in-an-upgrade.md), and both are back.
+If the whole of a mixed fleet restarts, it comes up only if its voters are neighbours.
 
 ## What was run
 
