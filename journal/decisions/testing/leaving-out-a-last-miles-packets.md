@@ -38,3 +38,4 @@ The allowances for the loss and jitter of links between sites stay.
 Two pinned worlds no longer break promise 1. [Three now break promise 4](../../bugs/webrtc/bug-relays-add-to-a-last-miles-loss.md), which we had not expected: the exact rule is stricter in places.
 
 **What it can still hide.** A relay that overfills a party's downlink, with a burst or a replay, loses packets there, and they count as the last mile's.
+For the library, a lost datagram that was repaired can excuse one packet that a relay dropped. That is at most the last mile's own loss, and so less than the old allowance.

@@ -2,7 +2,7 @@
 
 use super::call::{Examination, Flow};
 use super::faults::Faults;
-use super::stream::{AUDIBLE_GAP, SLOW, is_too_lossy, is_too_slow};
+use super::stream::{AUDIBLE_GAP, is_too_lossy, is_too_slow};
 use super::time::{LIFETIME, Periods, Time, millis};
 use crate::{Harm, HitVerdict, Stream, Target};
 
@@ -20,11 +20,16 @@ pub fn verdict(call: &Examination, faults: &Faults, index: usize) -> HitVerdict 
         (false, true) => 0.0,
         (false, false) => stretch,
     };
+    // A short quiet time is a poor sample, so it never makes for more than the whole call had.
+    let weigh = |moments: &mut dyn Iterator<Item = Time>| {
+        let (sum, count) = moments.fold((0.0, 0.0), |(sum, count), sent| (sum + weight(sent), count + 1.0));
+        f64::min(sum, count)
+    };
     let harms_of = |Flow { stream, trace, findings, .. }: &Flow| {
-        let lost: f64 = findings.lost.iter().copied().map(weight).sum();
-        let withheld: f64 = trace.withheld_packets(terms).map(weight).sum();
-        let slow = trace.fates.iter().filter(|it| it.delay.is_some_and(|it| (SLOW..=LIFETIME).contains(&it)));
-        let slow = slow.filter(|it| terms.counts(it)).map(|it| weight(it.sent)).sum();
+        let lost = weigh(&mut findings.lost.iter().copied());
+        let withheld = weigh(&mut trace.withheld_packets(terms));
+        let slow = trace.fates.iter().filter(|it| it.in_time() >= Some(call.slow()));
+        let slow = weigh(&mut slow.filter(|it| terms.counts(it)).map(|it| it.sent));
         let is_lossy = is_too_lossy(lost - withheld, findings.owed);
         let found = [
             (Harm::Gap, findings.longest_gap(Some(strike.window)).is_some_and(|it| it.len() >= AUDIBLE_GAP)),
