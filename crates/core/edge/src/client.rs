@@ -25,6 +25,7 @@ const DETACHED_EVERY: Span = Span::from_millis(50);
 pub(super) struct ClientSession {
     pub id: AccessId,
     pub call_leg: Option<Box<CallLeg>>,
+    pub early_audio: Option<Box<super::early_audio::EarlyAudio>>,
     pub alarm: Instant,
     /// The sibling that is the caller's edge, while this relay is its standby.
     pub watches: Option<RelayId>,
@@ -133,6 +134,7 @@ impl ClientSession {
         Self {
             id,
             call_leg: None,
+            early_audio: None,
             alarm: Instant::NEVER,
             watches: None,
             owes_report: false,
@@ -294,6 +296,7 @@ impl ClientSession {
                 wants_room.into_iter().for_each(|video| self.answer_for_room(cx, video));
             }
             Up::Mail { attempt, request } => self.post(cx, attempt, request),
+            Up::Forward(ticket) => self.forward_early(cx, &ticket),
             Up::Watch(edge) => self.watch(cx, edge),
             Up::CheckKey { relay, key } => self.check_key(cx, relay, key),
             Up::CheckPort { relay, port } => self.check_port(cx, self.pass.leg.call, relay, port),
@@ -435,6 +438,7 @@ impl ClientSession {
     /// Runs the leg's timers, sends the caller any new status, and sets the next alarm.
     pub fn attend(&mut self, cx: &mut Context) {
         self.report_on_edge(cx);
+        self.review_early_audio(cx.now);
         let Some(call_leg) = &mut self.call_leg else { return };
         let Some(next) = call_leg.attend(cx) else {
             call_leg.end(cx, Ending::Left);
@@ -516,7 +520,7 @@ impl ClientSession {
     }
 
     /// Whether its token is denied, or is too old even for a call that was admitted.
-    fn is_void(&self, cx: &Context) -> bool {
+    pub(super) fn is_void(&self, cx: &Context) -> bool {
         self.objection(cx, true).is_some()
     }
 

@@ -10,8 +10,8 @@ use super::{CallLeg, ClientSession};
 impl ClientSession {
     /// Brings the session's flow up to date. It must follow every change to the leg.
     pub fn write_flow(&self, flows: &mut Flows) {
-        match (flows.at_mut(self.id), &self.call_leg) {
-            (Some(flow), Some(call_leg)) => flow.uplink.get_or_insert_default().plan = call_leg.flow_plan(),
+        match (flows.at_mut(self.id), self.uplink_plan()) {
+            (Some(flow), Some(plan)) => flow.uplink.get_or_insert_default().plan = plan,
             (Some(flow), None) => flow.uplink = None,
             (None, _) => {}
         }
@@ -19,7 +19,15 @@ impl ClientSession {
 
     pub fn is_flow_current(&self, flows: &Flows) -> bool {
         let written = flows.at(self.id).map(|flow| flow.uplink.as_ref().map(|uplink| uplink.plan));
-        written == Some(self.call_leg.as_deref().map(CallLeg::flow_plan))
+        written == Some(self.uplink_plan())
+    }
+
+    /// The plan of its flow's uplink, if it should have an uplink.
+    fn uplink_plan(&self) -> Option<Option<Plan>> {
+        self.call_leg
+            .as_deref()
+            .map(CallLeg::flow_plan)
+            .or_else(|| Some(Some(self.early_audio.as_ref()?.plan)))
     }
 }
 

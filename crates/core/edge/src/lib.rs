@@ -43,6 +43,7 @@ mod clocks;
 mod contact;
 mod dispatch;
 mod drain;
+mod early_audio;
 mod edge_state;
 mod embedded;
 mod failover;

@@ -28,6 +28,16 @@ pub const ISOLATED_AFTER: Span = Span::from_millis(1_500);
 /// A neighbour is slow if its RTT is this much more than that of another which should be as far or farther.
 const SLOW: Span = Span::from_millis(100);
 
+/// The gaps in what it receives by which a relay suspects its own loss: one in 100 datagrams, or in 30 across links.
+const GAPS_FROM_SIBLINGS: (u32, u32) = (1, 100);
+const GAPS_FROM_AFAR: (u32, u32) = (1, 30);
+
+/// A relay that loses a tenth receives this many datagrams in a row once in 200 times.
+const CLEAN_DATAGRAMS: u32 = 50;
+
+/// After this relay's own loss has ended, its trunks recover one by one within this time. The last is not to blame.
+const OWN_LOSS_FADES: Span = Span::from_secs(2);
+
 /// How long datagrams may still arrive after a relay is cut off, and the silence which shows that those were the last.
 const LONGEST_FLIGHT: Span = Span::from_millis(400);
 const STRAGGLERS_OVER: Span = Span::from_millis(200);
@@ -98,6 +108,10 @@ pub struct Neighbours {
     loads: BTreeMap<(RelayId, u8), (LoadReport, Instant)>,
     /// When a trunk last fell silent.
     last_silence: Instant,
+    /// The sibling that is taken to be losing packets.
+    blamed: Option<RelayId>,
+    /// Until then it may be this relay that loses packets, so it blames no sibling.
+    suspects_itself_until: Instant,
     me: RelayId,
     /// The siblings that this relay watches closely, as the standby of their callers.
     watched: BTreeSet<RelayId>,
@@ -128,6 +142,8 @@ impl Neighbours {
             drained: BTreeSet::new(),
             loads: BTreeMap::new(),
             me,
+            blamed: None,
+            suspects_itself_until: Instant(0),
             last_silence: Instant(0),
             watched: BTreeSet::new(),
             leaving: BTreeMap::new(),
@@ -192,15 +208,35 @@ impl Neighbours {
         if relay == self.me { Health::Good } else { self.endpoint.health(Peer::Relay(relay)) }
     }
 
-    /// Whether `sibling` is silent, slow or lossy. Loss is blamed on it only if no other trunk shares it, since it may be
-    /// this relay that loses packets.
+    /// Whether `sibling` is silent, slow or lossy.
     pub fn has_failed(&self, sibling: RelayId) -> bool {
-        let others = if self.siblings.len() > 1 { &self.siblings } else { &self.far_gateways };
         match self.health(sibling) {
             Health::Good => self.is_slow(sibling),
-            Health::Lossy => !others.iter().any(|&it| it != sibling && self.health(it) == Health::Lossy),
+            Health::Lossy => self.blamed == Some(sibling),
             Health::Silent | Health::Down => true,
         }
+    }
+
+    /// Decides which end of a lossy trunk inside the site is at fault. It is the far end if no other trunk shares the loss.
+    ///
+    /// Light loss is found sooner on that trunk than on others, so it also takes clean traffic from other relays.
+    pub fn review_blame(&mut self, now: Instant) {
+        let is_lossy = |relay: &RelayId| self.health(*relay) == Health::Lossy;
+        let Some(sibling) = self.siblings.iter().copied().find(is_lossy) else { return self.blamed = None };
+        let is_only_sibling = self.siblings.len() == 1;
+        let peers = if is_only_sibling { &self.far_gateways } else { &self.siblings };
+        let mut peers = peers.iter().filter(|&&it| it != sibling);
+        let arrivals: trunk::Arrivals = peers.clone().map(|&it| self.endpoint.arrivals(now, it)).sum();
+        let is_light = self.quality(sibling).is_some_and(|it| !it.is_losing_much);
+        let has_gaps = arrivals.has_gaps(if is_only_sibling { GAPS_FROM_AFAR } else { GAPS_FROM_SIBLINGS });
+        let is_proven = !is_light
+            || !is_only_sibling
+            || arrivals.count >= CLEAN_DATAGRAMS
+            || self.blamed == Some(sibling);
+        if peers.any(is_lossy) || has_gaps && (is_light && self.blamed.is_none() || !is_only_sibling) {
+            self.suspects_itself_until = now + OWN_LOSS_FADES;
+        }
+        self.blamed = Some(sibling).filter(|_| is_proven && now >= self.suspects_itself_until);
     }
 
     /// Whether this relay loses packets itself: its trunks are lossy in two directions that share nothing else. If
@@ -280,6 +316,7 @@ impl Neighbours {
             Health::Down => self.set_leaving(now, relay, false),
             Health::Good | Health::Lossy => {}
         }
+        self.review_blame(now);
     }
 
     /// This site's leader, as far as this relay can tell.
@@ -375,9 +412,12 @@ impl Neighbours {
         let Some(lossy) = self.quality(gateway).filter(|trunk| trunk.health == Health::Lossy) else {
             return false;
         };
-        let mut others =
-            self.far_gateways.iter().filter(|it| it.site == gateway.site).filter_map(|&it| self.quality(it));
-        others.any(|it| it.health == Health::Good && it.loss < lossy.loss / 4.0 && it.sent * 4 >= lossy.sent)
+        let others = self.far_gateways.iter().filter(|&&it| it.site == gateway.site && it != gateway);
+        let mut others = others.filter_map(|&it| self.quality(it));
+        !others.clone().any(|it| it.is_losing_much)
+            && others.any(|it| {
+                it.health == Health::Good && it.loss < lossy.loss / 4.0 && it.sent * 4 >= lossy.sent
+            })
     }
 
     pub fn note_struck_off(&mut self, now: Instant, by: RelayId) {

@@ -110,6 +110,13 @@ impl Reroute {
         }
     }
 
+    /// Replays on a detour what was last sent on the link to `far`, which has begun to lose heavily.
+    pub fn on_onset(&mut self, now: Instant, switch: &mut Switch, far: SiteId) {
+        for relay in switch.links[far].far.ranked.clone() {
+            self.reclaim_since(now, switch, relay, now - LAST_MOMENT, Some(far));
+        }
+    }
+
     /// Takes back all that `relay` has not acknowledged, to send it by another way.
     pub fn reclaim(&mut self, now: Instant, switch: &mut Switch, relay: RelayId, avoids: Option<SiteId>) {
         self.reclaim_since(now, switch, relay, Instant(0), avoids);

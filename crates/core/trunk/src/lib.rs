@@ -106,13 +106,15 @@ impl Default for Settings {
     }
 }
 
+pub use measure::Arrivals;
+
 /// Whether a trunk can be relied on, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Health {
     /// What is sent is acknowledged.
     Good,
-    /// More than about 15% has been lost lately.
+    /// More than about 15% has been lost lately, or 3.4% inside a site.
     Lossy,
     /// Acknowledgements are overdue.
     Silent,
@@ -137,6 +139,10 @@ pub struct Quality {
     pub age_error: Span,
     /// The share of outgoing datagrams lost, before repair.
     pub loss: f32,
+    /// The latest slots have shown over 15% loss, though it may be too soon to call the trunk lossy.
+    pub is_losing_much: bool,
+    /// The longest datagram above the base size that was acknowledged in about the last frame of video, or 0.
+    pub longest_carried: u16,
     /// The recent sending rate, including all headers.
     pub sent: Rate,
     /// When the last authentic datagram came.
@@ -188,7 +194,7 @@ pub enum Event {
     /// [`Quality::overflow`] has begun, or has proved deep.
     Overflow(Peer),
     /// Long datagrams to a relay have been lost for their length, and are now split.
-    BlackHole(Peer),
+    BlackHole(Peer, u16),
     /// [`Endpoint::video_limit`] has changed.
     VideoLimit(AccessId),
 }

@@ -114,6 +114,8 @@ pub enum Up {
     },
     /// "An edge has told me of new relays or addresses." It is answered with [`Down::Edges`].
     CheckEdges,
+    /// To a relay at another site: "My edge's site may be dark. Forward the copies of audio that I send you meanwhile."
+    Forward(Ticket),
 }
 
 /// A message from an edge to a caller.

@@ -192,8 +192,18 @@ impl Attachment {
                 !as_near || self.quality(next).is_some_and(|it| !it.is_overloaded)
             }
             // A sibling has kept time for it. A farther relay is asked early, since the move can't wait for its answer.
-            (Fitness::Poor, Fitness::Fit) => {
+            (fitness, Fitness::Fit) if fitness == Fitness::Poor || self.is_loss_confirmed(now, active) => {
                 (as_near || self.seek_room(now, next) != Some(false))
+                    && self.should_leave_lossy_edge(now, active, next)
+            }
+            // A relay that was lossy a while ago is better than one that is so now.
+            (_, Fitness::Poor) if self.is_loss_confirmed(now, active) => {
+                let has_recovered =
+                    self.quality(next).is_some_and(|it| it.health == Health::Good && !it.is_losing_much);
+                has_recovered
+                    && as_near
+                    && !candidate.has_rejected()
+                    && !self.is_much_farther(next, active)
                     && self.should_leave_lossy_edge(now, active, next)
             }
             _ if edge.distance > 0 && candidate.distance == 0 && now < self.stays_away_until => false,
@@ -223,6 +233,11 @@ impl Attachment {
             Some(_) => waited >= WAIT_FOR_STANDBY,
             None => true,
         }
+    }
+
+    /// Whether the edge is losing packets by two accounts. Its own trunk need not then have reached a verdict.
+    fn is_loss_confirmed(&self, now: Instant, edge: usize) -> bool {
+        self.is_reported_failing(now) && self.quality(edge).is_some_and(|it| it.is_losing_much)
     }
 
     /// Whether moving to `next` is likely to cure the packet loss at the `active` edge, and is worth its latency.
@@ -288,6 +303,10 @@ impl Attachment {
     /// Attaches to `next`, and replays there whatever the old edge has not acknowledged.
     fn move_to(&mut self, now: Instant, next: usize) {
         let old = self.active.replace(next);
+        let is_lossy = old.is_some_and(|old| match self.session(old).health {
+            Health::Good => self.is_loss_confirmed(now, old),
+            health => health == Health::Lossy,
+        });
         let has_failed = old.is_some_and(|old| self.candidates[old].fitness(now) != Fitness::Fit)
             || self.is_reported_failing(now);
         self.admission.is_failover =
@@ -322,7 +341,6 @@ impl Attachment {
             if has_failed {
                 self.candidates[old].failed_over_at = Some(now);
             }
-            let is_lossy = self.session(old).health == Health::Lossy;
             if is_lossy {
                 self.session_mut(old).avoided_until = now + LOSSY_HOLD_DOWN;
                 self.candidates[old].left_for_loss_at = Some(now);

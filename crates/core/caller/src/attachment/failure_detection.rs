@@ -182,7 +182,7 @@ impl Attachment {
         }
     }
 
-    fn is_cable(&self, edge: &Quality) -> bool {
+    pub(super) fn is_cable(&self, edge: &Quality) -> bool {
         edge.loss == 0.0 && edge.queueing_delay < STEADY && !self.has_stalled
     }
 

@@ -100,6 +100,10 @@ pub struct Attachment {
     /// When the caller last lost contact with every relay.
     stranded: Instant,
     probed: Instant,
+    /// When audio was last copied to another site.
+    copied: Instant,
+    /// The edge or a sibling was heard then, if not later. It spares most packets a look at the trunks.
+    home_heard: Instant,
     /// When the caller may next leave an edge because of packet loss.
     loss_move_backoff: Backoff,
     review_at: Instant,
@@ -142,6 +146,8 @@ impl Attachment {
             rounds: Backoff::default(),
             stranded: now,
             probed: now,
+            copied: Instant::default(),
+            home_heard: now,
             loss_move_backoff: Backoff::default(),
             review_at: now,
         };
@@ -201,6 +207,9 @@ impl Attachment {
     /// Sends a payload through the edge. Without one it is lost, like any other packet.
     pub fn send(&mut self, now: Instant, sent_at: Instant, kind: Kind, body: &[u8]) {
         if let Some(index) = self.active {
+            if kind == Kind::Audio {
+                self.copy_abroad(now, sent_at, body);
+            }
             self.send_to(now, index, sent_at, kind, body);
         }
     }
@@ -414,9 +423,26 @@ impl Attachment {
     }
 
     fn send_to(&mut self, now: Instant, index: usize, sent_at: Instant, kind: Kind, body: &[u8]) {
+        self.send_until(
+            now,
+            index,
+            (sent_at, sent_at + USEFUL_FOR + self.media_deadline.extra()),
+            kind,
+            body,
+        );
+    }
+
+    fn send_until(
+        &mut self,
+        now: Instant,
+        index: usize,
+        (sent_at, deadline): (Instant, Instant),
+        kind: Kind,
+        body: &[u8],
+    ) {
         let payload = Payload {
             sent_at: sent_at.into(),
-            deadline: sent_at + USEFUL_FOR + self.media_deadline.extra(),
+            deadline,
             class: kind.class(),
             flow: 0,
             content: trunk::Content::of(kind),

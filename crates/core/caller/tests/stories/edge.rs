@@ -147,6 +147,8 @@ impl Edge {
             Up::StandBy { .. } => client.epoch = None,
             // It is no witness, so callers must manage by their own probes.
             Up::Watch(_) | Up::CheckKey { .. } | Up::CheckPort { .. } | Up::CheckEdges => {}
+            // Like a relay of an earlier version, it forwards only for a caller that has attached.
+            Up::Forward(_) => {}
             Up::Leave => {
                 self.clients.remove(&id);
                 self.trunks.close(id);

@@ -225,6 +225,11 @@ impl Bandwidth {
         self.estimator.is_suspicious()
     }
 
+    /// Whether that is loss.
+    pub fn suspects_loss(&self) -> bool {
+        self.estimator.suspects_loss()
+    }
+
     /// While the link is limited: this gateway's rate, and whether it pads up to that.
     pub fn pace(&self) -> Option<(Rate, bool)> {
         self.pace

@@ -53,6 +53,13 @@ impl Link {
         if self.doubted_since.is_some() { Trust::Doubted } else { Trust::Clear }
     }
 
+    /// Whether none of the far gateways has been heard lately, so that their whole site may be dark.
+    pub fn is_unheard(&self, now: Instant, neighbours: &Neighbours) -> bool {
+        self.is_cut()
+            || self.is_served
+                && trunks(&self.far, neighbours).all(|it| now >= it.heard + AFTER_THE_TROUBLE * 2)
+    }
+
     pub fn is_cut(&self) -> bool {
         self.is_served && !self.choice.far_tier.answers()
     }

@@ -4,6 +4,7 @@
 //! - `gateway_choice`, `round_robin`: which gateways to use at each end, avoiding dead ones
 //! - `liveness`: whether a silent gateway means that the link has failed
 //! - `bandwidth`: how much a link can carry, and which calls must leave it
+//! - `onset`: the copies that bridge the start of heavy loss
 //! - `brake`: what it is sent when it suddenly falls behind
 //! - `shares`, `report`: how its gateways divide that bandwidth
 
@@ -12,13 +13,14 @@ mod brake;
 mod gateway_choice;
 mod link;
 mod liveness;
+mod onset;
 mod report;
 mod round_robin;
 mod shares;
 
 use std::ops::{Index, IndexMut};
 
-use trunk::{Feedback, LinkId, Peer};
+use trunk::{Arrivals, Feedback, LinkId, Peer};
 use wire::{Instant, Path, Rate, RelayId, SiteId, Span};
 
 pub use self::bandwidth::Bandwidth;
@@ -171,13 +173,36 @@ impl Links {
             link.bandwidth.iter_mut().for_each(|it| it.excuse_loss(now));
         }
         let load = || neighbours.endpoint.link_load(now, LinkId::to_site(far));
-        link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, &feedback, active, load))
-            || neighbours.quality(gateway).is_some_and(|trunk| trunk.overflow.is_some())
+        let has_news =
+            link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, &feedback, active, load));
+        let arrivals = |&far: &RelayId| neighbours.endpoint.arrivals(now, far);
+        let is_heavy_inbound = arrivals(&gateway).has_gaps((1, 100))
+            && link.far.ranked.iter().map(arrivals).sum::<Arrivals>().has_gaps(onset::HEAVY_GAPS);
+        let is_losing = is_heavy_inbound || link.bandwidth.as_ref().is_some_and(|it| it.suspects_loss());
+        // A relay that is over half full has no room for copies, and may be where the packets are lost.
+        if is_losing && !link.far.ranked.iter().any(|&it| neighbours.load_of(now, it).is_busy()) {
+            link.onset.note_sign(now, now - feedback.sent_at);
+        }
+        has_news || neighbours.quality(gateway).is_some_and(|trunk| trunk.overflow.is_some())
+    }
+
+    /// Says once that heavy loss has begun on the link to `far`, if there is a way round it.
+    pub fn take_onset(&mut self, far: SiteId, view: &View) -> bool {
+        self.get_mut(far).is_some_and(|link| std::mem::take(&mut link.onset.is_news))
+            && view.policy.makes_detours()
+            && self.has_way_round(view, far)
     }
 
     /// Takes the news of a black hole on the link to `far`, and says whether that needs a review.
-    pub fn on_black_hole(&mut self, now: Instant, far: SiteId) -> bool {
-        self.get_mut(far).and_then(|link| link.bandwidth.as_mut()).is_some_and(|it| it.note_black_hole(now))
+    ///
+    /// A policer also drops long datagrams first, but lets one of that `size` through now and then, on some trunk.
+    pub fn on_black_hole(&mut self, now: Instant, far: SiteId, size: u16, neighbours: &Neighbours) -> bool {
+        let is_shared =
+            |link: &&mut Link| link::trunks(&link.far, neighbours).all(|it| it.longest_carried < size);
+        self.get_mut(far)
+            .filter(is_shared)
+            .and_then(|link| link.bandwidth.as_mut())
+            .is_some_and(|it| it.note_black_hole(now))
     }
 
     /// Whether the link to `far`, which is about to be sent video, has fallen behind and needs a review first.

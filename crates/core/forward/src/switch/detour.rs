@@ -30,14 +30,17 @@ impl Switch<'_> {
     }
 
     /// Sends a copy to where a caller would fail over, since the link to its site is silent and the site may be dark.
-    /// That is its standby, if at another site, or else its fallback relay. The fallback relay gets a copy only of a
-    /// packet that has been detoured before, since one silent link has most likely failed alone.
+    /// That is its standby, if at another site, or else its fallback relay. One silent link has most likely failed
+    /// alone, so the fallback relay then gets only audio, which costs little. The rest waits for a second silent link.
     fn copy_elsewhere(&mut self, now: Instant, packet: Packet, leg: Leg, at: Location) -> Fate {
         let site = at.edge.site;
         let fallback =
             || Some(Location { edge: self.view.directory.fallback_relay(site, leg.call)?, standby: None });
+        let is_unheard = || self.links.get(site).is_some_and(|link| link.is_unheard(now, self.neighbours));
         let elsewhere = match at.turned().filter(|turned| turned.edge.site != site) {
-            None if packet.header.detours > 0 => fallback(),
+            None if packet.header.detours > 0 || packet.header.kind == Kind::Audio && is_unheard() => {
+                fallback()
+            }
             turned => turned,
         };
         let (Some(elsewhere), Some(mut packet)) = (elsewhere, packet.diverted()) else {
@@ -75,6 +78,17 @@ impl Switch<'_> {
             // dropped here.
             (None, Some(_)) if is_doomed => self.go_round(now, packet, next, by),
             _ => Fate::Stranded,
+        }
+    }
+
+    /// Sends a copy of a packet on its own backup, if that starts here.
+    #[cold]
+    pub(super) fn copy_to_backup(&mut self, now: Instant, packet: Packet) {
+        let backup = packet.header.backup.filter(|backup| self.is_open(&packet.header, backup));
+        if let Some((backup, copy)) =
+            backup.zip(packet.diverted()).filter(|_| self.view.policy.makes_detours())
+        {
+            _ = self.send_round(now, copy.demoted(), backup, packet.sent_at.at + USABLE_AGE);
         }
     }
 

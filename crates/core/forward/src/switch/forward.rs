@@ -165,6 +165,9 @@ impl Switch<'_> {
         {
             self.links.review(now, next, self.view, self.neighbours, self.out);
         }
+        if !is_shed && class == TrafficClass::Video && self.links[next].onset.wants_copies(now) {
+            self.copy_to_backup(now, packet);
+        }
         if is_shed && self.relieve(now, packet, next).is_sent() {
             return Fate::Sent;
         } else if is_shed && class == TrafficClass::Video {

@@ -185,6 +185,13 @@ impl Endpoint {
         members.reduce(|all, one| Some(all?.merge(one?)))?
     }
 
+    /// What has come from `relay` in the last few tens of milliseconds.
+    pub fn arrivals(&self, now: Instant, relay: wire::RelayId) -> crate::Arrivals {
+        let sessions =
+            self.trunks.members(Peer::Relay(relay)).filter_map(|slot| self.trunks[slot].session.as_ref());
+        sessions.map(|session| session.arrivals.read(now)).sum()
+    }
+
     /// [`Quality::rtt`] and [`Quality::last_rtt`] alone, which take far less work.
     pub fn round_trips(&self, peer: Peer) -> Option<(Span, Span)> {
         let mut members = self.trunks.members(peer);

@@ -123,8 +123,8 @@ impl Trunk {
             self.set_idle_probe(self.idle_probe);
             events.push_back(Event::Health(self.peer, health));
         }
-        if self.session.as_mut().is_some_and(|it| it.poll_black_hole(now)) {
-            events.push_back(Event::BlackHole(self.peer));
+        if let Some(size) = self.session.as_mut().and_then(|it| it.poll_black_hole(now)) {
+            events.push_back(Event::BlackHole(self.peer, size));
         }
     }
 

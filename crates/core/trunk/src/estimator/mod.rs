@@ -22,7 +22,8 @@ pub(crate) use self::feedback::{Acknowledged, Sampler};
 const TOLERATED_LOSS: f32 = 0.3;
 const TOLERATED_LOSS_IF_LIMITED: f32 = 0.06;
 
-/// Loss that a test has shown to be random is tolerated too, for this long.
+/// Loss that a test has shown to be random is tolerated too, up to this share and for this long.
+const MOST_RANDOM_LOSS: f32 = 0.7;
 const RANDOM_LOSS_MEMORY: Span = Span::from_secs(4);
 
 /// A link that delivers this share of its configured capacity is not congested. It was only sent a burst.
@@ -58,6 +59,9 @@ const LONGEST_STANDING: Span = Span::from_secs(5);
 /// A cut for loss is confirmed if, in its test, loss falls below `LOSS_LEFT` of what it was, or by `LOSS_FALL`.
 const LOSS_LEFT: f32 = 0.4;
 const LOSS_FALL: f32 = 0.2;
+
+/// If much loss is left, the fall must also be this many standard deviations. The loss that caused the cut errs high.
+const SIGNIFICANT: f32 = 4.0;
 
 /// A cut to less than this share counts as confirmed after one RTT plus `LONGEST_TEST`, even with no test result.
 const SEVERE: f32 = 0.7;
@@ -312,6 +316,11 @@ impl Estimator {
         self.detector.is_suspicious()
     }
 
+    /// Whether a cut for loss may be near.
+    pub fn suspects_loss(&self) -> bool {
+        self.detector.is_suspicious() && self.detector.is_losing()
+    }
+
     /// Removes the limit if the link has been shown to carry `enough`. Returns whether it did.
     pub fn lift_limit(&mut self, now: Instant, enough: Rate) -> bool {
         let is_proven = |&limit: &Limit| {
@@ -432,20 +441,25 @@ impl Estimator {
         }
         let (loss, Test { before, overuse, risen_to, .. }) = (point.loss_since(&first), *test);
         let change = self.detector.least_change();
+        let has_loss_fallen = loss < (overuse.loss * LOSS_LEFT).max(overuse.loss - LOSS_FALL);
+        if risen_to.is_none()
+            && has_loss_fallen
+            && may_be_chance(overuse.loss, loss, point.datagrams - first.datagrams)
+            && point.delay + change > first.delay
+        {
+            return false;
+        }
         let is_congestion = match risen_to {
             Some(_) if before.is_some() || overuse.loss > TOLERATED_LOSS => true,
             // A queue goes on growing until the sender slows down, and then responds.
             Some(risen_to) => {
                 first.delay + change / 3 >= risen_to && first.delay.0.abs_diff(point.delay.0) >= change.0
             }
-            None => {
-                loss < (overuse.loss * LOSS_LEFT).max(overuse.loss - LOSS_FALL)
-                    || point.delay + change <= first.delay
-            }
+            None => has_loss_fallen || point.delay + change <= first.delay,
         };
         if !is_congestion {
             if risen_to.is_none() {
-                self.random_loss = (loss.min(0.5), now + RANDOM_LOSS_MEMORY);
+                self.random_loss = (loss.min(MOST_RANDOM_LOSS), now + RANDOM_LOSS_MEMORY);
             }
             self.change(now, before);
         } else {
@@ -471,6 +485,12 @@ impl Estimator {
             (limit, now, None, self.version.wrapping_add(1));
         self.detector.restart();
     }
+}
+
+/// Whether random loss of the share `before` could show as `loss` among so few `datagrams`. A test then goes on.
+fn may_be_chance(before: f32, loss: f32, datagrams: u64) -> bool {
+    let deviation = (before * (1.0 - before) / datagrams as f32).sqrt();
+    loss > TOLERATED_LOSS / 2.0 && before - loss < SIGNIFICANT * deviation
 }
 
 fn drain(queue: Span) -> Span {

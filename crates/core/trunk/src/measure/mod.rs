@@ -1,18 +1,22 @@
 //! Path measurements from timestamps and acknowledgements: RTT, loss, clock offset and rates.
 
+mod arrivals;
 mod bursts;
 mod clock;
 mod clock_filter;
 mod deep_queue;
+mod local_loss;
 mod longer_route;
 mod loss;
 mod round_trip;
 mod standing_queue;
 
+pub use arrivals::{ArrivalMeter, Arrivals};
 pub use bursts::Bursts;
 pub use clock::{Clock, FrozenClock, Hop};
 pub use clock_filter::ClockFilter;
 pub use deep_queue::{DeepQueue, Overflow};
+pub use local_loss::LocalLoss;
 pub use longer_route::Rise;
 pub use loss::Loss;
 pub use round_trip::RoundTrip;

@@ -29,6 +29,9 @@ const CLEAN: f32 = 0.01;
 /// The first and the longest pause between searches. It grows fourfold each time.
 const PAUSES: (Span, Span) = (Span::from_secs(1), Span::from_secs(64));
 
+/// How long the arrival of a long datagram is remembered: longer than a frame of video.
+const LATELY: Span = Span::from_millis(60);
+
 /// Datagrams that may have been lost for their length.
 #[derive(Clone, Copy)]
 struct Suspects {
@@ -51,6 +54,8 @@ pub struct Mtu {
     last_probe: Option<u64>,
     /// The number of the first datagram after the last black hole was found, and the shortest size lost in it.
     black_hole: Option<(u64, u16)>,
+    /// The longest of the long datagrams that have lately arrived, and when that was learned.
+    carried: (u16, Instant),
 }
 
 impl Mtu {
@@ -70,6 +75,7 @@ impl Mtu {
             pause: PAUSES.0,
             last_probe: None,
             black_hole: None,
+            carried: (0, Instant(0)),
         }
     }
 
@@ -105,6 +111,18 @@ impl Mtu {
         }
     }
 
+    /// Records that a datagram of this `size` is `now` known to have arrived.
+    pub fn note_carried(&mut self, now: Instant, size: usize) {
+        if size > BASE_DATAGRAM && (size as u16 >= self.carried.0 || now >= self.carried.1 + LATELY / 2) {
+            self.carried = (size as u16, now);
+        }
+    }
+
+    /// See [`crate::Quality::longest_carried`].
+    pub fn longest_carried(&self, now: Instant) -> u16 {
+        if now < self.carried.1 + LATELY { self.carried.0 } else { 0 }
+    }
+
     fn add_usual_losses(&mut self, count: u8) {
         (0..count).for_each(|_| self.usual_loss += (1.0 - self.usual_loss) / LOSS_WINDOW);
     }
@@ -121,9 +139,9 @@ impl Mtu {
         found.is_some()
     }
 
-    /// Whether nothing as long has arrived since it found a black hole.
-    pub fn has_black_hole(&self) -> bool {
-        self.black_hole.is_some()
+    /// The shortest size that was lost in the last black hole, unless one as long has arrived since.
+    pub fn black_hole(&self) -> Option<u16> {
+        self.black_hole.map(|(_, shortest)| shortest)
     }
 
     /// Whether it has neither probed nor had a long datagram arrive, since it began or found a black hole.

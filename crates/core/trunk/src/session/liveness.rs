@@ -151,7 +151,7 @@ pub struct Liveness {
     for_bursts: Peak<4>,
     answered_at: Instant,
     /// When a datagram that requests an acknowledgement was last sent.
-    ack_requested_at: Instant,
+    pub ack_requested_at: Instant,
     pub probed_at: Instant,
     pub idle_probe: Span,
     /// The start of the wait for the next idle probe.

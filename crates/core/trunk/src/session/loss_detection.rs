@@ -169,7 +169,11 @@ impl Flight {
         }
         let done = self.position(self.judged.min(self.answered));
         for sent in self.sent.drain(..done).filter(|sent| sent.fate != Fate::Unproven && !is_excused) {
-            mtu.note(usize::from(sent.len).saturating_sub(IP_UDP_OVERHEAD), sent.fate == Fate::Arrived);
+            let size = usize::from(sent.len).saturating_sub(IP_UDP_OVERHEAD);
+            mtu.note(size, sent.fate == Fate::Arrived);
+            if sent.fate == Fate::Arrived {
+                mtu.note_carried(now, size);
+            }
         }
         self.first += done as u64;
         if now < self.loss_deadline(loss_timeout) {

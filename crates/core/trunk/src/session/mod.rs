@@ -36,7 +36,7 @@ use wire::{Instant, MAX_DATAGRAM, Purpose, Span, TrafficClass};
 use crate::cipher::Cipher;
 use crate::estimator::Sampler;
 use crate::format::{MAX_BUNDLE, MAX_PAYLOAD_AGE, Pressure};
-use crate::measure::{Clock, DeepQueue, Hop, Loss, Meter, Overflow, RoundTrip};
+use crate::measure::{ArrivalMeter, Clock, DeepQueue, Hop, LocalLoss, Loss, Meter, Overflow, RoundTrip};
 use crate::noise::Keys;
 use crate::path::{Mtu, Ports, Reassembly};
 use crate::repair::{Budget, Decoder, Encoder};
@@ -100,6 +100,8 @@ pub struct Shared {
     pub wall_step: Option<u32>,
     probe_budget: probe_budget::ProbeBudget,
     sample_budget: probe_budget::SampleBudget,
+    /// What has come from all other relays together.
+    arrivals: ArrivalMeter,
     runs: Vec<u8>,
     scratch: Vec<u8>,
     halves: Vec<u8>,
@@ -190,6 +192,8 @@ pub struct Session {
     /// Only a trunk over a link has one.
     deep_queue: Option<Box<DeepQueue>>,
     loss: Loss,
+    local_loss: LocalLoss,
+    pub arrivals: ArrivalMeter,
     /// The sending rate over six video frames, so that one key frame does not look like a surge.
     meter: Meter<200>,
     /// The sending rate for the owner, smoothed further to hide key frames that coincide.
@@ -264,6 +268,8 @@ impl Session {
             rtt: RoundTrip::at_most(MAX_PAYLOAD_AGE),
             deep_queue: None,
             loss: Loss::new(side.is_relay()),
+            local_loss: LocalLoss::default(),
+            arrivals: ArrivalMeter::default(),
             meter: Meter::default(),
             steady_meter: Meter::default(),
             worked: None,
@@ -396,7 +402,7 @@ impl Session {
         match self.liveness.silent_since {
             Some(since) if now - since >= DOWN_AFTER => Health::Down,
             Some(_) => Health::Silent,
-            None if self.loss.is_lossy() => Health::Lossy,
+            None if self.loss.is_lossy() || self.local_loss.is_lossy() => Health::Lossy,
             None => Health::Good,
         }
     }
@@ -434,6 +440,8 @@ impl Session {
             rtt: self.rtt.path,
             age_error: self.clock.age_error(now),
             loss: self.loss.proven(),
+            longest_carried: self.mtu.longest_carried(now),
+            is_losing_much: self.loss.needs_samples(),
             sent: self.steady_meter.rate(now),
             queueing_delay: self.rtt.queueing_delay(),
             last_rtt: self.rtt.latest,

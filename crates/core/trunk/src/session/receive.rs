@@ -16,6 +16,9 @@ use crate::{Feedback, LinkId, Payloads};
 /// Below this loss rate a path is taken to have no bursty loss.
 const CLEAN: f32 = 0.005;
 
+/// A relay suspects its own loss at three gaps in what it receives, if they are one in 25 datagrams.
+const SUSPECT_GAPS: (u32, u32) = (3, 25);
+
 /// A longer delay than this is more than jitter, and the sender should hear of it soon.
 pub(super) const NOTABLE_QUEUE: Span = Span::from_millis(60);
 
@@ -103,6 +106,9 @@ impl Session {
         // Process the acknowledgement first, since it may give the clock offset that these payloads need.
         let (ack, answered) = (header.ack, self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
+        if self.side.is_relay() {
+            self.note_arrival(now, number, newest, shared);
+        }
         let feedback = ack.as_ref().and_then(|ack| self.take_ack(now, ack, stamp, shared));
         if self.flight.unanswered().start > answered
             && (header.ack_now || header.body_kind != BodyKind::Nothing)
@@ -148,6 +154,22 @@ impl Session {
             feedback,
             shows_overflow,
         })
+    }
+
+    /// Whether it joins two relays of one site. A far relay that is no gateway for this one has no link either.
+    fn is_inside_site(&self) -> bool {
+        const LONGEST_RTT: Span = Span::from_millis(10);
+        self.side.is_relay() && self.link == LinkId::LOCAL && self.rtt.path < LONGEST_RTT
+    }
+
+    /// Counts a datagram from a relay. A gap before it, or many on any trunks, may mean that either relay is lossy.
+    fn note_arrival(&mut self, now: Instant, number: u64, newest: u64, shared: &mut Shared) {
+        self.arrivals.note(now, number, newest);
+        shared.arrivals.note(now, number, newest);
+        let is_suspect = || number > newest + 1 || shared.arrivals.read(now).has_gaps(SUSPECT_GAPS);
+        if self.is_inside_site() && is_suspect() && !self.is_strained && !shared.stall.is_recent(now) {
+            self.local_loss.hint(now);
+        }
     }
 
     fn note_requests(&mut self, now: Instant, header: &SessionHeader, is_next: bool, held_up: Span) {
@@ -233,6 +255,19 @@ impl Session {
         Ok(())
     }
 
+    /// Records that the peer has received `count` of the first `sent` datagrams, unless their loss `is_excused`.
+    fn sample_loss(&mut self, now: Instant, (sent, count): (u64, u16), is_excused: bool, is_behind: bool) {
+        match is_excused {
+            true => self.loss.skip(now, sent, count),
+            false => self.loss.sample(now, sent, count),
+        }
+        // The socket of a machine that is behind may have overflowed.
+        match self.is_inside_site() && !is_excused && !is_behind {
+            true => self.local_loss.sample(now, sent, count),
+            false => self.local_loss.skip(),
+        }
+    }
+
     /// Processes an acknowledgement: updates the datagrams in flight, clock offset, RTT, loss rate and liveness.
     fn take_ack(&mut self, now: Instant, ack: &Ack, stamp: i64, shared: &mut Shared) -> Option<Feedback> {
         let unanswered = self.flight.unanswered();
@@ -291,11 +326,9 @@ impl Session {
         let was_silent = self.liveness.silent_since.is_some();
         let is_own_doing = self.mtu.explains_loss(unanswered.start..newest + 1)
             || self.ports.explains_loss(unanswered.start);
-        if was_silent || !timely || sent.at < shared.stall.woke || is_own_doing || is_overloaded {
-            self.loss.skip(now, newest + 1, ack.count);
-        } else {
-            self.loss.sample(now, newest + 1, ack.count);
-        }
+        let is_excused =
+            was_silent || !timely || sent.at < shared.stall.woke || is_own_doing || is_overloaded;
+        self.sample_loss(now, (newest + 1, ack.count), is_excused, is_machines);
         if timely {
             shared.counters.port_changes += u64::from(self.ports.confirm(newest));
             // Full queues drop acknowledgements in runs, so the queueing delay is allowed for a second time.

@@ -47,9 +47,9 @@ impl Session {
     }
 
     /// Says once that a black hole has stood for two frames of video. Behind a policer, some long datagram arrives.
-    pub fn poll_black_hole(&mut self, now: Instant) -> bool {
+    pub fn poll_black_hole(&mut self, now: Instant) -> Option<u16> {
         const STANDING: Span = Span::from_millis(70);
-        self.black_hole.take_if(|found| now >= *found + STANDING).is_some() && self.mtu.has_black_hole()
+        self.black_hole.take_if(|found| now >= *found + STANDING).and_then(|_| self.mtu.black_hole())
     }
 
     /// Retransmits the lost bundles that can still arrive in time, as far as the budget and the scheduler allow.

@@ -133,6 +133,11 @@ impl Session {
         let needs_samples = self.loss.needs_samples() || (self.side.is_relay() && self.rtt.needs_samples());
         let needs_samples = needs_samples || self.overflow(now).is_some();
         let wanted = if needs_samples { self.liveness.probe_at(self.side, true) } else { Instant::NEVER };
+        let spacing = self
+            .local_loss
+            .probe_spacing(now)
+            .filter(|_| self.liveness.silent_since.is_none() && !self.is_strained);
+        let wanted = spacing.map_or(wanted, |spacing| wanted.min(self.liveness.ack_requested_at + spacing));
         // A link may be idle until a failover needs it. An access trunk measures with its call's packets.
         if self.side.is_relay() && self.flight.next_number() < PROVING_DATAGRAMS && !self.clock.is_proven() {
             return wanted.min(self.liveness.probed_at + PROVING_SPACING);

@@ -1,0 +1,56 @@
+//! Faults that the fault table showed to be heard, each in a small world of its own.
+
+use super::*;
+
+/// Twelve calls from London to New York, with these `keys`, and this `fault` from 3 s to 5 s.
+fn struck(relays: u8, keys: &str, fault: &str) -> Report {
+    let report = run(&format!(
+        "seed = 1
+duration_s = 12
+world = {{ sites = ['london', 'new-york', 'toronto', 'paris'], relays_per_site = {relays}, relay_mbps = 1000, link_mbps = 50 }}
+access = [{{ name = 'lte', delay_ms = 20, jitter_ms = 20, stall_ms = 50, stall_every_s = 2 }}]
+calls = [{{ name = 'all', count = 12, from = 'london', to = 'new-york', ramp_s = 1, {keys} }}]
+fault = [{{ at_s = 3, for_s = 2, {fault} }}]
+"
+    ));
+    assert!(report.faults[0].calls_hit >= 3 && report.broken.is_empty(), "{report}");
+    report
+}
+
+fn median_gap_ms(report: &Report) -> f64 {
+    report.faults[0].gap_ms.p50.unwrap()
+}
+
+#[test]
+fn webrtc_parties_leave_a_relay_that_loses_a_tenth_and_it_takes_none_from_its_siblings() {
+    for relays in [2, 3] {
+        let fault = "kind = 'lossy', target = 'london/0', loss_percent = 10";
+        let report = struck(relays, "client = 'webrtc', video_share = 1", fault);
+        // A call that stayed would lose about 160 packets.
+        assert!(report.faults[0].lost_per_call.max.unwrap() < 50.0, "{report}");
+        assert_eq!(report.access.needless_edge_changes, 0, "{report}");
+    }
+}
+
+#[test]
+fn video_takes_its_backup_before_the_estimator_has_found_a_policer() {
+    let fault = "kind = 'congest', target = ['london', 'new-york'], load_share = 0.5, queue = 'policer', queue_ms = 20";
+    let report = struck(3, "video_share = 1", fault);
+    assert!(median_gap_ms(&report) < 200.0, "{report}");
+}
+
+#[test]
+fn audio_on_a_radio_is_not_interrupted_when_its_site_goes_dark() {
+    let report = struck(3, "access = 'lte'", "kind = 'outage', target = 'london'");
+    assert_eq!(report.faults[0].usable_share, Some(1.0), "{report}");
+}
+
+#[test]
+fn links_that_lose_some_flows_or_large_packets_cause_no_gap_of_a_second_beside_policers_and_stalls() {
+    for report in on_more_seeds(include_str!("grey-links-beside-policers-and-stalls.toml"), 2) {
+        assert!(
+            report.faults.iter().all(|it| it.calls_hit > 0) && report.all.gap_ms.max.unwrap() < 1_000.0,
+            "{report}"
+        );
+    }
+}
