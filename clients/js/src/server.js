@@ -121,7 +121,8 @@ export class ServerCall {
     if (is_cut_off || (isExpired && !this.#expiry.isAgreed)) this.#sockets.avoid(edge);
     // An admitted call tries again if a lone edge refuses it.
     if (refusal && (!this.route || refusal.reason === "denied")) {
-      return this.#refuse({ reason: refusal.reason, retryAfterMs: refusal.retry_after_ms });
+      const { reason, retry_after_ms: retryAfterMs, age_ms: ageMs } = refusal;
+      return this.#refuse({ reason, retryAfterMs, ...(ageMs && { ageMs }) });
     }
     if (!this.route && this.#expiry.isFinal) return this.#refuse({ reason: "expired", retryAfterMs: 0 });
     if (edge !== this.#failover.edge) return route && this.#failover.rejoin(edge);
