@@ -19,6 +19,12 @@ const TICK_MS = 40;
 /** How often a relay is asked for the call's status: while the page waits for news, and otherwise. */
 const [EAGER_MS, STEADY_MS] = [80, 1000];
 
+/** Between pages, an offer may fix the DTLS roles. A server expects the choice (RFC 5763). @param {Description} description */
+const asStandard = ({ type, sdp }) => ({
+  type,
+  sdp: type === "offer" ? sdp.replaceAll("a=setup:active", "a=setup:actpass") : sdp,
+});
+
 export class ServerCall {
   /** @type {import("./call.js").Route | undefined} The way that this party's media takes, once the call is admitted. */
   route;
@@ -57,7 +63,7 @@ export class ServerCall {
       badToken: () => void (this.route || this.#refuse({ reason: "credential", retryAfterMs: 0 })),
     });
     this.#negotiation = new Negotiation(peer, this.#credential, { id: "" }, {
-      send: ({ type, sdp }) => void Promise.resolve(send({ type, sdp })).catch(trouble),
+      send: ({ type, sdp }) => void Promise.resolve(send(asStandard({ type, sdp }))).catch(trouble),
       candidates: () => this.#failover.candidates(this.#sockets.open),
       trouble,
     });
