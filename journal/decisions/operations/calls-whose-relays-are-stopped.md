@@ -38,6 +38,6 @@ Each mechanism was run without the other: the first story and half of the real t
 | virtual time: 16 of 20 relays get SIGTERM, together or in turn | no gap of 200 ms |
 | they crash | admitted calls are back within 2 s, and new ones begin within 2 s |
 | they are drained | no gap of 100 ms, and every caller has left in 27 s |
-| real processes on busy cores: the fleet trebles and shrinks back, with any credential, and with ones picked to name only leavers | 8 runs of each held |
+| real processes on busy cores: the fleet trebles and shrinks back, with any credential, and with ones picked to name only leavers | [16 runs of 18](hosts-that-come-and-go.md#run-again-with-stand-ins-and-spares) held, and 14 of 14 |
 
 **What is left.** Stock WebRTC clients get neither. More candidates would cost a session at each running one, for every call.

@@ -47,3 +47,15 @@ Two bugs were found so:
 - **A link lost all its gateways.** With lasting hosts, the fleet kept its leases and still refused calls. It seems that all four gateways of a link were newcomers, and substitutes came only for gateways that had *never* run.
   Now they also come when all have stopped. A link that loses them all at both ends stays down until they leave.
 - **A repeated `leave` was taken for a replay,** if it came within the same second. Nine of twenty random histories showed that. A key leaves only once, so repeats are now allowed.
+
+## Run again, with stand-ins and spares
+
+These were on a machine whose load was 100 to 270.
+
+| | |
+|---|---|
+| 1,000 hosts pass through one site | **Failed in three runs of three:** [a starved relay refused a call](../../bugs/admission/bug-an-idle-relay-on-a-busy-host-refuses-calls.md). The one run that went on to the last host dropped none of 101 conversations, whose longest gap was 0.4 s |
+| a fleet trebles and shrinks back, with any credential | 16 runs of 18 held. The other two had such a refusal, and one also a gap of 1.5 s |
+| sixty joins at once | 2.7 to 9.7 s, in six runs |
+| the simulated leases and proposers | 400 fresh seeds held, with 10,652 changes and 12,286 old or empty disks |
+| random operators | 2,000 fresh steps held. At first 17 histories of 20 failed, because the test waited for a drained relay to call itself ready |

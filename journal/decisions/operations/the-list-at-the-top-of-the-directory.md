@@ -26,6 +26,8 @@ Drains are keys of TOML, and not comments, though `61ee3f41` refuses a key that 
 
 ## What was measured
 
+[Later figures](reading-the-directory-by-sites.md) replace these.
+
 `tests/outside/denial_cost.py 20`: 8,400 listed and 40 running, on two cores of a busy machine, in the dev profile and under `perf`. It has not been run on quiet cores, nor beside `61ee3f41`.
 
 | denial | in force at all 40 | the median relay's processor time |
