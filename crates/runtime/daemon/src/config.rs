@@ -31,6 +31,10 @@ pub struct Config {
     /// needs privileges and bypasses the host's firewall. Turn it on where a host's cores limit its calls. See
     /// `journal/decisions/speed/af-xdp.md`.
     pub device: Option<String>,
+    /// The networks of the TCP proxies in front of `[tcp]` and `[turn]`. Their connections must begin with a header of the
+    /// PROXY protocol, which names the client. Nobody else's is believed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub proxy_protocol_from: Vec<ipnet::IpNet>,
     /// The relay's private key.
     pub key_file: PathBuf,
     /// The secrets that the fleet shares. The first seals tickets, and all open them.
@@ -118,6 +122,7 @@ impl Config {
             listen,
             spare_ports: None,
             device: None,
+            proxy_protocol_from: Vec::new(),
             key_file: "relay.key".into(),
             fleet_secret_files: vec!["fleet.key".into()],
             publishers: vec![publisher],

@@ -4,6 +4,7 @@
 //! reloads, logs and the [`admin`] API share one other thread. TURN clients are served in `turn`, and those that reach
 //! a lane over TCP in `tunnel`.
 
+mod addresses;
 pub mod admin;
 mod clock;
 mod config;

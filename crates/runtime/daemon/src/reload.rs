@@ -20,6 +20,7 @@ pub(crate) fn check(running: &Settings, next: Settings) -> Result<Settings, Prob
         ("listen", old.listen != new.listen),
         ("spare_ports", old.spare_ports != new.spare_ports),
         ("device", old.device != new.device),
+        ("proxy_protocol_from", old.proxy_protocol_from != new.proxy_protocol_from),
         ("threads", old.threads != new.threads),
         ("log", old.log != new.log),
         ("admin.listen", old.admin.listen != new.admin.listen),

@@ -5,6 +5,7 @@
 //! has an [`expiry`] never leaves after it.
 
 pub mod expiry;
+mod files;
 mod lane_io;
 mod socket;
 mod wait;
@@ -12,8 +13,8 @@ mod xdp;
 
 use std::time::Duration;
 
+pub use files::{files_for_clients, is_for_clients, open_more_files};
 pub use lane_io::{Incoming, LaneIo, Outgoing, Received, Sent};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::time::ClockId;
 pub use socket::{BUFFER_BYTES, Inbox, Sender, Socket};
 pub use wait::{Bell, Waiter};
@@ -22,10 +23,4 @@ pub use xdp::DeviceError;
 /// Reads `CLOCK_BOOTTIME`. Unlike the standard library's clock it counts time in suspend, during which packets age too.
 pub fn since_boot() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2011").into()
-}
-
-/// Lifts the usual soft limit of 1,024 open files, for a process that has a socket for each of its clients.
-pub fn open_more_files() -> nix::Result<()> {
-    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, most, most)
 }

@@ -146,7 +146,7 @@ pub(crate) struct Lanes(Arc<[LaneHandle]>);
 impl Lanes {
     /// Opens the sockets and starts the threads.
     pub fn start(settings: &Settings, services: &Services) -> Result<Self, Problem> {
-        let ios = open_io(&settings.config, settings.member().lanes)?;
+        let ios = open_io(&settings.config, settings.member())?;
         let cores = cores(settings);
         let worker = |_| {
             let (lanes, sources, turns) = Default::default();
@@ -240,14 +240,15 @@ pub(crate) fn cores(settings: &Settings) -> usize {
     settings.config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get)
 }
 
-fn open_io(config: &Config, lanes: u8) -> Result<Vec<LaneIo>, Problem> {
+fn open_io(config: &Config, member: &wire::Member) -> Result<Vec<LaneIo>, Problem> {
     let bind = |key, port, finish: fn(Socket) -> std::io::Result<Socket>| {
         let address = SocketAddr::new(config.listen.ip(), port);
         let socket = Socket::bind(address).and_then(Socket::forbid_fragments).and_then(finish);
         socket.map_err(|error| Problem::listening(key, address, &error))
     };
-    let sockets = (0..lanes).map(|lane| bind("listen", config.listen.port() + u16::from(lane), Ok));
+    let sockets = (0..member.lanes).map(|lane| bind("listen", config.listen.port() + u16::from(lane), Ok));
     let sockets = sockets.collect::<Result<Vec<_>, _>>()?;
+    crate::addresses::watch(&sockets, member.private).map_err(Problem::exhausted)?;
     let spare_ports = config.spare_ports.as_deref().unwrap_or(&[0; SourcePort::SPARES as usize]);
     let spares = spare_ports.iter().take(SourcePort::SPARES.into());
     let spares =

@@ -5,10 +5,11 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures_util::future::select_all;
+use ipnet::IpNet;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
@@ -20,7 +21,7 @@ use tokio_rustls::server::TlsStream;
 use super::arrival::{Arrival, Dating, Heartbeat};
 use super::rate_limit::RateLimit;
 use super::socket::{Expiry, Socket};
-use super::{BoundedTasks, accept};
+use super::{BoundedTasks, accept, proxy_protocol};
 use crate::Problem;
 use crate::clock::Clock;
 
@@ -110,10 +111,11 @@ impl Acceptor {
 }
 
 /// Accepts from `listeners`, which come from [`super::bind`], on a new thread with this `name`. A connection that
-/// is for none of the `services` is closed.
+/// is for none of the `services` is closed. Those of the `proxies` count as from the clients that they name.
 pub(crate) fn listen(
     name: &str,
     listeners: Vec<TcpListener>,
+    proxies: &[IpNet],
     tls: watch::Receiver<Tls>,
     services: Vec<Service>,
 ) -> Result<(), Problem> {
@@ -124,20 +126,40 @@ pub(crate) fn listen(
             listeners.into_iter().map(TryInto::try_into).collect::<io::Result<_>>()?
         };
         let thread = std::thread::Builder::new().name(name.into());
-        thread.spawn(move || runtime.block_on(accept_all(listeners, tls, services.into())))
+        let proxies = proxies.to_vec();
+        thread.spawn(move || runtime.block_on(accept_all(listeners, proxies, tls, services.into())))
     };
     start().map(drop).map_err(Problem::exhausted)
 }
 
 async fn accept_all(
     listeners: Vec<tokio::net::TcpListener>,
+    proxies: Vec<IpNet>,
     tls: watch::Receiver<Tls>,
     services: Arc<[Service]>,
 ) {
     let (clock, mut rate_limit) = (Clock::start(), RateLimit::new());
-    let mut handshakes = BoundedTasks::new(MOST_HANDSHAKES);
+    let [mut handshakes, mut headers] = [MOST_HANDSHAKES; 2].map(BoundedTasks::new);
+    let (name_client, mut named) = mpsc::channel(1);
     loop {
-        let (stream, from) = select_all(listeners.iter().map(|it| Box::pin(accept(it)))).await.0;
+        let (stream, from) = tokio::select! {
+            Some(proxied) = named.recv() => proxied,
+            ((mut stream, from), ..) = select_all(listeners.iter().map(|it| Box::pin(accept(it)))) => {
+                if !net::is_for_clients(&stream) {
+                    // So that strangers who hold connections open can't keep everyone else out.
+                    handshakes.evict();
+                    continue;
+                } else if proxies.iter().any(|proxy| proxy.contains(&from.ip())) {
+                    let name_client = name_client.clone();
+                    headers.spawn(from.ip(), async move {
+                        let client = timeout(LONGEST_HANDSHAKE, proxy_protocol::client_of(&mut stream, from)).await.ok()??;
+                        name_client.send((stream, client)).await.ok()
+                    });
+                    continue;
+                }
+                (stream, from)
+            }
+        };
         if rate_limit.admit(clock.now(), from.ip().into()) {
             let (tls, services) = (tls.borrow().clone(), services.clone());
             handshakes.spawn(from.ip(), async move {
@@ -161,6 +183,11 @@ async fn handshake(stream: TcpStream, from: SocketAddr, tls: Tls) -> io::Result<
         Transport::Plain(stream) => stream.read_exact(&mut head).await?,
         Transport::Tls(stream) => stream.read_exact(&mut head).await?,
     };
+    if proxy_protocol::begins(&head) {
+        static TOLD: Once = Once::new();
+        TOLD.call_once(|| tracing::warn!(%from, "ignored a PROXY header; if that proxy is yours, list it in `proxy_protocol_from`"));
+        return Err(io::ErrorKind::InvalidData.into());
+    }
     Ok(Ready { from, head, transport })
 }
 

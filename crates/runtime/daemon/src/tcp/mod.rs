@@ -3,6 +3,7 @@
 //! - `acceptor` accepts connections, does their TLS handshakes, and tells their protocols apart
 //! - `arrival` dates what is read from a connection
 //! - `config` is the `[tcp]` table
+//! - `proxy_protocol` reads the client's address from a proxy
 //! - `rate_limit` bounds how often one address may connect
 //! - `socket` bounds what the kernel holds unsent
 //! - `tasks` bounds how many connections are held for unauthenticated clients
@@ -11,6 +12,7 @@
 mod acceptor;
 mod arrival;
 mod config;
+mod proxy_protocol;
 mod rate_limit;
 mod socket;
 mod tasks;

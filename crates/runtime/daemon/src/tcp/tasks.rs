@@ -31,7 +31,9 @@ impl BoundedTasks {
         self.tasks.push_back((from.into(), tokio::spawn(task).abort_handle()));
     }
 
-    fn evict(&mut self) -> Option<()> {
+    /// Ends the oldest task of the source that has most.
+    pub fn evict(&mut self) -> Option<()> {
+        self.tasks.retain(|(_, task)| !task.is_finished());
         let mut counts = HashMap::<Source, usize>::new();
         self.tasks.iter().for_each(|(source, _)| *counts.entry(*source).or_default() += 1);
         let most = *counts.values().max()?;

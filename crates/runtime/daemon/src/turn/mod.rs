@@ -97,6 +97,13 @@ impl Turn {
         let Some((config, keys)) = settings.turn() else { return Ok(None) };
         // If this fails, the server only holds fewer allocations.
         open_more_files().ok();
+        let files = net::files_for_clients();
+        if files < 2 * config.rules.allocations as u64 {
+            tracing::warn!(
+                files,
+                "the limit on open files is too low for `turn.rules.allocations`: raise it (`LimitNOFILE`)"
+            );
+        }
         let (mut workers, mut to_obey) = (Vec::new(), Vec::new());
         for _ in 0..lanes::cores(settings).min(lanes.iter().count()) {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
@@ -113,7 +120,13 @@ impl Turn {
         let workers: Arc<[_]> = workers.into();
         // TCP first: a second relay on this address must fail there, before it takes a share of the first one's UDP.
         let (tls, certificates) = watch::channel(keys.tls.clone());
-        let service = streams::start(config, workers.clone(), certificates, clock)?;
+        let service = streams::start(
+            config,
+            &settings.config.proxy_protocol_from,
+            workers.clone(),
+            certificates,
+            clock,
+        )?;
 
         let mut of_workers: Vec<_> = workers.iter().map(|_| Queues::default()).collect();
         let (overflows, shares_cores) = (Arc::default(), lanes::cores(settings) < 2 * workers.len());
@@ -135,6 +148,8 @@ impl Turn {
         for ((number, orders), queues) in (0..).zip(to_obey).zip(of_workers) {
             let advertised = settings.member().address.ip();
             let sockets = Sockets::bind(config.listen, advertised, workers.clone(), number)?;
+            crate::addresses::watch([&*sockets.listener], settings.member().private)
+                .map_err(Problem::exhausted)?;
             let plan = plan(settings, config, keys);
             let mut server =
                 Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());

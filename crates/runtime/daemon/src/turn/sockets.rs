@@ -48,6 +48,9 @@ impl Sockets {
                 ));
             }
         };
+        // Peers expect datagrams from the advertised address. Behind a NAT it is not this host's own.
+        let is_own = relayed_ip.is_unspecified() && UdpSocket::bind((advertised, 0)).is_ok();
+        let relayed_ip = if is_own { advertised } else { relayed_ip };
         let epoll =
             Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).map_err(|errno| Problem::exhausted(errno.into()))?;
         Ok(Self {
@@ -67,7 +70,9 @@ impl turn::Sockets for Sockets {
     fn open(&mut self, port: u16) -> bool {
         let Ok(socket) = UdpSocket::bind((self.relayed_ip, port)) else { return false };
         let input = EpollEvent::new(EpollFlags::EPOLLIN, port.into());
-        let is_open = socket.set_nonblocking(true).is_ok() && self.epoll.add(&socket, input).is_ok();
+        let is_open = net::is_for_clients(&socket)
+            && socket.set_nonblocking(true).is_ok()
+            && self.epoll.add(&socket, input).is_ok();
         self.relayed.extend(is_open.then_some((port, socket)));
         is_open
     }

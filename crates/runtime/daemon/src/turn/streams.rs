@@ -49,6 +49,7 @@ impl Connection {
 /// Listens, and serves the connections on a new thread.
 pub(super) fn start(
     config: &TurnConfig,
+    proxies: &[ipnet::IpNet],
     workers: Arc<[WorkerHandle]>,
     tls: watch::Receiver<Tls>,
     clock: Clock,
@@ -56,7 +57,7 @@ pub(super) fn start(
     let others = config.also_listen.iter().map(|&address| tcp::bind("turn.also_listen", address));
     let listeners = [tcp::bind("turn.listen", config.listen)].into_iter().chain(others);
     let (acceptor, service) = Acceptor::new(Protocol::Turn);
-    tcp::listen("turn-accept", listeners.collect::<Result<_, _>>()?, tls, vec![service.clone()])?;
+    tcp::listen("turn-accept", listeners.collect::<Result<_, _>>()?, proxies, tls, vec![service.clone()])?;
     let runtime =
         tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
     let thread = std::thread::Builder::new().name("turn-streams".into());

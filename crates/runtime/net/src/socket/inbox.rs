@@ -1,6 +1,6 @@
 //! Receiving: `recvmmsg`, where each buffer may hold a run of datagrams (GRO).
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::time::Duration;
 
@@ -26,12 +26,13 @@ pub struct Inbox {
 #[derive(Clone, Copy)]
 struct Slot {
     from: RawAddress,
-    /// Space for two control messages: the timestamp, and the size of a run's datagrams.
-    control: [u64; 8],
+    /// Space for three control messages: the timestamp, the size of a run's datagrams, and the address that was asked.
+    control: [u64; 12],
     buffer: libc::iovec,
     /// What those said.
     arrived: Duration,
     size: usize,
+    asked: Option<IpAddr>,
 }
 
 // SAFETY: the raw pointers are set afresh by each `fill`, and only the kernel follows them, during it.
@@ -45,6 +46,7 @@ impl Default for Inbox {
             buffer: Plain::zeroed(),
             arrived: Duration::ZERO,
             size: SLOT_BYTES,
+            asked: None,
         };
         let (bytes, headers) = (vec![0; SLOTS * SLOT_BYTES], vec![Plain::zeroed(); SLOTS]);
         Self { bytes, slots: vec![slot; SLOTS], headers, filled: 0 }
@@ -71,6 +73,11 @@ impl Inbox {
         })
     }
 
+    /// The senders of the last batch, each with the address that it sent to, if the kernel tells that.
+    pub(super) fn asked_addresses(&self) -> impl Iterator<Item = (SocketAddr, IpAddr)> {
+        self.slots[..self.filled].iter().rev().map_while(|slot| slot.asked.map(|own| (slot.from.get(), own)))
+    }
+
     pub(super) fn fill(&mut self, socket: BorrowedFd, emptied: &mut Readings) -> usize {
         let asked = Readings::now();
         let buffers = self.bytes.chunks_exact_mut(SLOT_BYTES);
@@ -90,8 +97,8 @@ impl Inbox {
         let read = if self.filled > 0 { Readings::now() } else { asked };
         for (header, slot) in self.headers[..self.filled].iter().zip(&mut self.slots) {
             // SAFETY: the kernel has just filled this header.
-            let (stamp, size) = unsafe { read_control(&header.msg_hdr) };
-            (slot.arrived, slot.size) = (arrival::earliest(stamp, *emptied, read), size);
+            let (stamp, size, own) = unsafe { read_control(&header.msg_hdr) };
+            (slot.arrived, slot.size, slot.asked) = (arrival::earliest(stamp, *emptied, read), size, own);
         }
         if !self.is_full() {
             *emptied = asked;
@@ -100,9 +107,9 @@ impl Inbox {
     }
 }
 
-/// The timestamp of a message that was received, and the size of its datagrams.
-unsafe fn read_control(message: &libc::msghdr) -> (Option<Duration>, usize) {
-    let (mut stamp, mut size) = (None, SLOT_BYTES);
+/// The timestamp of a message that was received, the size of its datagrams, and the address that it was sent to.
+unsafe fn read_control(message: &libc::msghdr) -> (Option<Duration>, usize, Option<IpAddr>) {
+    let (mut stamp, mut size, mut own) = (None, SLOT_BYTES, None);
     // SAFETY: the macros stay within the control buffer, and the type of each control message says what it holds.
     unsafe {
         let mut next = libc::CMSG_FIRSTHDR(message);
@@ -116,10 +123,10 @@ unsafe fn read_control(message: &libc::msghdr) -> (Option<Duration>, usize) {
                     let given = libc::CMSG_DATA(next).cast::<libc::c_int>().read_unaligned();
                     size = if given > 0 { given as usize } else { size };
                 }
-                _ => {}
+                _ => own = super::source::read(next),
             }
             next = libc::CMSG_NXTHDR(message, next);
         }
     }
-    (stamp, size)
+    (stamp, size, own)
 }

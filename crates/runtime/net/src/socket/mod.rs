@@ -4,14 +4,15 @@ mod address;
 mod arrival;
 mod inbox;
 mod sender;
+mod source;
 #[cfg(test)]
 mod tests;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Mutex, OnceLock};
 
 pub use inbox::Inbox;
 use nix::sys::socket::{setsockopt, sockopt};
@@ -19,6 +20,7 @@ pub use sender::Sender;
 use socket2::{Domain, Type};
 
 use self::arrival::Readings;
+use self::source::Sources;
 
 /// Requested size of each socket buffer: 64 ms at 1 Gbit/s, which outlasts a short scheduling delay.
 pub const BUFFER_BYTES: usize = 8 << 20;
@@ -31,6 +33,8 @@ pub struct Socket {
     segments: AtomicBool,
     /// When it was last known to be empty.
     emptied: Mutex<Readings>,
+    /// There are none until the kernel tells where datagrams were sent to.
+    sources: OnceLock<parking_lot::Mutex<Sources>>,
 }
 
 impl Socket {
@@ -58,7 +62,7 @@ impl Socket {
         // A kernel without GRO delivers one datagram at a time, which is only slower.
         setsockopt(&socket, sockopt::UdpGroSegment, &true).ok();
         let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok().into();
-        Ok(Self { socket: socket.into(), segments, emptied })
+        Ok(Self { socket: socket.into(), segments, emptied, sources: OnceLock::new() })
     }
 
     /// Sets "don't fragment", for a sender that discovers the path MTU itself. The kernel then also ignores ICMP's
@@ -70,6 +74,16 @@ impl Socket {
         }
         self.set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
         Ok(self)
+    }
+
+    /// A switch by which any thread can make this socket answer each peer from the address to which it sends. That costs
+    /// a lookup for each datagram, and only a host with several addresses needs it.
+    pub fn source_switch(&self) -> io::Result<impl FnOnce() -> io::Result<()> + Send + use<>> {
+        let (socket, is_ipv6) = (self.socket.try_clone()?, self.local_addr()?.is_ipv6());
+        Ok(move || match is_ipv6 {
+            true => Ok(setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?),
+            false => Ok(setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?),
+        })
     }
 
     /// Shrinks the receive buffer to its minimum, for a socket that is never read.
@@ -92,7 +106,14 @@ impl Socket {
 
     /// Reads one batch into `inbox`, replacing the last, and returns how many buffers were filled.
     pub fn receive(&self, inbox: &mut Inbox) -> usize {
-        inbox.fill(self.as_fd(), &mut self.emptied.lock().expect("no thread panics while it holds this"))
+        let filled =
+            inbox.fill(self.as_fd(), &mut self.emptied.lock().expect("no thread panics while it holds this"));
+        let mut asked = inbox.asked_addresses().peekable();
+        if asked.peek().is_some() {
+            let mut sources = self.sources.get_or_init(Default::default).lock();
+            asked.for_each(|(peer, own)| sources.note(peer, own));
+        }
+        filled
     }
 
     /// How much of [`BUFFER_BYTES`] the kernel granted for receiving (`net.core.rmem_max`).
@@ -119,12 +140,26 @@ impl AsFd for Socket {
     }
 }
 
-/// A control message (`cmsg`) that holds the segment size for GSO.
-#[derive(Clone, Copy)]
-#[repr(C)]
-struct Control<T> {
-    header: libc::cmsghdr,
-    size: T,
+/// The control messages (`cmsg`) of a run that is sent: its segment size for GSO, and its source.
+#[derive(Clone, Copy, Default)]
+struct Controls {
+    words: [u64; 8],
+    len: usize,
+}
+
+impl Controls {
+    fn push<T: Copy>(&mut self, level: libc::c_int, kind: libc::c_int, value: T) {
+        // SAFETY: the assertion keeps the message within `words`, and `len` stays a multiple of a header's alignment.
+        unsafe {
+            let space = libc::CMSG_SPACE(size_of::<T>() as _) as usize;
+            assert!(self.len + space <= size_of_val(&self.words));
+            let header = self.words.as_mut_ptr().byte_add(self.len).cast::<libc::cmsghdr>();
+            ((*header).cmsg_level, (*header).cmsg_type) = (level, kind);
+            (*header).cmsg_len = libc::CMSG_LEN(size_of::<T>() as _) as _;
+            libc::CMSG_DATA(header).cast::<T>().write_unaligned(value);
+            self.len += space;
+        }
+    }
 }
 
 /// Marks the C structures for which all zeros is the usual starting value.
@@ -142,5 +177,3 @@ pub(crate) unsafe trait Plain: Sized {
 unsafe impl Plain for libc::mmsghdr {}
 // SAFETY: a raw pointer and an integer.
 unsafe impl Plain for libc::iovec {}
-// SAFETY: integers only.
-unsafe impl Plain for Control<u16> {}

@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::io::{self, IoSlice};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 
 use super::address::RawAddress;
-use super::{Control, Plain, Socket};
+use super::{Controls, Plain, Socket, source};
 use crate::{expiry, since_boot};
 
 /// Datagrams handed over by one call. Their list lives on the stack, at 16 bytes each.
@@ -46,7 +46,9 @@ struct Run {
     /// When the first of them expires.
     expires: Duration,
     address: RawAddress,
-    control: Control<u16>,
+    /// The kernel chooses if there is none.
+    source: Option<IpAddr>,
+    controls: Controls,
 }
 
 impl Run {
@@ -58,8 +60,14 @@ impl Run {
             bytes: size,
             expires,
             address: Plain::zeroed(),
-            control: Plain::zeroed(),
+            source: None,
+            controls: Controls::default(),
         }
+    }
+
+    /// Its datagram `at` this place in the `batch`, alone.
+    fn part(&self, at: usize, batch: &[IoSlice]) -> Self {
+        Self { source: self.source, ..Self::starting(at, self.to, batch[at].len(), self.expires) }
     }
 
     /// Adds the next datagram, if it can be part of this run.
@@ -83,14 +91,13 @@ impl Run {
         self.address.set(self.to);
         (message.msg_name, message.msg_namelen) = ((&raw mut self.address).cast(), RawAddress::LEN);
         (message.msg_iov, message.msg_iovlen) = (datagrams.as_ptr().cast_mut().cast(), datagrams.len() as _);
+        self.controls.len = 0;
         if datagrams.len() > 1 {
-            self.control.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
-            (self.control.header.cmsg_level, self.control.header.cmsg_type) =
-                (libc::SOL_UDP, libc::UDP_SEGMENT);
-            self.control.size = self.size as u16;
-            message.msg_control = (&raw mut self.control).cast();
-            message.msg_controllen = size_of_val(&self.control) as _;
+            self.controls.push(libc::SOL_UDP, libc::UDP_SEGMENT, self.size as u16);
         }
+        self.source.into_iter().for_each(|ip| source::write(&mut self.controls, ip));
+        (message.msg_control, message.msg_controllen) =
+            ((&raw mut self.controls.words).cast(), self.controls.len as _);
         header
     }
 }
@@ -138,6 +145,9 @@ impl Sender {
                 self.peers.push((to, expires));
             }
             let batch = self.form_runs(&given, socket.segments.load(Relaxed));
+            if let Some(sources) = socket.sources.get().map(|it| it.lock()) {
+                self.runs.iter_mut().for_each(|run| run.source = sources.get(run.to));
+            }
             refused += flush(self, socket, &batch);
         }
         refused
@@ -176,8 +186,12 @@ impl Sender {
                 next += sent as usize;
             } else {
                 let (run, error) = (&self.runs[next], io::Error::last_os_error());
-                refused +=
-                    salvage(socket, run, &error, |at| socket.socket.send_to(&batch[at], run.to).is_ok());
+                // SAFETY: the header points into the part and `batch`, which outlive the call.
+                let send = |at| unsafe {
+                    libc::sendmsg(socket.socket.as_raw_fd(), &run.part(at, batch).header(batch).msg_hdr, 0)
+                        >= 0
+                };
+                refused += salvage(socket, run, &error, send);
                 next += 1;
             }
         }
@@ -192,9 +206,9 @@ impl Sender {
         let refused = |run: &mut Run| match send(run) {
             None => run.datagrams.len(),
             Some(Ok(_)) => 0,
-            Some(Err(error)) => salvage(socket, run, &error, |at| {
-                matches!(send(&mut Run::starting(at, run.to, batch[at].len(), run.expires)), Some(Ok(_)))
-            }),
+            Some(Err(error)) => {
+                salvage(socket, run, &error, |at| matches!(send(&mut run.part(at, batch)), Some(Ok(_))))
+            }
         };
         self.runs.iter_mut().map(refused).sum()
     }
@@ -202,6 +216,12 @@ impl Sender {
 
 /// Resends a refused run one datagram at a time, if GSO may have caused the error. Returns how many are lost.
 fn salvage(socket: &Socket, run: &Run, error: &io::Error, send: impl Fn(usize) -> bool) -> usize {
+    if run.source.is_some()
+        && matches!(error.raw_os_error(), Some(libc::ENETUNREACH | libc::EINVAL))
+        && run.datagrams.len() == 1
+    {
+        socket.sources.get().inspect(|sources| sources.lock().forget(run.to));
+    }
     match error.raw_os_error() {
         _ if run.datagrams.len() == 1 => return 1,
         // The network card has no checksum offload, so turn GSO off.

@@ -127,3 +127,19 @@ fn only_datagrams_that_have_not_expired_are_sent() {
     assert_eq!(Sender::default().send_in_time(&from, datagrams.map(|(it, at)| (address, &it[..], at))), 2);
     assert_eq!(collect(&to, 2).into_iter().flat_map(|(_, it)| it).collect::<Vec<_>>(), b"bd");
 }
+
+/// All of 127/8 is this host's, and the kernel prefers 127.0.0.1.
+#[test]
+fn a_wildcard_socket_can_answer_each_peer_from_the_address_that_it_asked() {
+    for wildcard in ["0.0.0.0:0", "[::]:0"] {
+        let (server, address) = bound(wildcard);
+        server.source_switch().unwrap()().unwrap();
+        let clients =
+            [2, 3].map(|last| (bound("127.0.0.1:0"), SocketAddr::from(([127, 0, 0, last], address.port()))));
+        for ((client, _), asked) in &clients {
+            Sender::default().send(client, [(*asked, &b"hello"[..])]);
+        }
+        assert_eq!(collect(&server, 2).len(), 2);
+        clients.iter().for_each(|(client, asked)| assert_carries(&server, *asked, client));
+    }
+}
