@@ -9,7 +9,7 @@
 
 use routing::{Requester, Reservation, ReservationRequest, Resource, Stream, Trip};
 use wire::access::{Reason, Refusal};
-use wire::{Instant, Party, Route, SiteId, Span, VideoRate};
+use wire::{Instant, Party, Route, SiteId, Span, Trouble, VideoRate};
 
 use super::balance::{is_full, is_strained};
 use super::phase::{Phase, Prospect};
@@ -455,6 +455,8 @@ impl CallLeg {
     fn refuse(&mut self, cx: &mut Context, reason: Reason) {
         self.requests.abandon(cx);
         cx.out.counters.refused += 1;
+        cx.out.counters.refused_slow += u64::from(reason.age_ms().is_some());
+        cx.out.troubles.note(cx.now, self.pass.leg, Trouble::Refused(reason));
         self.enter(cx, Phase::Refusing(Refusal { reason, retry_after: RETRY_AFTER }));
     }
 }

@@ -366,10 +366,6 @@ impl CallLeg {
             reroutes: self.reroutes,
             moves: self.recorder.history.move_count,
             deadline: self.pass.deadline,
-            trouble: match self.phase {
-                Phase::Refusing(refusal) | Phase::Refused(refusal) => Some(refusal.reason.to_string()),
-                _ => None,
-            },
         }
     }
 }

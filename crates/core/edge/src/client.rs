@@ -4,7 +4,7 @@
 
 use trunk::AccessId;
 use wire::access::{Down, Epoch, Greeting, LONGEST_WAIT_S, Reason, Refusal, State, Ticket, Up, VideoRequest};
-use wire::{BaseRtt, Claims, IceClaims, Instant, LIFETIME, RelayId, Span, VideoRate, mail};
+use wire::{BaseRtt, Claims, IceClaims, Instant, LIFETIME, RelayId, Span, Trouble, VideoRate, mail};
 
 use super::history::Account;
 use super::pass::Pass;
@@ -516,6 +516,7 @@ impl ClientSession {
 
     fn refuse(&mut self, cx: &mut Context, reason: Reason) {
         cx.out.counters.bad_tokens += 1;
+        cx.out.troubles.note(cx.now, self.pass.leg, Trouble::Refused(reason));
         self.tell(cx, State::Refused(Refusal { reason, retry_after: Span::ZERO }));
     }
 

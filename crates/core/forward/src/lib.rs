@@ -30,6 +30,7 @@ mod policy;
 pub mod reroute;
 pub mod signal;
 pub mod switch;
+mod troubles;
 pub mod view;
 
 use wire::Span;
@@ -39,6 +40,7 @@ pub use self::hop::hop;
 pub use self::lane_message::LaneMessage;
 pub use self::observe::*;
 pub use self::policy::{Policy, Protection, Steering};
+pub use self::troubles::{TroubleStatus, Troubles};
 
 /// The period of background work. Failure handling never waits for it.
 pub const TICK: Span = Span::from_millis(100);

@@ -89,9 +89,6 @@ pub struct CallStatus {
     /// The greatest age at which the party is given a packet.
     #[serde(default, rename = "deadline_ms")]
     pub deadline: Deadline,
-    /// Why the party is refused, or is not being served.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub trouble: Option<String>,
 }
 
 /// One direction of a link, by the link state.
@@ -217,6 +214,9 @@ pub struct Counters {
     pub admitted: u64,
     /// Legs refused here.
     pub refused: u64,
+    /// Those of them that were refused as slow.
+    #[serde(default)]
+    pub refused_slow: u64,
     /// Legs taken over from another edge.
     pub resumed: u64,
     /// Changes of path.

@@ -43,6 +43,7 @@ pub struct Outputs {
     pub to_lanes: VecDeque<LaneMessage>,
     pub events: VecDeque<Event>,
     pub counters: Counters,
+    pub troubles: crate::Troubles,
     pub census: Census,
     pub last_media: Instant,
 }

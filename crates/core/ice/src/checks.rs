@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 
-use wire::{Directory, Instant};
+use wire::access::Reason;
+use wire::{Directory, Instant, Trouble};
 
 use crate::session::{self, Session};
 use crate::stun::{self, Check, Echo};
@@ -18,22 +19,23 @@ impl Agent {
     ) {
         let Some(key) = self.verify(check) else {
             self.ask_for_password(now, check.claims);
-            return self.shared.counters.forged_checks += 1;
+            return self.shared.report(check.claims.leg, Trouble::WrongPassword);
         };
         let (claims, unix_time) = (check.claims, self.wall_clock.unix_time(now));
         let is_denied =
             self.shared.directory.denied.lists(claims.leg.call, claims.user) || self.barred.lists(claims);
         if is_denied || self.wall_clock.has_outlived_any_call(now, claims.expires) {
-            return self.shared.counters.expired_checks += 1;
+            let reason = if is_denied { Reason::Denied } else { Reason::Expired };
+            return self.shared.report(claims.leg, Trouble::Refused(reason));
         }
         // The credential is from before this relay changed its number of lanes. No media would reach the party here.
         if !self.lane.carries(claims.leg.call) {
-            return self.shared.counters.expired_checks += 1;
+            return self.shared.report(claims.leg, Trouble::WrongLane);
         }
         let signer = self.signer(now, check);
         let Directory { signed_ufrags, ref issuers, .. } = *self.shared.directory;
         if signed_ufrags && signer.is_none() {
-            return self.shared.counters.forged_checks += 1;
+            return self.shared.report(claims.leg, Trouble::Unsigned);
         }
         let is_void = signed_ufrags && signer.is_some_and(|key| !issuers.contains(&key));
         // A party echoes any challenge, so one that is in a call here would validate its address for a forger.
@@ -44,7 +46,7 @@ impl Agent {
             if paths.forget_unchecked(from) {
                 self.sessions.unbind(owner, from);
             } else if paths.is_using(now, from) {
-                return self.shared.counters.forged_checks += 1;
+                return self.shared.report(claims.leg, Trouble::SharedAddress);
             }
         }
         let is_expired = is_void || (unix_time >= claims.expires && !self.is_waiting(now, claims.leg));
@@ -102,6 +104,11 @@ impl Agent {
                 self.shared.outbox.push(from, &answer);
             }
         }
+    }
+
+    /// Handles a Binding indication, by which a party that sends no checks keeps its NAT open (RFC 8445, section 11).
+    pub(crate) fn handle_keepalive(&mut self, now: Instant, from: SocketAddr) {
+        self.with(self.sessions.at(from), |session, _| session.paths.note_keepalive(now, from));
     }
 
     /// The key with which `check` is signed, if that is the password for its claims.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wire::access::Up;
-use wire::{Address, IceClaims, Instant, Kind, Leg, RelayId, SiteId, UserId};
+use wire::{Address, IceClaims, Instant, Kind, Leg, RelayId, SiteId, Trouble, UserId};
 
 use crate::{Lead, Message, Watched};
 
@@ -15,6 +15,8 @@ pub enum Action {
     Renewed(IceClaims),
     /// The party has shown the credential of this user, who is now denied.
     Denied(Leg, UserId),
+    /// Note for the operator why the party is not served.
+    Troubled(Leg, Trouble),
     /// Handle this signal as if the party had sent it.
     Signal(Leg, Up),
     /// Send on a packet that the shaper had held back.
@@ -119,7 +121,7 @@ pub struct Counters {
     pub forged_checks: u64,
     /// Checks with an expired credential of no admitted call, or of a call or a user that is denied.
     pub expired_checks: u64,
-    /// Datagrams that are no check, echo, DTLS or SRTP.
+    /// Datagrams that are no check, echo, keepalive, DTLS or SRTP.
     pub malformed: u64,
     /// Packets from an address that has stopped answering its challenges, or that may be another call's.
     pub without_consent: u64,
@@ -136,4 +138,7 @@ pub struct Counters {
     /// Packets of over 1,500 bytes.
     #[serde(default)]
     pub too_large: u64,
+    /// Checks of a party that has answered no challenge in two seconds.
+    #[serde(default)]
+    pub checks_without_echo: u64,
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use wire::prefetch::Pass;
-use wire::{Instant, Leg, RelayId, Timestamp};
+use wire::{Instant, Leg, RelayId, Timestamp, Trouble};
 
 use crate::stun::Incoming;
 use crate::{Agent, Delivery, Handle, Media, Title};
@@ -51,7 +51,7 @@ impl Agent {
         if !rtp::is_stun(datagram) {
             let slot = self.sessions.at(from)?;
             if datagram.len() > rtp::pieces::MAX_PACKET {
-                self.shared.counters.too_large += 1;
+                self.shared.report(self.sessions[slot].leg(), Trouble::TooLarge);
                 return None;
             } else if self.sessions[slot]
                 .rebinding
@@ -77,6 +77,7 @@ impl Agent {
             // An echo that was queued here would give a false RTT, and is no proof that the party is still there.
             Some(Incoming::Echo(_)) if now - arrived > wire::STALL => {}
             Some(Incoming::Echo(echo)) => self.handle_echo(now, from, &echo),
+            Some(Incoming::Keepalive) => self.handle_keepalive(now, from),
             None => self.shared.counters.malformed += 1,
         }
         None

@@ -15,6 +15,7 @@ use wire::{CallId, IceClaims, PublicKey};
 use crate::path::Origin;
 
 const PRIORITY: AttributeType = AttributeType::new(0x0024);
+const USE_CANDIDATE: AttributeType = AttributeType::new(0x0025);
 const ICE_CONTROLLED: AttributeType = AttributeType::new(0x8029);
 const ICE_CONTROLLING: AttributeType = AttributeType::new(0x802a);
 
@@ -36,6 +37,7 @@ pub enum Incoming<'a> {
     Check(Check<'a>),
     /// What may be its answer to a challenge.
     Echo(Echo<'a>),
+    Keepalive,
 }
 
 impl<'a> Incoming<'a> {
@@ -44,7 +46,7 @@ impl<'a> Incoming<'a> {
         match message.class() {
             MessageClass::Request => Check::parse(message).map(Self::Check),
             MessageClass::Error | MessageClass::Success => Some(Self::Echo(Echo(message))),
-            MessageClass::Indication => None,
+            MessageClass::Indication => Some(Self::Keepalive),
         }
     }
 }
@@ -71,17 +73,26 @@ impl Echo<'_> {
 pub struct ChallengeSigner {
     /// The answer to a check that could pay only for a challenge. It is sent when the echo comes.
     pub owed_answer: Option<Vec<u8>>,
+    /// The party is the controlled agent, so its edge must nominate.
+    pub is_controlled: bool,
+    /// Challenges do that from now on.
+    pub nominates: bool,
     username: Username,
     key: IntegrityKey,
 }
 
 impl ChallengeSigner {
-    /// A check of a controlled agent. It is no longer than the party's own, so one of those pays for it.
+    /// A check in the role that the party has not. Unless it nominates, it is no longer than the party's own, so one
+    /// of those pays for it.
     pub fn challenge(&self, id: TransactionId) -> Vec<u8> {
         let mut check = begin(MessageClass::Request, id);
         check.push_attribute_unchecked(&self.username);
-        // The lowest tie-breaker, so that the party takes the controlling role in a conflict. libjuice takes 0 for none.
-        check.push_attribute_unchecked(&RawAttribute::new(ICE_CONTROLLED, &1_u64.to_be_bytes()));
+        // Any tie-breaker will do but 0, which libjuice takes for none.
+        let role = if self.is_controlled { ICE_CONTROLLING } else { ICE_CONTROLLED };
+        check.push_attribute_unchecked(&RawAttribute::new(role, &1_u64.to_be_bytes()));
+        if self.nominates {
+            check.push_attribute_unchecked(&RawAttribute::new(USE_CANDIDATE, &[]));
+        }
         check.push_attribute_unchecked(&RawAttribute::new(PRIORITY, &[110, 255, 255, 255]));
         check.add_message_integrity_with_key(&self.key, IntegrityAlgorithm::Sha1).expect("it is signed once");
         finish(check)
@@ -129,6 +140,8 @@ impl<'a> Check<'a> {
         let (ours, theirs) = username.username().split_once(':')?;
         Some(Box::new(ChallengeSigner {
             owed_answer: None,
+            is_controlled: !self.follows_media() && self.message.has_attribute(ICE_CONTROLLED),
+            nominates: false,
             username: Username::new(&format!("{theirs}:{ours}")).ok()?,
             key: key.integrity.clone(),
         }))
@@ -141,13 +154,17 @@ impl<'a> Check<'a> {
     }
 
     pub fn has_wrong_role(&self) -> bool {
-        self.message.has_attribute(if self.follows_media() { ICE_CONTROLLING } else { ICE_CONTROLLED })
+        match self.follows_media() {
+            true => self.message.has_attribute(ICE_CONTROLLING),
+            false => self.message.has_attribute(ICE_CONTROLLED) && !self.shares_password,
+        }
     }
 
     /// The answer to a check that came `from` there.
     ///
     /// A role conflict makes the party change role. One that follows media must be controlled. Any other must
-    /// control and nominate, since an edge does not know the party's password and so can send no checks.
+    /// control and nominate, unless the edge knows its password and can do that. werift takes its role in SCTP from
+    /// that in ICE, so its two ends must keep theirs.
     pub fn answer(&self, from: SocketAddr, key: &Key) -> Vec<u8> {
         if self.has_wrong_role() {
             return self.reject(ErrorCode::ROLE_CONFLICT, "", key);

@@ -120,6 +120,11 @@ impl Relay {
         self.edge.describe(now, &self.parts, call)
     }
 
+    /// Why it has lately not served the parties of `call`.
+    pub fn troubles(&self, now: Instant, call: CallId) -> Vec<crate::TroubleStatus> {
+        self.parts.out.troubles.of(now, call)
+    }
+
     /// Whether a party of `call` has a session here at `address`. Each has only a few such addresses at a time.
     pub fn has_party_at(&self, call: CallId, address: std::net::SocketAddr) -> bool {
         let crate::Parts { flows, neighbours, webrtc, .. } = &self.parts;

@@ -33,6 +33,7 @@ mod timers;
 mod timestamp;
 mod token;
 mod traffic;
+mod trouble;
 mod units;
 mod video;
 
@@ -60,6 +61,7 @@ pub use timers::Timers;
 pub use timestamp::{BaseRtt, Timestamp};
 pub use token::{Claims, MAX_TOKEN, Term, TokenError};
 pub use traffic::TrafficClass;
+pub use trouble::Trouble;
 pub use units::{Instant, Rate, Span, WallClock};
 pub use video::{FrameDropper, VideoRate};
 

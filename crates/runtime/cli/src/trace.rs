@@ -5,7 +5,7 @@ use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use daemon::{Problem, records};
-use relay::{CallRecord, CallStatus, Stretch};
+use relay::{CallRecord, CallStatus, Stretch, TroubleStatus};
 
 use crate::operator::{Fleet, print_path, sites};
 use crate::{Exit, Outcome};
@@ -48,10 +48,22 @@ impl Args {
     fn ask_relays(&self, call: &str) -> Outcome {
         let console = self.fleet.console()?;
         let sites = sites(&console, &self.site)?;
-        let mut legs = Vec::new();
-        for answer in console.ask_all(&sites, |relay| relay.call(call)).into_values() {
-            answer.map_or_else(|problem| eprintln!("{}", problem.in_full()), |found| legs.extend(found));
+        let (mut legs, mut troubles) = (Vec::new(), Vec::new());
+        // A relay of `61ee3f41` does not know the second question.
+        let answers = console
+            .ask_all(&sites, |it| Ok::<_, Problem>((it.call(call)?, it.troubles(call).unwrap_or_default())));
+        for (relay, answer) in answers {
+            match answer {
+                Ok(found) => {
+                    legs.extend(found.0);
+                    troubles.extend(
+                        found.1.into_iter().map(|it| (console.listing.directory.relay_name(relay), it)),
+                    );
+                }
+                Err(problem) => eprintln!("{}", problem.in_full()),
+            }
         }
+        print_troubles(troubles);
         legs.sort_by_key(|leg| leg.party);
         if legs.is_empty() {
             let none =
@@ -100,6 +112,17 @@ fn print_record(record: Option<CallRecord>, if_none: &str) -> Outcome {
     Ok(Exit::passed(record.is_some()))
 }
 
+/// Prints each trouble once, with the relay that saw it last. The standard output may be JSON, so they go beside it.
+fn print_troubles(mut troubles: Vec<(String, TroubleStatus)>) {
+    troubles.sort_by(|(_, a), (_, b)| {
+        (a.party, &a.trouble).cmp(&(b.party, &b.trouble)).then(a.ago_s.total_cmp(&b.ago_s))
+    });
+    troubles.dedup_by(|(_, a), (_, b)| (a.party, &a.trouble) == (b.party, &b.trouble));
+    for (relay, TroubleStatus { party, trouble, ago_s }) in troubles {
+        eprintln!("party {party:?}, {ago_s:.0} s ago at {relay}: {trouble}");
+    }
+}
+
 fn print_leg(leg: &CallStatus) {
     let or_none = |relay: &Option<String>| relay.clone().unwrap_or("none".into());
     println!("party {:?} of call {}: {}, {:.0} s at this edge", leg.party, leg.call, leg.stage, leg.seconds);
@@ -108,7 +131,6 @@ fn print_leg(leg: &CallStatus) {
     if !leg.deadline.is_usual() {
         println!("  deadline: {} ms", leg.deadline.millis());
     }
-    leg.trouble.iter().for_each(|trouble| println!("  trouble: {trouble}"));
     if leg.stage == "admitted" {
         print_path("primary", Some(&leg.path));
         print_path("backup", leg.backup.as_deref());

@@ -33,6 +33,15 @@ const OWNED: Span = Span::from_secs(20);
 /// The least, until a party has shown its pace. Its checks can be 12 s apart, and a newcomer at that address tries for 15.
 const OWNED_AT_FIRST: Span = Span::from_secs(13);
 
+/// A party whose checks all came within this time may be one that sends keepalives instead, as GStreamer does.
+const CONNECTING: Span = Span::from_secs(4);
+
+/// Those come every 25 s, and one may be lost.
+const KEPT_ALIVE: Span = Span::from_secs(55);
+
+/// Any party that answers challenges has done so by then.
+const FIRST_ECHO: Span = Span::from_secs(2);
+
 /// The RTT is the least of this many samples, so that one stall does not make packets seem old.
 const SAMPLES: usize = 3;
 
@@ -94,6 +103,8 @@ pub struct Path {
     unanswered: (u64, Instant),
     /// When the first check came, when the last did, and the longest time between two.
     checks: (Instant, Instant, Span),
+    /// When a keepalive last came.
+    kept_alive: Option<Instant>,
     /// When media last came.
     sent: Instant,
     /// When it may next be challenged because a copy of it has been heard.
@@ -128,6 +139,26 @@ impl Path {
     pub fn needs_consent(&self, now: Instant) -> bool {
         self.echoed.is_some_and(|echoed| now >= echoed + CONSENT / 2)
             && self.challenges.back().is_none_or(|&(_, sent)| now >= sent + PROOF)
+    }
+
+    /// Whether it has had time to answer a challenge, and never has.
+    pub fn ignores_challenges(&self, now: Instant) -> bool {
+        self.echoed.is_none() && !self.challenges.is_empty() && now >= self.checks.0 + FIRST_ECHO
+    }
+
+    /// Whether an echo shows that the party, and no other, is still here. A signed one does. Any ICE agent sends the
+    /// other kind, so that counts only for a party that has no checks to show, while nothing has put its address in doubt.
+    pub fn is_proved_by_echo(&self, now: Instant, follows_media: bool) -> bool {
+        let (first, last, _) = self.checks;
+        let last_sign = self.kept_alive.or((last < first + CONNECTING).then_some(last));
+        let keeps_alive = !follows_media && last_sign.is_some_and(|at| now < at + KEPT_ALIVE);
+        self.signer.is_some() || keeps_alive && !self.is_in_doubt && self.lapses.is_none()
+    }
+
+    /// Has its challenges nominate it, if the party waits for that. Says whether it still may.
+    pub fn nominate(&mut self) -> bool {
+        let signer = self.signer.as_mut().filter(|it| it.is_controlled && self.sent == Instant(0));
+        signer.map(|signer| signer.nominates = true).is_some()
     }
 
     /// Whether a challenge is due, to show that what is sent to the party still arrives.

@@ -80,6 +80,7 @@ impl Paths {
                 is_in_doubt: false,
                 unanswered: (0, Instant(0)),
                 checks: (now, now, Span::ZERO),
+                kept_alive: None,
                 sent: Instant(0),
                 next_challenge: Instant(0),
                 round_trips: [None; SAMPLES],
@@ -161,11 +162,15 @@ impl Paths {
         true
     }
 
-    /// Notes that the party itself was at `address` at this `time`. An echo does not show that: any party answers.
+    /// Notes that the party itself was at `address` at this `time`. An echo seldom shows that: any party answers.
     pub fn note_proof(&mut self, time: Instant, address: SocketAddr) {
         if let Some(path) = self.all.iter_mut().find(|path| path.address == address) {
             (path.proved, path.is_in_doubt) = (time.max(path.proved), false);
         }
+    }
+
+    pub fn note_keepalive(&mut self, now: Instant, address: SocketAddr) {
+        self.all.iter_mut().filter(|path| path.address == address).for_each(|it| it.kept_alive = Some(now));
     }
 
     /// Notes a check of another call from `address`. Its source may be forged, so the party can lift the doubt.

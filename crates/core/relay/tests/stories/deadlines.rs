@@ -4,7 +4,7 @@ use attack::{Handle, World, address, directory, with_ice};
 use caller::Event;
 use meshline_relay::{Blame, merge};
 use wire::access::Reason;
-use wire::{Credential, Party, VideoRate};
+use wire::{CallId, Credential, Party, VideoRate};
 
 use crate::denials::amended;
 use crate::ms;
@@ -46,6 +46,18 @@ fn both_parties_are_told_how_slow_their_call_is_unless_both_tokens_allow_for_it(
             assert!(matches!(refusal.reason, Reason::Slow { age_ms: 600..620 }), "{refusal:?}");
         }
     }
+}
+
+#[test]
+fn a_browsers_refusal_is_counted_and_stays_in_its_trace() {
+    let (mut world, credentials) = mint([400; 2]);
+    let browsers = credentials.each_ref().map(|it| world.browse(it));
+    set_last_mile(&mut world, browsers[0], [SATELLITE_MS; 2]);
+    world.run(ms(30_000));
+    let (now, call, directory) = (world.now, CallId::named(&credentials[0].call), world.directory.clone());
+    let troubles: Vec<_> = directory.relays().flat_map(|it| world.relay(it).troubles(now, call)).collect();
+    assert!(troubles.len() == 2 && troubles.iter().all(|it| it.trouble.contains("slow: 6")), "{troubles:?}");
+    assert_eq!(world.total(|status| status.counters.refused_slow), 2);
 }
 
 /// How many packets B and A hear in 2 s, after each step by which one way of A's last mile has grown slower.

@@ -8,17 +8,31 @@ use stun_types::message::{
     BINDING, IntegrityAlgorithm, Message, MessageClass, MessageType, MessageWrite, MessageWriteExt,
     MessageWriteVec, ShortTermCredentials, TransactionId,
 };
-use wire::{IP_UDP_OVERHEAD, IceCredential, VideoRate};
+use wire::{CallId, Credential, IP_UDP_OVERHEAD, IceCredential, VideoRate};
 
 use crate::ms;
 
+const USE_CANDIDATE: AttributeType = AttributeType::new(0x25);
+const CONTROLLED: AttributeType = AttributeType::new(0x8029);
+const CONTROLLING: AttributeType = AttributeType::new(0x802a);
+
 /// A Binding message, which has a check's attributes if it has a `username`.
 fn write(class: MessageClass, id: TransactionId, username: Option<&str>, password: Option<&str>) -> Vec<u8> {
+    write_as(CONTROLLING, class, id, username, password)
+}
+
+fn write_as(
+    role: AttributeType,
+    class: MessageClass,
+    id: TransactionId,
+    username: Option<&str>,
+    password: Option<&str>,
+) -> Vec<u8> {
     let mut message =
         Message::builder(MessageType::from_class_method(class, BINDING), id, MessageWriteVec::new());
     if let Some(username) = username {
         message.push_attribute_unchecked(&Username::new(username).unwrap());
-        message.push_attribute_unchecked(&RawAttribute::new(AttributeType::new(0x802a), &[7; 8]));
+        message.push_attribute_unchecked(&RawAttribute::new(role, &[7; 8]));
         message.push_attribute_unchecked(&RawAttribute::new(AttributeType::new(0x24), &[7; 4]));
     }
     if let Some(password) = password {
@@ -129,4 +143,194 @@ fn nor_does_its_rejection_count_once_a_forger_has_asked_for_unsigned_ones() {
 #[test]
 fn a_party_that_sends_media_and_no_more_checks_keeps_its_consent() {
     assert_eq!(call("other", rejects, 70).0, 100);
+}
+
+/// Party B of a call with a browser. It checks one candidate a few times, and sends no media.
+struct Listener {
+    world: World,
+    credential: Credential,
+    speaker: attack::Handle,
+    answer: Answer,
+    /// The bytes that it was sent, less those of its checks.
+    surplus: isize,
+    nominations: usize,
+}
+
+const LISTENER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(10, 200, 1, 1)), 1);
+
+/// A receiver report.
+const RTCP: [u8; 32] = {
+    let mut report = [9; 32];
+    (report[0], report[1]) = (0x81, 201);
+    report
+};
+
+impl Listener {
+    fn join(ufrag: &str, role: AttributeType, answer: Answer) -> Self {
+        let mut world = World::new(directory(&[1, 1], 100.0));
+        let [other, credential] = world.mint_ice(VideoRate::NONE, [0, 1]);
+        let (speaker, ice) = (world.browse(&other), credential.ice.clone().unwrap());
+        world.tap = Some(Vec::new());
+        let mut listener = Self { world, credential, speaker, answer, surplus: 0, nominations: 0 };
+        for number in 0..3_u128 {
+            let username = format!("{}:{ufrag}", ice.ufrag);
+            let check = write_as(role, MessageClass::Request, number.into(), Some(&username), Some(&ice.pwd));
+            listener.surplus -= (check.len() + IP_UDP_OVERHEAD).cast_signed();
+            listener.send(&check);
+            listener.listen(1_100);
+        }
+        listener
+    }
+
+    fn send(&mut self, datagram: &[u8]) {
+        self.world.inject(LISTENER, address(self.credential.edges[0].id), datagram);
+    }
+
+    /// Lets so many ms pass. Returns how many packets of media it was sent.
+    fn listen(&mut self, millis: u64) -> usize {
+        let mut heard = 0;
+        for _ in 0..millis / 20 {
+            self.world.run(ms(20));
+            for (.., datagram) in
+                self.world.tap.replace(Vec::new()).unwrap().iter().filter(|it| it.1 == LISTENER)
+            {
+                self.surplus += (datagram.len() + IP_UDP_OVERHEAD).cast_signed();
+                heard += usize::from(datagram[0] == 0x80 && datagram.len() > 20);
+                let Some(request) =
+                    Message::from_bytes(datagram).ok().filter(|it| it.has_class(MessageClass::Request))
+                else {
+                    continue;
+                };
+                self.nominations +=
+                    usize::from(request.has_attribute(USE_CANDIDATE) && request.has_attribute(CONTROLLING));
+                (self.answer)(&request, self.credential.ice.as_ref().unwrap())
+                    .inspect(|echo| self.send(echo));
+            }
+        }
+        heard
+    }
+
+    /// The browser, which has had no handshake, sends so many `packets` of audio. Returns how many reach this party.
+    fn hear(&mut self, packets: u64) -> usize {
+        let edge = address(attack::relay(0, 0));
+        let mut say = |_| {
+            let number = (self.world.now.0 / 20_000) as u32;
+            let (sequence, timestamp) =
+                ((number as u16).to_be_bytes(), number.wrapping_mul(960).to_be_bytes());
+            self.world.inject(
+                self.speaker,
+                edge,
+                &[&[0x80, 111][..], &sequence, &timestamp, &[1; 60]].concat(),
+            );
+            self.listen(20)
+        };
+        (0..packets).map(&mut say).sum::<usize>() + self.listen(40)
+    }
+
+    /// So many times it waits for 25 s, and sends a keepalive.
+    fn idle(&mut self, times: usize) {
+        for _ in 0..times {
+            self.listen(25_000);
+            self.send(&write(MessageClass::Indication, 9_u128.into(), None, None));
+        }
+    }
+
+    fn troubles(&mut self) -> Vec<String> {
+        let (now, call) = (self.world.now, CallId::named(&self.credential.call));
+        self.world
+            .relay(self.credential.edges[0].id)
+            .troubles(now, call)
+            .into_iter()
+            .map(|it| it.trouble)
+            .collect()
+    }
+}
+
+/// werift's data channels work only if one end stays controlled.
+#[test]
+fn a_controlled_party_with_signed_challenges_keeps_its_role_and_is_nominated() {
+    let mut controlled = Listener::join("meshline7", CONTROLLED, only_if_signed);
+    assert!(controlled.nominations > 0 && controlled.hear(10) == 10);
+    assert_eq!(Listener::join("meshline7", CONTROLLING, only_if_signed).nominations, 0);
+}
+
+#[test]
+fn a_forged_check_of_a_controlled_party_draws_no_nomination_or_media_and_amplifies_nothing() {
+    for answer in [grants as Answer, rejects, |_, _| None] {
+        let mut victim = Listener::join("meshline7", CONTROLLED, answer);
+        assert_eq!((victim.hear(50), victim.nominations), (0, 0));
+        assert!(victim.surplus <= 0, "{}", victim.surplus);
+    }
+}
+
+#[test]
+fn forged_keepalives_and_reports_validate_no_address_and_keep_none_valid() {
+    for was_there in [false, true] {
+        let mut victim = Listener::join("other", CONTROLLING, if was_there { rejects } else { grants });
+        victim.answer = grants;
+        for _ in 0..32 {
+            victim.send(&write(MessageClass::Indication, 9_u128.into(), None, None));
+            victim.send(&RTCP);
+            victim.listen(1_000);
+        }
+        assert_eq!(victim.hear(50), 0);
+        assert!(was_there || victim.surplus <= 0);
+    }
+}
+
+/// As GStreamer does in a call with only a data channel, or on hold.
+#[test]
+fn a_party_that_sends_only_keepalives_is_still_served() {
+    let mut listener = Listener::join("other", CONTROLLING, rejects);
+    listener.idle(4);
+    assert_eq!(listener.hear(50), 50);
+    assert_eq!((listener.world.total(|it| it.ice_counters.malformed), listener.troubles()), (0, vec![]));
+}
+
+/// Any ICE agent that comes to have the address sends those echoes.
+#[test]
+fn unsigned_echoes_without_keepalives_do_not_keep_a_party_but_signed_ones_do() {
+    for (ufrag, answer, heard) in [("other", rejects as Answer, 0), ("meshline7", only_if_signed, 50)] {
+        let mut listener = Listener::join(ufrag, CONTROLLING, answer);
+        listener.listen(75_000);
+        assert_eq!(listener.hear(50), heard);
+    }
+}
+
+#[test]
+fn after_an_outage_a_listener_without_checks_is_known_by_its_reports_and_not_by_echoes() {
+    let mut listener = Listener::join("other", CONTROLLING, rejects);
+    listener.send(&RTCP);
+    listener.answer = |_, _| None;
+    listener.hear(100);
+    listener.answer = rejects;
+    listener.send(&write(MessageClass::Indication, 9_u128.into(), None, None));
+    listener.send(&[&RTCP[..4], &[8; 28]].concat());
+    assert_eq!(listener.hear(50), 0);
+    listener.send(&[&RTCP[..8], &[8; 24]].concat());
+    assert_eq!(listener.hear(50), 50);
+}
+
+#[test]
+fn a_party_that_can_not_be_served_is_counted_and_its_trace_says_why() {
+    let says = |listener: &mut Listener, words: &str| {
+        let troubles = listener.troubles();
+        assert!(troubles.last().is_some_and(|it| it.contains(words)), "{words}: {troubles:?}");
+    };
+    let mut listener = Listener::join("other", CONTROLLING, |_, _| None);
+    says(&mut listener, "answers no challenge");
+    assert_eq!(listener.world.total(|it| it.ice_counters.checks_without_echo), 1);
+
+    let mut listener = Listener::join("other", CONTROLLING, rejects);
+    listener.send(&[0x80; 1_501]);
+    says(&mut listener, "1,500 bytes");
+    let check = |ice: &IceCredential, password: &str| {
+        write(MessageClass::Request, 7_u128.into(), Some(&format!("{}:other", ice.ufrag)), Some(password))
+    };
+    listener.send(&check(listener.credential.ice.as_ref().unwrap(), "the other party's"));
+    says(&mut listener, "password");
+    [_, listener.credential] = listener.world.mint_ice(VideoRate::NONE, [0, 1]);
+    let ice = listener.credential.ice.clone().unwrap();
+    listener.send(&check(&ice, &ice.pwd));
+    says(&mut listener, "another call uses its address");
 }

@@ -78,6 +78,12 @@ impl Client {
         self.read(self.get(&format!("/v1/calls/{call}")).call())
     }
 
+    /// Why this relay has lately not served the parties of one call.
+    pub fn troubles(&self, call: &str) -> Result<Vec<relay::TroubleStatus>, Problem> {
+        let call = percent_encoding::utf8_percent_encode(call, percent_encoding::NON_ALPHANUMERIC);
+        self.read(self.get(&format!("/v1/troubles/{call}")).call())
+    }
+
     /// The stretches of one call that have lately ended at this relay.
     pub fn stretches(&self, call: &str) -> Result<Vec<Stretch>, Problem> {
         let call = percent_encoding::utf8_percent_encode(call, percent_encoding::NON_ALPHANUMERIC);

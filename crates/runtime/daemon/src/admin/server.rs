@@ -46,6 +46,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/route", get(route))
         .route("/v1/calls", get(some_calls))
         .route("/v1/calls/{call}", get(call))
+        .route("/v1/troubles/{call}", get(troubles))
         .route("/v1/records/{call}", get(record))
         .route("/v1/stretches/{call}", get(stretches))
         .route("/v1/census/start", post(start_census).layer(Extension(CensusTimer::default())))
@@ -212,6 +213,14 @@ async fn call(State(node): Shared, Path(name): Path<String>) -> Answer<Json<Vec<
         legs.extend(promptly(node.lanes.of(call).ask(move |lane, now| lane.relay.call(now, call))).await?);
     }
     Ok(Json(legs))
+}
+
+async fn troubles(State(node): Shared, Path(name): Path<String>) -> Answer<Json<Vec<relay::TroubleStatus>>> {
+    let mut all = Vec::new();
+    for call in calls_named(&name) {
+        all.extend(promptly(node.lanes.ask(move |lane, now| lane.relay.troubles(now, call))).await?.concat());
+    }
+    Ok(Json(all))
 }
 
 async fn start_census(State(node): Shared, Extension(timer): Extension<CensusTimer>) -> Answer<()> {
