@@ -151,7 +151,7 @@ struct Listener {
     credential: Credential,
     speaker: attack::Handle,
     answer: Answer,
-    /// The bytes that it was sent, less those of its checks.
+    /// The bytes that it was sent, less those that it sent unasked.
     surplus: isize,
     nominations: usize,
 }
@@ -175,7 +175,6 @@ impl Listener {
         for number in 0..3_u128 {
             let username = format!("{}:{ufrag}", ice.ufrag);
             let check = write_as(role, MessageClass::Request, number.into(), Some(&username), Some(&ice.pwd));
-            listener.surplus -= (check.len() + IP_UDP_OVERHEAD).cast_signed();
             listener.send(&check);
             listener.listen(1_100);
         }
@@ -183,6 +182,11 @@ impl Listener {
     }
 
     fn send(&mut self, datagram: &[u8]) {
+        self.surplus -= (datagram.len() + IP_UDP_OVERHEAD).cast_signed();
+        self.answer_with(datagram);
+    }
+
+    fn answer_with(&mut self, datagram: &[u8]) {
         self.world.inject(LISTENER, address(self.credential.edges[0].id), datagram);
     }
 
@@ -204,7 +208,7 @@ impl Listener {
                 self.nominations +=
                     usize::from(request.has_attribute(USE_CANDIDATE) && request.has_attribute(CONTROLLING));
                 (self.answer)(&request, self.credential.ice.as_ref().unwrap())
-                    .inspect(|echo| self.send(echo));
+                    .inspect(|echo| self.answer_with(echo));
             }
         }
         heard
@@ -314,6 +318,7 @@ fn after_an_outage_a_listener_without_checks_is_known_by_its_reports_and_not_by_
 #[test]
 fn a_party_that_can_not_be_served_is_counted_and_its_trace_says_why() {
     let says = |listener: &mut Listener, words: &str| {
+        listener.listen(20);
         let troubles = listener.troubles();
         assert!(troubles.last().is_some_and(|it| it.contains(words)), "{words}: {troubles:?}");
     };

@@ -37,15 +37,19 @@ fn client_hello() -> Vec<u8> {
     hello
 }
 
-/// Whether the server answers `hello` from the address 127.1.0.`host`.
-fn is_answered(hello: &[u8], host: u8, server: SocketAddr) -> bool {
+/// A connection from the address 127.1.0.`host`.
+fn connect_from(host: u8, server: SocketAddr) -> std::io::Result<TcpStream> {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
     socket.bind(&SocketAddr::from((Ipv4Addr::new(127, 1, 0, host), 0)).into()).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    socket.connect(&server.into()).is_ok() && {
-        let mut stream = TcpStream::from(socket);
-        stream.write_all(hello).and_then(|()| stream.read_exact(&mut [0])).is_ok()
-    }
+    socket.connect(&server.into()).map(|()| socket.into())
+}
+
+/// Whether the server answers `hello` on such a connection.
+fn is_answered(hello: &[u8], host: u8, server: SocketAddr) -> bool {
+    connect_from(host, server)
+        .and_then(|mut it| it.write_all(hello).and_then(|()| it.read_exact(&mut [0])))
+        .is_ok()
 }
 
 /// The processor time that a relay's threads have used, in nanoseconds, of those whose name starts so.
@@ -101,18 +105,42 @@ fn an_admin_request_with_a_huge_header_is_not_buffered() {
     assert_ne!(&answer, b"HTTP/1.1 200");
 }
 
+pub fn limit_files(fleet: &Deployment, most: u32) {
+    succeed(
+        Command::new("prlimit").args([format!("--pid={}", fleet.pid(RELAY)), format!("--nofile={most}:")]),
+    );
+}
+
+/// The IP address that STUN over TCP reports to 127.1.0.`host`, if its connection begins with this `header`.
+fn mapped_ip(server: SocketAddr, host: u8, header: &str) -> Option<[u8; 4]> {
+    const COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
+    let (mut stream, mut answer) = (connect_from(host, server).unwrap(), [0; 32]);
+    stream.write_all(&[header.as_bytes(), &[0, 1, 0, 0], &COOKIE, &[7; 12]].concat()).unwrap();
+    stream.read_exact(&mut answer).ok()?;
+    Some(std::array::from_fn(|at| answer[28 + at] ^ COOKIE[at]))
+}
+
+#[test]
+fn only_a_listed_proxy_names_its_clients_and_each_of_those_has_its_own_limit() {
+    let mut fleet = Deployment::plan(&["london"], ipv4, "--turn");
+    fleet.configure(RELAY, |config| config.proxy_protocol_from = vec!["127.1.0.1/32".parse().unwrap()]);
+    fleet.start();
+    let server = Config::read(&fleet.file(RELAY, "relay.toml")).unwrap().turn.unwrap().listen;
+    let header = |[a, b, c, d]: [u8; 4]| format!("PROXY TCP4 {a}.{b}.{c}.{d} 192.0.2.1 5000 443\r\n");
+    for client in (0..1_000_u16).map(u16::to_be_bytes).map(|[high, low]| [198, 18, high, low]) {
+        assert_eq!(mapped_ip(server, 1, &header(client)), Some(client));
+    }
+    assert_eq!([mapped_ip(server, 1, ""), mapped_ip(server, 2, &header([198, 18, 0, 1]))], [None; 2]);
+    assert_eq!(mapped_ip(server, 2, ""), Some([127, 1, 0, 2]));
+    eventually("the log names the remedy", || fleet.log(RELAY).contains("proxy_protocol_from"));
+}
+
 #[test]
 fn a_reload_that_failed_for_want_of_descriptors_is_tried_again() {
     let (fleet, _) = start("");
-    let limit = |most: u32| {
-        succeed(
-            Command::new("prlimit")
-                .args([format!("--pid={}", fleet.pid(RELAY)), format!("--nofile={most}:")]),
-        )
-    };
-    limit(3);
+    limit_files(&fleet, 3);
     fleet.configure(RELAY, |config| config.seeds.clear());
     eventually("the reload fails", || fleet.log(RELAY).contains("Too many open files"));
-    limit(256);
+    limit_files(&fleet, 256);
     eventually("it is tried again", || fleet.report(RELAY).reloads.accepted > 0);
 }

@@ -195,3 +195,17 @@ fn a_drain_waits_for_allocations_no_longer_than_the_operator_allows() {
         assert!(site.fleet.wait(RELAY));
     }
 }
+
+#[test]
+fn allocations_and_connections_leave_the_relay_descriptors_of_its_own() {
+    let site = Site::start(&[]);
+    let open = || fs::read_dir(format!("/proc/{}/fd", site.fleet.pid(RELAY))).unwrap().count() as u32;
+    // Three quarters of the limit leave room for about ten clients.
+    let limit = (open() + 10) * 4 / 3;
+    crate::listeners::limit_files(&site.fleet, limit);
+    let said = site.uclient("first", "-y -c -m 50");
+    assert!(said.contains("508"), "{said}");
+    let _strangers: Vec<_> = (0..100).map(|_| std::net::TcpStream::connect((site.ip, 3478))).collect();
+    assert!(site.metric("meshline_turn_allocated_total") > 0);
+    assert!(open() < limit * 7 / 8, "{} of {limit}", open());
+}
