@@ -14,6 +14,7 @@ use std::ops::RangeInclusive;
 use wire::prefetch::Pass;
 use wire::{Bucket, Instant, Kind, Rate, Span};
 
+use crate::resends::Resends;
 use crate::{Header, Protocol};
 
 /// A frame that needs several packets is cut into parts of at least this size.
@@ -63,6 +64,7 @@ pub struct Classifier {
     upkeep: Pace,
     /// All else. Until `sends_rtp`, also each SSRC's first packet, since other data may seem to have a new one each time.
     other: Pace,
+    resends: Resends,
 }
 
 #[derive(Default)]
@@ -117,6 +119,11 @@ impl Classifier {
         if is_video { Kind::Video } else { Kind::Audio }
     }
 
+    /// Whether a `packet` that was just classified should be dropped, to end a storm of retransmissions.
+    pub fn is_surplus_resend(&mut self, now: Instant, packet: &[u8]) -> bool {
+        self.resends.is_surplus(now, packet)
+    }
+
     /// Whether `packet` is RTP of a stream that has been seen, or RTCP from its sender.
     pub fn knows(&self, packet: &[u8]) -> bool {
         let ssrc = crate::sender(packet);
@@ -146,6 +153,9 @@ impl Classifier {
             let ticks = u64::from(header.timestamp.wrapping_sub(before));
             stream.audio_steps.note(AUDIO_TICKS.contains(&ticks) || (ticks > 0 && ticks % OPUS_TICKS == 0));
             self.sends_rtp = true;
+            if !stream.was_audio {
+                self.resends.note(now, header, before);
+            }
         }
         let is_video = stream.is_video(now, header, bytes, self.sends_rtp);
         is_video

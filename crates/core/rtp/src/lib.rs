@@ -5,6 +5,7 @@
 //! - `classifier`: whether it is audio or video
 //! - `reservation`: asking the edge for that video's bandwidth
 //! - `duplicates`: whether it has passed before
+//! - `resends`: whether it is part of a storm of retransmissions
 //! - [`age`]: how long ago it was sent
 //! - [`pieces`]: carrying one that is too long for a trunk
 //! - `challenge`: the request with which a relay measures a client's RTT
@@ -15,6 +16,7 @@ mod classifier;
 mod duplicates;
 mod packet;
 pub mod pieces;
+mod resends;
 mod reservation;
 
 pub use self::challenge::{CHALLENGE_BYTES, Challenge, challenge};
