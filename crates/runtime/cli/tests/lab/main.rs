@@ -14,6 +14,7 @@ mod readers;
 mod records;
 mod run;
 mod sidecar;
+mod stacks;
 mod starved;
 mod up;
 mod webrtc;

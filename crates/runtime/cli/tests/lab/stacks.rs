@@ -1,0 +1,12 @@
+//! Real WebRTC stacks. The cases are in `tests/stacks`.
+
+use std::process::Command;
+
+use crate::harness::take_turn;
+
+#[test]
+fn seven_stacks_carry_audio_video_and_data_by_ice_and_by_turn() {
+    let _turn = take_turn();
+    let mut run = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/stacks/run"));
+    assert!(run.env("MESHLINE", env!("CARGO_BIN_EXE_meshline")).status().unwrap().success());
+}
