@@ -316,6 +316,18 @@ fn after_an_outage_a_listener_without_checks_is_known_by_its_reports_and_not_by_
 }
 
 #[test]
+#[should_panic(expected = "it is served again")]
+fn known_issue_a_party_with_only_keepalives_is_served_after_an_outage() {
+    let mut listener = Listener::join("other", CONTROLLING, rejects);
+    assert_eq!(listener.hear(10), 10);
+    listener.answer = |_, _| None;
+    listener.hear(100);
+    listener.answer = rejects;
+    listener.idle(1);
+    assert!(listener.hear(50) > 0, "it is served again");
+}
+
+#[test]
 fn a_party_that_can_not_be_served_is_counted_and_its_trace_says_why() {
     let says = |listener: &mut Listener, words: &str| {
         listener.listen(20);

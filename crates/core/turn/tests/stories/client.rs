@@ -39,6 +39,7 @@ pub struct User {
     pub password: String,
     pub nonce: Option<String>,
     pub relayed: SocketAddr,
+    pub is_challenge_signed: bool,
     /// The reason phrase of the last error.
     pub phrase: String,
     transactions: u128,
@@ -57,6 +58,7 @@ impl User {
             password,
             nonce: None,
             relayed: address,
+            is_challenge_signed: false,
             phrase: String::new(),
             transactions: 0,
         }
@@ -143,7 +145,10 @@ impl User {
         let (_, bytes) = answer.expect("an answer within 2 s");
         let answer = Message::from_bytes(&bytes).unwrap();
         match answer.attribute::<Nonce>() {
-            Ok(nonce) => self.nonce = Some(nonce.nonce().into()),
+            Ok(nonce) => {
+                self.is_challenge_signed = answer.validate_integrity(&self.credentials()).is_ok();
+                self.nonce = Some(nonce.nonce().into());
+            }
             Err(_) if self.nonce.is_some() => drop(answer.validate_integrity(&self.credentials()).unwrap()),
             Err(_) => {}
         }

@@ -193,3 +193,20 @@ fn a_request_that_names_no_family_gets_the_relays_own() {
     let ipv4 = RequestedAddressFamily::new(AddressFamily::IPV4);
     assert_eq!(User::new(LONDON, 2).allocate(&mut world, &[&ipv4]), Err(440));
 }
+
+/// werift ignores an unsigned answer to a signed request.
+#[test]
+fn a_stale_nonce_is_reported_with_a_signature_but_only_to_the_allocations_owner() {
+    let mut world = World::lone(Rules::default());
+    let owner = User::allocated(&mut world, LONDON, 1);
+    let is_signed = [&owner.password, "a guess"].map(|password| {
+        let mut user = owner.clone();
+        (user.nonce, user.password) = (Some("stale".into()), password.into());
+        let request =
+            user.write(stun_types::message::MessageClass::Request, turn_types::message::REFRESH, &[], &[]);
+        user.password.clone_from(&owner.password);
+        assert_eq!(user.exchange(&mut world, &request), Err(438));
+        user.is_challenge_signed
+    });
+    assert_eq!(is_signed, [true, false]);
+}
