@@ -39,7 +39,9 @@ class Relay:
     def start(self, folder):
         home = folder / "fleet" / self.name.replace("/", "-")
         with open(home / "log", "a") as log:
-            self.process = subprocess.Popen([*self.enter, MESHLINE, "relay", "--config", home / "relay.toml"], stderr=log)
+            command = [*self.enter, MESHLINE, "relay", "--config", home / "relay.toml"]
+            # The kernel shares the processor between sessions, so busy parties then take no time from a relay.
+            self.process = subprocess.Popen(command, stderr=log, start_new_session=True)
 
 
 def shell(command, enter=()):
@@ -78,7 +80,8 @@ class Fleet:
         """The fleet's sums of the counters of ICE and TURN, without those that are zero."""
         sums = collections.Counter()
         for relay in self.relays:
-            for name, value in re.findall(r"^meshline_((?:ice|turn)_\w+)_total\S* (\S+)$", self.get(relay, "metrics") or "", re.M):
+            page = self.get(relay, "metrics") or ""
+            for name, value in re.findall(r"^meshline_(ice_\w+|turn_\w+|relay_refused)_total\S* (\S+)$", page, re.M):
                 sums[name] += round(float(value))
         return dict(+sums)
 

@@ -19,7 +19,7 @@ import threading
 import time
 from pathlib import Path
 
-from fleet import ROOT, SITES
+from fleet import ROOT, SITES, until
 
 HERE, TOOLS = Path(__file__).resolve().parent, ROOT / "target/tools"
 BROWSERS = ("firefox", "chromium")
@@ -119,9 +119,13 @@ class Call:
         # What must arrive: at whom, of which kind, and how many a second.
         self.flows = [(party, kind, rates[kind]) for party in hearers for kind in kinds]
 
-    def has_carried(self, seconds):
-        """Whether each flow has brought as much as is sent in so many seconds."""
-        return all(party.counts[kind] >= rate * seconds for party, kind, rate in self.flows)
+    def has_begun(self):
+        """Whether each flow has brought as much as is sent in two seconds."""
+        return all(party.counts[kind] >= rate * 2 for party, kind, rate in self.flows)
+
+    def begins_within(self, seconds):
+        until(lambda: self.has_begun() or any(party.state in ("failed", "dead") for party in self.parties), seconds)
+        return self.has_begun()
 
     def least_share(self, seconds):
         """The least share that any flow has brought, of what is sent in so many seconds."""
