@@ -19,11 +19,19 @@ pion, libjuice and werift drop it, so they never connected by ICE.
 - For the same reason, a check that changes the kind voids the open challenges. The first version lacked that.
 - Another relay would answer a challenge whose user name began with a credential's ufrag, and so validate its own address. None begins with `meshline`.
 
-**Consent.** GStreamer sends no checks once it is connected, and the edge renewed consent only on a check, so its calls ended after 30 s. Now its media prompts a challenge after 15 s.
+**Roles.** At first every such party was made the controlling agent, by a role conflict. werift takes its role in SCTP from that in ICE, so both ends began SCTP, and no call with a data channel connected.
+An edge that knows the password can control. So the party now keeps its role, and its edge nominates, on an address that is validated.
 
-**With the real stacks,** each at both ends, in calls of 35 to 50 s: pion 4.2, libdatachannel 0.24, aiortc 1.18 and GStreamer 1.22 carried audio, video and data. werift 0.24 carried audio and video for the 5 s that it was tried.
+**The app's step stays.** A second search found nothing that these stacks answer without their own password:
 
-**What is left.** With a data channel, two werift parties finish DTLS and then stay `connecting`. Both seem to begin SCTP, probably because both are ICE's controlling agent.
-These stacks still die with their edge. A GStreamer party that only listens proves nothing after 20 s, and is then sent no media. A party that never echoes shows in no counter of its own.
+| option | why not |
+|---|---|
+| A secret in the mapped address, or an answer from a secret port | the first changes nothing that the party sends, and it discards the second |
+| A cookie in DTLS | only the client echoes one, and any change by the edge breaks the handshake |
+| No proof, and no more bytes out than came in | a forged address would still draw media, and a listener would get none |
 
-**Tests.** `relay/tests/stories/other_stacks.rs`.
+So a party that never echoes is counted (`ice_checks_without_echo`), and `meshline trace` names the step. The sidecar needs none.
+
+**What is left.** Without the sidecar these stacks die with their edge.
+
+**Tests.** `relay/tests/stories/other_stacks.rs`, and [the real stacks](../testing/seven-real-stacks.md).
