@@ -6,7 +6,9 @@ Status: partly mended
 
 **Cause.** Three timers waited for the party's next check: consent, the end of a silent session, and the proof that [an address has not changed hands](bug-reused-address.md). An echo was no such proof, since any ICE agent sends one.
 
-**Fix.** The edge renews consent by its own timer, as RFC 7675 has the sender do. A signed echo is always proof. An unsigned one is proof only if all of this holds:
+**Fix.** The edge renews consent by its own timer, as RFC 7675 has the sender do. So does any candidate that the party has sent to. The first version lacked that: a stall moved an idle party's call to its standby, and the relay that it kept to forgot it.
+
+A signed echo is always proof. An unsigned one is proof only if all of this holds:
 
 - The party is not libwebrtc, and its address is not in doubt.
 - It has sent a keepalive within 55 s. Before its first, its checks must all have come in its first 4 s, and within 55 s.
