@@ -48,13 +48,16 @@ We guessed that page faults or leaving the fast path made the first turns slow. 
 
 These ran at `161ee140`, before the changes above.
 
-- `sim-full-site.toml` has 4,508 calls, and keeps all those hit usable, with gaps of 115 ms at most. `sim-full-site-loses-ten.toml` drops none, and its longest audio gap is 199 ms.
+- `sim-full-site.toml` has 4,508 calls, and keeps all those hit usable, with gaps of 115 ms at most. `sim-full-site-loses-ten.toml` drops none, and its longest audio gap is 199 ms. Both still pass after the changes.
 - `last-mile.toml` loses 376 packets where it once lost 35. One video call lost 306 of them. On seeds 1 to 4, `61ee3f41` loses 18, 245, 35 and 137, and `161ee140` loses 73, 202, 57 and 343. Both keep 97.3% usable. Four seeds can't rule out a small rise.
 
 ## What is left
 
+[The rows were then run beside the release](../../experiments/the-hardest-rows-beside-the-release.md).
+
+- `neighbour-dark` can still ruin the neighbour's own calls, if that is over 90% busy.
 - `one-double` meets its aim narrowly, and not in every run.
-- `lone-theft` still breaks promise 1 in some runs. The starved relay is 300 ms behind, so it tells the last of its callers late.
+- `lone-theft` still breaks promise 1 in most runs, and `lone-pause` in some. A starved relay is 300 ms behind, so it tells the last of its callers late.
 - A real relay needs 80 to 150 µs for each guest, with its packets. So after a full lone relay's hiccup most calls have a gap of 200 to 400 ms.
 - WebRTC calls at 1.3 times the work miss 95% of usable audio. Reading a packet costs about a quarter of carrying it, so dropping all video only just stops the backlog. The first suspension then uses an average growth that is out of date.
 - TURN's threads still shed nothing themselves.

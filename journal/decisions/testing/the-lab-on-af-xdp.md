@@ -14,4 +14,15 @@ The lab receives on its own cores, by RPS.
 **Limits.** Trunks use the socket, since the signed directory has their addresses in 127/8. In `two-crash-webrtc`, 98% of datagrams went by AF_XDP, but a transit relay would use none.
 The veth's receiving is done by the callers' threads, so these runs say how calls survive, and not [what a call costs](../speed/a-fair-rig-over-veth.md).
 
+**Results,** one run each, on eight cores of a busy machine. Most rows have still not been run.
+
+| row | calls | usable of those hit, % | verdict |
+|---|---|---|---|
+| `two-crash-webrtc` | 896 | 100 | met |
+| `two-crash-video` | 629 | 100 | met |
+| `two-crash-webrtc-video` | 552 | 98.4 | missed |
+| `two-crash`, `two-pause`, `lone-hiccup`, `one-double` | | | invalid: the callers fell behind |
+
+The callers' threads now also pay for the rules and the veth, and a row gives them no more cores for that.
+
 **What did not work.** `ether daddr set` matches no frame on loopback, so the rules write raw bytes.
