@@ -80,7 +80,7 @@ impl Load {
         let script = Script::new(scenario, &emulation::policy(scenario)?, zero);
         let (directory, casting) = (&self.console.listing.directory, self.casting(sites.clone()));
         let lanes = directory.relays().map(|relay| directory.lanes(relay)).max().unwrap_or(1);
-        let muster = Muster { loadgens: self.threads, lanes, shared_addresses: None, casting };
+        let muster = Muster { loadgens: self.threads, lanes, shared_addresses: false, casting };
         let totals = Arc::default();
         let mut loadgens =
             LoadGenerators::gather(&muster, &script, &Audience::Records, || Sockets::new(zero, &totals))?;

@@ -1,7 +1,6 @@
 //! Load generators. Each is one thread that runs both parties of many calls, and their access legs.
 
 mod access;
-mod dealer;
 mod placements;
 mod unread;
 
@@ -16,7 +15,7 @@ use emulation::{Call, Handset, Log, News, Script};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use scenario::ProfileId;
-use wire::{Credential, Directory, Instant, Party, Span};
+use wire::{Credential, Instant, Party, Span};
 
 use crate::net::{Batch, Ends, Pace};
 use crate::sizing::Sizing;
@@ -24,7 +23,6 @@ use crate::threads::{Stop, Threads, be_punctual};
 use crate::time;
 use crate::world::World;
 use access::Access;
-use dealer::Dealer;
 use placements::Placements;
 
 /// Datagrams leave and arrive within half of this of their time. A run so large that its callers share addresses
@@ -75,14 +73,12 @@ pub type Casting = Arc<dyn Fn(&Call) -> Vec<Credential> + Send + Sync>;
 pub struct Muster {
     pub loadgens: usize,
     pub lanes: u8,
-    /// The fleet, if callers share addresses.
-    pub shared_addresses: Option<Arc<Directory>>,
+    pub shared_addresses: bool,
     pub casting: Casting,
 }
 
 enum Order {
-    /// A call, and whether each of its parties is for this load generator.
-    Place(Call, [bool; 2]),
+    Place(Call),
     Offline((u32, Party), bool),
     Roam((u32, Party)),
     Access((u32, Party), ProfileId),
@@ -109,9 +105,9 @@ struct Bulletin {
 pub struct LoadGenerators {
     loadgens: Vec<(Sender<Order>, Arc<Mutex<Bulletin>>)>,
     threads: Threads<io::Result<Recording>>,
-    dealer: Dealer,
-    /// The load generator of each party, by the call's number.
-    dealt: FxHashMap<u32, [usize; 2]>,
+    lanes: u8,
+    /// The load generator of each call, by the call's number.
+    dealt: FxHashMap<u32, usize>,
 }
 
 impl LoadGenerators {
@@ -120,8 +116,7 @@ impl LoadGenerators {
         let loadgens = if world.scenario.groups.is_empty() { 0 } else { loadgens };
         let minter = world.clone();
         let casting = Arc::new(move |call: &Call| minter.fleet.mint_for(call, World::validity()).into());
-        let directory = shared_addresses.then(|| world.fleet.directory.clone());
-        let muster = Muster { loadgens, lanes, shared_addresses: directory, casting };
+        let muster = Muster { loadgens, lanes, shared_addresses, casting };
         Self::gather(&muster, script, audience, || Access::bind(world.network.clone(), shared_addresses))
     }
 
@@ -141,7 +136,7 @@ impl LoadGenerators {
             };
             let loadgen = LoadGenerator {
                 access: legs()?,
-                placements: Placements::new(muster.shared_addresses.is_some()),
+                placements: Placements::new(muster.shared_addresses),
                 arriving: VecDeque::new(),
                 last_round: time::now(),
                 casting: muster.casting.clone(),
@@ -152,37 +147,34 @@ impl LoadGenerators {
                 log,
             };
             // In a large run each needs most of a core, and the kernel may put two on one while others are idle.
-            let own_core = muster.shared_addresses.is_some().then_some([core]);
+            let own_core = muster.shared_addresses.then_some([core]);
             threads.spawn("loadgen", move |stop| {
                 own_core.iter().try_for_each(|core| crate::confine(core))?;
                 loadgen.run(stop)
             })?;
             loadgens.push((order, bulletin));
         }
-        let dealer = Dealer::new(muster.loadgens, muster.lanes, muster.shared_addresses.clone());
-        Ok(Self { loadgens, threads, dealer, dealt: FxHashMap::default() })
+        Ok(Self { loadgens, threads, lanes: muster.lanes, dealt: FxHashMap::default() })
     }
 
     /// Has a call join at its time. Calls must come in the order in which they join.
     pub fn place(&mut self, call: Call) {
-        let [a, b] = self.dealer.deal(&call, self.dealt.len());
-        self.dealt.insert(call.number, [a, b]);
-        self.order((call.number, Party::A), Order::Place(call, [true, a == b]));
-        if a != b {
-            self.order((call.number, Party::B), Order::Place(call, [false, true]));
-        }
+        // A load generator that keeps to one lane talks to fewer sockets, and so in longer runs.
+        let (lane, lanes) = (usize::from(call.id().lane(self.lanes)), usize::from(self.lanes));
+        self.dealt.insert(call.number, (lane + lanes * self.dealt.len()) % self.loadgens.len());
+        self.order(call.number, Order::Place(call));
     }
 
     pub fn set_offline(&self, legs: &[(u32, Party)], offline: bool) {
-        legs.iter().for_each(|&leg| self.order(leg, Order::Offline(leg, offline)));
+        legs.iter().for_each(|&leg| self.order(leg.0, Order::Offline(leg, offline)));
     }
 
     pub fn roam(&self, legs: &[(u32, Party)]) {
-        legs.iter().for_each(|&leg| self.order(leg, Order::Roam(leg)));
+        legs.iter().for_each(|&leg| self.order(leg.0, Order::Roam(leg)));
     }
 
     pub fn set_profiles(&self, legs: &[((u32, Party), ProfileId)]) {
-        legs.iter().for_each(|&(leg, profile)| self.order(leg, Order::Access(leg, profile)));
+        legs.iter().for_each(|&(leg, profile)| self.order(leg.0, Order::Access(leg, profile)));
     }
 
     pub fn take_news(&self) -> Vec<News> {
@@ -209,8 +201,8 @@ impl LoadGenerators {
         self.threads.finish().into_iter().collect()
     }
 
-    fn order(&self, (call, party): (u32, Party), order: Order) {
-        let Some(loadgen) = self.dealt.get(&call).map(|dealt| dealt[party as usize]) else { return };
+    fn order(&self, call: u32, order: Order) {
+        let Some(&loadgen) = self.dealt.get(&call) else { return };
         // A load generator stops listening only by panicking, which `finish` passes on.
         let _ = self.loadgens[loadgen].0.send(order);
     }
@@ -222,7 +214,7 @@ struct LoadGenerator<L> {
     audience: Audience,
     orders: Receiver<Order>,
     bulletin: Arc<Mutex<Bulletin>>,
-    arriving: VecDeque<(Call, [bool; 2])>,
+    arriving: VecDeque<Call>,
     last_round: Instant,
     placements: Placements,
     access: L,
@@ -254,7 +246,7 @@ impl<L: Legs> LoadGenerator<L> {
     fn take_orders(&mut self) {
         for order in self.orders.try_iter() {
             match order {
-                Order::Place(call, parties) => self.arriving.push_back((call, parties)),
+                Order::Place(call) => self.arriving.push_back(call),
                 Order::Offline(leg, offline) => self.placements.set_offline(leg, offline, &mut self.log),
                 Order::Roam(leg) => self.placements.roam(leg, &mut self.log),
                 Order::Access(leg, profile) => self.placements.set_profile(leg, profile, &mut self.log),
@@ -272,9 +264,9 @@ impl<L: Legs> LoadGenerator<L> {
 
     fn let_one_join(&mut self, pace: &mut Pace) {
         let now = time::now();
-        let Some((call, parties)) = self.arriving.pop_front_if(|(call, _)| call.join <= now) else { return };
+        let Some(call) = self.arriving.pop_front_if(|call| call.join <= now) else { return };
         pace.note(1, now - (call.join + JOINING_GRACE));
-        for credential in (self.casting)(&call).iter().filter(|it| parties[it.party as usize]) {
+        for credential in &(self.casting)(&call) {
             let handset = Handset::new(time::now(), call, credential.party, credential, &self.script);
             self.placements.add_party(&call, credential.party, handset, self.script.plain);
         }
