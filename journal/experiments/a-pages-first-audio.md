@@ -32,5 +32,6 @@ Firefox took 3 to 25 s while the cores were overloaded, which was not traced.
 
 **It flipped a pinned world.** In `webrtc-roams-then-edge-dies`, one call now connected 4 ms before its address changed, so its edge knew no stream to follow. Its next check led to nothing, on a link that loses 1%, and the candidate after that was not asked until the edge's next plea: 1.58 s in all.
 An edge that has lost its party now hands it to a candidate as soon as that first offers, which left 1.00 s. And a candidate repeats its first challenge once.
+The world passes since, perhaps only because its losses now fall elsewhere. On 200 other seeds it never fails, before or after.
 
 **Not tried.** The hello could pass before admission, with only its answer held back, which would save another 0.1 s. And the caller could connect ICE while it rings.

@@ -3,7 +3,7 @@
 A WebRTC party can't move itself. A relay at the next site pings its home every 75 ms, and takes it over when four pings go unanswered while the party answers.
 In the fault table's outages, audio then stops for 490 to 870 ms. No call had a gap of 1 s, and none whose own site went dark stayed usable.
 
-We tried pings 40 ms apart (the commit "Find a WebRTC party's dark site in half the time").
+We tried pings 40 ms apart (`63f754c8`).
 
 | | 75 ms | 40 ms |
 |---|---|---|

@@ -12,6 +12,7 @@ The party has moved if the new address echoes, and the old one is silent for its
 | | before | after |
 |---|---|---|
 | usable on radio: audio, video (two seeds) | 67, 33% | 99, 94% |
+| the same on four fresh seeds | 61, 37% | 99, 96% |
 | Chromium on LTE: gap in audio, in eight trials | 184 to 234 ms | 108 to 170 ms |
 | the most packets of audio that it lost | 11 | 3 |
 | trials in which its video froze | 8 | 2 |
@@ -29,12 +30,15 @@ So an observer whose copies overtake the party's packets can delay it three time
 2. A restart offers its own edge first. Chromium checks all candidates from one interface, 60 ms apart, before it tries the next.
 3. An edge that is owed an echo challenges the party's other interfaces, and sends to one that answers. That also serves apps without the page's code.
 
-| silence in ms, when cellular is up | before | with the first change |
-|---|---|---|
-| from before the call | | 520 to 622 |
-| the same, and Wi-Fi only falls silent | | 900 to 1,140 |
-| five seconds before | 1,462 to 1,658 | 500 to 722 |
-| only as Wi-Fi goes | 2,196 to 2,397 | 2,279 to 2,508 |
+| silence in ms, when cellular is up | before | with the first change | with all three |
+|---|---|---|---|
+| from before the call | | 520 to 622 | 276 to 376 |
+| the same, and Wi-Fi only falls silent | 870 to 1,695 | 900 to 1,140 | 258 to 447, in 8 trials of 12 |
+| five seconds before | 1,462 to 1,658 | 500 to 722 | 463 to 841 |
+| only as Wi-Fi goes | 2,196 to 2,397 | 2,279 to 2,508 | |
+
+Each other cell has two to five trials, on crowded cores. The second change showed no gain by itself through that noise. The other four trials of the twelve took 1.8 to 5.1 s.
+Two were traced: the script itself stood still for up to a second in them, and in one the call was breaking up before the fault.
 
 **What can't be mended.** Chromium tells its WebRTC of a new interface 2.0 s after it appears, at least on Linux. A restart that began at 0.3 s sent its first check at 2,019 ms. So the last row stays. A phone usually has cellular up already.
 

@@ -1,9 +1,9 @@
 # What a standby may send when a browser's edge dies
 
 **The problem.** No two relays may send a WebRTC party the same packet. So a standby drops all that the dead edge *may* have sent under its [lease](../../bugs/webrtc/bug-duplicates-to-a-stock-client.md) of 52 ms.
-In the fault table, 83 to 85% of video calls on radio stayed usable through an edge's crash or pause. We took the lease for the whole cause. It was half of it.
+In the fault table, 83 to 85% of video calls on radio stayed usable through an edge's crash or pause. We took the lease for the whole cause. It was the lesser one.
 
-## The other half: the braid broke every frame
+## The braid broke every frame
 
 Every video gap of 200 ms was on a long hop, and some hit calls whose edge had not failed. A [braid](../failover/braiding-long-hops.md) picks a packet's strand by when it was sent.
 The library gives all packets of a frame one time. An edge dates a browser's packets one by one, and a radio link or a pacer spreads them. So most frames had packets on both strands, and none came whole while one was dead.
@@ -33,6 +33,9 @@ Two seeds of the table's world, with only WebRTC calls on radio. Each cell has 4
 | and a lease of 28 ms | 1 | 2.6, 8.8 | 94, 95% |
 | **or a cover of 20 ms** | 0 | 2.1, 6.9 | 96, 87% |
 | or the standby takes all, which sends copies | 1 | 0.9, 4.1 | 96, 98% |
+
+On four fresh seeds (`sim faults --first 57100000`, with the two columns of WebRTC on radio), video went from 77 to 85% in a crash, and from 84 to 91% in a pause. Audio stayed at 95 to 97%.
+Video gaps fell from 21 to 1, and calls with too much video lost only from 19 to 15. So the braid was most of the gain.
 
 **Wrong turns.** At first a packet that waited could be overtaken by the next, if the trunk was read between them. A party's packets now wait together.
 And the test of allocations failed, which we blamed on the waiting. The cause was that a trunk without payloads derived its keys anew for each probe. One that is probed often now keeps them.
