@@ -45,3 +45,5 @@ Eleven seeds in which no last mile narrows were looked at. Each is given by its 
 | 079 | Relays of 8 Mbit/s are [overfilled](../bugs/webrtc/bug-webrtc-fills-a-small-relay.md) | it fails |
 
 None was mended. A narrower margin for a party that has shown no stall would help only the simulator's perfect hosts, and risk promise 2 on real ones.
+
+By the mended judge, 16 of the first 156 seeds to finish failed some check, in a sweep from 57,200,000 that was stopped early.

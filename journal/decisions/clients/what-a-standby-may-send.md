@@ -37,6 +37,9 @@ Two seeds of the table's world, with only WebRTC calls on radio. Each cell has 4
 On four fresh seeds (`sim faults --first 57100000`, with the two columns of WebRTC on radio), video went from 77 to 85% in a crash, and from 84 to 91% in a pause. Audio stayed at 95 to 97%.
 Video gaps fell from 21 to 1, and calls with too much video lost only from 19 to 15. So the braid was most of the gain.
 
+Real Chromium on radio, from London to New York, showed no gain: a crash stopped its audio for 133 to 204 ms before, and 134 to 175 and 146 to 166 in two runs after. That hop is not braided, and its replay sets the gap.
+Three more runs on overloaded cores had gaps of up to 6 s, and the old program beside one of them 2.6 s.
+
 **Wrong turns.** At first a packet that waited could be overtaken by the next, if the trunk was read between them. A party's packets now wait together.
 And the test of allocations failed, which we blamed on the waiting. The cause was that a trunk without payloads derived its keys anew for each probe. One that is probed often now keeps them.
 
