@@ -60,6 +60,7 @@ const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshl
     "late.js",
     "negotiation.js",
     "seal.js",
+    "server.js",
     "sockets.js",
     "spare.js",
     "state.js",
