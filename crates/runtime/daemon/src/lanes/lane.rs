@@ -133,16 +133,11 @@ impl Lane {
                 self.traffic.received_by_xdp += batch.by_xdp() as u64;
             }
             let now = clock.now();
-            let was_emptied = fresh.is_some_and(|batch| !batch.is_full());
-            if was_emptied && now - asked < STALE_AFTER {
+            if fresh.is_some_and(|batch| !batch.is_full()) && now - asked < STALE_AFTER {
                 break now;
             }
             if now >= began + MAX_READ_TIME {
-                if was_emptied {
-                    self.relay.note_preemption(now)
-                } else {
-                    self.relay.note_backlog(now)
-                }
+                self.relay.note_backlog(now);
                 self.spool.fill(clock, |spool| {
                     let mut batch = self.io.receive(inbox);
                     self.traffic.received_by_xdp += batch.by_xdp() as u64;
