@@ -7,6 +7,6 @@ The machine's load was 100 to 270, on 32 cores.
 
 **Cause.** Other processes kept lanes off their cores, for up to 240 ms at a time. In each of the four runs whose logs were read, a relay said that it "sheds load", being 90 ms behind or more. It then takes no call for 2 s, and its refusal is final, though a sibling may have time.
 
-**Tried.** A lane that was preempted just after it had emptied its socket counted that as a backlog. It no longer does. No gain was shown: one failure of each test came after that change, and twenty busy loops on the relays' core made neither program shed.
+**Tried.** A lane that was preempted just after it had emptied its socket counts that as a backlog. `7e98b75c` changed that, and was undone, since no gain was shown: one failure of each test came after that change, and twenty busy loops on the relays' core made neither program shed.
 
 **What to do.** Give each lane its core.
