@@ -17,7 +17,7 @@ use crate::hosts::{Places, RelayPorts};
 /// Where the first host collects the records. Stores come next, and then relays. All ports are below those that Linux
 /// gives out for outgoing connections.
 const COLLECTOR: u16 = 2_000;
-const STORES: Range<u16> = 2_001..3_000;
+const STORES: Range<u16> = 2_500..3_000;
 const RELAYS: Range<u16> = 3_000..16_384;
 
 /// The round trip between two hosts of one zone. It is shorter if they may be of one site.
