@@ -23,10 +23,10 @@ impl Relay {
             .map(|relays| relays.iter().map(|&relay| neighbours.health(relay) < Health::Silent).max())
     }
 
-    /// The neighbours whose acknowledgements are overdue.
+    /// The neighbours that have been silent for longer than a stall lasts.
     pub fn silent_neighbours(&self) -> Vec<RelayId> {
         let all = self.neighbours().into_iter().map(|it| it.0);
-        all.filter(|&it| self.parts.neighbours.health(it) >= Health::Silent).collect()
+        all.filter(|&it| self.now >= self.parts.neighbours.given_up_at(it)).collect()
     }
 
     /// Renews the lease on its directory. When that has run out, it sends new calls elsewhere, and keeps admitted ones.
