@@ -19,6 +19,11 @@ One seed was exactly at the scenario's bound.
 **The probes' cost.** A relay sends up to 50 a second to each sibling that it watches and has no media for: 2,950 at a site of 60, by arithmetic. Callers on a flawless
 last mile do not ask. The large simulations have only such callers, so their figures for probes leave this out.
 
+**Callers beside their edge.** A busy host's jitter looks like a radio's, so nearly every caller asked, and the probes kept the host busy. Two real sites of 60 relays with 436 calls
+sent 49,000 probes a second. A caller with no loss and an RTT under 5 ms now does not ask, since its own second opinion comes before the standby's report would.
+That made it 20,000, in a shorter run. What remains is mostly the watches for WebRTC parties.
+We also tried asking only once jitter has lasted 500 ms (`2728d95b`). It showed no gain with 265 relays, and in four seeds of `last-mile.toml` 96.5% of calls were usable against 97.2%, so it was taken out.
+
 **A lossy edge looks like a policer.** The standby needs most of a second to measure loss with so few probes. But the edge knows within a few tenths,
 since all its trunks turn lossy together. So it says so itself.
 
