@@ -32,8 +32,8 @@ scripts/compare-with-plain scenarios/single-failures.toml
 | 3 million calls on 8,400 relays (simulated; 0.3% of the calls send packets, and the rest are rates) | 0.08% refused; 100% usable when a transit relay, an edge or a link fails; 96% when Frankfurt goes dark | [scale](../../docs/test/scale.md) |
 | an ocean link with 200,000 calls halves, then flaps (simulated) | 100% usable both times. In a smaller test, letting every call take the best path keeps 3% | [scale](../../docs/test/scale.md), [why](../decisions/admission/moving-without-a-stampede.md) |
 | a relay with over 40,000 calls dies, among 8,284 (simulated) | **74% usable as an edge, and promise 4 broken,** now that modelled calls pay for processor time; 98% when they did not | [scale](../../docs/test/scale.md) |
-| five faults on fifteen separate machines | 98 to 100% usable on four cores each, in three runs of three; on one overloaded core the promises held, but **two runs of three missed 90%, and the worst kept 23%** | [machines](../../docs/test/machines.md#five-faults-on-fifteen-machines) |
-| 1,000 relays on 44 machines, with 10,200 calls | **failed:** a pause broke the first promise, and then a new directory overloaded the hosts and the fleet did not recover. With 72 relays all four promises held through every fault and an upgrade | [machines](../../docs/test/machines.md#a-thousand-relays) |
+| five faults on fifteen separate machines | 98 to 100% usable on four cores each, in three runs of three; on one overloaded core the promises held, but **two runs of three missed 90%, and the worst kept 23%** | [machines](separate-machines-until-61ee3f41.md#five-faults-on-fifteen-machines) |
+| 1,000 relays on 44 machines, with 10,200 calls | **failed:** a pause broke the first promise, and then a new directory overloaded the hosts and the fleet did not recover. With 72 relays all four promises held through every fault and an upgrade | [machines](separate-machines-until-61ee3f41.md#a-thousand-relays) |
 | 45 and 200 separate machines, with older code | all four promises held; but on one-core machines only 14 to 100% of the calls hit stayed usable | [machines](../../docs/test/machines.md) |
 | whole calls for each core, against coturn | with the library, 1.9 to 2.4 times for audio and 1.5 to 1.6 for video; for WebRTC clients, 2.7 and 2.2 in one run. A lightly loaded fleet carries about 240 mixed calls for each core | [performance](../../docs/test/performance.md) |
 | a relay with 10,000 calls dies, on real processes | 100% usable in two runs of three; the third was invalid and kept 91%, and **on a busier host even 8,000 collapsed.** One machine can't drive 20,000 | [performance](../../docs/test/performance.md) |
