@@ -34,6 +34,6 @@ Neither half is worth much alone: the copies end before a second cut, and a firs
 With no fault, 14 s of the same world took 1.371 bytes with the copies and without. A link that stays lossy gets them once, since they need 3 s of calm before.
 
 **What we got wrong.** The figures above are from a version in which rising delay was a sign too. In `late-in-the-receivers-stall` the queue was an overfilled relay's, and the copies made gaps of 1.4 s there.
-So only loss counts, and nothing is copied while a far gateway is over half full. A busy fleet thus does without this gain.
+So only loss counts, and nothing is copied while a gateway at either end is over half full. A busy fleet thus does without this gain.
 
 **Not tried.** Tolerating less than 30% loss before a cut. That would not remove the round trip, and each cut for random loss costs a test at half the rate.

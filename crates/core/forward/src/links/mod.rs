@@ -31,6 +31,7 @@ pub use self::liveness::Trust;
 pub use self::report::Report;
 use crate::Steering;
 use crate::layout::LinkLayout;
+use crate::load::LoadReport;
 use crate::neighbours::Neighbours;
 use crate::outputs::Outputs;
 use crate::signal::{Local, Signal};
@@ -162,6 +163,7 @@ impl Links {
         gateway: RelayId,
         feedback: &Feedback,
         neighbours: &Neighbours,
+        own_load: LoadReport,
     ) -> bool {
         let far = gateway.site;
         let Some(link) = self.get_mut(far) else { return false };
@@ -180,7 +182,8 @@ impl Links {
             && link.far.ranked.iter().map(arrivals).sum::<Arrivals>().has_gaps(onset::HEAVY_GAPS);
         let is_losing = is_heavy_inbound || link.bandwidth.as_ref().is_some_and(|it| it.suspects_loss());
         // A relay that is over half full has no room for copies, and may be where the packets are lost.
-        if is_losing && !link.far.ranked.iter().any(|&it| neighbours.load_of(now, it).is_busy()) {
+        let mut loads = link.far.ranked.iter().map(|&it| neighbours.load_of(now, it)).chain([own_load]);
+        if is_losing && !loads.any(LoadReport::is_busy) {
             link.onset.note_sign(now, now - feedback.sent_at);
         }
         has_news || neighbours.quality(gateway).is_some_and(|trunk| trunk.overflow.is_some())
