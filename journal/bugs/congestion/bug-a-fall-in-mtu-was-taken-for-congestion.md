@@ -12,6 +12,8 @@ A cut stands if the loss then ends, which it did, since the trunks had begun to 
 **Cost.** A policer also drops long datagrams first, and can look like a black hole. Its cut can then come a round trip later. So this is allowed only once in 10 s.
 In a world of WebRTC calls whose policer passes 60% of the load, 26 of 130 seeds break promise 1, against 25 before.
 
+That cost proved to be [much higher on long links](../../decisions/one-hop/the-onset-of-a-policer.md), so a black hole now counts only if all the link's trunks share it.
+
 **Tried first.** Without the wait of 70 ms it was 32. On 1,000 sweep seeds from 75,000,000, that form mended three worlds with a fall in MTU and five congested ones, but broke six congested ones, five of them behind policers.
 With the wait, the three stay mended, and four of the six pass again.
 

@@ -1,6 +1,6 @@
 # Media can stop when a busy site's only relay loses half, and its links are thin
 
-Status: open
+Status: partly mended
 
 **How it showed.** In a review of [the way home](../admission/bug-no-way-home.md), on other seeds of `through-the-lossy-relay`. A relay with some 50 calls loses half of its packets, and its links have 8 Mbit/s.
 Calls have gaps of 1 to 2 s, or a trickle of audio. On some seeds most of the calls do.
@@ -21,7 +21,7 @@ The first 60 seeds raised the doubt. On the other 90 alone, the first and last r
 **That did not hold on fresh seeds.** Of seeds 1,000 to 1,149, 23 break promise 1 as the code is, and 25 with the rules of both middle rows switched off. Promise 4 breaks in 2 and in 9.
 So those rules are not the cause, and they stay. The last row was not run again.
 
-The earlier faults of that world play no part: with the last alone, 4 seeds of 40 fail. In two of those the link was hardly shed, if at all, and most gaps began within 0.7 s of the fault. No fix was tried. There is also [a later regression](bug-a-lossy-relay-stops-media-more-often.md).
+The earlier faults of that world play no part: with the last alone, 4 seeds of 40 fail. In two of those the link was hardly shed, if at all, and most gaps began within 0.7 s of the fault. Two causes were [later found and mended](bug-a-lossy-relay-stops-media-more-often.md), which leaves about one seed in a hundred.
 
 **Test.** `known_issue_media_stops_when_a_busy_sites_only_relay_loses_half_behind_thin_links`, in `crates/testing/sim/tests/degraded`, is expected to fail.
 

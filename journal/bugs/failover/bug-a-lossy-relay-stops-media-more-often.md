@@ -1,6 +1,6 @@
 # Media stops more often at a busy relay that loses half
 
-Status: open
+Status: mended
 
 **How it showed.** `through-the-lossy-relay` began to break promise 1 on its own seed. A call's video stops for 1,118 ms as Mumbai's only relay begins to lose 54%. The longest gap had been 794 ms.
 [The weakness is old](bug-a-lone-lossy-relay-behind-thin-links.md), but more seeds now break the promise:
@@ -15,12 +15,23 @@ Status: open
 A further run was cut short, at 2 of 25 and 7 of 26.
 The first hundred seeds overstate the change, and the next 400 alone could be chance. Over all 500, chance gives such a difference about 3 times in 100. So it counts as a regression.
 
-**Cause.** Not traced. In the seeds that were looked at, every gap of over a second began during or after the last fault.
+**Cause.** We did not find the commit that made it commoner, but traced the failures themselves, in a world with only the last fault. There were two kinds.
 
-**Tried.** No fix. The next step is to bisect between those commits, with a thousand seeds or more at each step.
+- The relay's loss made the estimator cut the link to the next site. A cut stands if loss then falls by 0.2, and its test could end after 16 datagrams. At 54% loss, chance gives such a fall about once in ten.
+  The callers had just fled across that link, so the shaper dropped their audio for seconds.
+- A caller that had fled to Mumbai from an earlier loss stayed there for 1.5 s, because its home was still held down for that loss.
 
-**Tests.** The world keeps its seed, and is on the list of known issues. `a_path_that_loses_half_is_left_without_asking` no longer runs it.
-`media_stops_at_a_lossy_relay_on_at_most_a_quarter_of_the_seeds`, in `crates/testing/sim/tests/found`, allows 25 failures in 101 seeds, where there are 19.
-That is about three standard deviations above a rate of 14%, so that a change of timing should not flip it. It would miss another rise of this size.
+**Fix.** While much loss is left, a test goes on until the fall is four standard deviations. Random loss is remembered up to 70%, and not 50.
+A caller whose edge is losing packets by two accounts leaves without waiting for its trunk's verdict, even for a relay that is held down.
+
+| with only the last fault | seeds that break promise 1 |
+|---|---|
+| before the caller's rules reached other sites | 6 of 40 |
+| with the caller's rules | 9 of 120 |
+| and the estimator's | 1 of 120 |
+
+**Tried.** Letting audio and signals overdraw the budget for repair twice as far as video. That also left 1 of 120, and broke the limit on repair, so it was not kept.
+
+**Tests.** `media_flows_again_when_a_busy_sites_only_relay_loses_half`, in `crates/testing/sim/tests/found`, holds the world to the promise again. It replaces a test that allowed 25 failures in 101 seeds.
 
 **Three other worlds pass on their own seeds again,** and have left that list: `late-on-a-long-backup`, `trickle-behind-the-gate` and `turned-to-a-dead-standby`. Nothing was done to mend them, and their bugs stay open.

@@ -24,6 +24,7 @@ In the other direction, a gateway that hears no relay of the far site copies aud
 | both | 94 | 96 | 284 | 4.41 |
 
 **What we got wrong.** At first the 200 ms began only after the uplink's usual queue, and copies were retransmitted. On a mobile network that had stopped, more then went to the fallback than to the edge.
+And gateways copied audio even if their link had no way round. In `link-grows-300-ms-longer` those copies crossed the same full link, and 35 seeds of 200 broke promise 1, where none had.
 
 **What it costs.** Each stall of a radio sends a ticket and two or three packets to another site. A relay of `61ee3f41` counts the ticket as malformed, and drops the copies.
 

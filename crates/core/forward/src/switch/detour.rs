@@ -34,13 +34,17 @@ impl Switch<'_> {
     /// alone, so the fallback relay then gets only audio, which costs little. The rest waits for a second silent link.
     fn copy_elsewhere(&mut self, now: Instant, packet: Packet, leg: Leg, at: Location) -> Fate {
         let site = at.edge.site;
+        // With no way round, the copy would add to the load of the only link, which may merely have grown slow.
+        let is_urgent = packet.header.kind == Kind::Audio
+            && self.links.get(site).is_some_and(|link| link.is_unheard(now, self.neighbours))
+            && self
+                .links
+                .way_round(self.view, site, site, 0)
+                .is_some_and(|it| self.view.table.delay(&it) < USABLE_AGE);
         let fallback =
             || Some(Location { edge: self.view.directory.fallback_relay(site, leg.call)?, standby: None });
-        let is_unheard = || self.links.get(site).is_some_and(|link| link.is_unheard(now, self.neighbours));
         let elsewhere = match at.turned().filter(|turned| turned.edge.site != site) {
-            None if packet.header.detours > 0 || packet.header.kind == Kind::Audio && is_unheard() => {
-                fallback()
-            }
+            None if packet.header.detours > 0 || is_urgent => fallback(),
             turned => turned,
         };
         let (Some(elsewhere), Some(mut packet)) = (elsewhere, packet.diverted()) else {
