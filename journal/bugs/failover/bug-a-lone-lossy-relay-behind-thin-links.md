@@ -21,9 +21,9 @@ The first 60 seeds raised the doubt. On the other 90 alone, the first and last r
 **That did not hold on fresh seeds.** Of seeds 1,000 to 1,149, 23 break promise 1 as the code is, and 25 with the rules of both middle rows switched off. Promise 4 breaks in 2 and in 9.
 So those rules are not the cause, and they stay. The last row was not run again.
 
-The earlier faults of that world play no part: with the last alone, 4 seeds of 40 fail. In two of those the link was hardly shed, if at all, and most gaps began within 0.7 s of the fault. Two causes were [later found and mended](bug-a-lossy-relay-stops-media-more-often.md), which leaves about one seed in a hundred.
+The earlier faults of that world play no part: with the last alone, 4 seeds of 40 fail. In two of those the link was hardly shed, if at all, and most gaps began within 0.7 s of the fault. Two causes were [later found and mended](bug-a-lossy-relay-stops-media-more-often.md), which leaves 6 of this world's first 150 seeds.
 
 **Test.** `known_issue_media_stops_when_a_busy_sites_only_relay_loses_half_behind_thin_links`, in `crates/testing/sim/tests/degraded`, is expected to fail.
 
-**A third of its packets can be enough.** Seed 47 of `guests-on-a-link-that-was-lossy` had gaps of up to 1.7 s while Phnom Penh's only relay lost 30%. That was not traced, so its cause may be another. It holds since a change of timing, and the expected failure was then seed 11, whose gap began just after the loss. After another it is seed 155, with gaps of up to 1.2 s during the loss. Since callers ask for room it is seed 152, the only one of the first 200, with gaps of 1.7 s.
+**A third of its packets can be enough.** Seed 47 of `guests-on-a-link-that-was-lossy` had gaps of up to 1.7 s while Phnom Penh's only relay lost 30%. That was not traced, so its cause may be another. It holds since a change of timing, and the expected failure was then seed 11, whose gap began just after the loss. After another it is seed 155, with gaps of up to 1.2 s during the loss. Since callers ask for room it is seed 152, the only one of the first 200, with gaps of 1.7 s. Since those two causes were mended it is seed 216, the only one of the first 231.
 `known_issue_media_stops_while_a_sites_only_relay_loses_a_third_of_its_packets` shows it.

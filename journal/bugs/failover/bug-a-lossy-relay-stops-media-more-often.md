@@ -30,6 +30,8 @@ A caller whose edge is losing packets by two accounts leaves without waiting for
 | with the caller's rules | 9 of 120 |
 | and the estimator's | 1 of 120 |
 
+The whole world now breaks the promise on 6 of its first 150 seeds, or 4%.
+
 **Tried.** Letting audio and signals overdraw the budget for repair twice as far as video. That also left 1 of 120, and broke the limit on repair, so it was not kept.
 
 **Tests.** `media_flows_again_when_a_busy_sites_only_relay_loses_half`, in `crates/testing/sim/tests/found`, holds the world to the promise again. It replaces a test that allowed 25 failures in 101 seeds.

@@ -13,7 +13,7 @@ At 10% such a party stayed for good, and at 30% it left after its video had froz
 | a lower one inside a site, with a probe every 4 ms | gave about 90% at the lesser loss. But a relay with 59 siblings would send 15,000 probes a second, all day |
 | **the same threshold, with quick probes only after a sign of loss** | chosen (`trunk/measure/local_loss.rs`) |
 
-A sign is one datagram lost on that trunk in either direction, or gaps in 4% of all that the relay receives from other relays.
+A sign is one datagram lost on that trunk in either direction, or gaps in 4% of all that the relay receives from other relays, on two links or more.
 The lossy relay usually sees the second first, since it has thousands of samples a second where an idle trunk has fifty.
 A library caller now also leaves after two bad slots of its own, and not five, if a relay has reported its edge.
 
@@ -31,6 +31,8 @@ The later rows also have [the changes for policers](../one-hop/the-onset-of-a-po
 **What we got wrong.** A lossy trunk has two ends, and a relay blamed the far one if no other trunk was lossy. But a lossy relay's trunks turn lossy one by one, and recover one by one.
 So it took its healthy siblings' parties twice: as its loss began, and half a second after it had ended. A relay that sees loss from two directions now blames nobody for 2 s (`Neighbours::review_blame`).
 With only one sibling, light loss is blamed on that one only if 50 datagrams have just come cleanly from other sites.
+
+At first one link's gaps were a sign too. A congested link then made its gateways probe every sibling 500 times a second, which broke `one-gateways-loss`, a world of small relays.
 
 **False alarms on real processes.** Nine relays in the lab carried 80 calls for 90 s, on eight cores that they shared with other work. No trunk was called lossy.
 Then one relay lost 10%, and its 13 calls stayed usable. That run had processor time to spare. A socket that overflows is the likely cause of a false alarm,

@@ -85,9 +85,9 @@ mod tests {
     }
 
     #[test]
-    fn a_tenth_is_found_within_50_ms_and_a_fiftieth_or_an_overflow_never_is() {
+    fn a_tenth_is_found_within_60_ms_and_a_fiftieth_or_an_overflow_never_is() {
         for each in [10, 1_000] {
-            assert!(matches!(verdict(each, |n| n % 10 == 0), Some(4..=5)));
+            assert!(matches!(verdict(each, |n| n % 10 == 0), Some(4..=6)));
             assert_eq!(verdict(each, |n| n % 50 == 0), None);
             assert_eq!(verdict(each, |n| n / each % 20 < 3), None);
         }

@@ -102,6 +102,9 @@ pub struct Shared {
     sample_budget: probe_budget::SampleBudget,
     /// What has come from all other relays together.
     arrivals: ArrivalMeter,
+    /// The link of the last gap in that, and until when gaps count as coming from several links.
+    last_gap: Option<LinkId>,
+    gaps_are_spread_until: Instant,
     runs: Vec<u8>,
     scratch: Vec<u8>,
     halves: Vec<u8>,

@@ -19,6 +19,9 @@ const CLEAN: f32 = 0.005;
 /// A relay suspects its own loss at three gaps in what it receives, if they are one in 25 datagrams.
 const SUSPECT_GAPS: (u32, u32) = (3, 25);
 
+/// They must have come from two links within this time. One link's loss is no reason to probe every sibling.
+const SPREAD_FOR: Span = Span::from_millis(64);
+
 /// A longer delay than this is more than jitter, and the sender should hear of it soon.
 pub(super) const NOTABLE_QUEUE: Span = Span::from_millis(60);
 
@@ -91,7 +94,7 @@ impl Session {
         if !self.receipts.see(now, number) {
             return Err(Rejected::Replayed);
         }
-        self.heard = now;
+        let pause = now - std::mem::replace(&mut self.heard, now);
         self.has_heard_long |= size > wire::BASE_DATAGRAM;
         self.credit(size);
         let (stamp, overtaken) = self.clock.heard(now, header.stamp, number);
@@ -106,7 +109,7 @@ impl Session {
         // Process the acknowledgement first, since it may give the clock offset that these payloads need.
         let (ack, answered) = (header.ack, self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
-        if self.side.is_relay() {
+        if self.side.is_relay() && pause < wire::STALL {
             self.note_arrival(now, number, newest, shared);
         }
         let feedback = ack.as_ref().and_then(|ack| self.take_ack(now, ack, stamp, shared));
@@ -163,10 +166,16 @@ impl Session {
     }
 
     /// Counts a datagram from a relay. A gap before it, or many on any trunks, may mean that either relay is lossy.
+    /// One that follows a long pause is not counted, since its gap is more likely an outage.
     fn note_arrival(&mut self, now: Instant, number: u64, newest: u64, shared: &mut Shared) {
         self.arrivals.note(now, number, newest);
         shared.arrivals.note(now, number, newest);
-        let is_suspect = || number > newest + 1 || shared.arrivals.read(now).has_gaps(SUSPECT_GAPS);
+        let is_gap = number > newest + 1;
+        if is_gap && shared.last_gap.replace(self.link).is_some_and(|link| link != self.link) {
+            shared.gaps_are_spread_until = now + SPREAD_FOR;
+        }
+        let is_spread = now < shared.gaps_are_spread_until;
+        let is_suspect = || is_gap || is_spread && shared.arrivals.read(now).has_gaps(SUSPECT_GAPS);
         if self.is_inside_site() && is_suspect() && !self.is_strained && !shared.stall.is_recent(now) {
             self.local_loss.hint(now);
         }

@@ -114,14 +114,14 @@ fn known_issue_a_link_that_was_lossy_stays_overbooked() {
 #[test]
 #[should_panic(expected = "admission did not hold")]
 fn known_issue_video_has_a_gap_seconds_after_a_relay_has_stopped_losing_packets() {
-    holds("admission", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 52), 500);
+    holds("admission", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 136), 500);
 }
 
 /// One seed in a hundred shows it.
 #[test]
 #[should_panic(expected = "recovery did not hold")]
 fn known_issue_media_stops_while_a_sites_only_relay_loses_a_third_of_its_packets() {
-    holds("recovery", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 152), 500);
+    holds("recovery", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 216), 500);
 }
 
 /// About one seed in thirty showed it, of which the first was 10.
@@ -142,9 +142,9 @@ fn known_issue_a_second_outage_takes_the_room_that_a_call_needs_at_home() {
     holds("admission", include_str!("two-outages.toml"), 40);
 }
 
-/// About one seed in seven shows it.
+/// About one seed in 25 shows it.
 #[test]
 #[should_panic(expected = "recovery did not hold")]
 fn known_issue_media_stops_when_a_busy_sites_only_relay_loses_half_behind_thin_links() {
-    holds("recovery", include_str!("../found/through-the-lossy-relay.toml"), 100);
+    holds("recovery", &seeded(include_str!("../found/through-the-lossy-relay.toml"), 83), 100);
 }

@@ -81,9 +81,9 @@ fn a_call_that_gives_way_keeps_its_audio() {
     assert!(figure(&report, "audio_gap_ms.max") < 1_000.0, "{report}");
 }
 
+/// Such a call can still lose its video. That bug is open, but none of these seeds shows it.
 #[test]
-#[should_panic(expected = "media stopped for a second")]
-fn known_issue_a_call_that_gives_way_loses_its_video() {
+fn a_call_that_gives_way_gets_its_video_back_on_these_seeds() {
     always_recovers(include_str!("moved-calls-give-way.toml"));
 }
 
