@@ -4,24 +4,26 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 2 | 10 | 1 | 30 |
+| [Admission](admission/README.md) | 4 | 10 | 1 | 30 |
 | [Call control](call-control/README.md) | 4 | 4 | 3 | 85 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 0 | 1 | 0 | 91 |
-| [Failover](failover/README.md) | 7 | 9 | 0 | 21 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 93 |
+| [Failover](failover/README.md) | 1 | 11 | 0 | 25 |
 | [Mailbox](mailbox/README.md) | 0 | 2 | 2 | 88 |
 | [Packet age](packet-age/README.md) | 1 | 6 | 4 | 19 |
 | [Pages](pages/README.md) | 2 | 5 | 0 | 69 |
 | [Records](records/README.md) | 0 | 2 | 0 | 28 |
 | [Security](security/README.md) | 0 | 6 | 3 | 22 |
-| [Tests](tests/README.md) | 4 | 1 | 1 | 18 |
-| [TURN](turn/README.md) | 3 | 3 | 0 | 21 |
-| [WebRTC](webrtc/README.md) | 3 | 12 | 3 | 25 |
+| [Tests](tests/README.md) | 5 | 1 | 1 | 18 |
+| [TURN](turn/README.md) | 2 | 3 | 0 | 23 |
+| [WebRTC](webrtc/README.md) | 4 | 13 | 3 | 26 |
 
 ## Open
 
 - [A fallback site admits calls to a link that is full from their home](admission/bug-a-fallback-site-admits-to-a-full-link.md)
+- [A lossy site leader can overfill a link, and harm a call that it does not carry](admission/bug-a-lossy-leader-overfills-a-link.md)
+- [An idle relay on a busy host refuses calls](admission/bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
@@ -33,25 +35,20 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
-- [A credential names only stopped relays](failover/bug-a-credential-names-only-stopped-relays.md)
-- [A home that is paused again and again stalls new calls at its fallback site](failover/bug-a-flapping-home-stalls-new-calls.md)
-- [A link that loses all its gateways at both ends stays down](failover/bug-a-link-loses-all-gateways-at-both-ends.md)
-- [Media can stop when a busy site's only relay loses half, and its links are thin](failover/bug-a-lone-lossy-relay-behind-thin-links.md)
-- [Media stops more often at a busy relay that loses half](failover/bug-a-lossy-relay-stops-media-more-often.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
-- [Calls stay silent when parts of two sites are cut off together](failover/bug-calls-stay-silent-in-a-cut-across-sites.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)
+- [The long run of real stacks has not passed](tests/bug-the-long-run-of-stacks-fails.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
-- [A drained relay still makes TURN allocations](turn/bug-a-drained-relay-makes-allocations.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
+- [Relays drop packets that a WebRTC party's last mile had left in time](webrtc/bug-relays-add-to-a-last-miles-loss.md)
 - [Two rarer ways in which a stock client is without media for a second](webrtc/bug-webrtc-gaps-that-are-left.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -5,6 +5,7 @@
 - [A relay that falls behind](admission/a-relay-that-falls-behind.md)
 - [Admitted calls come first](admission/admitted-calls-come-first.md)
 - [Admitting against the burst](admission/admitting-against-the-burst.md)
+- [Bidding for all of a dead edge's parties at once](admission/bidding-for-all-parties-at-once.md)
 - [Bundling under overload, and what else kept the rows at peak load from their aims](admission/bundling-under-overload.md)
 - [Calls admitted into a failure](admission/calls-admitted-into-a-failure.md)
 - [How much is admitted](admission/how-much-is-admitted.md)
@@ -19,6 +20,7 @@
 - [Room for callers away from home](admission/room-for-callers-away-from-home.md)
 - [Single file on a narrow link](admission/single-file-on-a-narrow-link.md)
 - [Relays with room for only a few calls](admission/small-relays.md)
+- [The first moments of an overload](admission/the-first-moments-of-an-overload.md)
 - [When the only link overflows](admission/when-the-only-link-overflows.md)
 
 ## Call control
@@ -35,9 +37,12 @@
 
 ## Clients
 
+- [A browser changes its address or its network](clients/a-browser-changes-its-network.md)
+- [A longer deadline for slow last miles](clients/a-longer-deadline-for-slow-last-miles.md)
 - [A packet's age, for a client that can't tell it](clients/a-packets-age-for-a-stock-client.md)
 - [A page that keeps its own call](clients/a-page-that-keeps-its-own-call.md)
 - [A queue on the uplink must not silence the downlink](clients/a-queue-on-the-uplink.md)
+- [A sidecar for media servers](clients/a-sidecar-for-servers.md)
 - [A stalled TCP connection: stop writing, and do not reset it](clients/a-stalled-tcp-connection.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
@@ -50,6 +55,7 @@
 - [The rules of the TURN server](clients/the-rules-of-the-turn-server.md)
 - [TURN on the overlay](clients/turn-on-the-overlay.md)
 - [TURN without a caller](clients/turn-without-a-caller.md)
+- [What a standby may send when a browser's edge dies](clients/what-a-standby-may-send.md)
 
 ## Failover
 
@@ -58,10 +64,12 @@
 - [A last mile that stops](failover/a-last-mile-that-stops.md)
 - [A witness for the edge](failover/a-witness-for-the-edge.md)
 - [Audio first on the last mile](failover/audio-first-on-the-last-mile.md)
+- [Audio through the fallback relay at the first suspicion](failover/audio-through-the-fallback-at-first-suspicion.md)
 - [Braiding long hops](failover/braiding-long-hops.md)
 - [Bytes between sites](failover/bytes-between-sites.md)
 - [Detection time against false alarms](failover/detection-time-against-false-alarms.md)
 - [Hubs, hot regions and dark sites](failover/hubs-and-dark-sites.md)
+- [Leaving a relay that loses a little](failover/leaving-a-relay-that-loses-a-little.md)
 - [Short headers](failover/short-headers.md)
 - [Short hops against stretch](failover/short-hops-against-stretch.md)
 - [What a false alarm costs](failover/what-a-false-alarm-costs.md)
@@ -92,16 +100,21 @@
 - [Paths that are only just in time](one-hop/paths-that-are-only-just-in-time.md)
 - [Resend, parity, or both](one-hop/resend-parity-or-both.md)
 - [Telling congestion from loss](one-hop/telling-congestion-from-loss.md)
+- [The onset of a policer](one-hop/the-onset-of-a-policer.md)
 
 ## Operations
 
 - [A dashboard for 8,400 relays](operations/a-dashboard-for-8400-relays.md)
 - [A few voters, and leases by grant](operations/a-few-voters-and-leases-by-grant.md)
+- [A plan by the relays' own rules](operations/a-plan-by-the-relays-own-rules.md)
 - [An operator's old folder is not trusted](operations/an-old-folder-is-not-trusted.md)
 - [Bounded work for each relay](operations/bounded-work-for-each-relay.md)
 - [A record of each call](operations/call-records.md)
+- [Calls whose relays are stopped, but listed](operations/calls-whose-relays-are-stopped.md)
 - [Drains that wait for room](operations/drains-that-wait-for-room.md)
 - [Hosts that come and go](operations/hosts-that-come-and-go.md)
+- [Hosts with several addresses, few descriptors or a proxy](operations/hosts-with-several-addresses-or-a-proxy.md)
+- [Reading the directory one site at a time](operations/reading-the-directory-by-sites.md)
 - [Call records without keepers](operations/records-without-keepers.md)
 - [Safe defaults, and no silent guess in a typed file](operations/safe-defaults-and-typed-files.md)
 - [Spreading the directory](operations/spreading-the-directory.md)
@@ -118,10 +131,12 @@
 
 ## Speed
 
+- [A budget for the big relay](speed/a-budget-for-the-big-relay.md)
 - [A cheaper load generator](speed/a-cheaper-load-generator.md)
 - [A fair rig over veth](speed/a-fair-rig-over-veth.md)
 - [A flow table, and a fast path](speed/a-flow-table-and-a-fast-path.md)
 - [A lane count for each relay](speed/a-lane-count-for-each-relay.md)
+- [A slower beat on a crowded host](speed/a-slower-beat-on-a-crowded-host.md)
 - [AF_XDP behind the same interface as sockets](speed/af-xdp.md)
 - [Huge pages and stalls](speed/huge-pages-and-stalls.md)
 - [Lanes instead of shared state](speed/lanes-instead-of-shared-state.md)
@@ -131,17 +146,22 @@
 - [The packets of stock clients](speed/the-packets-of-stock-clients.md)
 - [Waiting for memory](speed/waiting-for-memory.md)
 - [What a packet costs](speed/what-a-packet-costs.md)
+- [What a sidecar's packet costs](speed/what-a-sidecars-packet-costs.md)
 
 ## Testing
 
 - [A stricter judge, and the baseline](testing/a-stricter-judge.md)
 - [Emulating real queues and last miles](testing/emulating-real-queues-and-last-miles.md)
 - [Emulating the network outside the relays](testing/emulating-the-network.md)
+- [Leaving out the packets that a last mile lost or held](testing/leaving-out-a-last-miles-packets.md)
 - [Load from hosts that do not confer](testing/load-from-hosts-that-do-not-confer.md)
 - [Measuring at peak load](testing/measuring-at-peak-load.md)
 - [Records that are cheap to write and hard to fool](testing/records-and-the-checker.md)
+- [Testing with seven real WebRTC stacks](testing/seven-real-stacks.md)
 - [Simulating on many cores, with the same result on any number](testing/simulating-on-many-cores.md)
 - [Tests side by side](testing/tests-side-by-side.md)
+- [A table of the main number, by kind of fault and of call](testing/the-fault-table.md)
+- [The lab on AF_XDP](testing/the-lab-on-af-xdp.md)
 - [What modelled calls pay](testing/what-modelled-calls-pay.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -1,28 +1,32 @@
 # Experiments
 
 - [`61ee3f41` at peak load](61ee3f41-at-peak-load.md)
-- [Why a page's first audio is late](a-pages-first-audio.md)
+- [Why a page's first audio was late](a-pages-first-audio.md)
 - [A thousand relays on one machine](a-thousand-relays-on-one-machine.md)
 - [A thousand relays](a-thousand-relays.md)
 - [Acknowledged and not delivered: slow mail, or lost mail?](acknowledged-and-not-delivered.md)
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
 - [Each mechanism, switched off](each-mechanism-switched-off.md)
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
+- [Finding a browser's dark site sooner](finding-a-browsers-dark-site-sooner.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
 - [Failures at peak load, before and after the redesign](peak-load-before-and-after.md)
 - [Failures at peak load, with the flow table](peak-load-with-the-flow-table.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [The baseline](the-baseline.md)
 - [The flow table, the fast path and AF_XDP under faults](the-flow-table-under-faults.md)
+- [The hardest rows at peak load, beside the release](the-hardest-rows-beside-the-release.md)
 - [The library on other systems](the-library-on-other-systems.md)
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
+- [The whole fleet on separate machines](the-whole-fleet-on-separate-machines.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [What breaks the first promise in the sweeps](what-breaks-the-first-promise-in-the-sweeps.md)
 - [What the check from outside found](what-the-outside-check-found.md)
 - [What only the full size showed](what-the-planet-found.md)
+- [How much of the sweep's failures comes from ledgers and grants](what-the-sweep-blames-on-ledgers.md)
 - [What the sweep found](what-the-sweep-found.md)
 - [Whole calls beside coturn, over veth](whole-calls-beside-coturn-over-veth.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)

@@ -3,6 +3,8 @@
 ## Open
 
 - [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
+- [A lossy site leader can overfill a link, and harm a call that it does not carry](bug-a-lossy-leader-overfills-a-link.md)
+- [An idle relay on a busy host refuses calls](bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 
 ## Partly mended

@@ -1,9 +1,5 @@
 # Bugs: Directory
 
-## Partly mended
-
-- [`publish` refused lanes that the relays already ran](bug-publish-refused-to-undo-lanes.md)
-
 ## Mended
 
 - [A relay that has not caught up gives backends its old directory](bug-a-backend-is-given-an-old-directory.md)
@@ -59,6 +55,7 @@
 - [An editor's old buffer undid a colleague's denial](bug-an-old-buffer-undid-a-denial.md)
 - [An old folder asks a relay that has moved at its old address](bug-an-old-folder-asks-a-moved-relay-at-its-old-address.md)
 - [An old folder undid a colleague's change of a cell's limits](bug-an-old-folder-lowered-a-cells-limits.md)
+- [A relay of `61ee3f41` that was cut off admitted a denied user](bug-an-old-relay-missed-a-denial-in-an-upgrade.md)
 - [`publish --serial` dropped denials that the relays showed](bug-an-overruling-dropped-denials.md)
 - [A change that was not confirmed could not be undone](bug-an-unconfirmed-change-could-not-be-undone.md)
 - [An unpublished `--relay-mbps` was dropped after a fetch](bug-an-unpublished-option-was-dropped.md)
@@ -82,6 +79,7 @@
 - [Paced announcements outlasted the wait of `deny`](bug-paced-announcements-outlasted-deny.md)
 - [Part of a large site kept its lease when it was cut off](bug-part-of-a-large-site-kept-its-lease.md)
 - [`publish` counted the old hosts of relays that it moved](bug-publish-counted-the-old-hosts-of-moved-relays.md)
+- [`publish` refused lanes that the relays already ran](bug-publish-refused-to-undo-lanes.md)
 - [`publish --to` was refused by a relay whose directory was never confirmed](bug-publish-to-was-refused.md)
 - [Published admin URLs replaced the operator's own](bug-published-urls-replaced-the-operators.md)
 - [Relays that had never run kept a voter from restarting](bug-relays-that-never-ran-kept-a-voter-from-restarting.md)

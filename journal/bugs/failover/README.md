@@ -2,21 +2,17 @@
 
 ## Open
 
-- [A credential names only stopped relays](bug-a-credential-names-only-stopped-relays.md)
-- [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
-- [A link that loses all its gateways at both ends stays down](bug-a-link-loses-all-gateways-at-both-ends.md)
-- [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
-- [Media stops more often at a busy relay that loses half](bug-a-lossy-relay-stops-media-more-often.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
-- [Calls stay silent when parts of two sites are cut off together](bug-calls-stay-silent-in-a-cut-across-sites.md)
 
 ## Partly mended
 
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
+- [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [One relay that grows slow silences calls for good](bug-calls-go-back-to-a-slow-relay.md)
+- [Calls stay silent when parts of two sites are cut off together](bug-calls-stay-silent-in-a-cut-across-sites.md)
 - [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
 - [A call of two sites stays silent if the party that is to move can not](bug-the-party-that-was-to-move-could-not.md)
 - [The tickets of a call that had hung up took its bandwidth back](bug-tickets-outlive-a-hang-up.md)
@@ -29,8 +25,12 @@
 - [A call could not move to a relay whose key had changed](bug-a-call-does-not-learn-a-new-key.md)
 - [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [At a fallback site, a change of rate cuts a call's video for good](bug-a-change-of-rate-away-from-home-loses-the-video.md)
+- [A credential names only stopped relays](bug-a-credential-names-only-stopped-relays.md)
 - [A caller falls back to a site that has no link to its measured home](bug-a-fallback-site-without-a-link-home.md)
+- [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
 - [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)
+- [A link that loses all its gateways at both ends stays down](bug-a-link-loses-all-gateways-at-both-ends.md)
+- [Media stops more often at a busy relay that loses half](bug-a-lossy-relay-stops-media-more-often.md)
 - [A pause in a handshake left a trunk that was never found dead](bug-a-pause-in-a-handshake-left-a-dead-trunk.md)
 - [A relay that wakes delivers old leg states, and calls keep a stale video limit](bug-a-relay-that-wakes-delivers-old-leg-states.md)
 - [A call whose issuer was removed is lost after an absence, or a restart of the fleet](bug-a-removed-issuers-call-is-lost.md)

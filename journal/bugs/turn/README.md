@@ -2,7 +2,6 @@
 
 ## Open
 
-- [A drained relay still makes TURN allocations](bug-a-drained-relay-makes-allocations.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 
@@ -14,6 +13,7 @@
 
 ## Mended
 
+- [A drained relay still makes TURN allocations](bug-a-drained-relay-makes-allocations.md)
 - [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)
 - [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
 - [A reload of `rules.realm` ends allocations whose credentials have expired](bug-a-new-realm-ends-an-allocation.md)
@@ -35,5 +35,6 @@
 - [One TURN user locked all new clients out of a server](bug-turn-ports-used-up.md)
 - [A TURN client reached a relay's own ports at its private address](bug-turn-reached-a-relays-private-address.md)
 - [One TURN user could put a worker into an endless loop](bug-turn-worker-loops-for-ever.md)
+- [werift ignored a stale nonce](bug-werift-ignored-a-stale-nonce.md)
 
 <!-- Written by scripts/journal_index.py. -->

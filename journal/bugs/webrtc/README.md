@@ -4,6 +4,7 @@
 
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
+- [Relays drop packets that a WebRTC party's last mile had left in time](bug-relays-add-to-a-last-miles-loss.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
 
 ## Partly mended
@@ -11,6 +12,7 @@
 - [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
 - [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [Two WebRTC calls were crossed when a NAT gave one party the other's port](bug-a-newcomer-followed-another-calls-media.md)
+- [A party without checks was dropped](bug-a-party-without-checks-was-dropped.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
 - [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)
@@ -36,6 +38,7 @@
 - [A lease that ran out for a moment stranded WebRTC parties](bug-a-lapsed-lease-stranded-webrtc-parties.md)
 - [A WebRTC party that came back with a credential for more video never got it](bug-a-new-credential-got-no-more-video.md)
 - [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
+- [A storm of resends never ended](bug-a-storm-of-resends-never-ended.md)
 - [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
 - [A WebRTC credential whose home site was removed starts no call](bug-a-webrtc-credential-of-a-removed-site.md)
 - [A WebRTC party with a good credential is refused for its first one's expiry](bug-a-webrtc-party-keeps-its-first-expiry.md)
