@@ -4,6 +4,7 @@
 //! both directions, so only those are lost that had already left for the old address.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use wire::{Instant, LIFETIME, Span};
 
@@ -29,7 +30,8 @@ const MOST_HELD: usize = 256;
 /// A change of address that is not yet proved.
 pub struct Rebinding {
     address: SocketAddr,
-    since: Instant,
+    /// The time that the old address has to answer.
+    grace: Range<Instant>,
     pub due: Instant,
     held: Vec<(Held, Vec<u8>)>,
 }
@@ -47,7 +49,7 @@ impl Rebinding {
         has_room
     }
 
-    /// Says whether it has taken a `packet` of the party's. One from any other address ends the wait.
+    /// Says whether it has taken a `packet` of the party's. One from any other address may end the wait.
     pub fn takes(&mut self, arrived: Instant, from: SocketAddr, packet: &[u8]) -> bool {
         match from == self.address {
             true => _ = self.hold(Held::FromParty { arrived }, packet),
@@ -79,8 +81,8 @@ impl Agent {
     pub(crate) fn review_rebinding(&mut self, now: Instant, slot: usize) {
         let session = &mut self.sessions[slot];
         let Some(mut rebinding) = session.rebinding.take_if(|it| now >= it.due) else { return };
-        match session.paths.settle_move(now, rebinding.address, rebinding.since) {
-            None if now < rebinding.since + LIFETIME + session.claims.deadline.extra() => {
+        match session.paths.settle_move(now, rebinding.address, &rebinding.grace) {
+            None if now < rebinding.grace.start + LIFETIME + session.claims.deadline.extra() => {
                 rebinding.due = now + POLL;
                 return session.rebinding = Some(rebinding);
             }
@@ -125,7 +127,8 @@ impl Session {
         let old = self.paths.best(now)?;
         if is_new && self.rebinding.is_none() {
             let due = now + old.round_trip() + GRACE;
-            self.rebinding = Some(Box::new(Rebinding { address: from, since: now, due, held: Vec::new() }));
+            self.rebinding =
+                Some(Box::new(Rebinding { address: from, grace: now..due, due, held: Vec::new() }));
         }
         let origin = old.origin;
         let (path, evicted) = self.paths.note(now, from, origin, packet.len());

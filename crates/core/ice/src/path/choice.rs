@@ -1,6 +1,7 @@
 //! Which of a party's paths to send on, and which are copies of another.
 
 use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
 
 use wire::{Instant, Span};
 
@@ -74,15 +75,16 @@ impl Paths {
         (0..index).filter(move |&older| self.all[older].origin == origin && self.all[older].has_consent(now))
     }
 
-    /// Whether the party has moved to `address`, whose originals have had time to answer `since` then. If so they are
-    /// left. It is not known while nothing has answered.
-    pub fn settle_move(&mut self, now: Instant, address: SocketAddr, since: Instant) -> Option<bool> {
+    /// Whether the party has moved to `address`, whose originals have this time of `grace` to answer. If so they are
+    /// left. It is not known until one of them has answered, or `address` has and that time is over.
+    pub fn settle_move(&mut self, now: Instant, address: SocketAddr, grace: &Range<Instant>) -> Option<bool> {
         let index = self.all.iter().position(|path| path.address == address)?;
         let originals: Vec<_> = self.originals(now, index).collect();
-        if self.last_media() > since || originals.iter().any(|&old| self.all[old].worked > since) {
+        if self.last_media() > grace.start || originals.iter().any(|&old| self.all[old].worked > grace.start)
+        {
             return Some(false);
         }
-        self.all[index].has_consent(now).then(|| {
+        (now >= grace.end && self.all[index].has_consent(now)).then(|| {
             for old in originals {
                 (self.all[old].worked, self.all[old].sent) = (Instant(0), Instant(0));
             }

@@ -125,3 +125,51 @@ fn packets_wait_both_ways_until_a_new_address_is_proved() {
 fn an_observer_whose_copies_come_first_gets_nothing_and_costs_no_packet() {
     assert_eq!(passed_around_a_move(true), [51, 55, 0]);
 }
+
+/// A party sends audio with this `period`, and its echoes take this long a `delay`. At each of the times of `copies`, its
+/// next packet comes first from another new port, which echoes at once. All are in ms. Gives how much media goes there.
+fn sent_to_a_near_observer(period: u16, delay: u16, copies: &[u16]) -> usize {
+    let mut world = three_sites(100.0);
+    let (_, [party, other]) = call(&mut world, VideoRate::NONE);
+    let (edge, mut audio) = (address(edge_of(&mut world, party)), next_audio(&mut world, party));
+    let sequence = u16::from_be_bytes([audio[2] ^ 0x40, audio[3]]);
+    let (mut echoes, mut media) = (Vec::new(), [0; 2]);
+    world.kill(party);
+    world.browser(other).is_judged = false;
+    for time in 0..300_u16 {
+        world.tap = Some(Vec::new());
+        audio[2..4].copy_from_slice(&sequence.wrapping_add(1 + time.div_ceil(period)).to_be_bytes());
+        let observer = copies.contains(&time).then(|| SocketAddr::new(party.ip(), 6_000 + time));
+        for from in observer.into_iter().chain((time % period == 0).then_some(party)) {
+            world.inject(from, edge, &audio);
+        }
+        world.run(ms(1));
+        let is_near = |to: SocketAddr| to != other && to.ip() == party.ip();
+        for (from, to, datagram) in world.tap.take().unwrap().into_iter().filter(|it| is_near(it.1)) {
+            media[usize::from(to != party)] += usize::from(datagram[0] >> 6 == 2);
+            if datagram[..2] == [0, 1] {
+                let due = if to == party { time + delay } else { time };
+                echoes.push((due, to, from, [&[1, 0x11, 0, 0], &datagram[4..20]].concat()));
+            }
+        }
+        for (_, from, to, echo) in echoes.extract_if(.., |it| it.0 <= time) {
+            world.inject(from, to, &echo);
+        }
+    }
+    assert!(media[0] + media[1] >= 14, "{media:?}");
+    media[1]
+}
+
+#[test]
+fn an_observer_who_echoes_sooner_than_the_party_gets_nothing() {
+    for first in (0..250).step_by(42) {
+        assert_eq!(sent_to_a_near_observer(21, 18, &[first]), 0, "at {first} ms");
+    }
+}
+
+#[test]
+fn an_observer_who_changes_ports_quickly_gets_nothing_of_a_muted_partys() {
+    for last in (100..200).step_by(10) {
+        assert_eq!(sent_to_a_near_observer(400, 0, &[10, last - 26, last]), 0, "at {last} ms");
+    }
+}
