@@ -128,6 +128,13 @@ impl Survey {
                 (claim, _) => candidate(id, claim),
             };
         let best = Voters::choose((&old.present | &votes.relays()).into_iter().filter_map(claim));
+        // An even spread may give silent sites half of the seats. Nothing could then be confirmed until they return.
+        let stay = old.present.iter().copied().filter(|&id| claim(id).is_some());
+        let kept = Voters { present: stay.collect(), ..Voters::default() };
+        let has_quorum = |voters| votes.short_of_quorum(voters, |_| true).is_none();
+        if !overrules && !has_quorum(&best) && !kept.present.is_empty() && has_quorum(&kept) {
+            return kept;
+        }
         let answering =
             Voters::choose(votes.iter().filter_map(|vote| candidate(vote.relay, Claim::Follower)));
         let chosen = [best, answering].into_iter().find(|it| !it.present.is_empty());
