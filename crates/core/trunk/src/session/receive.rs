@@ -109,8 +109,9 @@ impl Session {
         // Process the acknowledgement first, since it may give the clock offset that these payloads need.
         let (ack, answered) = (header.ack, self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
-        if self.side.is_relay() && pause < wire::STALL {
-            self.note_arrival(now, number, newest, shared);
+        if self.side.is_relay() {
+            // A gap after a long pause is more likely an outage, and is not counted.
+            self.note_arrival(now, number, if pause < wire::STALL { newest } else { number }, shared);
         }
         let feedback = ack.as_ref().and_then(|ack| self.take_ack(now, ack, stamp, shared));
         if self.flight.unanswered().start > answered
@@ -166,7 +167,6 @@ impl Session {
     }
 
     /// Counts a datagram from a relay. A gap before it, or many on any trunks, may mean that either relay is lossy.
-    /// One that follows a long pause is not counted, since its gap is more likely an outage.
     fn note_arrival(&mut self, now: Instant, number: u64, newest: u64, shared: &mut Shared) {
         self.arrivals.note(now, number, newest);
         shared.arrivals.note(now, number, newest);
