@@ -16,3 +16,7 @@ The estimate is now never more than the call really lost.
 
 **Its cost.** A row takes about 80 core-seconds for each seed. We hoped that a profile would show a cheap gain, but it is flat.
 Copying memory takes 7%, ciphers about 6%, allocation 3%, and no function of ours over 2%. So the command can run single rows and columns instead. The audio columns alone take a few seconds.
+
+**The sweeps did not gain with the table.** Of 700 seeds of the second sweep from 93,000,000, 6 failed before the changes for lossy relays, policers and dark sites, and 11 afterwards.
+One was mended, and six are new. Three of those pass with the three changes switched off: 147, 195 and 571, all worlds of two sites with lone relays. They were not traced.
+Two fail either way, and have a narrow last mile, which [the judge now excuses less](leaving-out-a-last-miles-packets.md). The sixth passes either way on an earlier commit.
