@@ -50,6 +50,12 @@ pub fn witness(directory: &Directory, edge: RelayId, standby: RelayId) -> Option
     others.min_by_key(|it| it.index.wrapping_sub(edge.index)).filter(|_| standby.site == edge.site)
 }
 
+/// What is known of when a packet was `sent`, given that it is here `now`.
+pub fn sent_by(now: Instant, sent: Timestamp) -> Timestamp {
+    let error = sent.error.min(Span((now - sent.earliest()).0.div_ceil(2)));
+    Timestamp { at: sent.earliest() + error, error }
+}
+
 /// What an edge may do with a packet.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Right {

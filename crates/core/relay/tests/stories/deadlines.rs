@@ -103,6 +103,19 @@ fn so_does_the_edge_of_a_browser() {
 }
 
 #[test]
+fn a_browser_hears_a_satellite_through_an_edge_that_needs_a_lease() {
+    let mut world = World::new(directory(&[3, 3], 100.0));
+    let credentials = world.mint(VideoRate::NONE, [0, 1]);
+    let patient = |it| with_ice(amended(&it, |claims| claims.deadline = 800.try_into().unwrap()));
+    let [a, b] = credentials.map(|it| world.browse(&patient(it)));
+    set_last_mile(&mut world, a, [SATELLITE_MS; 2]);
+    world.run(ms(10_000));
+    let before = world.browser(b).heard[0];
+    world.run(ms(2_000));
+    assert_eq!(world.browser(b).heard[0] - before, 100);
+}
+
+#[test]
 fn its_record_goes_by_its_deadline_and_still_shows_a_stall_within_that() {
     for (stall_ms, blame) in [(0, None), (300, Some(Blame::LastMile(Party::A)))] {
         let (mut world, [a, b]) = call([1_200; 2]);
