@@ -7,7 +7,7 @@ use std::sync::Arc;
 use daemon::admin::Console;
 use daemon::{Listing, Problem};
 use relay::LinkStatus;
-use wire::{SiteId, Span};
+use wire::{Directory, SiteId, Span};
 
 use crate::operator::Whereabouts;
 use crate::{Exit, Outcome};
@@ -18,7 +18,7 @@ type Delays = BTreeMap<(SiteId, SiteId), Span>;
 pub struct Args {
     /// The calls that are up at once, as CSV with the columns from, to and calls, and optionally video_share and video_kbps
     calls: PathBuf,
-    /// Ask the running fleet for its links' delays [default: guess them from the sites' positions]
+    /// Ask the running fleet which links work, and for their delays [default: guess the delays from the sites' positions]
     #[arg(long)]
     measured: bool,
     /// The delay from a caller to its site, one way
@@ -40,29 +40,10 @@ impl Args {
                 "begin with the line from,to,calls,video_share, and write each row like london,paris,1000,0.25",
             )
         })?;
-        let mut delays = Delays::new();
-        if self.measured {
-            for hop in measure(&self.whereabouts.console()?)? {
-                let ends = directory.site_named(&hop.from).zip(directory.site_named(&hop.to));
-                delays.extend(ends.map(|ends| (ends, Span::from_millis_f64(hop.delay_ms))));
-            }
-        }
-        for (&from, &to) in
-            directory.sites.keys().flat_map(|from| directory.sites.keys().map(move |to| (from, to)))
-        {
-            if from != to && directory.has_link(from, to) && !delays.contains_key(&(from, to)) {
-                let guess = ::plan::delay_by_distance(&directory, from, to).ok_or_else(|| {
-                    let [from, to] = [from, to].map(|site| directory.site_name(site));
-                    Problem::new(
-                        format!("the delay from {from} to {to} is not known"),
-                        "give both a `position` in the directory, or use --measured",
-                    )
-                })?;
-                delays.insert((from, to), guess);
-            }
-        }
+        let delays = if self.measured { measure(&self.whereabouts.console()?)? } else { guess(&directory)? };
+        let delay = |from, to| delays.get(&(from, to)).copied();
         let last_mile = Span::from_millis(self.last_mile_ms);
-        let plan = ::plan::plan(Arc::new(directory), |from, to| delays[&(from, to)], last_mile, &calls);
+        let plan = ::plan::plan(Arc::new(directory), delay, last_mile, &calls);
         if self.json {
             println!("{}", serde_json::to_string_pretty(&plan)?);
         } else {
@@ -72,15 +53,34 @@ impl Args {
     }
 }
 
+/// Every link, by its sites' positions.
+fn guess(directory: &Directory) -> Result<Delays, Problem> {
+    let guess = |(from, to)| {
+        let delay = ::plan::delay_by_distance(directory, from, to).ok_or_else(|| {
+            let [from, to] = [from, to].map(|site| directory.site_name(site));
+            Problem::new(
+                format!("the delay from {from} to {to} is not known"),
+                "give both a `position` in the directory, or use --measured",
+            )
+        })?;
+        Ok(((from, to), delay))
+    };
+    directory.linked_pairs().flat_map(|(a, b)| [(a, b), (b, a)]).map(guess).collect()
+}
+
 /// The links that work, by the first site that answers. Every relay knows them all.
-fn measure(console: &Console) -> Result<Vec<relay::Hop>, Problem> {
-    let mut hops = Ok(Vec::new());
-    for &site in console.listing.directory.sites.keys() {
+fn measure(console: &Console) -> Result<Delays, Problem> {
+    let (directory, mut hops) = (&console.listing.directory, Ok(Vec::new()));
+    for &site in directory.sites.keys() {
         hops = console.ask_one(site, |relay| relay.links(None));
         if hops.is_ok() {
             break;
         }
     }
     let works = |hop: &relay::Hop| matches!(hop.link_status, LinkStatus::Up | LinkStatus::Unsettled);
-    Ok(hops?.into_iter().filter(works).collect())
+    let delay = |hop: relay::Hop| {
+        let ends = directory.site_named(&hop.from).zip(directory.site_named(&hop.to))?;
+        Some((ends, Span::from_millis_f64(hop.delay_ms)))
+    };
+    Ok(hops?.into_iter().filter(works).filter_map(delay).collect())
 }

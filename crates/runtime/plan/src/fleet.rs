@@ -38,14 +38,20 @@ struct Site {
 }
 
 impl Fleet {
-    pub fn new(directory: Arc<Directory>, delay: impl Fn(SiteId, SiteId) -> Span, last_mile: Span) -> Self {
+    pub fn new(
+        directory: Arc<Directory>,
+        delay: impl Fn(SiteId, SiteId) -> Option<Span>,
+        last_mile: Span,
+    ) -> Self {
         let count = directory.sites.keys().last().map_or(0, |site| site.index() + 1);
         let (topology, mut table, mut sites) =
             (Topology::new(directory.clone()), Table::new(count), BTreeMap::new());
         for &site in directory.sites.keys() {
             let mut links = vec![LinkMetrics::default(); count];
             for &far in directory.sites.keys().filter(|&&far| far != site && topology.has_link(site, far)) {
-                links[far.index()] = LinkMetrics::up(delay(site, far), 0.0, 0.0);
+                if let Some(delay) = delay(site, far) {
+                    links[far.index()] = LinkMetrics::up(delay, 0.0, 0.0);
+                }
             }
             table.insert(&Lsa { site, seq: 1, links });
             let gateways = vec![OnceCell::new(); count];

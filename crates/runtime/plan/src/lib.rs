@@ -28,10 +28,11 @@ pub fn delay_by_distance(directory: &Directory, from: SiteId, to: SiteId) -> Opt
     Some(directory.light_round_trip(from, to)?.scaled(0.75) + Span::from_millis(1))
 }
 
-/// Offers the `calls` to the fleet of `directory`, whose links and last miles have these one-way delays.
+/// Offers the `calls` to the fleet of `directory`, whose links and last miles have these one-way delays. A link
+/// that has none is down.
 pub fn plan(
     directory: Arc<Directory>,
-    delay: impl Fn(SiteId, SiteId) -> Span,
+    delay: impl Fn(SiteId, SiteId) -> Option<Span>,
     last_mile: Span,
     calls: &[Calls],
 ) -> Plan {

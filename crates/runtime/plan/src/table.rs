@@ -93,6 +93,12 @@ fn read_row([from, to, count, share, kbps]: [&str; 5], directory: &Directory) ->
         })
     };
     let (from, to, count) = (site(from)?, site(to)?, whole(count, 0, MOST_CALLS)?);
+    if let Some(site) = [from, to].into_iter().find(|&it| count > 0 && directory.drained.has_site(it)) {
+        return Err(format!(
+            "{} is drained, so list its callers at the sites that take them",
+            directory.site_name(site)
+        ));
+    }
     let video = match kbps {
         "" => VideoRate::USUAL,
         _ => VideoRate(whole(kbps, VideoRate::LEAST.0.into(), VideoRate::MOST.0.into())? as u32),
@@ -122,9 +128,12 @@ mod tests {
     use super::*;
 
     fn read(text: &str) -> Result<Vec<Calls>, TableError> {
-        let sites =
-            (0..).map(SiteId).zip(["london", "paris"].map(|name| Site::new(name, Default::default())));
-        read_table(text, &Directory::new(sites.collect(), Rate::ZERO))
+        let sites = (0..)
+            .map(SiteId)
+            .zip(["london", "paris", "oslo"].map(|name| Site::new(name, Default::default())));
+        let mut directory = Directory::new(sites.collect(), Rate::ZERO);
+        directory.drained.sites.insert(SiteId(2));
+        read_table(text, &directory)
     }
 
     #[test]
@@ -155,6 +164,7 @@ mod tests {
             ("from,to,calls,to\n", 1, "two columns"),
             ("from,to,calls\nlondon,paris,0\n", 1, "no calls"),
             ("from,to,calls\r\n\r\nlondon,rome,1\r\n", 3, "rome"),
+            ("from,to,calls\noslo,paris,0\nlondon,oslo,1\n", 3, "oslo is drained"),
             ("from,to,calls\nlondon,paris,1,000\n", 2, "under no heading"),
             ("from;to;calls\nlondon;paris;1.000\n", 2, "digits alone"),
             ("from,to,calls,video_share\nlondon,paris,10,25\n", 2, "not a share"),
