@@ -47,7 +47,7 @@ impl Party {
         let mut party = Self {
             server: Server::new(&given.own_parameters()[1]),
             edges: Edges::new(now, signer, &addresses, given.learned.edge),
-            delivered: RecentPackets::default(),
+            delivered: RecentPackets::new(claims.deadline.span()),
             passed: [0; 2],
             first_flight: Some(FirstFlight::default()),
             wanted: now,
@@ -86,6 +86,7 @@ impl Party {
             self.given.credential = credential;
             let (claims, signer, addresses) = read_credential(&self.given, self.ips[1]);
             self.claims = claims;
+            self.delivered.lengthen(claims.deadline.span());
             self.edges.renew(cx.now, signer, &addresses);
         }
         let given = &mut *self.given;

@@ -17,6 +17,18 @@ pub struct Saved {
     pub(crate) party: Option<SavedParty>,
 }
 
+impl Saved {
+    /// Ports that have no party, and that a server may still send to.
+    pub fn in_quarantine(ports: [u16; 2]) -> Self {
+        Self { ports, party: None }
+    }
+
+    /// Whether they are in use.
+    pub fn has_party(&self) -> bool {
+        self.party.is_some()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedParty {
     pub name: String,

@@ -16,6 +16,8 @@ pub(crate) struct Folder {
     path: PathBuf,
     /// The ports of each slot that has a file.
     ports: BTreeMap<usize, [u16; 2]>,
+    /// What could not be written yet.
+    unsaved: BTreeMap<usize, Saved>,
     _lock: File,
 }
 
@@ -33,7 +35,7 @@ impl Folder {
         lock.try_lock().map_err(|_| {
             Problem::new(format!("another sidecar uses {}", path.display()), "give each its own `--dir`")
         })?;
-        Ok(Self { path: path.into(), ports: BTreeMap::new(), _lock: lock })
+        Ok(Self { path: path.into(), ports: BTreeMap::new(), unsaved: BTreeMap::new(), _lock: lock })
     }
 
     /// Removes the socket that an earlier process has left, and returns its path.
@@ -43,7 +45,9 @@ impl Folder {
         path
     }
 
-    /// Gives each saved pair of ports to `restore`, which returns its slot. A file that can't be used is removed.
+    /// Gives each saved pair of ports to `restore`, which returns its slot.
+    ///
+    /// The ports of a file that can't be used go into quarantine, since its server still sends there.
     pub fn load(
         &mut self,
         mut restore: impl FnMut(Saved) -> Result<usize, sidecar::Error>,
@@ -55,12 +59,15 @@ impl Folder {
                 let saved: Saved = serde_json::from_slice(&bytes)?;
                 Ok((saved.ports, restore(saved).map_err(io::Error::other)?))
             });
-            match restored {
-                Ok((ports, slot)) => _ = self.ports.insert(slot, ports),
-                Err(error) => {
-                    warn!("the party in {} is lost: {error}", path.display());
-                    fs::remove_file(&path).ok();
-                }
+            let restored =
+                restored.inspect_err(|error| warn!("the party in {} is lost: {error}", path.display()));
+            let quarantine = || {
+                let ports = ports_of(&path)?;
+                Some((ports, restore(Saved::in_quarantine(ports)).ok()?))
+            };
+            match restored.ok().or_else(quarantine) {
+                Some((ports, slot)) => _ = self.ports.insert(slot, ports),
+                None => _ = fs::remove_file(&path),
             }
         }
         Ok(())
@@ -68,6 +75,7 @@ impl Folder {
 
     /// Replaces or removes the file of a `slot`.
     pub fn save(&mut self, slot: usize, saved: Option<&Saved>) -> io::Result<()> {
+        self.unsaved.remove(&slot);
         if let Some(old) = self.ports.remove(&slot).filter(|&old| saved.is_none_or(|it| it.ports != old)) {
             fs::remove_file(self.file(old)).ok();
         }
@@ -75,11 +83,80 @@ impl Folder {
         self.ports.insert(slot, saved.ports);
         let (draft, file) = (self.path.join("parties/draft"), self.file(saved.ports));
         let written = fs::write(&draft, serde_json::to_vec(saved)?).and_then(|()| fs::rename(&draft, &file));
-        // An old file could bring back a party that has been removed.
-        written.inspect_err(|_| drop(fs::remove_file(&file)))
+        written.inspect_err(|_| {
+            // An old file is better than none, unless it would bring back a party that has been removed.
+            if !saved.has_party() {
+                fs::remove_file(&file).ok();
+            }
+            self.unsaved.insert(slot, saved.clone());
+        })
+    }
+
+    /// Writes what could not be written before, until that fails again.
+    pub fn retry(&mut self) {
+        while let Some((slot, saved)) = self.unsaved.pop_first() {
+            if self.save(slot, Some(&saved)).is_err() {
+                return;
+            }
+        }
     }
 
     fn file(&self, [near, far]: [u16; 2]) -> PathBuf {
         self.path.join(format!("parties/{near}-{far}.json"))
+    }
+}
+
+/// The ports in the name of a `file`.
+fn ports_of(file: &Path) -> Option<[u16; 2]> {
+    let (near, far) = file.file_stem()?.to_str()?.split_once('-')?;
+    Some([near.parse().ok()?, far.parse().ok()?])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn party(ports: [u16; 2], generation: u32) -> Saved {
+        let credential = serde_json::json!({"ufrag": "", "pwd": "", "candidates": []});
+        let party = serde_json::json!({
+            "name": "", "credential": credential, "ufrag": "", "pwd": "", "generation": generation, "learned": {}
+        });
+        serde_json::from_value(serde_json::json!({"ports": ports, "party": party})).unwrap()
+    }
+
+    fn load(folder: &mut Folder) -> Vec<Saved> {
+        let mut all = Vec::new();
+        let restore = |saved| {
+            all.push(saved);
+            Ok(all.len() - 1)
+        };
+        assert!(folder.load(restore).is_ok());
+        all
+    }
+
+    #[test]
+    fn the_ports_of_a_damaged_file_go_into_quarantine() {
+        let path = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(path.path()).unwrap();
+        fs::write(folder.file([1, 2]), "").unwrap();
+        assert_eq!(load(&mut folder), [Saved::in_quarantine([1, 2])]);
+    }
+
+    #[test]
+    fn a_disk_that_fails_loses_no_saved_party_and_brings_back_no_removed_one() {
+        let path = tempfile::tempdir().unwrap();
+        let (mut folder, draft) = (Folder::open(path.path()).unwrap(), path.path().join("parties/draft"));
+        folder.save(0, Some(&party([1, 2], 0))).unwrap();
+        folder.save(1, Some(&party([3, 4], 0))).unwrap();
+        fs::create_dir(&draft).unwrap();
+        folder.save(0, Some(&party([1, 2], 1))).unwrap_err();
+        folder.save(1, Some(&Saved::in_quarantine([3, 4]))).unwrap_err();
+        folder.retry();
+        assert_eq!(load(&mut folder), [party([1, 2], 0)]);
+
+        folder.save(1, None).unwrap();
+        fs::remove_dir(&draft).unwrap();
+        folder.retry();
+        assert_eq!(load(&mut folder), [party([1, 2], 1)]);
     }
 }

@@ -31,6 +31,9 @@ const BEAT: Span = Span::from_millis(1);
 /// The thread's share of a core is measured over this long.
 const BUSY_WINDOW: Span = Span::from_secs(1);
 
+/// The time between tries to write what the disk has refused.
+const RETRY_INTERVAL: Span = Span::from_secs(1);
+
 /// What the bell is registered with.
 const BELL: u64 = u64::MAX;
 
@@ -107,7 +110,7 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Problem
 impl Media {
     fn run(mut self, bell: &Bell, mut orders: mpsc::Receiver<Order>) {
         let (mut events, mut inbox) = ([EpollEvent::empty(); SOCKETS_IN_A_TURN], Inbox::default());
-        let mut is_saved = false;
+        let (mut is_saved, mut retry_at) = (false, now());
         loop {
             let limit = (self.sidecar.deadline() - now()).min(if is_saved { BUSY_WINDOW } else { BEAT });
             let ready = self.ports.epoll.wait(&mut events, limit.0.div_ceil(1_000) as u16).unwrap_or(0);
@@ -120,6 +123,10 @@ impl Media {
             }
             self.sidecar.advance(now(), &mut self.ports);
             is_saved = self.save();
+            if began >= retry_at {
+                self.chores.try_send(Box::new(Folder::retry)).ok();
+                retry_at = began + RETRY_INTERVAL;
+            }
             self.measure(began);
             if (2..SOCKETS_IN_A_TURN).contains(&ready) {
                 std::thread::sleep((began + BEAT - now()).into());
@@ -156,7 +163,7 @@ impl Media {
                 place.send(Box::new(move |folder| {
                     if let Err(error) = folder.save(slot, saved.as_ref()) {
                         unsaved.fetch_add(1, Relaxed);
-                        warn!("a party could not be saved, and would be lost in a restart: {error}");
+                        warn!("a party could not be saved yet, and may be lost in a restart: {error}");
                     }
                 }));
             } else if let Some(answer) = self.answers.pop() {

@@ -1,8 +1,8 @@
 //! Relays, paths and the sidecar itself fail under calls.
 
 use emulation::ServerKind::Lite;
-use meshline_attack::{World, address, relay};
-use wire::{RelayId, SiteId, Span};
+use meshline_attack::{APP_KEY, World, address, relay, with_ice};
+use wire::{Deadline, Issuer, RelayId, SiteId, Span, VideoRate};
 
 use crate::{HOMES, KINDS, Stage, ms};
 
@@ -124,6 +124,20 @@ fn a_packet_that_the_network_copies_is_passed_on_once() {
     }
     stage.assert_heard(&call);
     assert_eq!(stage.counters().repeats, 15);
+}
+
+#[test]
+fn a_copy_is_known_for_as_long_as_the_calls_deadline() {
+    let mut stage = Stage::new();
+    let patient = |it| with_ice(Issuer::new(&APP_KEY).with_deadline(it, Deadline::LONGEST));
+    let credentials = stage.world.mint_ice(VideoRate::NONE, HOMES).map(patient);
+    let call = stage.connect(credentials, Lite);
+    let [_, port] = stage.ports(&call);
+    for (from, to, datagram) in stage.capture(ms(1_400)).into_iter().filter(|it| it.1 == port) {
+        stage.world.inject(from, to, &datagram);
+    }
+    stage.assert_heard(&call);
+    assert_eq!(stage.counters().repeats, 70);
 }
 
 /// `SIDECAR_SEEDS=500` tries more.
