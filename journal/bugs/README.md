@@ -4,20 +4,20 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 4 | 10 | 1 | 30 |
+| [Admission](admission/README.md) | 4 | 10 | 1 | 31 |
 | [Call control](call-control/README.md) | 4 | 4 | 3 | 85 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 0 | 0 | 0 | 93 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 94 |
 | [Failover](failover/README.md) | 1 | 11 | 0 | 25 |
 | [Mailbox](mailbox/README.md) | 0 | 2 | 2 | 88 |
 | [Packet age](packet-age/README.md) | 1 | 6 | 4 | 19 |
 | [Pages](pages/README.md) | 2 | 5 | 0 | 69 |
 | [Records](records/README.md) | 0 | 2 | 0 | 28 |
-| [Security](security/README.md) | 0 | 6 | 3 | 22 |
+| [Security](security/README.md) | 0 | 6 | 3 | 23 |
 | [Tests](tests/README.md) | 5 | 1 | 1 | 18 |
 | [TURN](turn/README.md) | 2 | 3 | 0 | 23 |
-| [WebRTC](webrtc/README.md) | 4 | 13 | 3 | 26 |
+| [WebRTC](webrtc/README.md) | 5 | 15 | 3 | 27 |
 
 ## Open
 
@@ -46,6 +46,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
+- [A bad renewal ends a sidecar's call](webrtc/bug-a-bad-renewal-ends-a-sidecars-call.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](webrtc/bug-relays-add-to-a-last-miles-loss.md)

@@ -33,6 +33,7 @@
 - [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
 - [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)
 - [A leader that knows only some reservations lets a full link be overbooked](bug-a-partial-list-overbooks-a-link.md)
+- [A plan counted on dead links and drained sites](bug-a-plan-counted-on-dead-links.md)
 - [A rollback, or a crash during an upgrade, overbooks a full link](bug-a-rollback-overbooked-a-link.md)
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
 - [A slow stand-in and the returned leader both lead, and overbook a link](bug-a-slow-stand-in-overbooked-a-link.md)

@@ -4,6 +4,7 @@
 
 - [A relay that has not caught up gives backends its old directory](bug-a-backend-is-given-an-old-directory.md)
 - [A backup of a draft made its change again](bug-a-backup-of-a-draft-made-its-change-again.md)
+- [A command chose voters that could not confirm it](bug-a-command-chose-voters-that-could-not-confirm-it.md)
 - [`deny` and `join` destroyed an edit that was saved while they ran](bug-a-command-destroyed-an-edit.md)
 - [A comment was taken for the directory's record](bug-a-comment-was-taken-for-the-record.md)
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
