@@ -3,7 +3,7 @@
 Status: open
 
 **How it shows.** In the tests of `cli/tests/fleet/churn.rs`, a new call is refused for `capacity`, though the fleet carries only a few. It happened in 2 of 18 runs of a fleet that trebles and shrinks back, and in all three runs of 1,000 hosts, after 1,585, 416 and 776 calls.
-The machine's load was 100 to 270, on 32 cores.
+The machine's load was 100 to 270, on 32 cores. A fourth run of 1,000 hosts, at `7bbfd4d3` on a less crowded machine, passed in 977 s.
 
 **Cause.** Other processes kept lanes off their cores, for up to 240 ms at a time. In each of the four runs whose logs were read, a relay said that it "sheds load", being 90 ms behind or more. It then takes no call for 2 s, and its refusal is final, though a sibling may have time.
 

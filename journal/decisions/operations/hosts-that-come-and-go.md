@@ -54,7 +54,7 @@ These were on a machine whose load was 100 to 270.
 
 | | |
 |---|---|
-| 1,000 hosts pass through one site | **Failed in three runs of three:** [a starved relay refused a call](../../bugs/admission/bug-an-idle-relay-on-a-busy-host-refuses-calls.md). The one run that went on to the last host dropped none of 101 conversations, whose longest gap was 0.4 s |
+| 1,000 hosts pass through one site | **Failed in three runs of three:** [a starved relay refused a call](../../bugs/admission/bug-an-idle-relay-on-a-busy-host-refuses-calls.md). The one run that went on to the last host dropped none of 101 conversations, whose longest gap was 0.4 s. A fourth run, on a less crowded machine, passed, and no removed key returned |
 | a fleet trebles and shrinks back, with any credential | 16 runs of 18 held. The other two had such a refusal, and one also a gap of 1.5 s |
 | sixty joins at once | 2.7 to 9.7 s, in six runs |
 | the simulated leases and proposers | 400 fresh seeds held, with 10,652 changes and 12,286 old or empty disks |
