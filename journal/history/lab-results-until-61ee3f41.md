@@ -91,3 +91,14 @@ In the valid runs above, the usable shares are the same. The lab is a little wor
 
 One reason is that the simulator's relays take no time to work, unless a scenario gives them a `core_share`:
 see [a relay that falls behind](../decisions/admission/a-relay-that-falls-behind.md).
+
+## The harder networks, at `ac59df9`
+
+These are the usable shares of the calls hit by each scenario's worst fault, in three runs of the lab at `ac59df9`.
+
+| scenario | 16 quiet cores | a virtual machine of 8 |
+|---|---|---|
+| real-queues | 99.4, 99.8, 99.6% | |
+| shared-cable | 100, 100, 100% | **97.25**, 100, 100% |
+| last-mile | 98.2, 96.5, 99.1% | 97.3, **93.9**, 97.4%. The third broke promise 4 |
+| webrtc-failures | 97.3, 98.0, 99.3% | 97.1, 96.0, 98.0%. The first broke promises 2 and 4 |

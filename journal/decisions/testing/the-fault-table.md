@@ -20,3 +20,14 @@ Copying memory takes 7%, ciphers about 6%, allocation 3%, and no function of our
 **The sweeps did not gain with the table.** Of 700 seeds of the second sweep from 93,000,000, 6 failed before the changes for lossy relays, policers and dark sites, and 11 afterwards.
 One was mended, and six are new. Three of those pass with the three changes switched off: 147, 195 and 571, all worlds of two sites with lone relays. They were not traced.
 Two fail either way, and have a narrow last mile, which [the judge now excuses less](leaving-out-a-last-miles-packets.md). The sixth passes either way on an earlier commit.
+
+The first 1,500 of those seeds were then run three ways:
+
+| relays | judge | seeds that fail | promise 1 | promise 4 | usable, of the calls hit |
+|---|---|---|---|---|---|
+| `161ee140` | with allowances | 18 | 10 | 9 | 78.8% |
+| `f72049da`, which fares the same | by packets | 23 | 10 | 14 | 78.8% |
+| `25e2367e` | by packets | 28 | 10 | 19 | 79.9% |
+
+So half of the rise is the judge's. Between the last two rows, ten seeds began to fail and five ceased to, which chance alone does about three times in ten.
+Seven of the ten have tight links, so the new copies and probes are the first thing to look at.
