@@ -102,3 +102,13 @@ These are the usable shares of the calls hit by each scenario's worst fault, in 
 | shared-cable | 100, 100, 100% | **97.25**, 100, 100% |
 | last-mile | 98.2, 96.5, 99.1% | 97.3, **93.9**, 97.4%. The third broke promise 4 |
 | webrtc-failures | 97.3, 98.0, 99.3% | 97.1, 96.0, 98.0%. The first broke promises 2 and 4 |
+
+## Five scenarios, at `d888579`
+
+| lab; simulator | longest gap, ms | delay p50, ms | p99, ms | loss, % | wire ratio |
+|---|---|---|---|---|---|
+| single-failures | 159; 154 | 94; 92 | 156; 152 | 0; 0 | 1.23; 1.21 |
+| lossy-links | 136; 168 | 59; 57 | 161; 157 | 0; 0 | 1.21; 1.20 |
+| lossy-long-haul | 136; 66 | 169; 166 | 210; 204 | 0.014; 0.022 | 1.43; 1.41 |
+| surge | 149; 139 | 58; 57 | 129; 126 | 0.005; 0.002 | 1.18; 1.16 |
+| herd | 157; 121 | 65; 63 | 109; 78 | 0.003; 0.001 | 1.21; 1.20 |
