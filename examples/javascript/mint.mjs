@@ -1,4 +1,4 @@
-// Mints the two credentials of a call, as an app's backend would. Run `npm ci` first.
+// Mints the two credentials of a call, for a backend that does not use `meshline minter`. Run `npm ci` first.
 //
 //     node mint.mjs URL[,URL...] ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
 //

@@ -1,4 +1,4 @@
-"""Mints the two credentials of a call, as an app's backend would. Needs PyJWT and cryptography.
+"""Mints the two credentials of a call, for a backend that does not use `meshline minter`. Needs PyJWT and cryptography.
 
     python3 mint.py URL[,URL...] ISSUER_KEY FROM_SITE TO_SITE A.json B.json [VIDEO_KBPS]
 

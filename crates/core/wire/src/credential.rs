@@ -1,11 +1,12 @@
 //! What the app's backend gives each party: a token for the relays, and a secret that they never see.
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     CallId, Claims, Deadline, Directory, EdgeHint, IceClaims, IceCredential, IceKey, Party, PublicKey,
-    Secret, SiteId, VideoRate,
+    RelayId, Secret, SiteId, VideoRate,
 };
 
 /// All that one party needs to join one call. It is kept as JSON.
@@ -58,6 +59,30 @@ pub struct Invitation {
     pub expires: u64,
     /// Its secret, freshly drawn.
     pub secret: Secret,
+}
+
+impl Invitation {
+    /// The claims of parties A and B, as yet with no users and no edges.
+    pub fn claims(&self, directory: &Directory) -> [Claims; 2] {
+        let cell = directory.cell_for(self.homes[0], CallId::named(&self.call));
+        [Party::A, Party::B].map(|party| Claims {
+            call: self.call.clone(),
+            party,
+            video_kbps: self.video[party as usize],
+            exp: self.expires,
+            home: self.homes[party as usize],
+            peer_home: self.homes[party.other() as usize],
+            cell,
+            aud: directory.audience.clone(),
+            sub: None,
+            since: Some(self.since),
+            edges: Vec::new(),
+            first_exp: None,
+            pages: false,
+            one_file: cell.is_some_and(|cell| directory.one_file.contains(&cell)),
+            deadline: Deadline::USUAL,
+        })
+    }
 }
 
 /// The backend's signing key.
@@ -123,53 +148,45 @@ impl Issuer {
         invitation: &Invitation,
         users: [Option<&str>; 2],
     ) -> [Credential; 2] {
-        let Invitation { ref call, video, homes, since, expires, secret } = *invitation;
-        let id = CallId::named(call);
-        let cell = directory.cell_for(homes[0], id);
-        [Party::A, Party::B].map(|party| {
-            let (home, peer_home) = (homes[party as usize], homes[party.other() as usize]);
-            let video_kbps = video[party as usize];
-            let (aud, sub) = (directory.audience.clone(), users[party as usize].map(Into::into));
-            let claims = Claims {
-                call: call.clone(),
-                party,
-                video_kbps,
-                exp: expires,
-                home,
-                peer_home,
-                cell,
-                aud,
-                sub,
-                since: Some(since),
-                edges: directory
-                    .edges_for(home, id)
-                    .map(|it| u16::from_be_bytes([it.site.0, it.index]))
-                    .collect(),
-                first_exp: None,
-                pages: false,
-                one_file: cell.is_some_and(|cell| directory.one_file.contains(&cell)),
-                deadline: Deadline::USUAL,
-            };
-            let hint = |relay| EdgeHint::new(directory, relay, id);
-            let edges = directory.edges_for(home, id).filter_map(hint).collect();
-            let spares = directory.spares_for(home, id).filter_map(hint).collect();
-            Credential {
-                call: call.clone(),
-                party,
-                token: self.sign(&claims),
-                secret,
-                edges,
-                spares,
-                ice: None,
-            }
+        invitation.claims(directory).map(|claims| {
+            let sub = users[claims.party as usize].map(Into::into);
+            self.credential(directory, Claims { sub, ..claims }, invitation.secret, |_| true)
         })
+    }
+
+    /// The credential for `claims`. Of the relays that the directory gives its call, it names those that are `wanted`.
+    pub fn credential(
+        &self,
+        directory: &Directory,
+        mut claims: Claims,
+        secret: Secret,
+        wanted: impl Fn(&RelayId) -> bool,
+    ) -> Credential {
+        let (home, id) = (claims.home, CallId::named(&claims.call));
+        let hint = |relay| EdgeHint::new(directory, relay, id);
+        let edges: Vec<_> = directory.edges_for(home, id).filter(&wanted).filter_map(hint).collect();
+        let spares = directory.spares_for(home, id).filter(&wanted).filter_map(hint).collect();
+        claims.edges = edges.iter().map(|it| u16::from_be_bytes([it.id.site.0, it.id.index])).collect();
+        let token = self.sign(&claims);
+        Credential { call: claims.call, party: claims.party, token, secret, edges, spares, ice: None }
+    }
+
+    /// The signed TURN user name of `user`, which `expires` so many seconds after 1970.
+    pub fn turn_name(&self, user: &str, expires: u64, deadline: Deadline) -> String {
+        let terms = if deadline.is_usual() {
+            expires.to_string()
+        } else {
+            format!("{expires}+{}", deadline.millis())
+        };
+        let signature = self.seed.signer().sign(format!("meshline turn {terms}:{user}").as_bytes());
+        format!("{terms}.{}:{user}", BASE64_URL_SAFE_NO_PAD.encode(signature))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{RelayId, TokenError};
+    use crate::TokenError;
 
     #[test]
     fn a_credential_may_have_keys_that_its_reader_does_not_know() {

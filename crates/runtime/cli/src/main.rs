@@ -24,6 +24,7 @@ mod leave;
 #[cfg(feature = "test-rigs")]
 mod load;
 mod mint;
+mod minter;
 #[cfg(feature = "test-rigs")]
 mod netem;
 mod plan;
@@ -96,6 +97,8 @@ enum Command {
     Renew(renew::Args),
     /// Write the two parties' credentials for a new call
     Mint(mint::Args),
+    /// Mint and renew credentials for the app's backend, over HTTP
+    Minter(minter::Args),
     /// Join a call, and carry datagrams between local ports and the other party
     Connect(connect::Args),
     /// Make an unmodified WebRTC server a party of many calls, each with a standby
@@ -169,6 +172,7 @@ fn main() -> ExitCode {
         Command::Drain(args) => args.run(),
         Command::Renew(args) => args.run(),
         Command::Mint(args) => args.run(),
+        Command::Minter(args) => args.run(),
         Command::Connect(args) => args.run(),
         Command::Sidecar(args) => args.run(),
         Command::Status(args) => args.run(),

@@ -1,10 +1,10 @@
 //! `meshline mint`
 
 use std::path::PathBuf;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use daemon::{Listing, Problem, secrets};
-use wire::{IceKey, Invitation, Issuer};
+use minter::{Mint, Order};
+use wire::{IceKey, Issuer};
 
 use crate::arguments::{NewCall, USUAL_DIRECTORY};
 use crate::{Exit, Outcome};
@@ -44,38 +44,21 @@ impl Args {
                 format!("add \"{}\" to the directory's `issuers`", String::from(issuer.public_key()));
             return Err(Problem::new(what, remedy).into());
         }
-        let since = SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs();
-        let invitation = Invitation {
-            call: self.call.unwrap_or_else(random_name),
+        let order = Order {
+            name: self.call,
+            sites: [listing.site(&self.new_call.from)?, listing.site(&self.new_call.to)?],
+            users: [0, 1].map(|party| self.users.get(party).cloned()),
             video: [self.new_call.video(); 2],
-            homes: [listing.site(&self.new_call.from)?, listing.site(&self.new_call.to)?],
-            since,
-            expires: since + u64::from(self.valid_s),
-            secret: secrets::random(),
+            pages: self.new_call.pages,
+            deadline: self.new_call.deadline,
+            valid_s: self.valid_s,
         };
-        let users = [0, 1].map(|party| self.users.get(party).map(String::as_str));
-        let credentials = issuer.mint_for(&listing.directory, &invitation, users);
-        let credentials = credentials.map(|it| issuer.with_deadline(it, self.new_call.deadline));
-        let mut credentials = credentials.map(|credential| issuer.first(credential, self.new_call.pages));
-        if credentials.iter().any(|credential| credential.token.len() > wire::MAX_TOKEN) {
-            return Err(Problem::new(
-                "the token would be too long for a handshake",
-                "shorten the call's name",
-            )
-            .into());
-        }
         let usual_ice_key = Some(self.directory.with_file_name("ice.key")).filter(|path| path.exists());
-        if let Some(path) = self.ice_key.or(usual_ice_key) {
-            let key = IceKey(secrets::read(&path)?);
-            credentials = credentials.map(|credential| credential.with_ice(&key, &issuer));
-        }
+        let ice_key = self.ice_key.or(usual_ice_key).as_deref().map(secrets::read).transpose()?.map(IceKey);
+        let mint = Mint { listing: listing.into(), issuer, ice_key, out_of_service: Default::default() };
+        let credentials = mint.call(&order, minter::unix_time())?;
         self.new_call.write(&credentials)?;
-        println!("{}", invitation.call);
+        println!("{}", credentials[0].call);
         Ok(Exit::OK)
     }
-}
-
-/// 96 bits, in hexadecimal so that it never looks like an option.
-fn random_name() -> String {
-    secrets::random().0[..12].iter().map(|byte| format!("{byte:02x}")).collect()
 }

@@ -56,3 +56,10 @@ fn a_few_mean_calls_are_replayed_through_a_cell_and_read_back() {
     let table = String::from_utf8(command.output().unwrap().stdout).unwrap();
     assert!(table.contains("abandoned 0, wrong 0, read back") && !table.contains("read back 0"), "{table}");
 }
+
+#[test]
+fn the_minting_service_answers_its_benchmark_rightly() {
+    let program = std::path::Path::new(env!("CARGO_BIN_EXE_meshline"));
+    // A wrong answer is an error.
+    assert!(bench::minter::measure(program, 2, Span::from_secs(2).into()).unwrap().calls_per_s > 0.0);
+}

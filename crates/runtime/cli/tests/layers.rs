@@ -9,7 +9,7 @@ const FLOORS: [&[&str]; 8] = [
     &["wire"],
     &["trunk", "routing", "directory"],
     &["rtp", "ice", "record", "forward", "edge", "leader", "relay", "caller", "turn", "sidecar"],
-    &["net", "mailbox", "sdk", "ffi", "connect", "daemon", "dashboard", "sidecar-daemon", "plan"],
+    &["net", "mailbox", "sdk", "ffi", "connect", "daemon", "dashboard", "sidecar-daemon", "plan", "minter"],
     &["scenario", "check"],
     &["emulation", "attack"],
     &["sim", "lab", "bench"],

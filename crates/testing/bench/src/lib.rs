@@ -12,11 +12,13 @@
 //! packet. `docs/test/performance.md` has the figures.
 //!
 //! [`peak`] measures something else, in the lab: what becomes of a full fleet's calls when something fails.
+//! [`minter`] measures the minting service.
 
 mod callers;
 mod coturn;
 mod fleet;
 mod load;
+pub mod minter;
 mod namespace;
 mod network;
 pub mod peak;

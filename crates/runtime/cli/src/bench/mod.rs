@@ -1,5 +1,6 @@
 //! `meshline bench`, with one file for each benchmark.
 
+mod minter;
 mod peak;
 mod relay;
 mod sidecar;
@@ -9,6 +10,8 @@ use crate::Outcome;
 
 #[derive(clap::Subcommand)]
 pub enum Args {
+    /// Find how many calls a second the minting service gives on one core, and check each. It wants 3 cores or more
+    Minter(minter::Args),
     /// Fill relays until they refuse calls, make something fail, and count the calls that stay usable
     Peak(peak::Args),
     /// Find what one relay can carry as transit and as edge, with coturn beside it
@@ -22,6 +25,7 @@ pub enum Args {
 impl Args {
     pub fn run(self) -> Outcome {
         match self {
+            Self::Minter(args) => args.run(),
             Self::Peak(args) => args.run(),
             Self::Relay(args) => args.run(),
             Self::Sidecar(args) => args.run(),

@@ -17,6 +17,7 @@ mod joining;
 mod listeners;
 mod lists;
 mod load;
+mod minter;
 mod networks;
 mod old_folders;
 mod operators;

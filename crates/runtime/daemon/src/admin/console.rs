@@ -212,7 +212,7 @@ fn moved(path: &Path, own: &Edition, newer: &Edition) -> BTreeSet<RelayId> {
 }
 
 /// Makes a `request` for each of `targets`, many at once. The answers are in no order.
-pub(crate) fn in_parallel<T: Send, A: Send>(targets: Vec<T>, request: impl Fn(T) -> A + Sync) -> Vec<A> {
+pub fn in_parallel<T: Send, A: Send>(targets: Vec<T>, request: impl Fn(T) -> A + Sync) -> Vec<A> {
     let (threads, waiting) = (targets.len().min(AT_ONCE), Mutex::new(targets));
     let next = || waiting.lock().ok()?.pop();
     let work = || -> Vec<_> { std::iter::from_fn(next).map(&request).collect() };

@@ -24,7 +24,7 @@ pub async fn serve(listener: TcpListener, router: Router) {
 }
 
 /// The same, with another limit on connections.
-pub(crate) async fn serve_at_most(most: usize, listener: TcpListener, router: Router) {
+pub async fn serve_at_most(most: usize, listener: TcpListener, router: Router) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT).max_buf_size(MOST_HEADER_BYTES);
     let mut connections = BoundedTasks::new(most);

@@ -13,11 +13,9 @@ mod server;
 mod voting;
 
 pub use client::Client;
-pub use console::Console;
-pub(crate) use console::in_parallel;
+pub use console::{Console, in_parallel};
 pub use guard::{is_loopback, token_of};
-pub use listener::serve;
-pub(crate) use listener::serve_at_most;
+pub use listener::{serve, serve_at_most};
 pub use metrics::Page as MetricsPage;
 pub(crate) use publication::MOST_BYTES as LONGEST_DIRECTORY;
 pub use report::*;

@@ -14,7 +14,7 @@ use emulation::{Fleet, StoreNode};
 use mailbox::store::{self, Listen, Node};
 use mailbox::{Backend, FileStore};
 use scenario::Scenario;
-use wire::{CellId, Identity, RelayId, Secret, SiteId};
+use wire::{CellId, Directory, Identity, RelayId, Secret, SiteId};
 
 use super::clock::Shim;
 use super::host::{Host, Recipe};
@@ -38,12 +38,14 @@ impl Deployment<'_> {
         let (world, dir) = (&self.scenario.world, &self.options.dir);
         let admin =
             world.relays().map(|it| (it, format!("http://{}", self.places.relay(it).admin))).collect();
-        Listing { directory: (*self.fleet.directory).clone(), admin }.write(&dir.join("directory.toml"))?;
+        Listing { directory: self.directory(), admin }.write(&dir.join("directory.toml"))?;
         replace_secret(&dir.join(publish::KEY_FILE), &self.fleet.publisher_secret())?;
         let directory = publish::sign(&dir.join("directory.toml"), Some(1))?.file();
         replace_secret(&dir.join("hosts/fleet.key"), &self.fleet.fleet_secret())?;
         replace_secret(&dir.join("hosts/issuer.key"), &self.fleet.issuer_secret())?;
         replace_secret(&dir.join("hosts/ice.key"), &self.fleet.ice_key().0)?;
+        let publisher = Identity::new(&self.fleet.publisher_secret()).signing_key();
+        fs::write(dir.join("hosts/publisher.pub"), String::from(publisher) + "\n")?;
         if world.relays().any(|relay| !self.places.relay(relay).admin.ip().is_loopback()) {
             replace_secret(&dir.join("admin.key"), &self.admin_secret())?;
         }
@@ -105,6 +107,18 @@ impl Deployment<'_> {
             Ok((node, Host::start(self.store_name(node), recipe)?))
         };
         nodes.filter(|&it| self.places.has_store(it)).map(start).collect()
+    }
+
+    /// The fleet's directory, with the URLs for web pages. No browser would trust a lab's certificate, so they have no TLS.
+    fn directory(&self) -> Directory {
+        let mut directory = (*self.fleet.directory).clone();
+        for (&site, entry) in directory.sites.iter_mut() {
+            for (&index, member) in &mut entry.relays {
+                let ports = self.places.relay(RelayId { site, index }).for_browsers;
+                member.web = ports.map(|[web, _]| format!("ws://{web}"));
+            }
+        }
+        directory
     }
 
     fn admin_secret(&self) -> Secret {

@@ -1,0 +1,181 @@
+//! The HTTP API, which `openapi.json` describes.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use aws_lc_rs::constant_time::verify_slices_are_equal;
+use axum::body::to_bytes;
+use axum::extract::{FromRequest, Request, State};
+use axum::http::{HeaderName, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use daemon::Problem;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::sync::watch;
+use wire::{Claims, Credential, RelayId, UserId};
+
+use crate::follower::Snapshot;
+use crate::request::{self, NewCall, Renewal, TurnClient};
+use crate::{Mint, unix_time};
+
+/// The longest body: several times the longest credential.
+const MOST_BYTES: usize = 64 * 1_024;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+
+const IS_JSON: [(HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
+
+type Latest = watch::Receiver<Arc<Snapshot>>;
+type Answer<T> = Result<Json<T>, Refusal>;
+
+pub fn router(latest: Latest) -> Router {
+    let unknown = |status, what| Refusal(status, format!("there is no such {what} here; see /openapi.json"));
+    Router::new()
+        .route("/v1/calls", post(call))
+        .route("/v1/renewals", post(renewal))
+        .route("/v1/turn", post(turn))
+        // These two need no token: they tell no secret, and load balancers send none.
+        .route("/readyz", get(readiness))
+        .route("/openapi.json", get((IS_JSON, include_str!("openapi.json"))))
+        .fallback(async move || unknown(StatusCode::NOT_FOUND, "path"))
+        .method_not_allowed_fallback(async move || unknown(StatusCode::METHOD_NOT_ALLOWED, "method"))
+        .with_state(latest)
+}
+
+#[derive(Serialize)]
+struct Minted {
+    call: String,
+    expires: u64,
+    a: Credential,
+    b: Credential,
+}
+
+async fn call(Authorized(snapshot, request): Authorized<NewCall>) -> Result<impl IntoResponse, Refusal> {
+    let (mint, now) = (ready(&snapshot)?, unix_time());
+    let order = request.order(&mint.listing)?;
+    order.users.iter().flatten().try_for_each(|user| check_user(mint, user))?;
+    let [a, b] = mint.call(&order, now)?;
+    let minted = Minted { call: a.call.clone(), expires: now + u64::from(order.valid_s), a, b };
+    // Not by way of `Json`, whose writer is slow for an answer of so many small pieces.
+    Ok((IS_JSON, serde_json::to_vec(&minted).expect("it is plain data")))
+}
+
+async fn renewal(
+    Authorized(snapshot, Renewal { credential, valid_s }): Authorized<Renewal>,
+) -> Answer<Value> {
+    let mint = ready(&snapshot)?;
+    let directory = &mint.listing.directory;
+    // A former issuer's tokens are not renewed: its key may have been stolen.
+    let claims =
+        directory.verify(credential.token.as_bytes()).map_err(|why| format!("credential.token: {why}"))?;
+    if directory.denied.lists(claims.leg().call, claims.user()) {
+        return Err(Refusal(StatusCode::FORBIDDEN, "the operator has denied this call, or its user".into()));
+    }
+    if !directory.sites.contains_key(&claims.home) {
+        return Err(Problem::new("this party's home has left the fleet", "mint a new call").into());
+    }
+    let exp = valid_s.end(unix_time());
+    Ok(Json(
+        json!({ "expires": exp, "credential": mint.credential(Claims { exp, ..claims }, credential.secret)? }),
+    ))
+}
+
+async fn turn(Authorized(snapshot, request): Authorized<TurnClient>) -> Answer<Value> {
+    let mint = ready(&snapshot)?;
+    let Some(secret) = &snapshot.turn_secret else {
+        let why = "TURN is not set up: put the fleet's turn.secret beside the service's issuer.key";
+        return Err(Refusal(StatusCode::NOT_IMPLEMENTED, why.into()));
+    };
+    check_user(mint, &request.user.0)?;
+    let expires = request.valid_s.end(unix_time());
+    let username = mint.issuer.turn_name(&request.user.0, expires, request.deadline_ms);
+    let server = |relay: RelayId| {
+        let site = &mint.listing.directory.sites[&relay.site];
+        let ip = match site.relays[&relay.index].address.ip() {
+            IpAddr::V4(ip) => ip.to_string(),
+            IpAddr::V6(ip) => format!("[{ip}]"),
+        };
+        let fill = |url: &String| {
+            url.replace("{ip}", &ip)
+                .replace("{number}", &relay.index.to_string())
+                .replace("{site}", &site.name)
+        };
+        let urls = Vec::from_iter(snapshot.turn_urls.iter().map(fill));
+        json!({ "urls": urls, "username": username, "credential": turn::password(secret, &username) })
+    };
+    let servers = Vec::from_iter(mint.turn_servers(request.site(&mint.listing)?).into_iter().map(server));
+    Ok(Json(json!({ "expires": expires, "iceServers": servers, "iceTransportPolicy": "relay" })))
+}
+
+async fn readiness(State(latest): State<Latest>) -> Answer<Value> {
+    let snapshot = latest.borrow().clone();
+    Ok(Json(json!({ "serial": snapshot.serial, "out_of_service": ready(&snapshot)?.out_of_service.len() })))
+}
+
+fn ready(snapshot: &Snapshot) -> Result<&Mint, Refusal> {
+    snapshot.mint.as_ref().map_err(|problem| Refusal(StatusCode::SERVICE_UNAVAILABLE, problem.in_full()))
+}
+
+fn check_user(mint: &Mint, user: &str) -> Result<(), Refusal> {
+    match mint.listing.directory.denied.users.contains(&UserId::named(user)) {
+        true => Err(Refusal(StatusCode::FORBIDDEN, format!("the operator has denied the user {user:?}"))),
+        false => Ok(()),
+    }
+}
+
+/// The body of a request that bears the token (RFC 6750). No other's body is read.
+struct Authorized<T>(Arc<Snapshot>, T);
+
+impl<T: DeserializeOwned> FromRequest<Latest> for Authorized<T> {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, latest: &Latest) -> Result<Self, Refusal> {
+        let snapshot = latest.borrow().clone();
+        let given =
+            request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
+        let is_right = |(scheme, token): (&str, &str)| {
+            scheme.eq_ignore_ascii_case("bearer")
+                && verify_slices_are_equal(token.trim().as_bytes(), snapshot.token.as_bytes()).is_ok()
+        };
+        if !given.is_some_and(is_right) {
+            let why = "send the text of the service's --token-file as `Authorization: Bearer TOKEN`";
+            return Err(Refusal(StatusCode::UNAUTHORIZED, why.into()));
+        }
+        let too_slow =
+            |_| Refusal(StatusCode::REQUEST_TIMEOUT, format!("the body took over {BODY_TIMEOUT:?}"));
+        let too_long = |_| {
+            Refusal(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                format!("the body has over {MOST_BYTES} bytes, or broke off"),
+            )
+        };
+        let reading = tokio::time::timeout(BODY_TIMEOUT, to_bytes(request.into_body(), MOST_BYTES));
+        Ok(Self(snapshot, request::parse(&reading.await.map_err(too_slow)?.map_err(too_long)?)?))
+    }
+}
+
+/// An error, and why. Plain text or a [`Problem`] converts to a bad request.
+struct Refusal(StatusCode, String);
+
+impl From<String> for Refusal {
+    fn from(why: String) -> Self {
+        Self(StatusCode::BAD_REQUEST, why)
+    }
+}
+
+impl From<Problem> for Refusal {
+    fn from(problem: Problem) -> Self {
+        problem.in_full().into()
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let challenge =
+            (self.0 == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (self.0, challenge, Json(json!({ "error": self.1 }))).into_response()
+    }
+}

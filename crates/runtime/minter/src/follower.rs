@@ -1,0 +1,169 @@
+//! Keeps the service's keys, its directory and its view of the relays up to date.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use daemon::admin::{Client, in_parallel};
+use daemon::{Listing, Problem, read_text};
+use directory::{Head, Signed, Version};
+use tokio::sync::watch;
+use tracing::{info, warn};
+use wire::RelayId;
+
+use crate::health::Health;
+use crate::keys::Keys;
+use crate::{Config, Mint};
+
+/// The pause between rounds.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// How many relays are asked for a newer directory in each round, since one may be stolen, and how long each has.
+const SOURCES: usize = 3;
+const FILE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// All that a request is answered from.
+pub struct Snapshot {
+    /// The bearer token.
+    pub token: String,
+    /// The error is why nothing can be minted now.
+    pub mint: Result<Mint, Problem>,
+    /// That of the directory.
+    pub serial: u64,
+    pub turn_secret: Option<String>,
+    pub turn_urls: Vec<String>,
+}
+
+pub struct Follower {
+    config: Config,
+    keys: Keys,
+    /// The newest directory that the publisher has signed.
+    held: Option<(Version, Arc<Listing>)>,
+    /// The admin URLs that the file had at the start. They may be tunnels, which the published directory lacks.
+    first_urls: Vec<String>,
+    /// A relay that is ready has shown that `held` is not out of date, or there is none to ask.
+    is_confirmed: bool,
+    health: Health,
+}
+
+impl Follower {
+    pub fn open(config: Config) -> Result<Self, Problem> {
+        let keys = Keys::read(&config)?;
+        let has_file = config.relays.is_empty() || config.directory.exists();
+        let own = has_file.then(|| Listing::read(&config.directory)).transpose()?;
+        let first_urls = Vec::from_iter(own.iter().flat_map(|it| it.admin.values().cloned()));
+        let is_confirmed = first_urls.is_empty() && config.relays.is_empty();
+        let mut this = Self { config, keys, held: None, first_urls, is_confirmed, health: Health::new() };
+        if is_confirmed {
+            this.read_file()?;
+            this.mint()?;
+            warn!("no admin URL is known, so only {} is followed", this.config.directory.display());
+        }
+        Ok(this)
+    }
+
+    pub fn run(mut self, news: &watch::Sender<Arc<Snapshot>>) -> ! {
+        let mut logged = Vec::new();
+        loop {
+            let had_directory = self.held.is_some();
+            let mut problems = self.round();
+            // The relays of a first directory are asked before any is named.
+            if !had_directory && self.held.is_some() {
+                continue;
+            }
+            let snapshot = self.snapshot();
+            problems.extend(snapshot.mint.as_ref().err().cloned());
+            news.send_replace(snapshot);
+            let lines = Vec::from_iter(problems.iter().map(Problem::in_full));
+            lines.iter().filter(|line| !logged.contains(*line)).for_each(|line| warn!("{line}"));
+            logged = lines;
+            std::thread::sleep(PAUSE);
+        }
+    }
+
+    pub fn snapshot(&self) -> Arc<Snapshot> {
+        Arc::new(Snapshot {
+            token: self.keys.token.clone(),
+            mint: self.mint(),
+            serial: self.version().serial,
+            turn_secret: self.keys.turn_secret.clone(),
+            turn_urls: self.config.turn_urls.clone(),
+        })
+    }
+
+    fn mint(&self) -> Result<Mint, Problem> {
+        let Some((_, listing)) = self.held.clone().filter(|_| self.is_confirmed) else {
+            let remedy = "start the fleet, let this host reach its admin ports, and check publisher.pub";
+            return Err(Problem::new("no relay that is ready has confirmed the directory yet", remedy));
+        };
+        let (directory, issuer) = (&listing.directory, self.keys.issuer.clone());
+        if !directory.issuers.contains(&issuer.public_key()) {
+            let remedy =
+                format!("add \"{}\" to the directory's `issuers`", String::from(issuer.public_key()));
+            return Err(Problem::new("no relay would honour tokens signed with this issuer.key", remedy));
+        }
+        let is_down = |relay: &RelayId| listing.admin.get(relay).is_some_and(|url| self.health.is_down(url));
+        let out_of_service =
+            directory.relays().filter(|it| directory.drained.has_relay(*it) || is_down(it)).collect();
+        Ok(Mint { listing, issuer, ice_key: Some(self.keys.ice), out_of_service })
+    }
+
+    /// Looks at everything once. Whatever has a problem stays as it was.
+    fn round(&mut self) -> Vec<Problem> {
+        let keys = Keys::read(&self.config).map(|keys| self.keys = keys);
+        let file = self.read_file();
+        let listed = self.held.iter().flat_map(|(_, it)| it.admin.values());
+        let mut urls = listed.chain(&self.first_urls).peekable();
+        // Beside relays, the file may be absent or a draft.
+        let directory = if urls.peek().is_none() && self.config.relays.is_empty() {
+            self.is_confirmed = true;
+            file
+        } else {
+            let ready = self.health.round(urls, &self.config.relays);
+            self.fetch(ready)
+        };
+        [keys, directory].into_iter().filter_map(Result::err).collect()
+    }
+
+    fn read_file(&mut self) -> Result<(), Problem> {
+        let path = self.config.directory.clone();
+        self.take(&path.display().to_string(), read_text(&path)?)
+    }
+
+    /// Asks a few of the `ready` relays for a newer directory. One good answer is enough.
+    fn fetch(&mut self, mut ready: Vec<String>) -> Result<(), Problem> {
+        ready.truncate(SOURCES);
+        let known = self.version();
+        let ask = |url: String| Client::new(&url, None).with_timeout(FILE_TIMEOUT).directory(known);
+        let remedy = "check the fleet, and the way to its admin ports";
+        let mut outcome = Err(Problem::new("no relay that was asked is ready", remedy));
+        for answer in in_parallel(ready, ask) {
+            let taken =
+                answer.and_then(|file| file.map_or(Ok(()), |it| self.take("the fleet's directory", it)));
+            outcome = outcome.or(taken);
+        }
+        if outcome.is_ok() && self.held.is_some() {
+            self.is_confirmed = true;
+        }
+        outcome
+    }
+
+    /// Holds `file` from now on, if it is genuine and newer.
+    fn take(&mut self, name: &str, file: String) -> Result<(), Problem> {
+        if self.held.is_some() && Head::split(&file).0.is_some_and(|head| head.version <= self.version()) {
+            return Ok(());
+        }
+        let signed = Signed::open(&file, &[self.keys.publisher]).map_err(|why| {
+            Problem::new(
+                format!("{name}: {why}"),
+                "use a published directory, and the fleet's present publisher.pub",
+            )
+        })?;
+        self.held = Some((signed.version(), Listing::parse(name, file)?.into()));
+        info!("following directory {}", signed.version().serial);
+        Ok(())
+    }
+
+    fn version(&self) -> Version {
+        self.held.as_ref().map(|&(version, _)| version).unwrap_or_default()
+    }
+}

@@ -1,0 +1,193 @@
+//! Chooses a call's name, homes and relays, and signs its credentials.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use daemon::{Listing, Problem, secrets};
+use wire::{
+    CallId, Claims, Credential, Deadline, EDGES_AT_HOME, IceKey, Invitation, Issuer, RelayId, Secret, SiteId,
+    VideoRate,
+};
+
+/// The relays that a party needs: an edge and a standby.
+const NEEDED: usize = 2;
+
+/// How many names are drawn for a call at most. With two thirds of two large sites stopped, one name in six gives both
+/// parties the relays that they need.
+const DRAWS: usize = 64;
+
+/// All that credentials are made from.
+pub struct Mint {
+    /// The fleet.
+    pub listing: Arc<Listing>,
+    /// The key that signs.
+    pub issuer: Issuer,
+    /// Without it, credentials have no `ice` part.
+    pub ice_key: Option<IceKey>,
+    /// The relays to avoid.
+    pub out_of_service: BTreeSet<RelayId>,
+}
+
+/// A call to be minted. Each pair is for parties A and B.
+pub struct Order {
+    /// Its name. By default one is drawn.
+    pub name: Option<String>,
+    /// The parties' homes, unless those are out of service.
+    pub sites: [SiteId; 2],
+    /// The app's names for them.
+    pub users: [Option<String>; 2],
+    /// The most video that they may send.
+    pub video: [VideoRate; 2],
+    /// Both are web pages that use `clients/js`.
+    pub pages: bool,
+    /// The greatest age at which a packet is delivered.
+    pub deadline: Deadline,
+    /// For how long the parties may join.
+    pub valid_s: u32,
+}
+
+impl Mint {
+    /// The credentials of a new call, at the time `now` in seconds since 1970.
+    pub fn call(&self, order: &Order, now: u64) -> Result<[Credential; 2], Problem> {
+        let Order { sites, video, pages, deadline, .. } = *order;
+        let call = order.name.clone().unwrap_or_else(|| self.draw_name(&sites));
+        let homes = sites.map(|site| self.home(site, CallId::named(&call)));
+        let (expires, secret) = (now + u64::from(order.valid_s), secrets::random());
+        let invitation = Invitation { call, video, homes, since: now, expires, secret };
+        let [a, b] = invitation.claims(&self.listing.directory).map(|claims| {
+            let sub = order.users[claims.party as usize].clone();
+            self.credential(Claims { sub, first_exp: Some(expires), pages, deadline, ..claims }, secret)
+        });
+        Ok([a?, b?])
+    }
+
+    /// The credential for `claims`, with the relays that its call has now.
+    pub(crate) fn credential(&self, claims: Claims, secret: Secret) -> Result<Credential, Problem> {
+        let left = Vec::from_iter(self.edges_in_service(claims.home, claims.leg().call).take(NEEDED));
+        // If too few are left, the fault may be in our own view of them, and naming all does no harm.
+        let names_all = left.len() < NEEDED || left[0].site != claims.home;
+        let wanted = |relay: &RelayId| names_all || self.is_in_service(relay);
+        let credential = self.issuer.credential(&self.listing.directory, claims, secret, wanted);
+        if credential.token.len() > wire::MAX_TOKEN {
+            let remedy = "shorten the call's name, or its users'";
+            return Err(Problem::new("the token would be too long for a handshake", remedy));
+        }
+        Ok(match &self.ice_key {
+            Some(key) => credential.with_ice(key, &self.issuer),
+            None => credential,
+        })
+    }
+
+    /// Two TURN servers for a client near `site`.
+    pub(crate) fn turn_servers(&self, site: SiteId) -> Vec<RelayId> {
+        let draw = CallId::named(&self.draw_name(&[site]));
+        let mut relays = Vec::from_iter(self.listing.directory.edges_for(self.home(site, draw), draw));
+        relays.sort_by_key(|relay| !self.is_in_service(relay));
+        relays.truncate(NEEDED);
+        relays
+    }
+
+    fn is_in_service(&self, relay: &RelayId) -> bool {
+        !self.out_of_service.contains(relay)
+    }
+
+    fn edges_in_service(&self, home: SiteId, call: CallId) -> impl Iterator<Item = RelayId> {
+        self.listing.directory.edges_for(home, call).filter(|it| self.is_in_service(it))
+    }
+
+    /// `site`, or if all its relays are out of service, the site that they would send `call` to.
+    fn home(&self, site: SiteId, call: CallId) -> SiteId {
+        let directory = &self.listing.directory;
+        let serves = |&site: &SiteId| directory.relays_at(site).any(|it| self.is_in_service(&it));
+        [site].into_iter().chain(directory.fallback_sites(site, call)).find(serves).unwrap_or(site)
+    }
+
+    /// A name that gives the parties at `sites` relays that are in service.
+    ///
+    /// Relays work out a call's edges from its name, so others can't be put in their place. But the name is ours to
+    /// choose. See journal/decisions/clients/a-service-that-mints.md.
+    fn draw_name(&self, sites: &[SiteId]) -> String {
+        let draw = || {
+            let name = random_name();
+            let call = CallId::named(&name);
+            (sites.iter().map(|&site| self.shortfall(self.home(site, call), call)).max().unwrap_or(0), name)
+        };
+        (1..DRAWS).fold(draw(), |best, _| if best.0 == 0 { best } else { best.min(draw()) }).1
+    }
+
+    /// How many more of the needed relays a party could have at `home`, if its call were not `call`.
+    fn shortfall(&self, home: SiteId, call: CallId) -> usize {
+        let (directory, serves) = (&self.listing.directory, |it: &RelayId| self.is_in_service(it));
+        let named = directory.ranked(home, call).take(EDGES_AT_HOME);
+        directory.relays_at(home).filter(serves).take(NEEDED).count()
+            - named.filter(serves).take(NEEDED).count()
+    }
+}
+
+/// 96 bits, in hexadecimal so that it never looks like an option.
+fn random_name() -> String {
+    secrets::random().0[..12].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Directory, Identity, Member, Rate, Site};
+
+    use super::*;
+
+    /// Mints a call from site 0 to site 1 many times, in three sites of 60.
+    fn calls(is_out: impl Fn(&RelayId) -> bool) -> (Mint, Vec<Credential>) {
+        let member =
+            Member::new(([127, 0, 0, 1], 7_400).into(), &Identity::new(&Secret([1; 32])), Rate::ZERO);
+        let site = |id: u8| {
+            let relays = (0..60).map(|index| (index, member.clone())).collect();
+            let neighbours = [1, 2].map(|step| SiteId((id + step) % 3)).into();
+            (SiteId(id), Site { neighbours, ..Site::new(format!("site-{id}"), relays) })
+        };
+        let directory = Directory::new((0..3).map(site).collect(), Rate::ZERO);
+        let mint = Mint {
+            out_of_service: directory.relays().filter(is_out).collect(),
+            listing: Listing { directory, admin: Default::default() }.into(),
+            issuer: Issuer::new(&Secret([2; 32])),
+            ice_key: None,
+        };
+        let order = Order {
+            name: None,
+            sites: [SiteId(0), SiteId(1)],
+            users: [None, None],
+            video: [VideoRate::NONE; 2],
+            pages: false,
+            deadline: Deadline::USUAL,
+            valid_s: 60,
+        };
+        let credentials = (0..200).flat_map(|_| mint.call(&order, 0).unwrap()).collect();
+        (mint, credentials)
+    }
+
+    #[test]
+    fn with_two_thirds_stopped_every_party_has_running_relays_that_the_others_expect() {
+        let (mint, credentials) = calls(|relay| relay.index >= 20);
+        for Credential { token, edges, spares, .. } in credentials {
+            let claims = Claims::peek(&token).unwrap();
+            let expected = mint.listing.directory.ice_candidates(claims.home, claims.leg().call);
+            assert!(edges.iter().all(|it| expected.contains(&it.id) && claims.names(it.id)));
+            let running = edges.iter().filter(|it| it.id.site == claims.home && it.id.index < 20).count();
+            // The draws leave one party in 100,000 with a single relay at home.
+            assert!(running == 1 || running > 1 && edges.iter().chain(&spares).all(|it| it.id.index < 20));
+        }
+    }
+
+    #[test]
+    fn a_dark_sites_parties_are_at_home_at_its_neighbour() {
+        for credential in calls(|relay| relay.site == SiteId(1)).1 {
+            let Claims { home, peer_home, .. } = Claims::peek(&credential.token).unwrap();
+            assert_eq!([home.min(peer_home), home.max(peer_home)], [SiteId(0), SiteId(2)]);
+            assert!(credential.edges.iter().all(|it| it.id.site != SiteId(1)));
+        }
+    }
+
+    #[test]
+    fn a_service_that_reaches_no_relay_names_them_all() {
+        assert!(calls(|_| true).1.iter().all(|it| (it.edges.len(), it.spares.len()) == (7, 16)));
+    }
+}

@@ -1,0 +1,38 @@
+# A service that mints
+
+Code: `crates/runtime/minter`.
+
+**The problem.** A backend had to copy 172 lines that repeat the relays' hashing and a binary format, follow the directory, and choose each party's home unaided. Each new field, such as `spares` or `first_exp`, needed a change in every backend. No example renewed a credential.
+
+**The choice** is an HTTP service in the one program. A library for each language would have the same copies, only ours. `meshline mint` runs the same code, but avoids no relay and checks no denial, since it has only a file that may be old.
+The two examples stay, because released documents point to them, and they test the format with other people's libraries.
+
+## Relays that are out of service
+
+Relays work out a call's edges from its name, and a ufrag does not list them. These shares are computed, for sites of 60 with two thirds stopped. Only the last option was built.
+
+| option | parties with no running relay at home | why not |
+|---|---|---|
+| name the first four, as backends do | 20% | |
+| leave the stopped ones out | 20% | it only saves the time to dial them |
+| name the running ones among the first eight | 3% | beyond eight, a relay takes a WebRTC party for a stray. Such calls would also depend on the rarely used rules for displaced candidates |
+| **draw the call's name again** until both parties have two running relays at home, 64 times at most, and leave the others out | none in 10²⁸ | an app can't choose the name |
+
+No relay changes, so this works with a fleet of `61ee3f41`. One stopped relay causes no second draw. A renewal keeps its name, and can only leave relays out.
+
+The service's view can be wrong, as behind a firewall. Taking every silent relay for stopped would then send all calls to the few that it can reach. So:
+
+- A relay that has never answered or refused a connection counts as running.
+- A home moves only to a neighbour that the directory lists, by the relays' own rule.
+- A credential that would have under two edges, or none at home, names them all.
+
+## The directory
+
+A copy on disk may be old, and [an old directory mints wrongly](../../bugs/directory/bug-a-backend-is-given-an-old-directory.md). So nothing is minted until a ready relay has been asked.
+After that the service goes on with what it has if it reaches none: relays enforce denials themselves, and refusing would stop all new calls for a fault of the admin network.
+
+A former issuer's token is not renewed. A backend may pass on whatever a client sends, and a thief of the old key would get new tokens that way.
+
+## Speed
+
+`meshline mint` signed each token, then parsed and signed it again for each added claim. It now builds the claims first, so a call takes four signatures where it took six or eight.
