@@ -1,0 +1,147 @@
+// examples/calling, as its users find it: in Chromium, on real relays, with the real minting service.
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import test from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { Browser } from "./browser.mjs";
+import { Lab, MESHLINE, until } from "./lab.mjs";
+
+const RUN = fileURLToPath(new URL("../../../examples/calling/run.mjs", import.meta.url));
+
+/** Names that would change the page, or a URL, if they were taken for anything but text. */
+const [ADA, BOB] = ['<img src=x> "Ada"', "Bøb & <b>co</b> #1"];
+
+async function startApp(context, lab) {
+  const flags = ["--dir", lab.dir, "--port", "0", "--meshline", MESHLINE];
+  const app = spawn(process.execPath, [RUN, ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  context.after(() => app.kill());
+  const [line] = await once(createInterface(app.stdout), "line", { signal: AbortSignal.timeout(90_000) });
+  return line.split(" ").at(-1);
+}
+
+/** One tab. */
+class Device {
+  static async signIn(browser, url, user, place) {
+    const page = await browser.program.newPage();
+    // The app keeps its connection to itself.
+    await page.evaluateOnNewDocument(() => {
+      const construct = (Connection, all) => (globalThis.connection = new Connection(...all));
+      globalThis.RTCPeerConnection = new Proxy(RTCPeerConnection, { construct });
+    });
+    await page.goto(url);
+    await page.locator("[name=user]").fill(user);
+    await page.select("[name=at]", place);
+    await Promise.all([page.waitForNavigation(), page.click("#sign-in button")]);
+    const device = Object.assign(new Device(), { page });
+    await device.shows("me", user);
+    return device;
+  }
+
+  /** An element's text, if it can be seen. */
+  text(id) {
+    return this.page.$eval(`#${id}`, (it) => (it.checkVisibility() ? it.textContent : ""));
+  }
+
+  shows(id, text) {
+    return until(`"${text}" in #${id}`, async () => (await this.text(id)) === text).catch(async (error) => {
+      throw new Error(`${error.message}, on: ${await this.page.$eval("body", (it) => it.innerText)}`);
+    });
+  }
+
+  async press(id) {
+    await until(`the button #${id}`, () => this.text(id));
+    await this.page.$eval(`#${id}`, (it) => it.click());
+  }
+
+  async ring(user) {
+    await this.page.$eval("#to", (it, user) => (it.value = user), user);
+    await this.press("ring");
+  }
+
+  /** Waits for 25 more packets of audio, or frames of video. */
+  async receives(kind) {
+    const count = () =>
+      this.page.evaluate(async (kind) => {
+        const streams = [...(await globalThis.connection.getStats()).values()].filter((it) => it.type === "inbound-rtp" && it.kind === kind);
+        return streams.reduce((sum, it) => sum + ((kind === "audio" ? it.packetsReceived : it.framesDecoded) ?? 0), 0);
+      }, kind);
+    let least = Infinity;
+    await until(kind, () => count().then((now) => now > (least = Math.min(least, now)) + 25));
+  }
+
+  seesVideo(isSeen) {
+    return until("the picture to change", () => this.page.$eval("#far", (it, isSeen) => it.checkVisibility() === isSeen, isSeen));
+  }
+}
+
+const all = (devices, action) => Promise.all(devices.map(action));
+
+/** The records of a user's calls. */
+async function history(lab, user) {
+  const flags = ["trace", "--dir", lab.dir, "--user", user, "--json"];
+  const { stdout } = await promisify(execFile)(MESHLINE, flags).catch((error) => (error.code === 1 ? error : Promise.reject(error)));
+  return stdout.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+}
+
+async function restartEveryRelay(lab) {
+  const before = lab.cluster.relays;
+  await all([...new Set(before.map(({ site }) => site))], (site) => lab.fault("outage", site, 1));
+  await until("new processes", () => lab.cluster.relays.every(({ pid }, index) => pid !== before[index].pid));
+  await lab.recovery();
+}
+
+test("two devices ring, one wins, the call outlives its edge, and its record outlives the fleet", async (context) => {
+  const [lab, browser] = await Promise.all([Lab.start(context, { sites: ["london", "new-york", "paris"] }), Browser.start(context)]);
+  const url = await startApp(context, lab);
+  const ada = await Device.signIn(browser, url, ADA, "51.5,-0.1");
+  const asBob = () => Device.signIn(browser, url, BOB, "40.7,-74.0");
+  const bobs = [await asBob()];
+
+  // A device that connects while the call rings, rings too. A decline stops them all.
+  await ada.ring(BOB);
+  await bobs[0].shows("peer", ADA);
+  bobs.push(await asBob());
+  await bobs[1].press("decline");
+  await all([ada, ...bobs], (it) => it.shows("outcome", "Declined"));
+
+  // Both answer. The click is made even if the other's answer has just hidden the button.
+  await ada.ring(BOB);
+  await all(bobs, (it) => it.shows("status", "is calling you"));
+  await all(bobs, (it) => it.page.$eval("#answer", (button) => button.click()));
+  const outcomes = () => all(bobs, (it) => it.text("outcome"));
+  const loser = await until("one to stop", async () => bobs[(await outcomes()).indexOf("Answered on another device")]);
+  const bob = bobs.find((it) => it !== loser);
+  const talk = (kind) => all([ada, bob], (it) => it.shows("status", "Connected").then(() => it.receives(kind)));
+  await talk("audio");
+  await ada.shows("peer", BOB);
+
+  const late = await asBob();
+  await late.shows("outcome", "Answered on another device");
+  await late.page.$eval("#answer", (button) => button.click());
+
+  await all([ada, bob], (it) => it.press("camera").then(() => it.seesVideo(true)));
+  await talk("video");
+  await all([ada, bob], (it) => it.press("camera").then(() => it.seesVideo(false)));
+
+  await until("a standby", () => ada.text("standby"));
+  const [edge, name] = [await ada.text("edge"), await ada.text("name")];
+  await lab.fault("crash", edge, 10);
+  await until("another edge", async () => ![edge, ""].includes(await ada.text("edge")));
+  await talk("audio");
+  assert.deepEqual(await all([loser, late], (it) => it.page.evaluate(() => "connection" in globalThis)), [false, false]);
+
+  await bob.press("hang-up");
+  await all([ada, bob], (it) => it.shows("outcome", "Call ended"));
+
+  const id = Buffer.from(await crypto.subtle.digest("SHA-256", Buffer.from(name))).toString("hex", 0, 8);
+  const record = async (user) => (await history(lab, user)).find(({ call }) => call === id);
+  await all([ADA, BOB], (user) => until("the record", () => record(user), 90_000));
+  await lab.recovery();
+  await restartEveryRelay(lab);
+  for (const found of await all([ADA, BOB], record)) assert(found?.seconds > 0, JSON.stringify(found));
+  assert.deepEqual(await history(lab, "Eve"), []);
+});

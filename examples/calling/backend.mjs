@@ -1,0 +1,108 @@
+// The app's backend: it serves the page, has calls minted, and keeps each device's view up to date.
+
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { Switchboard } from "./ringing.mjs";
+
+/** A device that has been away for this long has left its call. A reload is much shorter. */
+const AWAY_MS = 60_000;
+
+/** @type {Record<string, string>} */
+const TYPES = { html: "text/html; charset=utf-8", css: "text/css", js: "text/javascript" };
+
+/** @typedef {import("./ringing.mjs").Device} Device */
+/** @typedef {import("node:http").IncomingMessage} Request */
+/** @typedef {import("node:http").ServerResponse} Response */
+
+/** @param {{url: string, token: string}} minter The minting service. */
+export function createBackend(minter) {
+  /** @type {Map<Response, Device>} The open streams of server-sent events. */
+  const streams = new Map();
+  /** @type {Map<string, {latitude: number, longitude: number}>} Where each user was last seen. */
+  const positions = new Map();
+  const board = new Switchboard((user) => streams.forEach((device, stream) => device.user === user && tell(device, stream)));
+
+  /** @param {Device} device @param {Response} stream */
+  function tell(device, stream) {
+    stream.write(`data: ${JSON.stringify(board.view(device))}\n\n`);
+  }
+
+  /** All that this backend does with Meshline. @param {string} from @param {string} to */
+  async function mint(from, to) {
+    const [a, b] = [from, to].map((user) => ({ user, position: positions.get(user) ?? positions.get(from), video_kbps: 2500 }));
+    const response = await fetch(`${minter.url}/v1/calls`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${minter.token}` },
+      body: JSON.stringify({ a, b, pages: true }),
+      signal: AbortSignal.timeout(10_000),
+    }).catch(() => Promise.reject(new Error("the minting service does not answer")));
+    const answer = await response.json();
+    if (!response.ok) throw new Error(answer.error);
+    return answer;
+  }
+
+  /** @param {Device} device @param {URLSearchParams} query @param {Response} stream */
+  function connect(device, query, stream) {
+    positions.set(device.user, { latitude: Number(query.get("latitude")), longitude: Number(query.get("longitude")) });
+    streams.set(stream.writeHead(200, { "content-type": "text/event-stream", "cache-control": "no-store" }), device);
+    tell(device, stream);
+    stream.on("close", () => {
+      streams.delete(stream);
+      const isBack = () => [...streams.values()].some(({ id }) => id === device.id);
+      const { call = "" } = board.view(device);
+      setTimeout(() => isBack() || board.hangUp(device, call), AWAY_MS).unref();
+    });
+  }
+
+  /** Returns false if it is too late for that. @param {string} path @param {Device} device @param {URLSearchParams} query */
+  async function act(path, device, query) {
+    const [to, call] = [tidy(query.get("to")), query.get("call") ?? ""];
+    if (path === "/api/ring") return board.ring(device, to, await mint(device.user, to));
+    if (path === "/api/answer") return board.answer(device, call);
+    if (path === "/api/decline") return board.decline(device, call);
+    if (path === "/api/hang-up") return board.hangUp(device, call);
+    throw new Error("there is no such action");
+  }
+
+  /** @param {Request} request @param {Response} response */
+  async function handle(request, response) {
+    if (!isFromOwnPage(request)) throw new Error("open this app as localhost");
+    const { pathname, searchParams: query } = new URL(request.url ?? "", "http://localhost");
+    if (!pathname.startsWith("/api/")) return serveFile(pathname, response);
+    const device = identify(query);
+    if (pathname === "/api/views") return connect(device, query, response);
+    if (request.method !== "POST") throw new Error("use POST");
+    response.writeHead((await act(pathname, device, query)) ? 204 : 409).end();
+  }
+
+  return createServer((request, response) =>
+    handle(request, response).catch((error) => response.writeHead(400, { "content-type": "text/plain; charset=utf-8" }).end(error.message)),
+  );
+}
+
+/** This believes any name. A real app takes the user from its own login. @param {URLSearchParams} query @returns {Device} */
+function identify(query) {
+  const [user, device] = [tidy(query.get("user")), query.get("device")];
+  if (!user || !device) throw new Error("name a user and a device");
+  return { user, id: JSON.stringify([user, device]) };
+}
+
+/** Meshline compares names byte for byte. @param {string | null} name */
+function tidy(name) {
+  return (name ?? "").trim().normalize();
+}
+
+/** Any web site can make a browser send requests to loopback. @param {Request} request */
+function isFromOwnPage({ headers, url }) {
+  const isForeign = url?.includes("/api/") && (headers["sec-fetch-site"] ?? "same-origin") !== "same-origin";
+  return /^(localhost|127\.0\.0\.1)(:\d+)?$/.test(headers.host ?? "") && !isForeign;
+}
+
+/** Serves the page, and the package that it imports. @param {string} path @param {Response} response */
+async function serveFile(path, response) {
+  const file = path.startsWith("/clients/js/src/") ? `../..${path}` : `page${path === "/" ? "/index.html" : path}`;
+  const type = TYPES[file.match(/\.(html|css|js)$/)?.[1] ?? ""];
+  const body = type && (await readFile(new URL(file, import.meta.url)).catch(() => undefined));
+  if (body) response.writeHead(200, { "content-type": type }).end(body);
+  else response.writeHead(404).end();
+}
