@@ -1,5 +1,8 @@
-//! One party's session at one candidate: its checks, its media, and the dropping of late packets. `election` has the
-//! rest.
+//! One party's session at one candidate: its state, its checks and its timers. Its media is in `from_party` and
+//! `to_party`, and `election` has the rest.
+
+mod from_party;
+mod to_party;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -7,28 +10,28 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
-use rtp::age::{NOTABLE, Stalls, Uplink};
-use rtp::{Classifier, Protocol, RecentPackets, is_handshake};
+use rtp::age::{Stalls, Uplink};
+use rtp::{Classifier, Protocol, RecentPackets};
 use stun_types::message::TransactionId;
 use wire::access::Reason;
 use wire::prefetch::Pass;
 use wire::{
-    Address, Directory, IceClaims, Instant, Kind, Leg, Outbox, PublicKey, RelayId, SiteId, Span, Timestamp,
-    Trouble, VideoRate,
+    Address, Directory, IceClaims, Instant, Kind, Leg, Outbox, PublicKey, RelayId, SiteId, Span, Trouble,
+    VideoRate,
 };
 
-use crate::custody::{Custody, Floor, Right, sent_by};
+use crate::custody::{Custody, Floor};
 use crate::denials::Shown;
 use crate::downlink::Downlink;
 use crate::election::Election;
 use crate::liveness::Liveness;
 use crate::newcomer::Newcomer;
 use crate::path::{CHECK_INTERVAL, Path, Paths};
-use crate::rate::{self, Follower};
-use crate::rebinding::{Held, Rebinding};
-use crate::shaper::{Shaper, Verdict};
+use crate::rate::Follower;
+use crate::rebinding::Rebinding;
+use crate::shaper::Shaper;
 use crate::stun::{self, Check};
-use crate::{Action, Counters, Delivery, Lead, Media, Message, Title, Watched};
+use crate::{Action, Counters, Lead, Message};
 
 /// A party that has not been heard for this long has gone. By then it has forgotten this candidate too.
 pub const FORGOTTEN: Span = Span::from_secs(20);
@@ -39,18 +42,11 @@ const STALE_CHECK: Span = Span::from_secs(1);
 /// DTLS is repeated if it is lost. A packet that is older may belong to an earlier handshake, and would end a new one.
 const DTLS_LIFETIME: Span = Span::from_secs(1);
 
-/// A party that is away gets no video while its link has this much queue, as with the library. Video can fill a queue
-/// faster than challenges can follow it, and nothing else limits it if the relays at the party's home are down.
-const VIDEO_QUEUE: Span = Span::from_millis(70);
-
 /// A stream that has been silent for this long has stopped. A muted Opus sender sends a packet every 400 ms.
 pub const STOPPED: Span = Span::from_millis(500);
 
 /// Consent is renewed 5 s before a silent party is forgotten, so this leaves time for several tries.
 const CONSENT_REVIEW: Span = Span::from_secs(1);
-
-/// The operator is told once all packets for a party have been late for this long.
-const LATE_FOR: Span = Span::from_secs(1);
 
 /// What all sessions share.
 pub struct Shared {
@@ -374,228 +370,6 @@ impl Session {
         }
         self.on_party_answers(now, shared);
         true
-    }
-
-    /// Takes a packet that is not STUN, and that `arrived` then at the earliest.
-    pub fn on_media(
-        &mut self,
-        (now, arrived): (Instant, Instant),
-        shared: &mut Shared,
-        from: SocketAddr,
-        packet: &[u8],
-    ) -> Option<Media> {
-        let (leg, link) = (self.leg(), self.is_away(shared).then_some(self.link));
-        self.challenge_originals(now, shared, Some(from));
-        // The address's next owner must not be heard, nor make its own stream known and so pass for the party.
-        let is_known = self.classifier.knows(packet);
-        if !is_known && self.paths.is_unproved(arrived, from) {
-            shared.report(leg, Trouble::WithoutConsent);
-            return None;
-        }
-        let path = self.paths.on_media(arrived, from, self.follows_media);
-        let Some(delay) = path.map(|path| path.uplink_delay(now, link)) else {
-            shared.report(leg, Trouble::WithoutConsent);
-            return None;
-        };
-        self.recognise(arrived, from, packet, is_known);
-        let stall = self.stalls.on_packet(arrived);
-        let Some(kind) = classify(&mut self.classifier, arrived, packet) else {
-            shared.counters.malformed += 1;
-            return None;
-        };
-        let video_bytes = rate::bytes_to_reserve(kind, packet, self.ssrc());
-        if let Some(position @ (ssrc, _)) = rtp::position(packet)
-            && (kind == Kind::Audio || self.ssrc() == Some(ssrc) || arrived >= self.positioned + STOPPED)
-        {
-            (self.position, self.positioned) = (Some(position), arrived);
-        }
-        let lag = self.uplink.lag(arrived, packet);
-        let path = self.paths.source(from)?;
-        let wait = match Protocol::of(packet) == Protocol::Rtcp {
-            true => self.uplink.beside_audio(arrived, path.queue(now)),
-            false => self.uplink.wait(arrived, packet, kind == Kind::Video, path.longest_wait(arrived)),
-        };
-        let sent = arrived - lag - (delay + stall).max(path.uplink_delay_after(wait, link));
-        if (wait >= NOTABLE && path.is_challenge_due(now)) || path.needs_consent(now) {
-            shared.challenge(now, self.slot, path);
-        }
-        // A packet that was queued here during a pause does not show where the party sends now.
-        if now - arrived <= wire::STALL {
-            self.on_party_sends(now, shared, from);
-        }
-        if is_handshake(packet) {
-            if self.holds_handshake(now, from, packet) {
-                return None;
-            }
-            self.expect_media(now);
-        }
-        self.election.ticket()?;
-        if self.may_be_repeat(shared, arrived, lag, packet)
-            || self.classifier.is_surplus_resend(arrived, packet)
-        {
-            shared.counters.repeats += 1;
-            return None;
-        }
-        if self.follower.on_packet(now, video_bytes, self.shaper.is_outgrown(now), self.video_limit()) {
-            self.attach(now, shared);
-        }
-        let is_unreserved = !self.election.is_reserved();
-        let media = Media { leg: self.leg(), flow: self.flow, kind, sent, is_excess: false, is_unreserved };
-        // Without video there is nothing to shape, and the packets of a high-rate audio codec may look like video.
-        let (is_shaped, is_behind) = (self.claims.video_limit != VideoRate::NONE, shared.backlog.is_some());
-        let verdict =
-            if is_shaped { self.shaper.offer(now, media, packet, is_behind) } else { Verdict::Pass };
-        if !matches!(verdict, Verdict::Dropped) && !is_handshake(packet) {
-            self.passed_on.insert(now, packet);
-        }
-        match verdict {
-            Verdict::Pass => return Some(media),
-            Verdict::Excess => return Some(Media { is_excess: true, ..media }),
-            Verdict::Held => shared.counters.shaped += 1,
-            Verdict::Dropped => shared.counters.over_rate += 1,
-        }
-        None
-    }
-
-    /// Notes that a packet of the party's handshake goes on, so that its media is about to begin.
-    pub fn expect_media(&mut self, now: Instant) {
-        self.shaper.expect_probes(now);
-        self.expects_media_until = now + DTLS_LIFETIME + self.claims.deadline.extra();
-    }
-
-    /// Takes a `packet` for proof of the party, if its stream `is_known`. A listener that sends no checks has only its
-    /// reports to be known by.
-    fn recognise(&mut self, arrived: Instant, from: SocketAddr, packet: &[u8], is_known: bool) {
-        if is_known {
-            self.paths.note_proof(arrived, from);
-        } else if !self.follows_media && self.position.is_none() && Protocol::of(packet) == Protocol::Rtcp {
-            self.classifier.learn(rtp::sender(packet).as_slice());
-        }
-    }
-
-    /// Whether this relay has passed on a `packet` before, or the party's former edge may have. The other party's edge
-    /// can't be left to tell, since it may have changed at the same moment.
-    ///
-    /// Its first copy was sent a `lag` ago, if a newer packet shows that. Otherwise it was as long ago as the party's habit allows.
-    fn may_be_repeat(&mut self, shared: &mut Shared, arrived: Instant, lag: Span, packet: &[u8]) -> bool {
-        let since = *self.heard_since.get_or_insert(arrived);
-        if self.passed_on.contains(packet) {
-            self.note_repeat(shared, lag);
-            return true;
-        }
-        let habit = self.election.lead().map_or(Span::ZERO, |lead| lead.repeats_within);
-        !is_handshake(packet) && arrived - since < lag.max(habit)
-    }
-
-    /// Where a packet for the party must go. Of all its copies, one goes on.
-    pub fn route(
-        &mut self,
-        now: Instant,
-        shared: &mut Shared,
-        (title, sent): (Title, Timestamp),
-        packet: &[u8],
-    ) -> Delivery {
-        let elsewhere = self.redirect(now, shared);
-        if elsewhere.is_none() {
-            self.note_delivery(now, shared);
-            self.challenge_originals(now, shared, None);
-        }
-        self.downlink.iter_mut().filter(|_| title == Title::Handed).for_each(|it| it.lent.remove(packet));
-        let is_repeat = |it: &Downlink| it.recent.contains(packet) || it.lent.contains(packet);
-        if self.downlink.as_deref().is_some_and(is_repeat) {
-            shared.counters.repeats += 1;
-            return Delivery::Repeat;
-        }
-        if let Title::Named(Some(standby)) = title {
-            match self.right(now, shared, standby, sent) {
-                Right::Send => {}
-                Right::Wait => return Delivery::Later,
-                Right::Lend => {
-                    downlink_in(&mut self.downlink, &self.claims).lent.insert(now, packet);
-                    return Delivery::Through(standby);
-                }
-            }
-        }
-        if let Some(Delivery::Through(_)) = elsewhere {
-            downlink_in(&mut self.downlink, &self.claims).recent.insert(now, packet);
-        }
-        elsewhere.unwrap_or(Delivery::Here { home: self.claims.homes[0] })
-    }
-
-    /// What it may do with a packet that was `sent` then, and that the `standby` may take or have taken.
-    fn right(&mut self, now: Instant, shared: &mut Shared, standby: RelayId, sent: Timestamp) -> Right {
-        if standby.site != shared.me.site {
-            return Right::Send;
-        }
-        for sibling in shared.custody.keep(now, &shared.directory, shared.me, standby).into_iter().flatten() {
-            shared.liveness.watch(now, Watched::Sibling(sibling));
-        }
-        if !shared.custody.needs_lease(standby) || shared.custody.is_waived(now, standby, sent) {
-            return Right::Send;
-        }
-        // The extra time is in the error, so the packet would wait for a send time that is still to come.
-        let sent = if self.claims.deadline.is_usual() { sent } else { sent_by(now, sent) };
-        let (in_force, floor) = self.floor.on_packet(now, standby, sent);
-        floor.into_iter().for_each(|floor| {
-            shared.tell(standby, Message::Floor { leg: self.leg(), floor, is_confirmed: false })
-        });
-        let reading = Some(shared.custody.readings);
-        if self.floor.waited_at == reading {
-            return Right::Wait;
-        }
-        let has_failed = |it| shared.liveness.has_failed(Watched::Sibling(it));
-        let (right, renewer) = shared.custody.right(now, (standby, in_force), sent, has_failed);
-        shared.actions.extend(renewer.map(|sibling| Action::Probe { sibling, unless_since: now }));
-        self.floor.waited_at = reading.filter(|_| right == Right::Wait);
-        right
-    }
-
-    /// Sends the party a packet that the other party `sent` then, unless it would be late. Says whether it is in time.
-    pub fn send(&mut self, now: Instant, shared: &mut Shared, sent: Instant, packet: &[u8]) -> bool {
-        if let Some(rebinding) = &mut self.rebinding {
-            return rebinding.hold(Held::ForParty { sent }, packet);
-        }
-        if !rtp::pieces::is_piece(packet) {
-            return self.send_whole(now, shared, sent, packet);
-        }
-        let downlink = downlink_in(&mut self.downlink, &self.claims);
-        let whole = downlink.is_new(now, packet).then(|| downlink.joiner.join(now, packet)).flatten();
-        whole.is_none_or(|whole| self.send_whole(now, shared, sent, &whole))
-    }
-
-    fn send_whole(&mut self, now: Instant, shared: &mut Shared, sent: Instant, packet: &[u8]) -> bool {
-        let is_away = self.is_away(shared);
-        let Some(path) = self.paths.best(now) else { return false };
-        // What the party has sent since then has yet to be read.
-        if path.watch_silence(now - shared.backlog.unwrap_or_default()) {
-            shared.challenge(now, self.slot, path);
-        }
-        if path.may_be_anothers(now) {
-            return false;
-        }
-        let downlink = downlink_in(&mut self.downlink, &self.claims);
-        let is_video = classify(&mut downlink.classifier, now, packet) == Some(Kind::Video);
-        let sent = if is_video { sent } else { downlink.overtaking.date(now, sent, packet) };
-        // A failover replays to all parties at once. No challenge has met the queue that this makes on a full link.
-        let took_over = if self.election.is_edge() { self.took_over } else { now };
-        let replay_queue = if is_away { took_over - sent } else { Span::ZERO };
-        let last_mile =
-            path.downlink_delay(now, is_away.then_some(self.link)) + replay_queue + self.stalls.margin();
-        let expires = match Protocol::of(packet) {
-            Protocol::Dtls => sent + DTLS_LIFETIME + self.claims.deadline.extra(),
-            _ => sent + (self.claims.deadline.span() - last_mile),
-        };
-        if self.late.is_some_and(|(first, last)| (last..now).contains(&(first + LATE_FOR))) && now >= expires
-        {
-            shared.report(self.claims.leg, Trouble::Late);
-        }
-        self.late = (now >= expires).then(|| (self.late.map_or(now, |(first, _)| first), now));
-        let is_sent = now < expires && !(is_video && is_away && path.downlink_queue(now) >= VIDEO_QUEUE);
-        if is_sent {
-            downlink.push(now, packet, is_video, expires, shared.sender(now, path.address));
-            self.reordered_until = downlink.resequencer.deadline();
-        }
-        is_sent
     }
 
     /// Whether the party is there, as far as its slow checks can tell.

@@ -1,0 +1,124 @@
+//! A packet from the party: whether it is the party's own, its age, and whether it goes on.
+
+use std::net::SocketAddr;
+
+use rtp::age::NOTABLE;
+use rtp::{Protocol, is_handshake};
+use wire::{Instant, Kind, Span, Trouble, VideoRate};
+
+use super::{DTLS_LIFETIME, STOPPED, Session, Shared, classify};
+use crate::shaper::Verdict;
+use crate::{Media, rate};
+
+impl Session {
+    /// Takes a packet that is not STUN, and that `arrived` then at the earliest.
+    pub fn on_media(
+        &mut self,
+        (now, arrived): (Instant, Instant),
+        shared: &mut Shared,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> Option<Media> {
+        let (leg, link) = (self.leg(), self.is_away(shared).then_some(self.link));
+        self.challenge_originals(now, shared, Some(from));
+        // The address's next owner must not be heard, nor make its own stream known and so pass for the party.
+        let is_known = self.classifier.knows(packet);
+        if !is_known && self.paths.is_unproved(arrived, from) {
+            shared.report(leg, Trouble::WithoutConsent);
+            return None;
+        }
+        let path = self.paths.on_media(arrived, from, self.follows_media);
+        let Some(delay) = path.map(|path| path.uplink_delay(now, link)) else {
+            shared.report(leg, Trouble::WithoutConsent);
+            return None;
+        };
+        self.recognise(arrived, from, packet, is_known);
+        let stall = self.stalls.on_packet(arrived);
+        let Some(kind) = classify(&mut self.classifier, arrived, packet) else {
+            shared.counters.malformed += 1;
+            return None;
+        };
+        let video_bytes = rate::bytes_to_reserve(kind, packet, self.ssrc());
+        if let Some(position @ (ssrc, _)) = rtp::position(packet)
+            && (kind == Kind::Audio || self.ssrc() == Some(ssrc) || arrived >= self.positioned + STOPPED)
+        {
+            (self.position, self.positioned) = (Some(position), arrived);
+        }
+        let lag = self.uplink.lag(arrived, packet);
+        let path = self.paths.source(from)?;
+        let wait = match Protocol::of(packet) == Protocol::Rtcp {
+            true => self.uplink.beside_audio(arrived, path.queue(now)),
+            false => self.uplink.wait(arrived, packet, kind == Kind::Video, path.longest_wait(arrived)),
+        };
+        let sent = arrived - lag - (delay + stall).max(path.uplink_delay_after(wait, link));
+        if (wait >= NOTABLE && path.is_challenge_due(now)) || path.needs_consent(now) {
+            shared.challenge(now, self.slot, path);
+        }
+        // A packet that was queued here during a pause does not show where the party sends now.
+        if now - arrived <= wire::STALL {
+            self.on_party_sends(now, shared, from);
+        }
+        if is_handshake(packet) {
+            if self.holds_handshake(now, from, packet) {
+                return None;
+            }
+            self.expect_media(now);
+        }
+        self.election.ticket()?;
+        if self.may_be_repeat(shared, arrived, lag, packet)
+            || self.classifier.is_surplus_resend(arrived, packet)
+        {
+            shared.counters.repeats += 1;
+            return None;
+        }
+        if self.follower.on_packet(now, video_bytes, self.shaper.is_outgrown(now), self.video_limit()) {
+            self.attach(now, shared);
+        }
+        let is_unreserved = !self.election.is_reserved();
+        let media = Media { leg: self.leg(), flow: self.flow, kind, sent, is_excess: false, is_unreserved };
+        // Without video there is nothing to shape, and the packets of a high-rate audio codec may look like video.
+        let (is_shaped, is_behind) = (self.claims.video_limit != VideoRate::NONE, shared.backlog.is_some());
+        let verdict =
+            if is_shaped { self.shaper.offer(now, media, packet, is_behind) } else { Verdict::Pass };
+        if !matches!(verdict, Verdict::Dropped) && !is_handshake(packet) {
+            self.passed_on.insert(now, packet);
+        }
+        match verdict {
+            Verdict::Pass => return Some(media),
+            Verdict::Excess => return Some(Media { is_excess: true, ..media }),
+            Verdict::Held => shared.counters.shaped += 1,
+            Verdict::Dropped => shared.counters.over_rate += 1,
+        }
+        None
+    }
+
+    /// Notes that a packet of the party's handshake goes on, so that its media is about to begin.
+    pub fn expect_media(&mut self, now: Instant) {
+        self.shaper.expect_probes(now);
+        self.expects_media_until = now + DTLS_LIFETIME + self.claims.deadline.extra();
+    }
+
+    /// Takes a `packet` for proof of the party, if its stream `is_known`. A listener that sends no checks has only its
+    /// reports to be known by.
+    fn recognise(&mut self, arrived: Instant, from: SocketAddr, packet: &[u8], is_known: bool) {
+        if is_known {
+            self.paths.note_proof(arrived, from);
+        } else if !self.follows_media && self.position.is_none() && Protocol::of(packet) == Protocol::Rtcp {
+            self.classifier.learn(rtp::sender(packet).as_slice());
+        }
+    }
+
+    /// Whether this relay has passed on a `packet` before, or the party's former edge may have. The other party's edge
+    /// can't be left to tell, since it may have changed at the same moment.
+    ///
+    /// Its first copy was sent a `lag` ago, if a newer packet shows that. Otherwise it was as long ago as the party's habit allows.
+    fn may_be_repeat(&mut self, shared: &mut Shared, arrived: Instant, lag: Span, packet: &[u8]) -> bool {
+        let since = *self.heard_since.get_or_insert(arrived);
+        if self.passed_on.contains(packet) {
+            self.note_repeat(shared, lag);
+            return true;
+        }
+        let habit = self.election.lead().map_or(Span::ZERO, |lead| lead.repeats_within);
+        !is_handshake(packet) && arrived - since < lag.max(habit)
+    }
+}
