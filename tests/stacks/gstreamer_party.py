@@ -4,6 +4,7 @@ import ctypes
 import importlib
 import json
 import os
+import re
 import sys
 import threading
 import time
@@ -24,6 +25,9 @@ SOURCES = {
 }
 DECODERS = {"audio": "rtpopusdepay ! opusdec", "video": "rtpvp8depay ! vp8dec"}
 
+# The bindings make a type at its first use, which fails if two threads do that at once.
+SOURCE = Gst.PadDirection.SRC
+
 options = json.loads(sys.argv[1])
 
 
@@ -43,7 +47,7 @@ def wait_until(is_done):
 
 
 def play(_, pad):
-    if pad.direction == Gst.PadDirection.SRC:
+    if pad.direction == SOURCE:
         kind = "audio" if "OPUS" in (pad.get_current_caps() or pad.query_caps()).to_string() else "video"
         sink = Gst.parse_bin_from_description(f"{DECODERS[kind]} ! fakesink name=end signal-handoffs=true async=false", True)
         sink.get_by_name("end").connect("handoff", lambda *_: say(got=kind))
@@ -79,10 +83,19 @@ def local_sdp():
     return description.sdp.as_text()
 
 
+def parse(kind, sdp):
+    message = GstSdp.SDPMessage.new_from_text(sdp)[1]
+    return GstWebRTC.WebRTCSessionDescription.new(getattr(GstWebRTC.WebRTCSDPType, kind.upper()), message)
+
+
 def describe(kind):
     promise = ask(f"create-{kind}", None)
     reply = promise.get_reply()
-    ask("set-local-description", reply.get_value(kind))
+    description = reply.get_value(kind)
+    if local := options["local"]:
+        sdp = re.sub(r"a=ice-(ufrag|pwd):\S+", lambda it: f"a=ice-{it[1]}:{local[it[1]]}", description.sdp.as_text())
+        description = parse(kind, sdp)
+    ask("set-local-description", description)
     wait_until(lambda: "a=candidate" in local_sdp())
     say(type=kind, sdp=local_sdp())
 
@@ -109,8 +122,7 @@ if options["offers"]:
     describe("offer")
 for line in sys.stdin:
     theirs = json.loads(line)
-    kind, sdp = getattr(GstWebRTC.WebRTCSDPType, theirs["type"].upper()), GstSdp.SDPMessage.new_from_text(theirs["sdp"])[1]
-    ask("set-remote-description", GstWebRTC.WebRTCSessionDescription.new(kind, sdp))
+    ask("set-remote-description", parse(theirs["type"], theirs["sdp"]))
     if theirs["type"] == "offer":
         describe("answer")
 os._exit(0)

@@ -96,7 +96,7 @@ class Call:
         self.fleet, self.way, self.parties = fleet, way, []
         self.name, credentials = fleet.mint()
         for site, credential, own in zip(SITES, credentials, ({}, its_own or {}), strict=True):
-            is_signed = way == "ice" and stack in NEED_SIGNED_CHALLENGES
+            is_signed = way == "ice" and (stack in NEED_SIGNED_CHALLENGES or "signed" in options)
             settings = {
                 "offers": site == SITES[0],
                 "kinds": kinds,

@@ -8,20 +8,26 @@ Status: partly mended
 
 **Fix.** The edge renews consent by its own timer, as RFC 7675 has the sender do. So does any candidate that the party has sent to. The first version lacked that: a stall moved an idle party's call to its standby, and the relay that it kept to forgot it.
 
-A signed echo is always proof. An unsigned one is proof only if all of this holds:
+Keeping a party and proving it are two things.
 
-- The party is not libwebrtc, and its address is not in doubt.
-- It has sent a keepalive within 55 s. Before its first, its checks must all have come in its first 4 s, and within 55 s.
+- **Kept.** Echoes keep the session of a party that is not libwebrtc for 55 s after its last keepalive, or after its last check if all of those came in its first 4 s.
+- **Proved.** It is sent packets for only 20 s after its last proof, as every party is. Proof is a check, a signed echo, RTP or RTCP of a known stream, or a DTLS record whose number is at most 100 after its last (`ice/src/dtls.rs`).
+  That last counts only for a party that is kept as above. A record from far behind voids it, since a newcomer's numbers would in time reach the party's.
 
-A listener's RTCP counts as its stream, so it lifts a doubt after an outage.
+**The first fix was wrong.** It took an unsigned echo for proof while the party was kept. An address's next owner could then be sent encrypted packets for 75 s, and for good if it sent keepalives too.
+A party with only a data channel also stayed silent after an outage, since nothing lifted the doubt.
 
 | other option | why not |
 |---|---|
 | Any echo is proof | a browser's address would be sent its call for as long as the next owner answers |
-| A keepalive is proof | the first comes after the 20 s, and anyone can forge one |
+| A keepalive is proof | the first comes after the 20 s, and a next owner of the same stack sends them too |
+| Count the 20 s from the first packet that is sent | an idle call's packets could reach the next owner at any later time |
+| Only signed echoes | GStreamer can give them, by an edit of its own description. But a data channel would end after 20 s in each app that lacks the step |
 
-**Cost.** If such a party's address changes hands with no silence that the edge sees, its next owner can be sent encrypted packets for 75 s, and not 20.
+**What is left,** for GStreamer with only a data channel, and without [that step](../../decisions/clients/signed-challenges.md):
 
-**What is left.** A party with only a data channel has no stream. If it is cut off for 0.7 s while it is sent data, nothing lifts the doubt, and its call stays silent. `meshline trace` says so. The sidecar avoids it.
+- After 20 s in which it has sent nothing, a message for it waits until it next sends, and SCTP then repeats it. SCTP's heartbeats come about every 30 s. `meshline trace` says that packets are dropped.
+- If over 100 of its records in a row are lost, it is not known again.
+- A next owner whose record numbers are within 100 of the party's passes for it, as does [one with the same SSRC](bug-a-newcomer-followed-another-calls-media.md).
 
-**Tests.** In `relay/tests/stories/other_stacks.rs`, `a_party_that_sends_only_keepalives_is_still_served` and those beside it. `known_issue_a_party_with_only_keepalives_is_served_after_an_outage` is expected to fail.
+**Tests.** In `relay/tests/stories/other_stacks.rs`, `the_next_owner_of_such_a_partys_address_is_sent_nothing_after_20_s` and those beside it. `tests/stacks/run --long` has such calls of real GStreamer, with the step and without.

@@ -17,7 +17,7 @@ Once a relay served the newcomer, the old party's session there could still bid,
 Whoever can forge a party's source address can interrupt its media, if that party sends nothing for 500 ms.
 
 **What is left.** An edge can't tell a party that has left from one whose packets are delayed. So media goes on for up to 0.7 s and a round trip, and an address
-that is reused sooner gets it. That lasts until the newcomer checks that relay, or for 20 s if it never does. The newcomer answers challenges, so until then the edge sees just what it would of a muted party, whose checks can be 12 s apart. If it stopped at once, every hiccup of a last mile would be a gap.
+that is reused sooner gets it. That lasts until the newcomer checks that relay, or for 20 s if it never does. The same holds for [a party that sends no checks](bug-a-party-without-checks-was-dropped.md). The newcomer answers challenges, so until then the edge sees just what it would of a muted party, whose checks can be 12 s apart. If it stopped at once, every hiccup of a last mile would be a gap.
 
 No shorter time would keep the promise either. A packet that has left the edge can't be called back, and the address may change hands while it is on its way. Only the NAT can prevent that, by resting a port, as RFC 4787 (REQ-5) has it do for two minutes.
 

@@ -108,7 +108,8 @@ impl Agent {
 
     /// Handles a Binding indication, by which a party that sends no checks keeps its NAT open (RFC 8445, section 11).
     pub(crate) fn handle_keepalive(&mut self, now: Instant, from: SocketAddr) {
-        self.with(self.sessions.at(from), |session, _| session.paths.note_keepalive(now, from));
+        let slot = self.sessions.at(from).filter(|&slot| !self.sessions[slot].follows_media);
+        self.with(slot, |session, _| session.paths.note_keepalive(now, from));
     }
 
     /// The key with which `check` is signed, if that is the password for its claims.

@@ -22,5 +22,7 @@ mod reservation;
 pub use self::challenge::{CHALLENGE_BYTES, Challenge, challenge};
 pub use self::classifier::{Classifier, VIDEO_MEMORY, is_surely_video};
 pub use self::duplicates::RecentPackets;
-pub use self::packet::{Header, Protocol, is_dtls_data, is_handshake, is_stun, position, sample, sender};
+pub use self::packet::{
+    Header, Protocol, is_dtls_data, is_handshake, is_stun, position, record_number, sample, sender,
+};
 pub use self::reservation::Reservation;

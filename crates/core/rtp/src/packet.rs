@@ -116,6 +116,12 @@ pub fn is_dtls_data(packet: &[u8]) -> bool {
     body.len() == usize::from(u16::from_be_bytes([high, low]))
 }
 
+/// The epoch and the sequence number of the first record in `packet`, in DTLS 1.0 or 1.2. Those of 1.3 are encrypted.
+pub fn record_number(packet: &[u8]) -> Option<(u16, u64)> {
+    let [20..=23, 0xfe, 0xfd | 0xff, high, low, a, b, c, d, e, f, ..] = *packet else { return None };
+    Some((u16::from_be_bytes([high, low]), u64::from_be_bytes([0, 0, a, b, c, d, e, f])))
+}
+
 /// The SSRC and the sequence number of a packet of RTP.
 #[inline]
 pub fn position(packet: &[u8]) -> Option<(u32, u16)> {

@@ -103,8 +103,8 @@ pub struct Path {
     unanswered: (u64, Instant),
     /// When the first check came, when the last did, and the longest time between two.
     checks: (Instant, Instant, Span),
-    /// When a keepalive last came.
-    kept_alive: Option<Instant>,
+    /// Until when echoes keep it for a party that sends keepalives, and no checks. Neither is proof, so they bring no media.
+    kept_until: Instant,
     /// When media last came.
     sent: Instant,
     /// When it may next be challenged because a copy of it has been heard.
@@ -146,13 +146,14 @@ impl Path {
         self.echoed.is_none() && !self.challenges.is_empty() && now >= self.checks.0 + FIRST_ECHO
     }
 
-    /// Whether an echo shows that the party, and no other, is still here. A signed one does. Any ICE agent sends the
-    /// other kind, so that counts only for a party that has no checks to show, while nothing has put its address in doubt.
-    pub fn is_proved_by_echo(&self, now: Instant, follows_media: bool) -> bool {
+    /// Takes a check for what may be the party's last, unless its checks have gone on beyond connecting.
+    pub fn expect_keepalives(&mut self) {
         let (first, last, _) = self.checks;
-        let last_sign = self.kept_alive.or((last < first + CONNECTING).then_some(last));
-        let keeps_alive = !follows_media && last_sign.is_some_and(|at| now < at + KEPT_ALIVE);
-        self.signer.is_some() || keeps_alive && !self.is_in_doubt && self.lapses.is_none()
+        self.kept_until = if last < first + CONNECTING { last + KEPT_ALIVE } else { Instant(0) };
+    }
+
+    pub fn is_kept_alive(&self, now: Instant) -> bool {
+        now < self.kept_until && self.lapses.is_none()
     }
 
     /// Has its challenges nominate it, if the party waits for that. Says whether it still may.

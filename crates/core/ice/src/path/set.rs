@@ -8,7 +8,7 @@ use stun_types::message::TransactionId;
 use wire::prefetch::Pass;
 use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
 
-use super::{CHECK_INTERVAL, OWNED_AT_FIRST, Origin, PROOF, Path, SAMPLES};
+use super::{CHECK_INTERVAL, KEPT_ALIVE, OWNED_AT_FIRST, Origin, PROOF, Path, SAMPLES};
 
 /// Two interfaces with two address families, and as many again during an ICE restart.
 const MOST_PATHS: usize = 8;
@@ -80,7 +80,7 @@ impl Paths {
                 is_in_doubt: false,
                 unanswered: (0, Instant(0)),
                 checks: (now, now, Span::ZERO),
-                kept_alive: None,
+                kept_until: Instant(0),
                 sent: Instant(0),
                 next_challenge: Instant(0),
                 round_trips: [None; SAMPLES],
@@ -137,7 +137,7 @@ impl Paths {
         let Some(place) = self.all.iter().position(|path| path.address == address) else { return false };
         let path = &mut self.all[place];
         // The address's next owner would otherwise keep this session alive, and bind the address to it again.
-        if path.is_given_up(now) || path.has_lapsed(now) {
+        if (path.is_given_up(now) && !path.is_kept_alive(now)) || path.has_lapsed(now) {
             return false;
         }
         let Some(index) = path.challenges.iter().position(|&(open, _)| open == id) else { return false };
@@ -162,7 +162,7 @@ impl Paths {
         true
     }
 
-    /// Notes that the party itself was at `address` at this `time`. An echo seldom shows that: any party answers.
+    /// Notes that the party itself was at `address` at this `time`. Only a signed echo shows that: any party answers.
     pub fn note_proof(&mut self, time: Instant, address: SocketAddr) {
         if let Some(path) = self.all.iter_mut().find(|path| path.address == address) {
             (path.proved, path.is_in_doubt) = (time.max(path.proved), false);
@@ -170,7 +170,9 @@ impl Paths {
     }
 
     pub fn note_keepalive(&mut self, now: Instant, address: SocketAddr) {
-        self.all.iter_mut().filter(|path| path.address == address).for_each(|it| it.kept_alive = Some(now));
+        if let Some(path) = self.all.iter_mut().find(|path| path.address == address) {
+            path.kept_until = now + KEPT_ALIVE;
+        }
     }
 
     /// Notes a check of another call from `address`. Its source may be forged, so the party can lift the doubt.

@@ -22,7 +22,7 @@ impl Session {
         let (leg, link) = (self.leg(), self.is_away(shared).then_some(self.link));
         self.challenge_originals(now, shared, Some(from));
         // The address's next owner must not be heard, nor make its own stream known and so pass for the party.
-        let is_known = self.classifier.knows(packet);
+        let is_known = self.classifier.knows(packet) || self.is_known_by_dtls(arrived, from, packet);
         if !is_known && self.paths.is_unproved(arrived, from) {
             shared.report(leg, Trouble::WithoutConsent);
             return None;
@@ -96,6 +96,11 @@ impl Session {
     pub fn expect_media(&mut self, now: Instant) {
         self.shaper.expect_probes(now);
         self.expects_media_until = now + DTLS_LIFETIME + self.claims.deadline.extra();
+    }
+
+    /// Whether a `packet` goes on with the DTLS of a party that sends no checks. Others have those as better proof.
+    fn is_known_by_dtls(&mut self, arrived: Instant, from: SocketAddr, packet: &[u8]) -> bool {
+        self.records.go_on_with(packet) && self.paths.at(from).is_some_and(|it| it.is_kept_alive(arrived))
     }
 
     /// Takes a `packet` for proof of the party, if its stream `is_known`. A listener that sends no checks has only its

@@ -23,6 +23,7 @@ use wire::{
 use crate::custody::{Custody, Floor};
 use crate::denials::Shown;
 use crate::downlink::Downlink;
+use crate::dtls::RecordNumbers;
 use crate::election::Election;
 use crate::liveness::Liveness;
 use crate::newcomer::Newcomer;
@@ -176,6 +177,7 @@ pub struct Session {
     /// The RTT of the link to its home site, if it is away. Until that is known, all of its path is taken to be the link.
     pub link: Span,
     pub classifier: Classifier,
+    records: RecordNumbers,
     stalls: Stalls,
     uplink: Uplink,
     /// The party's own latest packets. The other party's edge drops copies too, but it may change between the two.
@@ -227,6 +229,7 @@ impl Session {
             is_standing_by: false,
             link: Span(u64::MAX),
             classifier: Classifier::of_webrtc(),
+            records: RecordNumbers::default(),
             stalls: Stalls::default(),
             uplink: Uplink::default(),
             passed_on: RecentPackets::new(claims.deadline.span()),
@@ -301,6 +304,9 @@ impl Session {
         let is_stale = now - arrived > STALE_CHECK;
         let heard = if is_stale { self.paths.heard_at(from) } else { arrived };
         let (path, evicted) = self.paths.note_check(heard, from, check.origin, bytes, check.claims.user);
+        if !self.follows_media {
+            path.expect_keepalives();
+        }
         if self.is_expired && self.election.ticket().is_none() {
             shared.report(self.claims.leg, Trouble::Refused(Reason::Expired));
         } else {
@@ -357,7 +363,7 @@ impl Session {
         if self.election.is_refused() || !self.paths.on_echo(now, from, id) {
             return false;
         }
-        if self.paths.at(from).is_some_and(|path| path.is_proved_by_echo(now, self.follows_media)) {
+        if self.paths.at(from).is_some_and(|path| path.signer.is_some()) {
             self.paths.note_proof(now, from);
         }
         if let Some((path, least)) = self.paths.source(from).zip(least) {

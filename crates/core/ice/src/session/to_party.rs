@@ -101,6 +101,9 @@ impl Session {
             shared.challenge(now, self.slot, path);
         }
         if path.may_be_anothers(now) {
+            if path.is_kept_alive(now) {
+                shared.report(self.claims.leg, Trouble::WithoutConsent);
+            }
             return false;
         }
         let downlink = downlink_in(&mut self.downlink, &self.claims);

@@ -165,6 +165,11 @@ const RTCP: [u8; 32] = {
     report
 };
 
+/// A record of DTLS 1.2 with application data.
+fn record(number: u16) -> Vec<u8> {
+    [&[23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0][..], &number.to_be_bytes(), &[0, 40], &[7; 40]].concat()
+}
+
 impl Listener {
     fn join(ufrag: &str, role: AttributeType, answer: Answer) -> Self {
         let mut world = World::new(directory(&[1, 1], 100.0));
@@ -282,13 +287,39 @@ fn forged_keepalives_and_reports_validate_no_address_and_keep_none_valid() {
     }
 }
 
-/// As GStreamer does in a call with only a data channel, or on hold.
+/// As GStreamer does in a call with only a data channel.
 #[test]
-fn a_party_that_sends_only_keepalives_is_still_served() {
-    let mut listener = Listener::join("other", CONTROLLING, rejects);
-    listener.idle(4);
-    assert_eq!(listener.hear(50), 50);
-    assert_eq!((listener.world.total(|it| it.ice_counters.malformed), listener.troubles()), (0, vec![]));
+fn a_party_that_sends_only_keepalives_is_served_if_it_signs_its_echoes_or_once_it_sends_data() {
+    for (ufrag, answer) in [("meshline7", only_if_signed as Answer), ("other", rejects)] {
+        let mut listener = Listener::join(ufrag, CONTROLLING, answer);
+        listener.send(&record(1));
+        listener.idle(4);
+        if ufrag == "other" {
+            listener.send(&record(2));
+        }
+        assert_eq!(listener.hear(50), 50);
+        assert_eq!((listener.world.total(|it| it.ice_counters.malformed), listener.troubles()), (0, vec![]));
+    }
+}
+
+/// The next owner answers challenges, and sends keepalives and data of its own, whose numbers reach the party's.
+#[test]
+fn the_next_owner_of_such_a_partys_address_is_sent_nothing_after_20_s() {
+    for first in [None, Some(1), Some(1_000)] {
+        let mut listener = Listener::join("other", CONTROLLING, rejects);
+        listener.idle(1);
+        [100, 200].into_iter().for_each(|number| listener.send(&record(number)));
+        let mut hear_for_5_s = |step: u16| {
+            listener.send(&write(MessageClass::Indication, 9_u128.into(), None, None));
+            first.inspect(|first| listener.send(&record(first + step * 50)));
+            listener.hear(250) > 0
+        };
+        assert_eq!(
+            [0, 1, 2, 3, 4, 5, 6].map(&mut hear_for_5_s),
+            [true, true, true, true, false, false, false]
+        );
+        assert!(listener.troubles().last().is_some_and(|it| it.contains("has not lately proved")));
+    }
 }
 
 /// Any ICE agent that comes to have the address sends those echoes.
@@ -316,15 +347,19 @@ fn after_an_outage_a_listener_without_checks_is_known_by_its_reports_and_not_by_
 }
 
 #[test]
-#[should_panic(expected = "it is served again")]
-fn known_issue_a_party_with_only_keepalives_is_served_after_an_outage() {
+fn after_an_outage_a_party_with_only_a_data_channel_is_known_by_its_next_record() {
     let mut listener = Listener::join("other", CONTROLLING, rejects);
+    listener.send(&record(7));
     assert_eq!(listener.hear(10), 10);
     listener.answer = |_, _| None;
     listener.hear(100);
     listener.answer = rejects;
     listener.idle(1);
-    assert!(listener.hear(50) > 0, "it is served again");
+    let mut hear_after = |number| {
+        listener.send(&record(number));
+        listener.hear(50)
+    };
+    assert_eq!([7, 500, 20].map(&mut hear_after), [0, 0, 50]);
 }
 
 #[test]
