@@ -11,6 +11,7 @@
 //! - `server`: a full ICE agent, towards the server
 //! - `edges`: an ICE agent that follows its edge as libwebrtc does, so that a standby can take over
 //! - `flight`: repeating the server's first DTLS flight until the call is admitted
+//! - `renewal`: trying a new credential before the old one is given up
 //! - `probe`, [`stun`]: the checks of one address, and their messages
 //! - `request`, `status`, `saved`: what the app gives, what it is told, and what outlives a restart
 
@@ -18,6 +19,7 @@ mod edges;
 mod flight;
 mod party;
 mod probe;
+mod renewal;
 mod request;
 mod saved;
 mod server;
@@ -30,7 +32,7 @@ use std::net::{IpAddr, SocketAddr};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use slab::Slab;
-use wire::{Instant, Leg, Span, Timers};
+use wire::{IceCredential, Instant, Leg, Span, Timers};
 
 use self::party::Party;
 pub use self::request::{Error, Request, ServerIce, udp_address};
@@ -41,6 +43,9 @@ pub use self::status::{Counters, State, Status};
 /// A removed party's ports stay closed to others until nothing has come from its server for this long. By then neither
 /// the server nor an edge has consent to send there, so the next party gets no packet of this call.
 const QUARANTINE: Span = probe::CONSENT;
+
+/// A server has stopped sending to the ports of an earlier process by then. It may notice the end of consent a little late.
+pub const QUIET_TIME: Span = Span::from_secs(35);
 
 /// The most parties handled in one call to `advance`, so that their checks do not delay media.
 const BATCH: usize = 64;
@@ -62,6 +67,8 @@ impl Side {
 /// The runtime's sockets. Each pair has a `slot`, which is a small number.
 pub trait Sockets {
     /// Opens a socket at `port`, or at any if that is 0. Returns the port, or why there is none.
+    ///
+    /// On the server's side it chooses none that a party of any process has had within [`QUIET_TIME`].
     fn open(&mut self, slot: usize, side: Side, port: u16) -> Result<u16, String>;
 
     /// Closes a pair.
@@ -87,6 +94,8 @@ struct Context<'a> {
     sockets: &'a mut dyn Sockets,
     random: &'a mut ChaCha20Rng,
     counters: &'a mut Counters,
+    /// See [`Sidecar::keep_quiet`].
+    is_quiet: bool,
     /// The party must be saved again.
     has_changed: bool,
 }
@@ -116,18 +125,29 @@ pub struct Sidecar {
     timers: Timers,
     changed: BTreeSet<usize>,
     counters: Counters,
+    quiet_until: Instant,
     random: ChaCha20Rng,
 }
 
 impl Sidecar {
     /// One with no parties. The `seed` must be secret, and new at each start.
     pub fn new(settings: Settings, seed: [u8; 32]) -> Self {
-        let (slots, by_name, by_leg, timers, changed, counters) = Default::default();
+        let (slots, by_name, by_leg, timers, changed, counters, quiet_until) = Default::default();
         let random = ChaCha20Rng::from_seed(seed);
-        Self { settings, slots, by_name, by_leg, timers, changed, counters, random }
+        Self { settings, slots, by_name, by_leg, timers, changed, counters, quiet_until, random }
+    }
+
+    /// Says that the ports of the last process are not known. For [`QUIET_TIME`], as in TCP (RFC 9293, section 3.4.3), no
+    /// new party then hears a server on another host, which may still send to its port for another call.
+    ///
+    /// A server on this host can't have outlived its kernel, and [`Sockets::open`] has that remember the ports.
+    pub fn keep_quiet(&mut self, now: Instant) {
+        self.quiet_until = now + QUIET_TIME;
     }
 
     /// Adds the party called `name`, or changes it. After an error nothing has changed.
+    ///
+    /// A request that would replace a working credential waits for a relay's answer: see [`Self::verdict`].
     pub fn put(
         &mut self,
         now: Instant,
@@ -151,10 +171,15 @@ impl Sidecar {
                 self.restore(now, Saved { ports: [0; 2], party }, sockets)?
             }
         };
-        self.changed.insert(slot);
-        self.with(now, slot, sockets, |party, cx| party.update(cx, request));
+        self.with(now, slot, sockets, |party, cx| party.update(cx, request)).transpose()?;
         self.timers.set(slot as u32, now);
         Ok(())
+    }
+
+    /// How a request with this `credential` has ended. There is no verdict while relays are being asked, for 2 s at most.
+    pub fn verdict(&self, name: &str, credential: &IceCredential) -> Option<Result<(), Error>> {
+        let party = self.by_name.get(name).and_then(|&slot| self.slots[slot].party.as_ref());
+        party.map_or(Some(Err(Error::NoCredential)), |party| party.verdict(credential))
     }
 
     /// Takes up what an earlier process `saved`, at the same ports if those are free. Returns its slot.
@@ -250,7 +275,16 @@ impl Sidecar {
     /// How a party is doing. `unix_time` is only for telling that its credential has expired.
     pub fn status(&self, now: Instant, unix_time: u64, name: &str) -> Option<Status> {
         let Slot { ports, party } = &self.slots[*self.by_name.get(name)?];
-        Some(party.as_ref()?.status(now, unix_time, (self.settings.ips[0], ports[0]).into()))
+        let mut status = party.as_ref()?.status(now, unix_time, (self.settings.ips[0], ports[0]).into());
+        if status.state == State::SeekingServer
+            && now < self.quiet_until
+            && !self.settings.ips[0].is_loopback()
+        {
+            status.why = Some(
+                "the sidecar has started with a new folder, and hears no server on another host for 35 s",
+            );
+        }
+        Some(status)
     }
 
     /// The name and the state of every party.
@@ -273,7 +307,8 @@ impl Sidecar {
     ) -> Option<T> {
         let party = self.slots.get_mut(slot)?.party.as_mut()?;
         let (random, counters) = (&mut self.random, &mut self.counters);
-        let mut cx = Context { now, slot, sockets, random, counters, has_changed: false };
+        let is_quiet = now < self.quiet_until;
+        let mut cx = Context { now, slot, sockets, random, counters, is_quiet, has_changed: false };
         let outcome = act(party, &mut cx);
         if cx.has_changed {
             self.changed.insert(slot);

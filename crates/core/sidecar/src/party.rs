@@ -10,6 +10,7 @@ use wire::{IceClaims, IceCredential, Instant, Leg, Span};
 
 use crate::edges::Edges;
 use crate::flight::FirstFlight;
+use crate::renewal::Renewal;
 use crate::request::reachable;
 use crate::saved::{Learned, SavedParty};
 use crate::server::Server;
@@ -35,6 +36,7 @@ pub struct Party {
     wanted: Instant,
     /// What the app has said, and what was learned before the last start.
     given: Box<SavedParty>,
+    renewal: Option<Box<Renewal>>,
     claims: IceClaims,
     ips: [IpAddr; 2],
 }
@@ -43,7 +45,7 @@ impl Party {
     pub fn new(now: Instant, given: SavedParty, ips: [IpAddr; 2]) -> Result<Self, Error> {
         let (credential, server) = (Some(given.credential.clone()), given.server.clone());
         Request { credential, server, generation: None }.check(&given.name, ips)?;
-        let (claims, signer, addresses) = read_credential(&given, ips[1]);
+        let (claims, signer, addresses) = read_credential(&given.credential, &given.ufrag, ips[1]);
         let mut party = Self {
             server: Server::new(&given.own_parameters()[1]),
             edges: Edges::new(now, signer, &addresses, given.learned.edge),
@@ -52,6 +54,7 @@ impl Party {
             first_flight: Some(FirstFlight::default()),
             wanted: now,
             given: given.into(),
+            renewal: None,
             claims,
             ips,
         };
@@ -79,12 +82,34 @@ impl Party {
         SavedParty { learned, ..(*self.given).clone() }
     }
 
-    /// Carries out a `request` that has been checked.
-    pub fn update(&mut self, cx: &mut Context, request: Request) {
-        self.wanted = cx.now;
+    /// Takes a `request` that has been checked. A credential that works is not given up for one that may not.
+    pub fn update(&mut self, cx: &mut Context, request: Request) -> Result<(), Error> {
+        let (old, has_edge) = (&self.given.credential, self.edges.answering(cx.now).next().is_some());
+        let is_working = self.is_present(cx.now)
+            && (self.edges.is_admitted || (has_edge && self.edges.refusal().is_none()));
+        match &request.credential {
+            Some(_) if self.renewal.is_some() => return Err(Error::Renewing),
+            Some(new) if is_working && (&new.ufrag, &new.pwd) != (&old.ufrag, &old.pwd) => {
+                let (_, signer, candidates) = read_credential(new, &self.given.ufrag, self.ips[1]);
+                self.renewal = Some(Renewal::new(cx, request, signer, candidates).into());
+            }
+            _ => self.carry_out(cx, request),
+        }
+        Ok(())
+    }
+
+    pub fn verdict(&self, credential: &IceCredential) -> Option<Result<(), Error>> {
+        let is_tried =
+            self.renewal.as_ref().is_some_and(|it| it.request.credential.as_ref() == Some(credential));
+        (!is_tried).then(|| if self.given.credential == *credential { Ok(()) } else { Err(Error::NotTaken) })
+    }
+
+    fn carry_out(&mut self, cx: &mut Context, request: Request) {
+        (self.wanted, cx.has_changed) = (cx.now, true);
         if let Some(credential) = request.credential {
             self.given.credential = credential;
-            let (claims, signer, addresses) = read_credential(&self.given, self.ips[1]);
+            let (claims, signer, addresses) =
+                read_credential(&self.given.credential, &self.given.ufrag, self.ips[1]);
             self.claims = claims;
             self.delivered.lengthen(claims.deadline.span());
             self.edges.renew(cx.now, signer, &addresses);
@@ -118,7 +143,9 @@ impl Party {
         from: SocketAddr,
         datagram: &[u8],
     ) {
+        let is_remote = || from.ip() != self.ips[0] && !from.ip().is_loopback();
         let taken = match (Protocol::of(datagram), side) {
+            (_, Side::Server) if cx.is_quiet && !self.edges.is_admitted && is_remote() => None,
             (Protocol::Stun, _) => self.on_stun(cx, side, from, datagram),
             _ if datagram.len() > rtp::pieces::MAX_PACKET => return cx.counters.too_large += 1,
             (_, Side::Server) => self.on_server_data(cx, arrived, from, datagram),
@@ -130,6 +157,10 @@ impl Party {
     /// Like the next two, it returns nothing for a stray.
     fn on_stun(&mut self, cx: &mut Context, side: Side, from: SocketAddr, datagram: &[u8]) -> Option<()> {
         let (message, was_present) = (Binding::parse(datagram)?, self.is_present(cx.now));
+        if let Some(renewal) = self.renewal.take_if(|it| side == Side::Overlay && it.is_taken_by(&message)) {
+            self.carry_out(cx, renewal.request);
+            return Some(());
+        }
         match side {
             Side::Server => self.server.on_stun(cx, from, &message, datagram.len())?,
             Side::Overlay if was_present => self.edges.on_stun(cx, from, &message, datagram.len())?,
@@ -209,6 +240,8 @@ impl Party {
     /// Does what is due, and returns when to come again.
     pub fn advance(&mut self, cx: &mut Context) -> Instant {
         self.server.advance(cx);
+        let edge = self.edges.answering(cx.now).next().and(self.edges.target(cx.now));
+        self.renewal.take_if(|it| !it.advance(cx, edge));
         if self.is_present(cx.now) {
             self.edges.advance(cx);
             if let Some((flight, to)) = self.first_flight.as_mut().zip(self.edges.target(cx.now)) {
@@ -219,7 +252,8 @@ impl Party {
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
-        let own = self.server.deadline().min(self.wanted + ABANDONED);
+        let renewal = self.renewal.as_ref().map_or(Instant::NEVER, |it| it.due);
+        let own = self.server.deadline().min(self.wanted + ABANDONED).min(renewal);
         if !self.is_present(now) {
             return own;
         }
@@ -269,10 +303,14 @@ impl Party {
 }
 
 /// The claims of a credential that has been checked, the signer of its checks, and the candidates that `own` can reach.
-fn read_credential(given: &SavedParty, own: IpAddr) -> (IceClaims, Signer, Vec<SocketAddr>) {
-    let IceCredential { ufrag, pwd, candidates } = &given.credential;
+fn read_credential(
+    credential: &IceCredential,
+    own_ufrag: &str,
+    own: IpAddr,
+) -> (IceClaims, Signer, Vec<SocketAddr>) {
+    let IceCredential { ufrag, pwd, candidates } = credential;
     let claims = IceClaims::parse(ufrag).expect("it has been checked");
-    (claims, Signer::new(ufrag, pwd, &given.ufrag).following_media(), reachable(candidates, own))
+    (claims, Signer::new(ufrag, pwd, own_ufrag).following_media(), reachable(candidates, own))
 }
 
 /// How long a `packet` that is going to this `side` may wait in the sidecar.

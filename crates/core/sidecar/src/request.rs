@@ -61,6 +61,13 @@ pub enum Error {
     Description(&'static str),
     #[error("this credential is for another call or party than the one that it would renew")]
     OtherLeg,
+    #[error(
+        "no relay has taken this credential, so the party keeps its old one: it has a wrong password or key, is denied, \
+         or no relay can be reached"
+    )]
+    NotTaken,
+    #[error("another credential for this party is being tried; wait for its answer")]
+    Renewing,
     #[error("`{0}` is already this party of this call; remove it first")]
     LegTaken(String),
     #[error("the sidecar has its limit of {0} parties")]

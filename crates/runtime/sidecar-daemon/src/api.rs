@@ -1,7 +1,7 @@
 //! The local API. `docs/use/sidecar.md` describes it.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Bytes;
 use axum::extract::rejection::BytesRejection;
@@ -17,13 +17,16 @@ use serde_json::json;
 use sidecar::{Error, ServerIce, Status};
 use wire::IceCredential;
 
-use crate::media::Handle;
+use crate::media::{Handle, Media};
 
 /// The longest request. An SFU's description has a few kilobytes for each track.
 const MOST_BYTES: usize = 1 << 20;
 
 /// No new party is taken while the media thread uses more of its core than this, so that the others lose nothing.
 const MOST_BUSY: f64 = 0.9;
+
+/// How often a renewal that waits for a relay's answer is looked at.
+const VERDICT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// All of the API.
 pub(crate) fn for_apps(media: &Handle) -> Router {
@@ -74,7 +77,8 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         let status = match error {
             Error::NoCredential => StatusCode::NOT_FOUND,
-            Error::OtherLeg | Error::LegTaken(_) => StatusCode::CONFLICT,
+            Error::OtherLeg | Error::LegTaken(_) | Error::Renewing => StatusCode::CONFLICT,
+            Error::NotTaken => StatusCode::UNPROCESSABLE_ENTITY,
             Error::Full(_) => {
                 return Self::new(StatusCode::SERVICE_UNAVAILABLE, format!("{error} (`--parties`)"));
             }
@@ -128,14 +132,28 @@ async fn put(
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Json<Status>, Failure> {
     let request = parse(body)?;
-    let put = move |media: &mut crate::media::Media, now| {
+    let (credential, party) = (request.credential.clone(), name.clone());
+    let outcome = move |media: &mut Media, now| {
+        let verdict = credential.as_ref().map_or(Some(Ok(())), |it| media.sidecar.verdict(&party, it));
+        let status = |()| media.sidecar.status(now, unix_time(), &party).ok_or_else(Failure::no_party);
+        verdict.transpose()?.map(status).transpose()
+    };
+    let first_outcome = outcome.clone();
+    let put = move |media: &mut Media, now| {
         if media.busy > MOST_BUSY && media.sidecar.status(now, 0, &name).is_none() {
             return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "the sidecar's core is full"));
         }
         media.sidecar.put(now, &name, request, &mut media.ports)?;
-        media.sidecar.status(now, unix_time(), &name).map(Json).ok_or_else(Failure::no_party)
+        first_outcome(media, now)
     };
-    media.ask(put).await
+    let mut status = media.ask(put).await?;
+    loop {
+        if let Some(status) = status {
+            return Ok(Json(status));
+        }
+        tokio::time::sleep(VERDICT_INTERVAL).await;
+        status = media.ask(outcome.clone()).await?;
+    }
 }
 
 async fn inspect(State(media): State<Handle>, Path(name): Path<String>) -> Result<Json<Status>, Failure> {
@@ -155,7 +173,7 @@ async fn list(State(media): State<Handle>) -> Json<BTreeMap<String, sidecar::Sta
 }
 
 async fn metrics(State(media): State<Handle>) -> String {
-    let read = |it: &mut crate::media::Media, now| {
+    let read = |it: &mut Media, now| {
         let states: Vec<_> = it.sidecar.states(now, unix_time()).map(|(_, state)| state).collect();
         let unsaved = it.unsaved.load(std::sync::atomic::Ordering::Relaxed);
         (states, it.sidecar.counters(), [("unsent", it.ports.unsent), ("unsaved", unsaved)], it.busy)

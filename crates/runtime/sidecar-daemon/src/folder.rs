@@ -12,6 +12,9 @@ use daemon::Problem;
 use sidecar::Saved;
 use tracing::warn;
 
+/// An empty file, which a folder has once it has been in use for [`sidecar::QUIET_TIME`], while it lacks no party.
+const COMPLETE: &str = "parties/complete";
+
 pub(crate) struct Folder {
     path: PathBuf,
     /// The ports of each slot that has a file.
@@ -36,6 +39,18 @@ impl Folder {
             Problem::new(format!("another sidecar uses {}", path.display()), "give each its own `--dir`")
         })?;
         Ok(Self { path: path.into(), ports: BTreeMap::new(), unsaved: BTreeMap::new(), _lock: lock })
+    }
+
+    /// Whether it has a file for every port that a server may still send to.
+    pub fn is_complete(&self) -> bool {
+        self.path.join(COMPLETE).exists()
+    }
+
+    /// If this fails, the next start only waits again.
+    pub fn mark_complete(&mut self) {
+        if self.unsaved.is_empty() && !self.is_complete() {
+            File::create(self.path.join(COMPLETE)).ok();
+        }
     }
 
     /// Removes the socket that an earlier process has left, and returns its path.
@@ -88,6 +103,7 @@ impl Folder {
             if !saved.has_party() {
                 fs::remove_file(&file).ok();
             }
+            fs::remove_file(self.path.join(COMPLETE)).ok();
             self.unsaved.insert(slot, saved.clone());
         })
     }

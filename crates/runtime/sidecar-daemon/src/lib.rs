@@ -4,6 +4,7 @@
 //! must outlive a restart, so that neither a client nor a disk can delay a packet.
 
 mod api;
+mod claim;
 mod folder;
 mod media;
 mod ports;

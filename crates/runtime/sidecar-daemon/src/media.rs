@@ -8,7 +8,7 @@ use std::time::Duration;
 use daemon::{Problem, secrets};
 use net::{Bell, Inbox};
 use nix::sys::epoll::{EpollEvent, EpollFlags};
-use sidecar::{Settings, Sidecar};
+use sidecar::{QUIET_TIME, Settings, Sidecar};
 use tokio::sync::{mpsc, oneshot};
 use tracing::warn;
 use wire::{Instant, Span};
@@ -90,6 +90,9 @@ impl Handle {
 pub(crate) fn start(settings: Settings, mut folder: Folder) -> Result<Handle, Problem> {
     let (mut sidecar, mut ports) = (Sidecar::new(settings, secrets::random().0), Ports::new(settings.ips)?);
     folder.load(|saved| sidecar.restore(now(), saved, &mut ports))?;
+    if !folder.is_complete() {
+        sidecar.keep_quiet(now());
+    }
     let bell = Arc::new(Bell::new().map_err(Problem::exhausted)?);
     let input = EpollEvent::new(EpollFlags::EPOLLIN, BELL);
     ports.epoll.add(&*bell, input).map_err(|errno| Problem::exhausted(errno.into()))?;
@@ -110,7 +113,7 @@ fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Problem
 impl Media {
     fn run(mut self, bell: &Bell, mut orders: mpsc::Receiver<Order>) {
         let (mut events, mut inbox) = ([EpollEvent::empty(); SOCKETS_IN_A_TURN], Inbox::default());
-        let (mut is_saved, mut retry_at) = (false, now());
+        let (mut is_saved, mut retry_at, complete_at) = (false, now(), now() + QUIET_TIME);
         loop {
             let limit = (self.sidecar.deadline() - now()).min(if is_saved { BUSY_WINDOW } else { BEAT });
             let ready = self.ports.epoll.wait(&mut events, limit.0.div_ceil(1_000) as u16).unwrap_or(0);
@@ -125,6 +128,9 @@ impl Media {
             is_saved = self.save();
             if began >= retry_at {
                 self.chores.try_send(Box::new(Folder::retry)).ok();
+                if began >= complete_at {
+                    self.chores.try_send(Box::new(Folder::mark_complete)).ok();
+                }
                 retry_at = began + RETRY_INTERVAL;
             }
             self.measure(began);

@@ -1,6 +1,8 @@
 //! Calls between browsers and a media server, whose legs all pass through one `meshline sidecar`.
 
+use std::fs::{DirBuilder, File};
 use std::io::{Read, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
@@ -20,6 +22,9 @@ use crate::{Media, now, seed};
 
 /// Starts the sidecar as the server of this `number`.
 pub fn start(program: &Path, network: &Network, number: u8, dir: &Path) -> Result<Process> {
+    // No server has ever sent to its address, so it need not wait for one to stop.
+    DirBuilder::new().mode(0o700).create(dir.join("parties"))?;
+    File::create(dir.join("parties/complete"))?;
     let mut command = Command::new(program);
     command.args(["sidecar", "--parties", "20000", "--dir"]).arg(dir);
     command.args(["--server-side", &network.server_ip(number).to_string()]);

@@ -49,7 +49,8 @@ def bad_renewal() -> tuple[bool, str]:
         server, _ = connected(sidecar.call(fleet))
         status, _ = sidecar.ask("PUT", server.name, credential={"ice": server.credential["ice"] | ({} if CONTROL else {"pwd": "x" * 24})})
         loop.run(38)
-        return not server.heard(now() - 2), f"the renewal got {status}, and the party is {server.status()['state']}"
+        is_wrong = status != (200 if CONTROL else 422) or not server.heard(now() - 2)
+        return is_wrong, f"the renewal got {status}, and the party is {server.status()['state']}"
 
 
 main({"damaged-files": lambda: restart(False), "lost-folder": lambda: restart(True), "full-disk": full_disk, "bad-renewal": bad_renewal})

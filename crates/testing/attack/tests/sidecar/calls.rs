@@ -1,7 +1,7 @@
 //! A call's life, from its set-up to its end.
 
 use emulation::ServerKind::Lite;
-use sidecar::{Request, State};
+use sidecar::{Error, Request, State};
 use wire::{CallId, Denied, Directory, VideoRate};
 
 use crate::{Call, HOMES, KINDS, Stage, ms};
@@ -80,6 +80,31 @@ fn an_expired_credential_says_so_until_it_is_renewed_and_a_renewal_is_not_heard(
     let [next, _] = mint(&mut stage);
     stage.renew(&next);
     assert!(stage.assert_heard(&call) < ms(25));
+}
+
+#[test]
+fn a_renewal_counts_only_once_a_relay_has_taken_it_and_a_bad_one_changes_nothing() {
+    let mut stage = Stage::new();
+    let call = stage.call(Lite);
+    let name = &call.credential.call;
+    for (is_good, is_edge_dead) in [(false, false), (true, false), (true, true)] {
+        let [fresh, _] = stage.world.mint_named(name.clone(), VideoRate::NONE, HOMES);
+        let mut ice = meshline_attack::with_ice(fresh).ice.unwrap();
+        ice.pwd.extend((!is_good).then_some('x'));
+        let before = stage.status(&call);
+        before.edge.filter(|_| is_edge_dead).inspect(|&edge| stage.world.kill(edge));
+        let request =
+            Request { credential: Some(ice.clone()), generation: (!is_good).then_some(1), server: None };
+        assert_eq!([(); 2].map(|()| stage.put(name, request.clone())), [Ok(()), Err(Error::Renewing)]);
+        assert_eq!(stage.world.sidecar(stage.sidecar).sidecar.verdict(name, &ice), None);
+        stage.world.run(ms(2_010));
+        let now = stage.world.now;
+        stage.world.sidecar(stage.sidecar).restart(now, true);
+        let verdict = stage.world.sidecar(stage.sidecar).sidecar.verdict(name, &ice);
+        assert_eq!(verdict, Some(if is_good { Ok(()) } else { Err(Error::NotTaken) }));
+        stage.world.run(ms(35_000));
+        assert!(stage.assert_heard(&call) < ms(200) && stage.status(&call).ice == before.ice);
+    }
 }
 
 #[test]
