@@ -30,31 +30,46 @@ pub struct TableError {
     pub what: String,
 }
 
-/// Reads values under a line of headings, separated by commas, semicolons or tabs.
+/// Reads values under a line of headings, separated by commas, semicolons or tabs. A title and columns of remarks are
+/// passed over.
 pub fn read_table(text: &str, directory: &Directory) -> Result<Vec<Calls>, TableError> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
-    let delimiter = text.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
+    let is_heading = |word: &str| word.trim().trim_matches('"').eq_ignore_ascii_case(COLUMNS[0]);
+    let line = text.lines().find(|line| line.split([',', ';', '\t']).any(is_heading));
+    let delimiter = line.unwrap_or(&text).bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
     let mut format = csv::ReaderBuilder::new();
     format.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
     // Text in memory can't fail to be read.
     let rows = format.from_reader(text.as_bytes()).into_records().flatten();
-    let mut rows = rows.filter(|row| row.iter().any(|cell| !cell.is_empty()));
+    let rows = Vec::from_iter(rows.filter(|row| row.iter().any(|cell| !cell.is_empty())));
     let error = |row: &csv::StringRecord, what| {
         // A row's offset is before any empty lines that precede it.
         let rest = text[row.position().map_or(0, |it| it.byte() as usize)..].trim_start_matches('\n');
         TableError { line: text[..text.len() - rest.len()].matches('\n').count() + 1, what }
     };
 
-    let headings = rows.next().unwrap_or_default();
-    let columns = find_columns(&headings).map_err(|what| error(&headings, what))?;
+    // A sorted sheet may have rows of calls above its headings.
+    let is_title = |row: &csv::StringRecord| {
+        line.is_some()
+            && row.iter().filter(|it| !it.is_empty()).count() < REQUIRED
+            && !row.iter().any(is_heading)
+    };
+    let mut rows = rows.into_iter().skip_while(is_title);
+    let (headings, rows) = (rows.next().unwrap_or_default(), Vec::from_iter(rows));
+    let columns = find_columns(&headings, &rows).map_err(|what| error(&headings, what))?;
     let (mut table, mut total) = (Vec::new(), 0);
     for row in rows {
-        if let Some(cell) =
-            row.iter().enumerate().find(|(at, it)| !it.is_empty() && !columns.contains(&Some(*at)))
+        if let Some(cell) = row
+            .iter()
+            .enumerate()
+            .find(|(at, it)| !it.is_empty() && headings.get(*at).is_none_or(str::is_empty))
         {
             return Err(error(&row, format!("\"{}\" is under no heading", cell.1)));
         }
         let cells = columns.map(|column| column.and_then(|at| row.get(at)).unwrap_or_default());
+        if columns[REQUIRED].is_some() && matches!(cells, [.., "", kbps] if !kbps.is_empty()) {
+            return Err(error(&row, "video_kbps is given, but video_share is empty".into()));
+        }
         let calls = read_row(cells, directory).map_err(|what| error(&row, what))?;
         total += calls[0].count + calls[1].count;
         if total > MOST_CALLS {
@@ -65,10 +80,18 @@ pub fn read_table(text: &str, directory: &Directory) -> Result<Vec<Calls>, Table
     if table.is_empty() { Err(error(&headings, "the table has no calls".into())) } else { Ok(table) }
 }
 
-fn find_columns(headings: &csv::StringRecord) -> Result<[Option<usize>; 5], String> {
+fn find_columns(
+    headings: &csv::StringRecord,
+    rows: &[csv::StringRecord],
+) -> Result<[Option<usize>; 5], String> {
     let mut columns = [None; 5];
     for (at, heading) in headings.iter().enumerate().filter(|(_, it)| !it.is_empty()) {
         let known = COLUMNS.iter().position(|it| it.eq_ignore_ascii_case(&heading.replace(' ', "_")));
+        // One with a number may be a known column whose heading is misspelt.
+        let mut cells = rows.iter().filter_map(|row| row.get(at)).filter(|it| !it.is_empty()).peekable();
+        if known.is_none() && cells.peek().is_some() && cells.all(|it| it.starts_with(char::is_alphabetic)) {
+            continue;
+        }
         let known = known.ok_or_else(|| format!("\"{heading}\" is no known heading"))?;
         if columns[known].replace(at).is_some() {
             return Err(format!("\"{heading}\" heads two columns"));
@@ -87,7 +110,8 @@ fn read_row([from, to, count, share, kbps]: [&str; 5], directory: &Directory) ->
         found.ok_or_else(|| format!("the directory has no site \"{name}\""))
     };
     let whole = |cell: &str, least: u64, most: u64| {
-        let number = cell.parse().ok().filter(|it| (least..=most).contains(it));
+        let number =
+            cell.strip_suffix(".0").unwrap_or(cell).parse().ok().filter(|it| (least..=most).contains(it));
         number.ok_or_else(|| {
             format!("\"{cell}\" is not a whole number from {least} to {most}, in digits alone")
         })
@@ -146,6 +170,7 @@ mod tests {
             &plain.replace('\n', "\r"),
             &plain.replace(',', "\t"),
             "\nFrom;To;Calls;Video share;\n\"London\"; paris ;100;0,25;\n;;;;",
+            "Calls, from June\n\nfrom;to;calls;video_share;Remarks\nlondon;paris;100.0;0,25;up by 5%",
             "video_share,calls,to,from,video_kbps\n25 %,100,paris,london",
         ] {
             assert_eq!(
@@ -161,6 +186,9 @@ mod tests {
         for (text, line, cause) in [
             ("", 1, "no column \"from\""),
             ("from,to,calls,vidoe_share\n", 1, "vidoe_share"),
+            ("from,to,calls,vidoe_share\nlondon,paris,1,none\nparis,paris,1,.5\n", 1, "vidoe_share"),
+            ("london,paris,1\nfrom,to,calls\nparis,paris,1\n", 1, "no known heading"),
+            ("from,to,calls,video_share,video_kbps\nlondon,paris,1,,800\n", 2, "video_share is empty"),
             ("from,to,calls,to\n", 1, "two columns"),
             ("from,to,calls\nlondon,paris,0\n", 1, "no calls"),
             ("from,to,calls\r\n\r\nlondon,rome,1\r\n", 3, "rome"),

@@ -156,12 +156,18 @@ impl From<&Listing> for File {
     }
 }
 
+fn has_date(value: &toml::Value) -> bool {
+    value.is_datetime() || value.as_array().is_some_and(|items| items.iter().any(has_date))
+}
+
 impl File {
     /// One with no tables, from the keys that come before the first.
     pub fn of_top(mut keys: toml::Table) -> Option<Self> {
         let has_tables = ["site", "link", "cell"].iter().any(|&key| keys.contains_key(key));
+        // A parsed table would give a date as text, which no backend's reader does.
+        let is_plain = !has_tables && !keys.values().any(has_date);
         keys.insert("site".into(), toml::Value::Array(Vec::new()));
-        keys.try_into().ok().filter(|_| !has_tables)
+        keys.try_into().ok().filter(|_| is_plain)
     }
 
     /// All but its tables.

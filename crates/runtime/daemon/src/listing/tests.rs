@@ -65,6 +65,11 @@ fn each_mistake_is_named_with_its_line() {
         ("\"DAAA", "\"BAAA", "d.toml:22: london/0 has this key too"),
         ("8.2", "nan", "d.toml:24: NaN is not a capacity"),
         ("[\"london\", ", "[\"paris\", ", "d.toml:27: this is not a new link"),
+        ("link_mbps", "audience = 2027-01-08\nlink_mbps", "d.toml:2: `2027-01-08` is read as a date"),
+        ("link_mbps", "drained_sites = [07:30:00]\nlink_mbps", "d.toml:2: `07:30:00` is read as a date"),
+        ("name = \"london\"", "name = 2027-01-08", "d.toml:5: `2027-01-08` is read as a date"),
+        ("lanes = 2", "lanes =\u{a0}2", "d.toml:15: this line has U+00A0"),
+        ("name = \"london\"", "name = “london”", "d.toml:5: this line has U+201C"),
         ("paris/3", "paris/0", "d.toml:31: there is no relay `paris/0`"),
     ];
     for (right, wrong, expected) in mistakes {
