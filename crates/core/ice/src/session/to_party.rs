@@ -63,8 +63,8 @@ impl Session {
         if !shared.custody.needs_lease(standby) || shared.custody.is_waived(now, standby, sent) {
             return Right::Send;
         }
-        // The extra time is in the error, so the packet would wait for a send time that is still to come.
-        let sent = if self.claims.deadline.is_usual() { sent } else { sent_by(now, sent) };
+        // A slow sender's extra time is in the error, so its packet would wait for a send time that is still to come.
+        let sent = sent_by(now, sent);
         let (in_force, floor) = self.floor.on_packet(now, standby, sent);
         floor.into_iter().for_each(|floor| {
             shared.tell(standby, Message::Floor { leg: self.leg(), floor, is_confirmed: false })

@@ -104,15 +104,18 @@ fn so_does_the_edge_of_a_browser() {
 
 #[test]
 fn a_browser_hears_a_satellite_through_an_edge_that_needs_a_lease() {
-    let mut world = World::new(directory(&[3, 3], 100.0));
-    let credentials = world.mint(VideoRate::NONE, [0, 1]);
-    let patient = |it| with_ice(amended(&it, |claims| claims.deadline = 800.try_into().unwrap()));
-    let [a, b] = credentials.map(|it| world.browse(&patient(it)));
-    set_last_mile(&mut world, a, [SATELLITE_MS; 2]);
-    world.run(ms(10_000));
-    let before = world.browser(b).heard[0];
-    world.run(ms(2_000));
-    assert_eq!(world.browser(b).heard[0] - before, 100);
+    for (listeners_ms, last_mile_ms) in [(800, SATELLITE_MS), (400, 110)] {
+        let mut world = World::new(directory(&[3, 3], 100.0));
+        let [a, b] = world.mint(VideoRate::NONE, [0, 1]);
+        let within =
+            |it, millis: u64| with_ice(amended(&it, |claims| claims.deadline = millis.try_into().unwrap()));
+        let [a, b] = [within(a, 800), within(b, listeners_ms)].map(|it| world.browse(&it));
+        set_last_mile(&mut world, a, [last_mile_ms; 2]);
+        world.run(ms(10_000));
+        let before = world.browser(b).heard[0];
+        world.run(ms(2_000));
+        assert_eq!(world.browser(b).heard[0] - before, 100, "{listeners_ms}");
+    }
 }
 
 #[test]
