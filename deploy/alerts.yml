@@ -108,3 +108,8 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} can't open the tickets of other relays" }
+
+      - alert: MeshlineRecordsLost
+        expr: increase(meshline_records_unwritten_total[10m]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} can't keep its call records on disk" }

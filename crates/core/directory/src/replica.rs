@@ -71,11 +71,11 @@ pub enum Event {
 }
 
 /// Running totals.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, documented::DocumentedFields)]
 pub struct Counters {
-    /// Bytes of messages sent.
+    /// Bytes of messages sent to spread the directory.
     pub sent_bytes: u64,
-    /// Pieces fetched.
+    /// Pieces of a directory fetched from neighbours.
     pub fetched: u64,
     /// Announcements whose signature was bad.
     pub forged: u64,

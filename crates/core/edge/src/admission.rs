@@ -431,6 +431,7 @@ impl CallLeg {
 
     /// Admits the leg. If the party wants more than was `granted`, the rest is requested as an increase.
     fn admit(&mut self, cx: &mut Context, granted: Reservation) {
+        cx.out.events.extend(self.requests.first_try.map(|since| forward::Event::SetUp(cx.now - since)));
         self.requests.abandon(cx);
         self.requests.last_try = LastTry::Unearned;
         cx.out.counters.admitted += 1;
@@ -456,7 +457,7 @@ impl CallLeg {
         self.requests.abandon(cx);
         cx.out.counters.refused += 1;
         cx.out.counters.refused_slow += u64::from(reason.age_ms().is_some());
-        cx.out.troubles.note(cx.now, self.pass.leg, Trouble::Refused(reason));
+        cx.out.note_trouble(cx.now, self.pass.leg, self.pass.user, Trouble::Refused(reason));
         self.enter(cx, Phase::Refusing(Refusal { reason, retry_after: RETRY_AFTER }));
     }
 }

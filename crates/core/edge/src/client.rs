@@ -352,6 +352,7 @@ impl ClientSession {
                     true => cx.out.tell_caller(self.id, Down::Detached),
                     false => {
                         cx.out.counters.refused += 1;
+                        cx.out.note_trouble(cx.now, leg, self.pass.user, Trouble::CutOff);
                         self.send_away(cx)
                     }
                 };
@@ -516,7 +517,7 @@ impl ClientSession {
 
     fn refuse(&mut self, cx: &mut Context, reason: Reason) {
         cx.out.counters.bad_tokens += 1;
-        cx.out.troubles.note(cx.now, self.pass.leg, Trouble::Refused(reason));
+        cx.out.note_trouble(cx.now, self.pass.leg, self.pass.user, Trouble::Refused(reason));
         self.tell(cx, State::Refused(Refusal { reason, retry_after: Span::ZERO }));
     }
 

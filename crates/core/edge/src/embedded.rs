@@ -15,18 +15,19 @@ impl Edge {
     pub fn on_embedded(&mut self, now: Instant, parts: &mut Parts, envelope: Envelope<ToEdge>) {
         let Envelope { worker, leg, message } = envelope;
         match (message, session_of(parts, leg)) {
-            (ToEdge::Join { video_limit, homes, last_mile, deadline }, _) => {
+            (ToEdge::Join { video_limit, homes, last_mile, deadline, user }, _) => {
                 let id = parts.neighbours.endpoint.reserve();
                 parts.out.embedded.join(id, worker, last_mile);
                 self.register(
                     now,
                     parts,
-                    ClientSession::new(id, Pass::trusted(leg, video_limit, homes, deadline)),
+                    ClientSession::new(id, Pass { user, ..Pass::trusted(leg, video_limit, homes, deadline) }),
                     Access::Turn,
                 );
                 parts.flows.at_mut(id).into_iter().for_each(|flow| flow.handle = worker.into());
                 self.on_proof(now, parts, id);
             }
+            (ToEdge::Refused(user, trouble), _) => parts.out.note_trouble(now, leg, user, trouble),
             (ToEdge::Denied, Some(id)) => self.on_closed(now, parts, id, Ending::Denied),
             (ToEdge::Signal(signal), Some(id)) => {
                 if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {

@@ -9,7 +9,7 @@ use wire::{Instant, Path, RelayId, STALL, Span};
 use super::route_state::RouteState;
 use super::stretch_end::{Signs, as_ms};
 use super::{CallLeg, Context};
-use record::{Cause, History, Media, Move};
+use record::{Cause, History, Media, Move, RoundTripMeter};
 
 /// A ticket holds the first move and the latest few.
 const MOVES_KEPT: usize = 5;
@@ -44,6 +44,7 @@ pub(super) struct Recorder {
     /// When the party's failed edge was last heard, until what was lost since then has been counted.
     lost_since: Option<Instant>,
     pub signs: Signs,
+    pub round_trips: RoundTripMeter,
 }
 
 impl Recorder {
@@ -150,6 +151,9 @@ impl CallLeg {
 
     /// Notes that the leg has the route `after`, and had the one `before`.
     pub fn record_route(&mut self, cx: &mut Context, before: Option<RouteState>, after: RouteState) {
+        let links = after.route.primary.links().flat_map(|(from, to)| [(from, to), (to, from)]);
+        let delays = links.map(|(from, to)| cx.view.table.said(from, to).delay());
+        self.recorder.round_trips.set_overlay(delays.fold(Span::ZERO, |sum, it| sum + it));
         let cause = match before {
             Some(before) if before.route.primary == after.route.primary => return,
             Some(before) if after.displacements > before.displacements => Cause::PathFailed,
@@ -224,6 +228,7 @@ impl CallLeg {
     /// Gives the caller a new ticket as soon as there is trouble to remember, and not at its next refresh.
     pub fn review_history(&mut self, cx: &mut Context) {
         self.review_signs(cx);
+        self.recorder.round_trips.note_last_mile(self.access_delay(cx) * 2);
         self.count_failover_loss(cx);
         let (from_party, for_party, is_hit) = self.measure(cx);
         let trouble = [is_hit, from_party.harm() >= 1.0, for_party.harm() >= 1.0];

@@ -61,6 +61,7 @@ fn log_if_orphaned(cx: &mut Context, forgotten: Instant, claims: IceClaims, lead
     (cx.edge_state.isolation == Isolation::None && earlier.all(|&it| is_gone(cx, it, written))).then(|| {
         let (directory, end) = (&cx.view.directory, (Ending::Vanished, cx.unix_time()));
         cx.out.events.push_back(Event::Stretch(Box::new(Stretch {
+            user: claims.user.map(|it| it.to_string()),
             edge: directory.relay_name(lead.edge),
             written_by: Some(directory.relay_name(me)),
             gone_ms: as_ms(cx.now - forgotten + FORGOTTEN),

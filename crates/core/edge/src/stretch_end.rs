@@ -216,6 +216,7 @@ impl CallLeg {
         let missed = recorder.at_party.unwrap_or_default().final_silence();
         let (end, directory) = ((ending, cx.unix_time()), &cx.view.directory);
         let stretch = Stretch {
+            user: self.pass.user.map(|it| it.to_string()),
             edge: directory.relay_name(cx.view.me),
             began: cx.unix_time().saturating_sub(u64::from(as_ms(cx.now - self.started) / 1_000)),
             cause: recorder.cause,
@@ -228,6 +229,7 @@ impl CallLeg {
             is_far_silent: far_idle.is_none_or(|it| it >= SILENT),
             expires: self.pass.expires,
             deadline: self.pass.deadline,
+            round_trips: recorder.round_trips.totals(),
             carried,
             at_party: recorder.at_party.map(|it| wire::reception::Reception { final_silence_ms: 0, ..it }),
             ..Stretch::of_history(self.pass.leg, self.epoch, &recorder.history, end, directory)

@@ -5,7 +5,7 @@ use std::fmt;
 use routing::LinkStatus;
 use serde::{Deserialize, Serialize};
 use wire::access::Refusal;
-use wire::{CallId, CellId, Deadline, Leg, Party, RelayId, SiteId, VideoRate, mail};
+use wire::{CallId, CellId, Deadline, Leg, Party, RelayId, SiteId, Span, Trouble, UserId, VideoRate, mail};
 
 use record::Stretch;
 
@@ -20,6 +20,10 @@ pub enum Event {
     Directory(RelayId, wire::Channel, Vec<u8>),
     /// A line for the log, from which the call's record is made.
     Stretch(Box<Stretch>),
+    /// A party with an authentic credential was refused. A lane gives a bounded number of these.
+    Refusal(Leg, Option<UserId>, Trouble),
+    /// This edge has had a call admitted, so long after it began to seek a route for its two parties.
+    SetUp(Span),
     /// A failure, a recovery or a move.
     Notice(Notice),
 }
@@ -159,7 +163,7 @@ pub struct Sighting {
 }
 
 /// Running totals.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, documented::DocumentedFields)]
 pub struct Counters {
     /// Packets sent to other relays.
     pub forwarded: u64,
@@ -214,9 +218,12 @@ pub struct Counters {
     pub admitted: u64,
     /// Legs refused here.
     pub refused: u64,
-    /// Those of them that were refused as slow.
+    /// Legs refused here for their slow last miles.
     #[serde(default)]
     pub refused_slow: u64,
+    /// Refusals that were left out of the call records, because there were too many.
+    #[serde(default)]
+    pub refusals_unrecorded: u64,
     /// Legs taken over from another edge.
     pub resumed: u64,
     /// Changes of path.

@@ -26,11 +26,11 @@ impl Agent {
             self.shared.directory.denied.lists(claims.leg.call, claims.user) || self.barred.lists(claims);
         if is_denied || self.wall_clock.has_outlived_any_call(now, claims.expires) {
             let reason = if is_denied { Reason::Denied } else { Reason::Expired };
-            return self.shared.report(claims.leg, Trouble::Refused(reason));
+            return self.shared.report_of_user(claims.leg, claims.user, Trouble::Refused(reason));
         }
         // The credential is from before this relay changed its number of lanes. No media would reach the party here.
         if !self.lane.carries(claims.leg.call) {
-            return self.shared.report(claims.leg, Trouble::WrongLane);
+            return self.shared.report_of_user(claims.leg, claims.user, Trouble::WrongLane);
         }
         let signer = self.signer(now, check);
         let Directory { signed_ufrags, ref issuers, .. } = *self.shared.directory;

@@ -16,7 +16,7 @@ pub enum Action {
     /// The party has shown the credential of this user, who is now denied.
     Denied(Leg, UserId),
     /// Note for the operator why the party is not served.
-    Troubled(Leg, Trouble),
+    Troubled(Leg, Option<UserId>, Trouble),
     /// Handle this signal as if the party had sent it.
     Signal(Leg, Up),
     /// Send on a packet that the shaper had held back.
@@ -113,7 +113,7 @@ pub enum Title {
 }
 
 /// Totals since the start.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
 pub struct Counters {
     /// Checks with a good credential.
     pub checks: u64,

@@ -59,9 +59,11 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     let is_guess = sender.is_none() && !receiver.is_hit && blame == Some(Blame::Overlay);
     PartyRecord {
         party: last.party,
+        user: receiver.user.cloned(),
         ending: last.ending,
         placements: receiver.placements,
         moves: receiver.moves,
+        round_trips: receiver.round_trips,
         at_far_edge,
         at_edge,
         at_party,

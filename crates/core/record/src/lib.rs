@@ -2,8 +2,10 @@
 //!
 //! - `history`, `ending`: what has happened to a leg, and how it left an edge
 //! - `stretch`: what one edge logs of one leg
+//! - `round_trips`: those that an edge measures
 //! - `merge`: from any edges' stretches to the call's record
 //! - `blame`: which part of the way did the harm
+//! - `report`: every kind of line in a log, and each call's record together with its refusals
 //! - `half`: the form in which release `61ee3f41` sent and stored a stretch
 
 mod blame;
@@ -11,6 +13,8 @@ mod ending;
 mod half;
 mod history;
 mod merge;
+mod report;
+mod round_trips;
 mod stretch;
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +26,8 @@ pub use self::ending::Ending;
 pub use self::half::Half;
 pub use self::history::{History, Move};
 pub use self::merge::merge;
+pub use self::report::{CallReport, Line, RefusalRecord, reports};
+pub use self::round_trips::{RoundTripMeter, RoundTrips};
 pub use self::stretch::{Media, Stretch};
 
 /// How a call went.
@@ -34,6 +40,7 @@ pub struct CallRecord {
     /// From then until the first party left for good.
     pub seconds: u64,
     /// Both parties are known to have left. Otherwise the call may go on, or a stretch is missing.
+    #[serde(default)]
     pub is_complete: bool,
     /// Whether a failure in the overlay touched it.
     pub is_hit: bool,
@@ -51,12 +58,18 @@ pub struct CallRecord {
 pub struct PartyRecord {
     /// Which end.
     pub party: Party,
+    /// The hash of its user's name, in hexadecimal, if its credential has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     /// How its last stretch ended.
     pub ending: Ending,
     /// Its first edge and path, and its latest few.
     pub placements: Vec<Placement>,
     /// How often it changed either.
     pub moves: u32,
+    /// Its round trips, if any of its edges has logged them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub round_trips: Option<RoundTrips>,
     /// The other party's media as it reached that party's own edge.
     pub at_far_edge: Option<Reception>,
     /// As it reached this party's edge.
@@ -65,6 +78,13 @@ pub struct PartyRecord {
     pub at_party: Option<Reception>,
     /// What made that media unusable, if it was.
     pub blame: Option<Blame>,
+}
+
+impl PartyRecord {
+    /// The other party's media at the last point where it was measured.
+    pub fn received(&self) -> Reception {
+        self.at_party.unwrap_or(self.at_edge)
+    }
 }
 
 /// An edge and a path that a party had.

@@ -8,11 +8,11 @@ use wire::reception::{PACKET_MS, Reception};
 use wire::{Party, Span};
 
 use super::blame::{judge, packets, was_silenced};
-use super::{CallRecord, Cause, Media, Placement, Stretch};
+use super::{CallRecord, Cause, Media, Placement, RoundTrips, Stretch};
 use crate::Ending;
 
 /// A name that has had no leg for this many seconds is another call's when it comes again. No ticket lasts longer.
-const ANOTHER_CALL_S: u64 = 300;
+pub(super) const ANOTHER_CALL_S: u64 = 300;
 
 /// An edge waits 20 s for a party. A shorter absence between two stretches is a move, and two clocks' error.
 const ABSENT_S: u64 = 10;
@@ -93,6 +93,8 @@ fn in_order<'a>(stretches: &[&'a Stretch], party: Party) -> Vec<&'a Stretch> {
 pub(super) struct LegTotals<'a> {
     /// The stretch in which it was last there.
     pub last: &'a Stretch,
+    pub user: Option<&'a String>,
+    pub round_trips: Option<RoundTrips>,
     pub media: Media,
     pub at_party: Option<Reception>,
     /// The longest time between a sound edge's giving it up for its silence, and its return.
@@ -121,6 +123,8 @@ impl<'a> LegTotals<'a> {
         let accounts = admissions().filter_map(|it| it.iter().rev().find_map(|it| it.at_party));
         Some(Self {
             last: ends().max_by_key(|it| it.left())?,
+            user: stretches.iter().rev().find_map(|it| it.user.as_ref()),
+            round_trips: RoundTrips::over(stretches),
             media: admissions().map(media_of).fold(Media::default(), Media::then),
             at_party: accounts.reduce(Reception::then),
             absence: Span::from_secs(absence.min(u32::MAX.into())),

@@ -7,7 +7,7 @@ use wire::access::Epoch;
 use wire::reception::Reception;
 use wire::{Deadline, Directory, Leg, Party};
 
-use super::{CallRecord, Cause, Placement};
+use super::{CallRecord, Cause, Placement, RoundTrips};
 use crate::Ending;
 use crate::History;
 
@@ -18,6 +18,9 @@ pub struct Stretch {
     pub call: String,
     /// Which end.
     pub party: Party,
+    /// The hash of its user's name, in hexadecimal, if its credential has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
     /// The party's last epoch at this edge. It orders the stretches of a leg without any clock.
     pub epoch: Epoch,
     /// The edge.
@@ -63,6 +66,9 @@ pub struct Stretch {
     pub placements: Vec<Placement>,
     /// How often it has changed either.
     pub moves: u32,
+    /// Its round trips while this edge had it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub round_trips: Option<RoundTrips>,
     /// What its earlier edges had measured when the last of them wrote its ticket, and the gap of the move.
     pub before: Media,
     /// What this edge has measured.
@@ -109,6 +115,7 @@ impl Stretch {
         Self {
             call: leg.call.to_string(),
             party: leg.party,
+            user: None,
             epoch,
             edge: placements.last().map(|it| it.edge.clone()).unwrap_or_default(),
             written_by: None,
@@ -129,6 +136,7 @@ impl Stretch {
             has_lost_edge: history.has_lost_edge,
             placements,
             moves: history.move_count,
+            round_trips: None,
             before: Media {
                 from_party: totals(history.from_party.0),
                 for_party: totals(history.for_party.0),

@@ -92,7 +92,7 @@ impl Relay {
                 }
                 edge.on_webrtc_arrival(now, parts, claims);
             }
-            Some(Action::Troubled(leg, trouble)) => parts.out.troubles.note(now, leg, trouble),
+            Some(Action::Troubled(leg, user, trouble)) => parts.out.note_trouble(now, leg, user, trouble),
             Some(Action::Renewed(claims)) => edge.on_webrtc_renewal(now, parts, claims),
             Some(Action::Denied(leg, user)) => edge.on_webrtc_denial(now, parts, leg, user),
             Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, parts, leg, signal),

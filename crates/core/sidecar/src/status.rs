@@ -73,7 +73,7 @@ pub struct Status {
 }
 
 /// Totals over all parties.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, documented::DocumentedFields)]
 pub struct Counters {
     /// Packets passed to the server.
     pub to_server: u64,

@@ -200,13 +200,13 @@ pub enum Event {
 }
 
 /// Totals over all of an endpoint's trunks.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, documented::DocumentedFields)]
 pub struct Counters {
     /// Datagrams sent within sessions.
     pub sent: u64,
     /// Authentic datagrams received within sessions.
     pub received: u64,
-    /// Those of them that an access trunk took on its fast path.
+    /// Received datagrams that an access trunk took on its fast path.
     #[serde(default)]
     pub fast_path: u64,
     /// Datagrams that could not be parsed.
@@ -228,7 +228,7 @@ pub struct Counters {
     pub probes: u64,
     /// The probes that went to other relays.
     pub relay_probes: u64,
-    /// Their bytes, with IP and UDP headers.
+    /// Bytes of the probes that went to other relays, with IP and UDP headers.
     pub relay_probe_bytes: u64,
     /// Datagrams sent only to carry link state, or to acknowledge it.
     pub link_state: u64,

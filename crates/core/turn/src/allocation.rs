@@ -159,6 +159,7 @@ impl Allocation {
             last_mile: self.last_mile,
             by_nonce: self.by_nonce,
             deadline: self.login.deadline,
+            user: self.login.user_id,
         }
     }
 

@@ -12,6 +12,7 @@ use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
 use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
+use wire::access::Reason;
 use wire::{Bucket, Deadline, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
 use crate::Settings;
@@ -48,6 +49,8 @@ pub struct Login {
     /// An issuer had signed its name when it made an allocation.
     pub is_signed: bool,
     pub deadline: Deadline,
+    /// The hash of its user, if it names one.
+    pub user_id: Option<UserId>,
 }
 
 impl Login {
@@ -64,6 +67,8 @@ pub enum Denial {
     Incomplete,
     StaleNonce,
     BadCredential,
+    /// The credential is authentic, but has expired or is of a user who is denied.
+    Void(Option<UserId>, Reason),
 }
 
 pub struct Authenticator {
@@ -137,7 +142,7 @@ impl Authenticator {
         }
         let (expiry, deadline) = terms_of(username).ok_or(Denial::BadCredential)?;
         let realm = realm.realm();
-        if expiry < unix_time || ![self.realm.as_str(), self.realm_of(held)].contains(&realm) {
+        if ![self.realm.as_str(), self.realm_of(held)].contains(&realm) {
             return Err(Denial::BadCredential);
         }
         let mut keys = self.shared_secrets.iter().map(|secret| {
@@ -145,9 +150,22 @@ impl Authenticator {
                 .make_key(IntegrityAlgorithm::Sha1)
         });
         let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
-        Some(Login { username: username.into(), key, realm: realm.into(), is_signed: false, deadline })
-            .filter(|it| !self.is_denied(it))
-            .ok_or(Denial::BadCredential)
+        let user_id = username.split_once(':').map(|(_, name)| UserId::named(name));
+        let login = Login {
+            username: username.into(),
+            key,
+            realm: realm.into(),
+            is_signed: false,
+            deadline,
+            user_id,
+        };
+        if expiry < unix_time {
+            Err(Denial::Void(user_id, Reason::Expired))
+        } else if self.is_denied(&login) {
+            Err(Denial::Void(user_id, Reason::Denied))
+        } else {
+            Ok(login)
+        }
     }
 
     fn realm_of<'a>(&'a self, held: Option<&'a Login>) -> &'a str {
@@ -166,7 +184,7 @@ impl Authenticator {
         let code: Code = match denial {
             Denial::Incomplete => return question.failure(ErrorCode::BAD_REQUEST),
             Denial::StaleNonce => ErrorCode::STALE_NONCE,
-            Denial::Anonymous | Denial::BadCredential => ErrorCode::UNAUTHORIZED,
+            Denial::Anonymous | Denial::BadCredential | Denial::Void(..) => ErrorCode::UNAUTHORIZED,
         };
         let (proof, issued) = (self.nonce(now.0 / NONCE_PERIOD.0, from), (now.0 / 1_000) as u32);
         let nonce = Nonce::new(&format!("{proof}{issued:0ISSUED_DIGITS$x}")).expect("a nonce is short");

@@ -4,11 +4,13 @@ use derive_more::Add;
 use serde::{Deserialize, Serialize};
 
 /// Totals since the start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Add, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Add, Serialize, Deserialize, documented::DocumentedFields,
+)]
 pub struct Counters {
     /// Binding requests answered.
     pub bindings: u64,
-    /// Challenges sent.
+    /// Answers that asked a client for a credential or a fresh nonce.
     pub challenges: u64,
     /// Replies to unverified addresses that the rate limit suppressed.
     pub rationed: u64,

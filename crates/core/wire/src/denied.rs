@@ -15,6 +15,12 @@ impl UserId {
     }
 }
 
+impl std::fmt::Display for UserId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        CallId(self.0).fmt(f)
+    }
+}
+
 /// Whose good credentials are not honoured. Their live calls end.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Denied {

@@ -2,7 +2,7 @@
 //! its TURN server do. They trust each other and share a clock, and no signal is lost, so they need no trunk.
 
 use crate::access::Up;
-use crate::{Deadline, Instant, Kind, Leg, SiteId, Span, VideoRate};
+use crate::{Deadline, Instant, Kind, Leg, SiteId, Span, Trouble, UserId, VideoRate};
 
 /// A message to or from one embedded party.
 #[derive(Clone, Debug)]
@@ -28,11 +28,15 @@ pub enum ToEdge {
         last_mile: Span,
         /// That client's.
         deadline: Deadline,
+        /// The user whom that client's credential names.
+        user: Option<UserId>,
     },
     /// As from the caller library.
     Signal(Up),
     /// Its user has been denied, which ends its session.
     Denied,
+    /// The TURN server has refused this user by itself. The edge only records that.
+    Refused(Option<UserId>, Trouble),
 }
 
 /// One party's packet for the other. Its body has at most [`crate::MAX_SEALED`] bytes.

@@ -27,4 +27,21 @@ pub enum Trouble {
     TooLarge,
     #[error("all packets for it are too old to deliver")]
     Late,
+    #[error("this relay was starting or cut off, and so sent it to another")]
+    CutOff,
+    #[error("its user has too many TURN allocations or calls")]
+    OverQuota,
+}
+
+impl Trouble {
+    /// The reason in a call's history, if this refuses a party whose credential is authentic.
+    pub fn refusal(self) -> Option<&'static str> {
+        match self {
+            Self::Refused(reason) => Some(reason.name()),
+            Self::WrongLane => Some("wrong-lane"),
+            Self::CutOff => Some("cut-off"),
+            Self::OverQuota => Some("quota"),
+            _ => None,
+        }
+    }
 }

@@ -109,7 +109,7 @@ enum Command {
     Route(route::Args),
     /// Say how many of the expected calls fit after any single failure, what fills first, and what the bytes cost
     Plan(plan::Args),
-    /// Follow a live call, hop by hop
+    /// Follow a live call hop by hop, or explain past calls
     Trace(trace::Args),
     /// Serve a live map of a fleet, for a browser
     Dashboard(dashboard::Args),

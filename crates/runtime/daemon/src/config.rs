@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, PublicKey};
 
 use crate::document::{self, Document};
+use crate::records::RecordsConfig;
 use crate::{Problem, TcpConfig, TurnConfig};
 
 /// The admin API's usual port.
@@ -52,6 +53,9 @@ pub struct Config {
     /// How log lines are written.
     #[serde(default)]
     pub log: LogFormat,
+    /// Where call records are kept, and how many.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub records: RecordsConfig,
     /// The admin API.
     #[serde(default)]
     pub admin: AdminConfig,
@@ -71,8 +75,8 @@ pub struct Config {
     pub turn: Option<TurnConfig>,
 }
 
-fn is_default(policy: &relay::Policy) -> bool {
-    *policy == relay::Policy::default()
+fn is_default<T: Default + PartialEq>(table: &T) -> bool {
+    *table == T::default()
 }
 
 /// Where one cell's control messages are stored.
@@ -130,6 +134,7 @@ impl Config {
             seeds: Vec::new(),
             threads: None,
             log: LogFormat::default(),
+            records: RecordsConfig::default(),
             admin: AdminConfig::default(),
             policy: relay::Policy::default(),
             is_test_rig: false,
@@ -153,6 +158,7 @@ impl Config {
         let mut paths = vec![&mut self.key_file, &mut self.directory];
         paths.extend(self.fleet_secret_files.iter_mut().chain(&mut self.admin.token_file));
         paths.extend(&mut self.admin.metrics_token_file);
+        paths.extend(&mut self.records.folder);
         paths.extend(self.tcp.iter_mut().flat_map(TcpConfig::paths));
         paths.extend(self.turn.iter_mut().flat_map(TurnConfig::paths));
         for proxy in &mut self.mailbox {

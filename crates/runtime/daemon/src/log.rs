@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stderr};
 use std::sync::Arc;
 
-use relay::Event;
+use relay::{Event, RefusalRecord};
 use tokio::sync::mpsc;
 use tracing::info;
 use tracing::level_filters::LevelFilter;
@@ -44,6 +44,12 @@ pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)
                 node.remember(Bulletin { unix_ms, lane, text: notice.to_string(), notice });
             }
             Event::Stretch(stretch) => node.records().add(*stretch),
+            Event::Refusal(leg, user, trouble) => {
+                let edge = node.settings().config.name.clone();
+                let refusal = RefusalRecord::new(leg, user, trouble, edge, clock.unix().as_secs());
+                refusal.into_iter().for_each(|it| node.records().add_refusal(it));
+            }
+            Event::SetUp(time) => node.records().histograms.note_set_up(time),
             Event::Mail(_) | Event::Page(..) | Event::Directory(..) => {
                 unreachable!("lanes pass these on themselves")
             }

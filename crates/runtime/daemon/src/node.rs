@@ -39,7 +39,13 @@ struct Memory {
 }
 
 impl Node {
-    pub fn new(settings: Settings, lanes: Lanes, turn: Option<Turn>, services: Services) -> Self {
+    pub fn new(
+        settings: Settings,
+        lanes: Lanes,
+        turn: Option<Turn>,
+        services: Services,
+        records: Records,
+    ) -> Self {
         let tls = watch::Sender::new(settings.tls.clone());
         let spread = Spread::new(services.clock, &settings);
         let memory = Memory {
@@ -49,7 +55,7 @@ impl Node {
             is_stopping: false,
             wall_clock: WallClock::read(services.clock.now(), services.clock.unix().as_secs()),
         };
-        Self { lanes, turn, services, spread, tls, memory: Mutex::new(memory), records: Mutex::default() }
+        Self { lanes, turn, services, spread, tls, memory: Mutex::new(memory), records: records.into() }
     }
 
     /// The settings in force.

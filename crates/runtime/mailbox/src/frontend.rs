@@ -50,7 +50,7 @@ impl Role {
 }
 
 /// Counters of requests, by outcome.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, documented::DocumentedFields)]
 pub struct Counters {
     /// Puts that were acknowledged, repeats included.
     pub stored: u64,
@@ -62,7 +62,7 @@ pub struct Counters {
     pub fetches: u64,
     /// Requests that got no answer, because the store was down or too far behind.
     pub unanswered: u64,
-    /// Of those, the requests that an overloaded cell had no time for.
+    /// Unanswered requests that an overloaded cell had no time for.
     pub shed: u64,
 }
 

@@ -11,7 +11,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use daemon::admin::{MetricsPage, counts, is_loopback};
+use daemon::admin::{MetricsPage, is_loopback};
 use serde::Deserialize;
 use serde_json::json;
 use sidecar::{Error, ServerIce, Status};
@@ -176,12 +176,17 @@ async fn metrics(State(media): State<Handle>) -> String {
     let read = |it: &mut Media, now| {
         let states: Vec<_> = it.sidecar.states(now, unix_time()).map(|(_, state)| state).collect();
         let unsaved = it.unsaved.load(std::sync::atomic::Ordering::Relaxed);
-        (states, it.sidecar.counters(), [("unsent", it.ports.unsent), ("unsaved", unsaved)], it.busy)
+        (states, it.sidecar.counters(), it.ports.unsent, unsaved, it.busy)
     };
-    let (states, counters, own, busy) = media.ask(read).await;
-    let (page, mut totals) = (MetricsPage::of_process("docs/use/sidecar.md"), counts(&counters));
-    totals.extend(own.map(|(name, count)| (name.into(), count)));
-    page.counters("sidecar", &[], [(vec![], totals)]);
+    let (states, counters, unsent, unsaved, busy) = media.ask(read).await;
+    let page = MetricsPage::of_process();
+    page.counters("sidecar", &counters);
+    page.counter(
+        "sidecar_unsent",
+        "Datagrams that the kernel refused, or that expired on their way to it.",
+        unsent,
+    );
+    page.counter("sidecar_unsaved", "Times that a party could not be saved.", unsaved);
     page.gauge("sidecar_busy_ratio", "The share of a core that the media thread uses.", busy);
     let census =
         sidecar::State::ALL.map(|state| (json!(state), states.iter().filter(|&&it| it == state).count()));

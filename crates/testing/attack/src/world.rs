@@ -58,6 +58,8 @@ pub struct World {
     pub page_relays: BTreeSet<Handle>,
     /// What edges have logged of call legs.
     pub stretches: Vec<relay::Stretch>,
+    /// The user and the reason of each refusal that was logged.
+    pub refusals: Vec<(Option<wire::UserId>, wire::Trouble)>,
     /// The messages about the directory that relays have received, and from whom.
     pub(crate) directory_messages: Vec<(Handle, RelayId, wire::Channel, Vec<u8>)>,
     hosts: BTreeMap<Handle, Host>,
@@ -97,6 +99,7 @@ impl World {
             mail,
             page_relays: BTreeSet::new(),
             stretches: Vec::new(),
+            refusals: Vec::new(),
             directory_messages: Vec::new(),
             hosts,
             paused,
@@ -437,6 +440,7 @@ impl World {
                 let mut out = Outbox::default();
                 host.advance(now, &mut out, |event| match event {
                     Event::Stretch(stretch) => self.stretches.push(*stretch),
+                    Event::Refusal(_, user, trouble) => self.refusals.push((user, trouble)),
                     Event::Page(..) => self.page_relays.extend([handle]),
                     Event::Mail(job) => self.mail.push((handle, job)),
                     Event::Directory(from, channel, message) => {

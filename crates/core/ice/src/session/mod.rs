@@ -75,6 +75,11 @@ impl Shared {
 
     /// Counts a check or a packet that is not served, and tells the relay why.
     pub fn report(&mut self, leg: Leg, trouble: Trouble) {
+        self.report_of_user(leg, None, trouble);
+    }
+
+    /// The same for a refusal, whose record names its `user`.
+    pub fn report_of_user(&mut self, leg: Leg, user: Option<wire::UserId>, trouble: Trouble) {
         let counters = &mut self.counters;
         match trouble {
             Trouble::Refused(_) | Trouble::WrongLane => counters.expired_checks += 1,
@@ -86,8 +91,10 @@ impl Shared {
             Trouble::TooLarge => counters.too_large += 1,
             // The relay counts each of those packets.
             Trouble::Late => {}
+            // Only an edge or a TURN server has these.
+            Trouble::CutOff | Trouble::OverQuota => {}
         }
-        self.actions.push_back(Action::Troubled(leg, trouble));
+        self.actions.push_back(Action::Troubled(leg, user, trouble));
     }
 
     /// A function that sends packets `to` a party, and drops those that have expired.
@@ -308,7 +315,7 @@ impl Session {
             path.expect_keepalives();
         }
         if self.is_expired && self.election.ticket().is_none() {
-            shared.report(self.claims.leg, Trouble::Refused(Reason::Expired));
+            shared.report_of_user(self.claims.leg, self.claims.user, Trouble::Refused(Reason::Expired));
         } else {
             shared.counters.checks += 1;
             let is_refused = self.election.is_refused();

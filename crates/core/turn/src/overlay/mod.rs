@@ -22,9 +22,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
 use wire::access::Down;
-use wire::embedded::{self, Batch, ToEdge};
+use wire::embedded::{self, Batch, Envelope, ToEdge};
 use wire::prefetch::Pass;
-use wire::{Deadline, Instant, Leg, SiteId, Span};
+use wire::{Bucket, CallId, Claims, Deadline, Instant, Leg, Party, Rate, SiteId, Span, Trouble, UserId};
 
 use self::hello::Hellos;
 use self::last_mile::LastMile;
@@ -42,6 +42,9 @@ const MOST_INVITED: usize = MOST_PAIRS / 2;
 /// The most calls, for each allocation that the server may have. Most are of pairs that ICE tries and does not choose.
 const CALLS_PER_ALLOCATION: usize = 4;
 
+/// The lanes are told of a hundred refusals a second at most. Each is charged as one byte.
+const REFUSALS_TOLD: (Rate, Span) = (Rate(100 * 8), Span::from_secs(5));
+
 /// An allocation of this server.
 #[derive(Clone, Copy)]
 pub struct Near {
@@ -54,6 +57,7 @@ pub struct Near {
     /// What counts instead for admission, and if that client answers no challenge.
     pub by_nonce: Span,
     pub deadline: Deadline,
+    pub user: Option<UserId>,
 }
 
 /// An allocation anywhere in the fleet.
@@ -119,10 +123,19 @@ struct SharedState {
     worker: u8,
     /// One for each lane.
     outboxes: Vec<Batch<ToEdge>>,
+    refusals_told: Bucket,
     random: ChaCha20Rng,
 }
 
 impl SharedState {
+    /// Has the edge record a refusal that was this server's own.
+    fn note_refusal(&mut self, now: Instant, leg: Leg, user: Option<UserId>, trouble: Trouble) {
+        if self.refusals_told.take(now, 1, REFUSALS_TOLD.0, REFUSALS_TOLD.1) {
+            let envelope = Envelope { worker: self.worker, leg, message: ToEdge::Refused(user, trouble) };
+            self.outbox(leg).tell(envelope);
+        }
+    }
+
     /// That of the lane which has the call of `leg`.
     fn outbox(&mut self, leg: Leg) -> &mut Batch<ToEdge> {
         let lane = leg.call.lane(self.outboxes.len() as u8);
@@ -148,6 +161,7 @@ impl Overlay {
             news: VecDeque::new(),
             worker: 0,
             outboxes: vec![Batch::default()],
+            refusals_told: Bucket::default(),
             random: ChaCha20Rng::from_seed(seed),
         };
         Self { pairs: ByPort::default(), alarms: PortTimers::default(), shared }
@@ -160,6 +174,12 @@ impl Overlay {
 
     pub fn calls(&self) -> usize {
         self.shared.calls.len()
+    }
+
+    /// Records the refusal of a request that is for no call yet. Such refusals of one user count as one call's.
+    pub fn note_refusal(&mut self, now: Instant, user: Option<UserId>, trouble: Trouble) {
+        let call = CallId(CallId::named(Claims::FLEET_CALLS).0 ^ user.map_or(0, |it| it.0));
+        self.shared.note_refusal(now, Leg { call, party: Party::A }, user, trouble);
     }
 
     /// The client has named `far` in a request, so traffic is likely to follow.

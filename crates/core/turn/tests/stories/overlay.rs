@@ -1417,6 +1417,20 @@ fn a_call_whose_clients_give_up_during_a_short_cut_is_blamed_on_the_overlay() {
 }
 
 #[test]
+fn a_record_has_both_users_and_the_round_trips() {
+    let (mut world, mut call) = far_call(100.0);
+    call.talk(&mut world, &[AUDIO], 3);
+    world.run(Span::from_secs(70));
+    let [record] = &relay::merge(&world.stretches)[..] else { panic!("{:#?}", world.stretches) };
+    for (index, client) in call.parties.iter().enumerate() {
+        let (party, user) = (&record.parties[index], client.username.split_once(':').unwrap().1);
+        assert_eq!(party.user, Some(wire::UserId::named(user).to_string()));
+        assert!((70..=76).contains(&party.round_trips.unwrap().overlay_ms), "{party:?}");
+    }
+    assert_eq!(world.refusals, []);
+}
+
+#[test]
 fn a_denied_user_is_recorded_as_denied() {
     let (mut world, mut call) = far_call(100.0);
     call.talk(&mut world, &[AUDIO], 3);

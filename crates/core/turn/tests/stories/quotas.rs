@@ -130,6 +130,31 @@ fn a_user_that_fills_the_direct_rate_neither_harms_others_nor_locks_them_out() {
 }
 
 #[test]
+fn a_refusal_is_recorded_once_with_its_user_unless_the_credential_is_forged() {
+    use wire::{Trouble, UserId, access::Reason};
+    let mut world = World::lone(Rules { allocations_per_user: 1, ..Rules::default() });
+    let host = world.host(LONDON);
+    Arc::make_mut(&mut host.settings.directory).denied.users.insert(UserId::named("eve"));
+    host.server.follow(host.settings.clone());
+    let tries = [("ada", 1), ("ada", 2), ("ada", 3), ("eve", 4), ("eve", 5)];
+    let codes = tries.map(|(name, number)| allocate(&mut world, name, LONDON, number).err());
+    assert_eq!(codes, [None, Some(486), Some(486), Some(401), Some(401)]);
+    for (name, secret, number) in [("late", SHARED_SECRET, 6), ("stranger", "a guess", 7)] {
+        let mut user = User::new(LONDON, number);
+        user.username = format!("{}:{name}", UNIX_START - 600);
+        user.password = password(secret, &user.username);
+        assert_eq!(user.allocate(&mut world, &[]).err(), Some(401));
+    }
+    world.run(Span::from_millis(10));
+    let expected = [
+        ("ada", Trouble::OverQuota),
+        ("eve", Trouble::Refused(Reason::Denied)),
+        ("late", Trouble::Refused(Reason::Expired)),
+    ];
+    assert_eq!(world.refusals, expected.map(|(name, trouble)| (Some(UserId::named(name)), trouble)));
+}
+
+#[test]
 fn a_user_who_is_denied_loses_every_allocation_and_gets_no_other() {
     let mut world = World::lone(Rules::default());
     let mut users =

@@ -80,6 +80,8 @@ pub struct World {
     pub outside: Vec<(SocketAddr, SocketAddr, Vec<u8>)>,
     /// What edges have logged of call legs.
     pub stretches: Vec<relay::Stretch>,
+    /// The user and the reason of each refusal that was logged.
+    pub refusals: Vec<(Option<wire::UserId>, wire::Trouble)>,
     in_flight: BTreeMap<(Instant, u64), (SocketAddr, SocketAddr, Vec<u8>)>,
     serial: u64,
 }
@@ -152,6 +154,7 @@ impl World {
             inboxes: BTreeMap::new(),
             outside: Vec::new(),
             stretches: Vec::new(),
+            refusals: Vec::new(),
             in_flight: BTreeMap::new(),
             serial: 0,
         }
@@ -203,8 +206,10 @@ impl World {
         relay.handle_embedded_batch(now, &mut server.outboxes()[0]);
         relay.advance(now, &mut relayed);
         while let Some(event) = relay.poll_event() {
-            if let relay::Event::Stretch(stretch) = event {
-                self.stretches.push(*stretch);
+            match event {
+                relay::Event::Stretch(stretch) => self.stretches.push(*stretch),
+                relay::Event::Refusal(_, user, trouble) => self.refusals.push((user, trouble)),
+                _ => {}
             }
         }
         relay.embedded_outboxes().iter_mut().for_each(|batch| server.handle_edge(now, batch, wires));

@@ -12,6 +12,7 @@ mod deployment;
 mod floods;
 mod formats;
 mod grafana;
+mod history;
 mod hosts;
 mod joining;
 mod listeners;

@@ -10,6 +10,7 @@ use ureq::{Agent, Body, RequestBuilder};
 
 use super::{Bulletin, Report, RouteReport, census, publication, voting};
 use crate::Problem;
+use crate::records::{Found, Query, SEARCH_LIMIT};
 
 /// Default request timeout: a few RTTs to the far side of the world.
 const USUAL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -88,6 +89,13 @@ impl Client {
     pub fn stretches(&self, call: &str) -> Result<Vec<Stretch>, Problem> {
         let call = percent_encoding::utf8_percent_encode(call, percent_encoding::NON_ALPHANUMERIC);
         self.read(self.get(&format!("/v1/stretches/{call}")).call())
+    }
+
+    /// The stretches and refusals that the relay has for a `query`. It reads its files, which may take long.
+    pub fn history(&self, query: &Query) -> Result<Found, Problem> {
+        let patient = self.clone().with_timeout(self.timeout + SEARCH_LIMIT);
+        let request = patient.dress(self.agent.post(format!("{}/v1/history", self.url)));
+        self.read(request.config().timeout_connect(Some(self.timeout)).build().send_json(query))
     }
 
     /// Starts a census: from now on, the relay records which calls' media it carries.

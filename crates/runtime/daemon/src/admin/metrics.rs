@@ -1,44 +1,49 @@
 //! Prometheus metrics, rendered from a status report at each scrape, so that the packet path shares no counters.
 //!
-//! The only labels are a trunk's health, a lane, a site, a purpose and a cell: never a call, a caller or a peer.
+//! The only labels are a trunk's health, a lane, a site, a purpose, a cell and whether a leg was hit: never a call, a
+//! caller or a peer. A counter's help is the comment on its field, and a field without one does not compile.
 
 use std::collections::BTreeMap;
 
+use documented::DocumentedFields;
 use prometheus::process_collector::ProcessCollector;
-use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder};
+use prometheus::{GaugeVec, IntCounter, IntCounterVec, Opts, Registry, TextEncoder};
 use relay::{Hop, LaneLoad, Ledger, LinkStatus};
+use serde::Serialize;
 
 use super::Report;
 use super::report::{HEALTHS, counts};
 use crate::Settings;
 use crate::lanes::Services;
-use crate::records::Totals;
+use crate::records::Records;
 
 const VALID: &str = "names are valid and distinct";
 
 pub(super) fn render(
     report: &Report,
     links: &[Hop],
-    calls: &Totals,
+    records: &Records,
     settings: &Settings,
     Services { mailboxes, pages, .. }: &Services,
     turn: Option<(turn::Counters, turn::Population)>,
 ) -> String {
-    let (page, status) = (Page::of_process("docs/operate/runbook.md"), &report.status);
+    let (page, status) = (Page::of_process(), &report.status);
     page.state(report);
     page.lanes(&status.lane_loads);
     page.gauge("pages", "Web pages that have a socket here.", pages.count() as f64);
-    page.counters("relay", &[], [(vec![], counts(&status.counters))]);
-    page.counters("trunk", &[], [(vec![], counts(&status.trunk_counters))]);
-    page.counters("ice", &[], [(vec![], counts(&status.ice_counters))]);
-    page.counters("socket", &[], [(vec![], counts(&report.traffic))]);
-    let mut spread = counts(&report.directory.counters);
-    spread.insert("refused".into(), report.directory.refused);
-    page.counters("directory", &[], [(vec![], spread)]);
-    page.counters("calls", &[], [(vec![], counts(calls))]);
-    let cells =
-        mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], counts(&mailbox.counters())));
-    page.counters("mailbox", &["cell"], cells);
+    page.counters("relay", &status.counters);
+    page.counters("trunk", &status.trunk_counters);
+    page.counters("ice", &status.ice_counters);
+    page.counters("socket", &report.traffic);
+    page.counters("directory", &report.directory.counters);
+    page.counter(
+        "directory_refused",
+        "Directories refused as forged, older or invalid.",
+        report.directory.refused,
+    );
+    page.records(records);
+    let cells = mailboxes.iter().map(|(cell, mailbox)| (vec![cell.0.to_string()], mailbox.counters()));
+    page.labelled_counters("mailbox", &["cell"], cells);
     let family =
         page.family("mailbox_stores_out", "Stores of the cell that do not serve this proxy.", &["cell"]);
     for &(cell, count) in &report.stores_out {
@@ -61,9 +66,13 @@ pub(super) fn render(
         family.with_label_values(&[id.0.to_string()]).set(is_proxy.into());
     }
     if let Some((counters, population)) = turn {
-        page.counters("turn", &[], [(vec![], counts(&counters))]);
+        page.counters("turn", &counters);
         page.gauge("turn_allocations", "TURN allocations.", population.allocations as f64);
-        page.gauge("turn_calls", "Overlay calls that they are a party of.", population.calls as f64);
+        page.gauge(
+            "turn_calls",
+            "Overlay calls that TURN allocations are a party of.",
+            population.calls as f64,
+        );
     }
 
     page.links(links, &status.ledgers);
@@ -71,15 +80,21 @@ pub(super) fn render(
     page.render()
 }
 
-/// One scrape's metrics, and the document that explains them.
-pub struct Page(Registry, &'static str);
+#[derive(Serialize, DocumentedFields)]
+struct LaneCounters {
+    /// Datagrams that the lane's socket dropped, because it had fallen behind.
+    overflows: u64,
+}
+
+/// One scrape's metrics.
+pub struct Page(Registry);
 
 impl Page {
     /// One that has only the usual metrics of a process.
-    pub fn of_process(document: &'static str) -> Self {
+    pub fn of_process() -> Self {
         let registry = Registry::new();
         registry.register(Box::new(ProcessCollector::for_self())).expect(VALID);
-        Self(registry, document)
+        Self(registry)
     }
 
     /// Its text.
@@ -92,10 +107,10 @@ impl Page {
         self.gauges("build_info", "The program's version.", "version", [(report.version.as_str(), 1.0)]);
         self.gauge("lanes", "How many lanes the relay runs.", report.lanes.into());
         self.gauge("ready", "Whether calls can be placed here.", status.ready.into());
-        self.gauge("draining", "Whether it is sending its calls away.", status.draining.into());
-        self.gauge("leader", "Whether it keeps its site's ledgers.", status.leader.into());
-        self.gauge("callers", "Callers whose edge it is.", status.callers as f64);
-        self.gauge("standbys", "Callers whose standby it is.", status.standbys as f64);
+        self.gauge("draining", "Whether this relay is sending its calls away.", status.draining.into());
+        self.gauge("leader", "Whether this relay keeps its site's ledgers.", status.leader.into());
+        self.gauge("callers", "Callers whose edge is this relay.", status.callers as f64);
+        self.gauge("standbys", "Callers whose standby is this relay.", status.standbys as f64);
         self.gauge(
             "reload_rejected",
             "Whether the files on disk, or the newest directory, were refused.",
@@ -114,21 +129,31 @@ impl Page {
         self.gauges("trunks", "Trunks to other relays.", "health", trunks);
     }
 
+    fn records(&self, Records { totals, histograms, archive, .. }: &Records) {
+        self.counters("calls", totals);
+        let help = "Lines of call records that were not kept, because the disk was slow, full or failing.";
+        self.counter("records_unwritten", help, archive.unwritten());
+        self.0.register(Box::new(histograms.set_up.clone())).expect(VALID);
+        self.0.register(Box::new(histograms.worst_gap.clone())).expect(VALID);
+    }
+
     fn lanes(&self, loads: &[LaneLoad]) {
         let names: Vec<_> = (0..loads.len()).map(|lane| lane.to_string()).collect();
         let each_lane = |name, help, value: fn(&LaneLoad) -> f64| {
             self.gauges(name, help, "lane", names.iter().map(String::as_str).zip(loads.iter().map(value)));
         };
         each_lane("lane_busy_ratio", "The share of its time that the lane works.", |it| it.busy);
-        each_lane("lane_input_wait_seconds", "How long its input waits to be read.", |it| it.wait_ms / 1e3);
-        each_lane("lane_overloaded", "Whether it tells its senders that it is short of time.", |it| {
+        each_lane("lane_input_wait_seconds", "How long the lane's input waits to be read.", |it| {
+            it.wait_ms / 1e3
+        });
+        each_lane("lane_overloaded", "Whether the lane tells its senders that it is short of time.", |it| {
             it.overloaded.into()
         });
-        each_lane("lane_suspended_ratio", "The share of its calls that it has no time for.", |it| {
+        each_lane("lane_suspended_ratio", "The share of its calls that the lane has no time for.", |it| {
             it.suspended
         });
-        let overflows = loads.iter().map(|it| BTreeMap::from([("overflows".to_owned(), it.overflows)]));
-        self.counters("lane", &["lane"], names.into_iter().map(|name| vec![name]).zip(overflows));
+        let overflows = loads.iter().map(|it| LaneCounters { overflows: it.overflows });
+        self.labelled_counters("lane", &["lane"], names.into_iter().map(|name| vec![name]).zip(overflows));
     }
 
     fn links(&self, links: &[Hop], ledgers: &[Ledger]) {
@@ -139,9 +164,15 @@ impl Page {
         each_link("link_up", "Whether the link from this site works.", |link| {
             matches!(link.link_status, LinkStatus::Up | LinkStatus::Unsettled).into()
         });
-        each_link("link_delay_seconds", "Its delay, one way.", |link| link.delay_ms / 1e3);
-        each_link("link_loss_ratio", "Its loss before repair.", |link| link.loss.into());
-        each_link("link_load_ratio", "The share of its capacity in use.", |link| link.load.into());
+        each_link("link_delay_seconds", "The delay of the link from this site, one way.", |link| {
+            link.delay_ms / 1e3
+        });
+        each_link("link_loss_ratio", "The share of packets that the link loses, before repair.", |link| {
+            link.loss.into()
+        });
+        each_link("link_load_ratio", "The share of the link's capacity that is in use.", |link| {
+            link.load.into()
+        });
         let reserved = ledgers.iter().map(|ledger| {
             (ledger.to.as_deref().unwrap_or_default(), ledger.peak_mbps / ledger.capacity_mbps)
         });
@@ -185,18 +216,30 @@ impl Page {
         family
     }
 
-    /// One counter for each of a layer's totals, with a series for each set of label values.
-    pub fn counters(
+    /// Adds a counter.
+    pub fn counter(&self, name: &str, help: &str, count: u64) {
+        let counter = IntCounter::new(format!("meshline_{name}_total"), help).expect(VALID);
+        counter.inc_by(count);
+        self.0.register(Box::new(counter)).expect(VALID);
+    }
+
+    /// Adds one counter for each of a layer's `totals`.
+    pub fn counters(&self, layer: &str, totals: &(impl Clone + Serialize + DocumentedFields)) {
+        self.labelled_counters(layer, &[], [(vec![], totals.clone())]);
+    }
+
+    /// The same, with a series for each set of label values.
+    fn labelled_counters<T: Serialize + DocumentedFields>(
         &self,
         layer: &str,
         labels: &[&str],
-        series: impl IntoIterator<Item = (Vec<String>, BTreeMap<String, u64>)>,
+        series: impl IntoIterator<Item = (Vec<String>, T)>,
     ) {
         let mut families = BTreeMap::new();
         for (values, totals) in series {
-            for (name, count) in totals {
+            for (name, count) in counts(&totals) {
                 let family = families.entry(name).or_insert_with_key(|name| {
-                    let help = format!("The {layer} layer's `{name}` count; see {}.", self.1);
+                    let help = T::get_field_docs(name).expect("no counter is renamed").replace('\n', " ");
                     let options = Opts::new(format!("meshline_{layer}_{name}_total"), help);
                     let family = IntCounterVec::new(options, labels).expect(VALID);
                     self.0.register(Box::new(family.clone())).expect(VALID);

@@ -19,4 +19,4 @@ pub use listener::{serve, serve_at_most};
 pub use metrics::Page as MetricsPage;
 pub(crate) use publication::MOST_BYTES as LONGEST_DIRECTORY;
 pub use report::*;
-pub(crate) use server::{calls_named, router};
+pub(crate) use server::router;

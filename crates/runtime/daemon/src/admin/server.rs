@@ -19,6 +19,7 @@ use super::fingerprints::Fingerprints;
 use super::guard::{check_host, guard};
 use super::{Bulletin, Report, RouteReport, census, metrics, publication, report, voting};
 use crate::node::Node;
+use crate::records;
 
 /// Timeout for a query to a lane. Peers have already declared a lane down if it is this slow.
 const LANE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,6 +50,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/troubles/{call}", get(troubles))
         .route("/v1/records/{call}", get(record))
         .route("/v1/stretches/{call}", get(stretches))
+        .route("/v1/history", post(history))
         .route("/v1/census/start", post(start_census).layer(Extension(CensusTimer::default())))
         .route("/v1/census/take", post(take_census))
         .layer(middleware::from_fn_with_state(node.clone(), guard))
@@ -120,10 +122,9 @@ async fn scrape(State(node): Shared) -> Answer<impl IntoResponse> {
     let links =
         if report.status.leader { links_from(&node, node.settings().id.site).await? } else { Vec::new() };
     let turn = turn_figures(&node).await.unwrap_or_default();
-    let calls = node.records().totals.clone();
     Ok((
         [(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)],
-        metrics::render(&report, &links, &calls, &node.settings(), &node.services, turn),
+        metrics::render(&report, &links, &node.records(), &node.settings(), &node.services, turn),
     ))
 }
 
@@ -194,7 +195,7 @@ async fn some_calls(State(node): Shared) -> Answer<Json<Vec<CallStatus>>> {
 }
 
 /// An app's name for a call may look like an id, so `name` is tried as both.
-pub(crate) fn calls_named(name: &str) -> impl Iterator<Item = CallId> + use<> {
+fn calls_named(name: &str) -> impl Iterator<Item = CallId> + use<> {
     [CallId::named(name)].into_iter().chain(u64::from_str_radix(name, 16).ok().map(CallId))
 }
 
@@ -204,6 +205,12 @@ async fn record(State(node): Shared, Path(name): Path<String>) -> Json<Option<Ca
 
 async fn stretches(State(node): Shared, Path(name): Path<String>) -> Json<Vec<Stretch>> {
     Json(node.records().find(&name))
+}
+
+async fn history(State(node): Shared, query: String) -> Answer<Json<records::Found>> {
+    let query = serde_json::from_str(if query.is_empty() { "{}" } else { &query });
+    let query = query.map_err(|error| (StatusCode::BAD_REQUEST, format!("this is no query: {error}\n")))?;
+    Ok(Json(records::search(&node, query).await))
 }
 
 /// The legs of one call.

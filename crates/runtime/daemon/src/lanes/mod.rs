@@ -42,7 +42,7 @@ const WAITING_ORDERS: usize = 8_192;
 type Order = Box<dyn FnOnce(&mut Lane, Instant) + Send>;
 
 /// A relay's socket counters.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, documented::DocumentedFields)]
 pub struct Traffic {
     /// Datagrams received.
     pub received: u64,

@@ -1,54 +1,67 @@
-//! A stretch in a log: a JSON object whose `kind` says what it is, so that other kinds can be added.
+//! A stretch or a refusal in a log: a JSON object whose `kind` says what it is, so that other kinds can be added.
 //!
 //! The reader takes such objects as JSON Lines, or inside a relay's log of either format, whatever a log collector has
 //! put before each line or wrapped it in.
 
 use std::io::{self, BufRead};
 
-use relay::Stretch;
-use serde::{Deserialize, Serialize};
+use relay::{CallRecord, Line};
+use serde::Deserialize;
 use serde_json::Value;
 use tracing::info;
 
-#[derive(Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "kebab-case")]
-enum Line<T> {
-    Stretch(T),
+use super::Query;
+
+/// Every line about a call has one of these pairs of words, however often its quotes were escaped.
+const MARKS: [[&str; 2]; 3] = [["kind", "stretch"], ["kind", "refusal"], ["began", "parties"]];
+
+/// Logs a `line`, and returns its object.
+pub(super) fn log(line: &Line) -> String {
+    let (call, json) = (line.ids().0, serde_json::to_string(line).expect("a line is plain data"));
+    match line {
+        Line::Refusal(_) => info!(target: "call", call, record = %json, "party refused"),
+        _ => info!(target: "call", call, record = %json, "stretch ended"),
+    }
+    json
 }
 
-/// Every line that has a stretch has this, however often its quotes were escaped.
-const MARK: &str = "stretch";
-
-pub(super) fn write(stretch: &Stretch) {
-    let json = serde_json::to_string(&Line::Stretch(stretch)).expect("a stretch is plain data");
-    info!(target: "call", call = stretch.call, record = %json, "stretch ended");
-}
-
-/// Gives `take` each stretch in a `log`. Returns how many lines seem to have one that is cut short or damaged.
-pub fn read_log(log: impl BufRead, mut take: impl FnMut(Stretch)) -> io::Result<usize> {
-    let mut damaged = 0;
-    for (number, line) in log.split(b'\n').enumerate() {
-        let line = line?;
-        if number == 0 && str::from_utf8(&line[..line.len().min(2)]).is_err_and(|it| it.error_len().is_some())
-        {
-            return Err(io::Error::other("it is compressed, or is not UTF-8"));
+/// Gives `take` each line of a `log` that a `query` asks for. Returns how many more seem to be cut short or damaged.
+pub fn read_log(mut log: impl BufRead, query: &Query, mut take: impl FnMut(Line)) -> io::Result<usize> {
+    let start = log.fill_buf()?;
+    if str::from_utf8(&start[..start.len().min(2)]).is_err_and(|it| it.error_len().is_some()) {
+        return Err(io::Error::other("it is compressed, or is not UTF-8"));
+    }
+    let (mut damaged, mut bytes) = (0, Vec::new());
+    while log.read_until(b'\n', &mut bytes)? > 0 {
+        if query.may_match(&bytes) {
+            let text = String::from_utf8_lossy(&bytes);
+            match find(&text) {
+                Some(line) if query.matches(&line) => take(line),
+                Some(_) => {}
+                None => damaged += usize::from(is_marked(&text)),
+            }
         }
-        let line = String::from_utf8_lossy(&line);
-        match find(&line) {
-            Some(stretch) => take(stretch),
-            None => damaged += usize::from(line.contains(MARK) && line.contains("kind")),
-        }
+        bytes.clear();
     }
     Ok(damaged)
 }
 
-fn find(text: &str) -> Option<Stretch> {
-    let start = text.find("{\"").filter(|_| text.contains(MARK))?;
+fn is_marked(text: &str) -> bool {
+    MARKS.iter().any(|words| words.iter().all(|it| text.contains(it)))
+}
+
+fn find(text: &str) -> Option<Line> {
+    let start = text.find("{\"").filter(|_| is_marked(text))?;
     let object: Value = serde_json::Deserializer::from_str(&text[start..]).into_iter().next()?.ok()?;
-    match Line::deserialize(&object) {
-        Ok(Line::Stretch(stretch)) => Some(stretch),
-        Err(_) => object.as_object()?.values().filter_map(Value::as_str).find_map(find),
-    }
+    let inner = || object.as_object()?.values().filter_map(Value::as_str).find_map(find);
+    Line::deserialize(&object).ok().or_else(|| whole_record(&object)).or_else(inner)
+}
+
+/// The record in a `call ended` line of release `61ee3f41`, which listed only parties that had left.
+fn whole_record(object: &Value) -> Option<Line> {
+    let mut record = CallRecord::deserialize(object).ok()?;
+    record.is_complete |= object.get("is_complete").is_none() && record.parties.len() == 2;
+    Some(Line::Record(record.into()))
 }
 
 #[cfg(test)]
@@ -60,7 +73,7 @@ mod tests {
 
     fn read(log: &[u8]) -> (usize, usize) {
         let mut found = 0;
-        let damaged = read_log(log, |_| found += 1).unwrap();
+        let damaged = read_log(log, &Query::default(), |_| found += 1).unwrap();
         (found, damaged)
     }
 
@@ -82,7 +95,29 @@ mod tests {
     fn a_line_that_is_cut_short_is_counted_and_a_compressed_log_is_refused() {
         assert_eq!(read(format!("{}\n{SAMPLE}", &SAMPLE[..200]).as_bytes()), (1, 1));
         for start in [&b"\x1f\x8b\x08"[..], b"\x28\xb5\x2f\xfd", b"\xff\xfe{\0"] {
-            assert!(read_log(start, drop).is_err());
+            assert!(read_log(start, &Query::default(), drop).is_err());
         }
+    }
+
+    #[test]
+    fn a_query_finds_its_user_or_call_within_its_times_in_any_wrapping() {
+        let Some(Line::Stretch(mut stretch)) = find(SAMPLE) else { panic!("the sample is a stretch") };
+        stretch.user = Some(wire::UserId::named("ada").to_string());
+        let (call, admitted, ended) = (stretch.call.to_uppercase(), stretch.admitted, stretch.ended);
+        let own = log(&Line::Stretch(stretch));
+        let text = format!("{own}\n{}", serde_json::json!({ "record": own }));
+        let count = |query: Query| {
+            let mut found = 0;
+            read_log(text.as_bytes(), &query, |_| found += 1).unwrap();
+            found
+        };
+        assert_eq!(
+            [Query::of_call(&call), Query::of_user(&call), Query::of_user("bob")].map(count),
+            [2, 0, 0]
+        );
+        let times = [(ended, ended + 1), (ended + 1, ended + 2), (0, admitted), (0, admitted + 1)];
+        let within =
+            |(since, until)| Query { since: Some(since), until: Some(until), ..Query::of_user("ada") };
+        assert_eq!(times.map(within).map(count), [2, 0, 0, 2]);
     }
 }

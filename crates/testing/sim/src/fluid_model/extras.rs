@@ -393,6 +393,7 @@ impl Extras {
                     homes,
                     last_mile: wire::Span::ZERO,
                     deadline: wire::Deadline::USUAL,
+                    user: None,
                 },
             );
         }

@@ -1,0 +1,127 @@
+//! A past call in a few lines, for someone at a support desk.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, UNIX_EPOCH};
+
+use relay::{Blame, CallRecord, CallReport, Cause, Ending, PartyRecord, RefusalRecord, RoundTrips};
+use wire::Party;
+use wire::reception::Tally;
+
+pub const INCOMPLETE: &str =
+    "A party's last stretch is missing. The call goes on, or that stretch is in another relay's log.";
+
+/// The last second of the year 9999. A damaged log may have any time.
+const LATEST_S: u64 = 253_402_300_799;
+
+/// The lines for a `report`, in which `name` says what to call the user who has a hash.
+pub fn explain(report: &CallReport, name: impl Fn(&str) -> String) -> String {
+    let who = |party: Party, user: &Option<String>| match user {
+        Some(hash) => format!("{party:?} ({})", name(hash)),
+        None => format!("{party:?}"),
+    };
+    let verdict = report.record.as_ref().map_or("refused".into(), verdict);
+    let mut lines = vec![format!("{}  call {}: {verdict}", time(*report.period.start()), report.call)];
+    let mut refusals = BTreeMap::<_, Vec<_>>::new();
+    for refusal in &report.refusals {
+        refusals.entry((refusal.party, &refusal.user, &refusal.reason)).or_default().push(refusal);
+    }
+    for alike in refusals.values() {
+        let first @ RefusalRecord { at, party, user, edge, .. } = alike[0];
+        let more =
+            if alike.len() > 1 { format!(" ({} refusals in all)", alike.len()) } else { String::new() };
+        lines.push(format!(
+            "  {} was refused by {edge} at {}: {}{more}",
+            who(*party, user),
+            time(*at),
+            reason(first)
+        ));
+    }
+    for party in report.record.iter().flat_map(|it| &it.parties) {
+        lines.push(format!(
+            "  {} {}; {}",
+            who(party.party, &party.user),
+            received(party),
+            ending(party.ending)
+        ));
+        lines.push(format!("      {}", placements(party)));
+        lines.extend(party.round_trips.map(|RoundTrips { last_mile_ms, last_mile_worst_ms, overlay_ms }| {
+            format!("      round trips: {last_mile_ms} ms to its edge ({last_mile_worst_ms} at worst), {overlay_ms} ms across the overlay")
+        }));
+    }
+    if report.record.as_ref().is_some_and(|it| !it.is_complete) {
+        lines.push(format!("  {INCOMPLETE}"));
+    }
+    lines.join("\n")
+}
+
+fn time(seconds: u64) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(seconds.min(LATEST_S)))
+}
+
+fn verdict(record: &CallRecord) -> String {
+    let outcome = match record.blame {
+        None => "usable".into(),
+        Some(Blame::Overlay) => "unusable because of the overlay".into(),
+        Some(Blame::LastMile(party)) => format!("unusable because of {party:?}'s own network or device"),
+        Some(Blame::Unknown) => "unusable because of the overlay, or of the sender's own network".into(),
+    };
+    format!("{} s, {outcome}{}", record.seconds, if record.is_hit { "; a failure hit it" } else { "" })
+}
+
+fn reason(RefusalRecord { reason, age_ms, .. }: &RefusalRecord) -> String {
+    let meaning = match reason.as_str() {
+        "capacity" => "there was no room for the call",
+        "unreachable" => "no working path joined the parties",
+        "expired" => "its credential was no longer good",
+        "denied" => "the operator had shut out the call or one of its users",
+        "incompatible" => "a stock WebRTC client can't call the library",
+        "slow" => &format!("packets would have taken {} ms", age_ms.unwrap_or_default()),
+        "wrong-lane" => "its credential was minted from an old directory",
+        "cut-off" => "that relay was starting or cut off",
+        "quota" => "its user had too many TURN allocations or calls",
+        _ => return reason.clone(),
+    };
+    format!("{reason}, since {meaning}")
+}
+
+fn received(party: &PartyRecord) -> String {
+    let stream = |(kind, Tally { received, lost, slow, worst_gap_ms, .. })| {
+        let percent = |part| 100.0 * f64::from(part) / (f64::from(received) + f64::from(lost)).max(1.0);
+        let slow = if slow > 0 { format!(", {:.1}% slow", percent(slow)) } else { String::new() };
+        (received > 0)
+            .then(|| format!("{kind} ({:.1}% lost{slow}, longest gap {worst_gap_ms} ms)", percent(lost)))
+    };
+    let streams = [("audio", party.received().audio), ("video", party.received().video)];
+    let streams = Vec::from_iter(streams.into_iter().filter_map(stream));
+    format!("received {}", if streams.is_empty() { "no media".into() } else { streams.join(" and ") })
+}
+
+fn ending(ending: Ending) -> &'static str {
+    match ending {
+        Ending::HungUp => "it ended by a hang-up",
+        Ending::Left => "it left",
+        Ending::Vanished => "it fell silent",
+        Ending::Denied => "it was denied",
+        Ending::Stranded => "it did not follow to its next edge",
+        Ending::Moved => "it was last seen leaving for another edge",
+        Ending::Interrupted => "it was last seen when its edge stopped or was cut off",
+    }
+}
+
+fn placements(party: &PartyRecord) -> String {
+    let mut steps = Vec::from_iter(party.placements.iter().map(|it| {
+        let place = format!("at {}, by {}", it.edge, it.path.join(" > "));
+        let why = match it.cause {
+            Cause::Admitted => return format!("admitted {place}"),
+            Cause::EdgeFailed => "its edge failed",
+            Cause::EdgeChanged => "it changed edge",
+            Cause::PathFailed => "its path failed",
+            Cause::PathChanged => "it changed path",
+        };
+        format!("after {} s {why}: {place}", it.after_s)
+    }));
+    if party.moves as usize >= steps.len().max(1) {
+        steps.push(format!("{} changes in all", party.moves));
+    }
+    steps.join("; ")
+}
