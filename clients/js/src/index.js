@@ -17,7 +17,8 @@ export { failOverTurn } from "./turn.js";
  *   It is needed when a DTLS handshake fails, and in Firefox when the other page has been reloaded.
  * @property {import("./state.js").StateStorage} [storage] Where to keep the cursors, if not in `sessionStorage`.
  * @property {number} [window] How many of the other party's messages may come in one round trip, from 1 (the default) to 1,024.
- *   So many can also come again, as `mayBeRepeat`, if this page loses its storage.
+ *   So many can also come again, as `mayBeRepeat`, if this page loses its storage. So raise it only if the app can drop repeats.
+ *   See `journal/decisions/call-control/a-window-of-messages.md`.
  */
 
 /**

@@ -56,6 +56,8 @@ function deadlineOf(servers) {
  * @param {AbortSignal} [options.signal] Stops the watching, as does closing the connection.
  * @param {(tracks: MediaStreamTrack[]) => void} [options.play] If both parties give it, they keep a spare connection through
  *   their other servers, and it is called with the tracks to play from now on. Only that is sure to take under a second.
+ *   It is off because it costs a second allocation, and the app must change tracks. Give it where a longer gap matters.
+ *   See `journal/bugs/turn/bug-turn-call-dies-with-its-server.md`.
  * @param {LateFilter} [options.late] From `lateFilter`. Without it, one is made if its worker is known to run by now.
  * @returns {LateFilter | undefined} It drops media that comes after its deadline, if both parties have one, and call this before
  *   any track is added, or in the same task.

@@ -15,6 +15,8 @@ pub struct Policy {
     /// How a hop repairs its loss.
     pub repair: Repair,
     /// How late an acknowledgement must be before a trunk is suspected, if not the trunk's own default.
+    /// A shorter one shortens gaps, but raises more false alarms. Lengthen it on hosts that often stall. See
+    /// `journal/decisions/failover/detection-time-against-false-alarms.md`.
     pub margin_ms: Option<f64>,
     /// How much extra latency is worth taking to save a video call one link of price 1. At 0, price is ignored.
     pub price_ms: f64,
@@ -40,6 +42,8 @@ pub enum Steering {
     /// It is only for comparisons: `journal/decisions/admission/moving-without-a-stampede.md`.
     Naive,
     /// Always the direct link, as if there were no overlay.
+    /// It shows what the overlay gains, and survives no failure of a link, so it is only for comparisons. See
+    /// `journal/decisions/operations/safe-defaults-and-typed-files.md`.
     Direct,
 }
 

@@ -80,10 +80,16 @@ impl AccessId {
 #[serde(rename_all = "kebab-case")]
 pub enum Repair {
     /// No recovery.
+    /// It takes the fewest bytes, but callers hear all of a hop's loss, so it is only for comparisons. See
+    /// `journal/decisions/one-hop/resend-parity-or-both.md`.
     Off,
     /// Retransmission only (ARQ).
+    /// It saves parity's bytes, but can't repair a long hop in time. Use it only where all hops are short. See
+    /// `journal/decisions/one-hop/resend-parity-or-both.md`.
     Resend,
     /// Parity only (forward error correction).
+    /// It repairs a round trip sooner, but takes more bytes and fails in bursts, so it is only for comparisons. See
+    /// `journal/decisions/one-hop/resend-parity-or-both.md`.
     Fec,
     /// Retransmission, plus parity where a retransmission would arrive too late.
     #[default]

@@ -31,6 +31,8 @@ pub struct Rules {
     /// another's allocations.
     pub ports: (u16, u16),
     /// Networks that may be peers although they are private.
+    /// There are none by default, since every user could send to them. List only a media server that clients must reach.
+    /// See `journal/decisions/operations/switches-that-are-off.md`.
     pub allow_peers: Vec<IpNet>,
     /// Networks that may not be although they are public.
     pub deny_peers: Vec<IpNet>,
@@ -47,6 +49,9 @@ pub struct Rules {
     /// What all may exchange with peers outside the fleet. It is on top of the relay's capacity in the directory.
     pub direct_mbps: f64,
     /// A user name must bear an issuer's signature, so that no relay can make one.
+    /// It is off if absent, since an upgrade would otherwise end every allocation. `meshline fleet` turns it on for new
+    /// fleets. Turn it on in others once the backend signs. See
+    /// `journal/decisions/operations/safe-defaults-and-typed-files.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub signed_names: bool,
 }

@@ -54,6 +54,8 @@ pub struct Claims {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_file: bool,
     /// The greatest age at which the holder is given a packet. A call is admitted by the shorter of its two.
+    /// A longer one admits callers behind slow last miles. It weakens the promise of 400 ms, so mint it only for those. See
+    /// `journal/decisions/clients/a-longer-deadline-for-slow-last-miles.md`.
     #[serde(default, rename = "deadline_ms", skip_serializing_if = "Deadline::is_usual")]
     pub deadline: Deadline,
 }

@@ -59,9 +59,13 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = Config::default().linger.as_secs())]
     linger: u64,
     /// This party has never joined this call, so messages need not wait for the mailbox to say so. If that is untrue, they can be lost or repeated
+    // `sdk::Config` says why this, `state` and `window` are off, and when to turn them on. See
+    // `journal/decisions/operations/switches-that-are-off.md`.
     #[arg(long)]
     first_join: bool,
     /// A message counts as delivered only once the app has written {"done": SEQ}. Without this, it counts once its line is read
+    // It makes delivery exact. It is off because an app that only reads would stall, so turn it on in any that can answer.
+    // See `journal/decisions/clients/receipts-from-the-app.md`.
     #[arg(long)]
     receipts: bool,
     /// How many of the other party's messages may come in one round trip. So many can also come again, marked `may_be_repeat`, if this party loses its state [default: 1, and no marks]

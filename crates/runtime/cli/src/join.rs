@@ -30,6 +30,8 @@ pub struct Args {
     #[arg(long)]
     replace: bool,
     /// Leave the fleet when the relay stops, or has been silent for long, as the host of an autoscaler should
+    // It keeps dead hosts out of the directory. It is off because a fixed host would have to join again after each restart.
+    // See `journal/decisions/operations/hosts-that-come-and-go.md`.
     #[arg(long)]
     ephemeral: bool,
 }

@@ -19,6 +19,8 @@ pub struct Args {
     /// The calls that are up at once, as CSV with the columns from, to and calls, and optionally video_share and video_kbps
     calls: PathBuf,
     /// Ask the running fleet which links work, and for their delays [default: guess the delays from the sites' positions]
+    // It makes the plan truer. It is off because a fleet is often planned before it runs, so turn it on once it does. See
+    // `journal/decisions/operations/a-plan-by-the-relays-own-rules.md`.
     #[arg(long)]
     measured: bool,
     /// The delay from a caller to its site, one way

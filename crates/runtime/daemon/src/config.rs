@@ -34,6 +34,8 @@ pub struct Config {
     pub device: Option<String>,
     /// The networks of the TCP proxies in front of `[tcp]` and `[turn]`. Their connections must begin with a header of the
     /// PROXY protocol, which names the client. Nobody else's is believed.
+    /// There are none by default, since a listed host can claim any address. List a proxy, or its clients share one limit.
+    /// See `journal/decisions/operations/hosts-with-several-addresses-or-a-proxy.md`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub proxy_protocol_from: Vec<ipnet::IpNet>,
     /// The relay's private key.
@@ -70,8 +72,13 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mailbox: Vec<Proxy>,
     /// The TCP port for clients that can't use UDP, if there is one.
+    /// It is off by default because port 443 needs a privilege, and pages need a certificate. Turn it on for `clients/js`,
+    /// and for callers behind firewalls. See `journal/decisions/clients/reaching-a-relay.md`.
     pub tcp: Option<TcpConfig>,
     /// The STUN and TURN server, if there is one.
+    /// It serves any WebRTC stack unchanged. It is off by default because it opens many ports, and its calls don't outlive
+    /// their relay. Turn it on for clients that can't use ICE with an edge. See
+    /// `journal/decisions/clients/turn-on-the-overlay.md`.
     pub turn: Option<TurnConfig>,
 }
 

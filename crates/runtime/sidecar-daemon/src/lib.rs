@@ -26,8 +26,12 @@ pub struct Options {
     /// The folder for its API's socket and its parties.
     pub dir: PathBuf,
     /// A loopback address at which to serve the API as well.
+    /// It is off because every user of the host could use it. Set it for a server that can't use a Unix socket. See
+    /// `journal/decisions/clients/a-sidecar-for-servers.md`.
     pub listen: Option<SocketAddr>,
     /// Any address at which to serve only its metrics and its health.
+    /// It is off so that no port is opened unasked. Set it where Prometheus watches the sidecar. See
+    /// `journal/decisions/operations/switches-that-are-off.md`.
     pub metrics: Option<SocketAddr>,
     /// Those of the core.
     pub settings: Settings,

@@ -32,6 +32,8 @@ pub struct Config {
     pub shelve_above: Option<u64>,
     /// A file on another disk, which says how far the cell has come. It tells old disks from current ones. While any of
     /// the three has one, three empty disks are treated as data loss and not as a new cell.
+    /// There is none by default, since no second disk can be guessed. Set it wherever there is one. See
+    /// `journal/decisions/operations/switches-that-are-off.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub witness: Option<PathBuf>,
     /// Has no effect. A file of `61ee3f41` may have it.
@@ -43,6 +45,8 @@ pub struct Config {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<Tls>,
     /// Lets it listen beyond loopback without `tls`. Anyone who reaches its ports can then take the cell over.
+    /// So it is off. It spares certificates, and is only for a network that nobody else can reach. See
+    /// `journal/decisions/operations/switches-that-are-off.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_plaintext: bool,
     /// The cell, in the same order in all three files.
