@@ -180,6 +180,7 @@ class LoadGenerator:
     def __init__(self, world, random):
         self.world, self.random, self.calls = world, random, []
         self.others = []  # Calls of other kinds, which feed, end and judge themselves.
+        self.programs = []  # If there are any, each new call's parties run one of these, and not the world's.
         self.stalls = []  # Spans in which we were over a tick late.
         (world.folder / "calls").mkdir()
         self.pump = asyncio.create_task(self.feed())
@@ -188,6 +189,8 @@ class LoadGenerator:
         """A call with credentials, that nobody has joined yet."""
         call = Call(self.world, story, (source, target), video, says_per_s)
         call.about, call.follows_rate = about, follows_rate
+        if self.programs:
+            call.program = self.random.choice(self.programs)
         files = [f"{party.path}.json" for party in call.parties]
         await self.world.mint("--from", source, "--to", target, *["--video"] * video, *minting, *files)
         self.calls.append(call)

@@ -21,7 +21,7 @@ from judge import Verdicts
 from saboteur import blind_spots, sabotage
 from testbed import Testbed, with_one_file
 from stories import abuse, ages, admission, choices, commands, details, disks, failures, floods, hostile, lanes, library, limits, mayhem, memory, messages, networks, operators
-from stories import overload, pages, partial, power, publishing, quorums, rates, readers, records, replacing, runbook, shedding, starving, states, stock, storms, strangers, tls, turn
+from stories import overload, pages, partial, power, publishing, quorums, rates, readers, records, replacing, runbook, shedding, starving, states, stock, storms, strangers, tls, turn, upgrade
 from world import Skipped, clock
 
 # By the cores that each keeps busy at its peaks, and then the longest first. Those that need none wait for over ten minutes.
@@ -29,7 +29,7 @@ BY_CORES = {
     0: [details.patience, memory.kept_while_the_token_is_good, records.alerts],
     4: [storms.link_state_storm],
     2.1: [failures.one_at_a_time, overload.full_links, overload.full_relays, mayhem.mayhem, messages.parties, readers.slow_readers, messages.stores],
-    1.3: [failures.late_or_twice, stock.stock_one_at_a_time, starving.starved, pages.pages, states.state_files, failures.edge_gone, readers.cut_lines, shedding.way_round],
+    1.3: [upgrade.whole_upgrade, failures.late_or_twice, stock.stock_one_at_a_time, starving.starved, pages.pages, states.state_files, failures.edge_gone, readers.cut_lines, shedding.way_round],
     0.9: [
         networks.real_queues, shedding.only_link, failures.stopped_while_writing,
         admission.full_fleet_restarts, admission.leaders_cut_off, admission.full_site_splits, strangers.strangers, abuse.turn_churn, shedding.one_gateway,
@@ -113,7 +113,8 @@ def tell_all(args):
         with open(args.out / "load.log", "a") as log:
             print(clock(time.time()), f"{measured:.1f} of {len(load.cores)}:", *(name for name, _ in running.values()), file=log)
         verdicts.figures["how busy our cores were, %"].append(100 * measured / len(load.cores))
-        if name := next((name for name in waiting if not planned or max(planned, measured) + CORES[name] <= args.cores + 1e-9), None):
+        busy = planned if args.by_plan else max(planned, measured)
+        if name := next((name for name in waiting if not planned or busy + CORES[name] <= args.cores + 1e-9), None):
             ours, theirs = multiprocessing.Pipe(duplex=False)
             (process := multiprocessing.Process(target=tell, args=(name, args, theirs))).start()
             theirs.close(), waiting.remove(name)
@@ -137,6 +138,7 @@ if __name__ == "__main__":
     parser.add_argument("--out", type=Path, default=Path(tempfile.gettempdir()) / f"outside-{int(time.time())}")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--cores", type=float, default=len(os.sched_getaffinity(0)) * 0.6, help="how many to keep busy; leave some spare")
+    parser.add_argument("--by-plan", action="store_true", help="start stories however busy the cores are, as when other work has idle priority")
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
     print(f"seed {args.seed}; logs, faults and every party's events are in {args.out}", flush=True)

@@ -1,21 +1,25 @@
 #!/usr/bin/env node
-// Stands in for `meshline connect`, with a web page in a Chromium of its own. Only messages and their events pass through.
+// Stands in for `meshline connect`, with a web page in a Chromium of its own. Only messages and events pass through.
 // With `--state FILE` the browser's profile is kept in that folder, and without it the browser has a new one.
+// With `--package DIR` the page loads that version of `clients/js`.
 
 import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { createRequire } from "node:module";
 import { createInterface } from "node:readline";
+import { pathToFileURL } from "node:url";
 
 const PACKAGE = new URL("../../clients/js/", import.meta.url);
 const puppeteer = createRequire(PACKAGE)("puppeteer-core");
 const words = process.argv.slice(2);
-const profile = words.includes("--state") ? words[words.indexOf("--state") + 1] : `${words[1]}.${process.pid}`;
+const option = (name) => (words.includes(name) ? words[words.indexOf(name) + 1] : undefined);
+const profile = option("--state") ?? `${words[1]}.${process.pid}`;
+const served = option("--package") ? pathToFileURL(`${option("--package")}/`) : PACKAGE;
 
 const server = createServer(({ url }, response) => {
   response.setHeader("content-type", url.startsWith("/src/") ? "text/javascript" : "text/html");
-  response.end(url.startsWith("/src/") ? readFileSync(new URL(`.${url}`, PACKAGE)) : "<title>A party</title>");
+  response.end(url.startsWith("/src/") ? readFileSync(new URL(`.${url}`, served)) : "<title>A party</title>");
 });
 await new Promise((resolve) => server.listen(0, "127.0.0.1", resolve));
 
@@ -53,7 +57,7 @@ await page.evaluate(async (credential) => {
   window.call = join(credential, newConnection(), { newConnection, storage: localStorage });
   call.on("message", ({ seq, body }) => report({ event: "control", seq, body }));
   call.on("ended", ({ reason, isSettled }) => report({ event: "ended", reason, settled: isSettled }));
-  for (const event of ["admitted", "refused", "acked", "error"]) call.on(event, (fields) => report({ event, ...fields }));
+  for (const event of ["admitted", "refused", "acked", "error", "interrupted", "restored"]) call.on(event, (fields) => report({ event, ...fields }));
 }, JSON.parse(readFileSync(words[1])));
 print({ event: "joined" });
 

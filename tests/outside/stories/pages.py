@@ -29,12 +29,15 @@ class PageLife(Life):
 
 
 class Pages(Conversation):
+    package = None  # The folder of another version of `clients/js`, for the pages that join from now on.
+
     def profile(self, side):
         return Path(f"{self.call.parties[side].path}.state")
 
     async def join(self, side, state=True, reader=None):
         self.call.program = PAGE
         self.lives[side].append(life := PageLife(self.call, side, None))
+        life.flags = ["--package", self.package] if self.package else []
         life.start(state)
         if not await until(lambda: life.saw("joined"), 40):
             raise RuntimeError(f"the page did not start: see {life.path}.log")
@@ -64,10 +67,14 @@ async def killed(it, victim, fate):
     await asyncio.gather(*map(it.collect, lives))
 
 
-async def pages(testbed):
+def needs_browsers():
     needs("node", "chromium")
     if not (PAGE.parents[2] / "clients/js/node_modules").exists():
         raise Skipped("it needs `npm ci` in clients/js")
+
+
+async def pages(testbed):
+    needs_browsers()
     async with testbed.world(sites=["london", "paris", "amsterdam"], relays_per_site=2) as (world, loadgen):
         for victim, fate in ((A, "kept"), (B, "old"), (A, "lost")):
             it = await Pages.book(testbed, loadgen, f"page-{fate}", "P21 P87", minting=["--pages"])
