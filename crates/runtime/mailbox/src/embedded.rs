@@ -16,6 +16,7 @@ use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, Rejection, Reply, Requ
 
 use crate::etcd::history::date_of_loss;
 use crate::job::{Job, Posting};
+use crate::reserve::Space;
 use crate::rules::{Account, Ledger, receipt};
 use crate::{Limits, keys};
 
@@ -37,6 +38,8 @@ const SWEEP: usize = 4 * BATCH;
 /// Space that puts leave on the disk, and what each is taken to need. On a disk that is quite full redb can't delete either.
 const LEAST_FREE: u64 = 256 << 10;
 const SPACE_FOR_A_PUT: u64 = 16 << 10;
+/// Space for the records of parties that collect their mail from a full disk. It is at most a sixteenth of the disk.
+const RESERVE: u64 = 2 << 20;
 /// A compaction is followed by a rest this many times as long, and of a tick at least.
 const REST_PER_COMPACTION: u32 = 10;
 /// How often an idle file expires its entries and saves its clock.
@@ -81,10 +84,14 @@ impl Embedded {
         this
     }
 
+    /// Where the file is, if its path is a link.
+    fn target(&self) -> PathBuf {
+        fs::read_link(&self.path).map_or(self.path.clone(), |target| self.path.with_file_name(target))
+    }
+
     fn open_file(&mut self) -> Result<Database, redb::Error> {
         // A file that redb began on a full disk has no header, and could never be opened. So it gets its name last.
-        let path =
-            fs::read_link(&self.path).map_or(self.path.clone(), |target| self.path.with_file_name(target));
+        let path = self.target();
         if !path.try_exists()? {
             let draft = path.with_added_extension("new");
             _ = fs::remove_file(&draft);
@@ -140,15 +147,24 @@ impl Embedded {
 
     /// Commits and answers the puts among `jobs`.
     fn store(&mut self, jobs: &mut [Job]) {
-        let posting = |job| Some((Job::put(job)?, self.limits.outlasting(job.token_s())));
-        let puts: Vec<_> = jobs.iter().filter_map(posting).collect();
-        if puts.is_empty() && self.last_commit.elapsed() < TICK {
+        let has_puts = jobs.iter().any(|job| job.put().is_some());
+        if !has_puts && self.last_commit.elapsed() < TICK {
             return;
         }
         self.last_commit = Instant::now();
+        let mut asked: Vec<_> = jobs.iter_mut().filter(|job| job.put().is_some()).collect();
+        let mut wanted = asked.len();
+        if self.is_short_of_space(has_puts) {
+            let (records, others): (Vec<_>, _) =
+                asked.into_iter().partition(|job| self.is_for_collecting(job));
+            wanted = records.len();
+            asked = records.into_iter().chain(others).collect();
+        }
+        let posting = |job| Some((Job::put(job)?, self.limits.outlasting(job.token_s())));
+        let puts: Vec<_> = asked.iter().filter_map(|job| posting(job)).collect();
         // The file was made in the past, whatever a wrong clock said then.
         let made = Some(crate::unix_time()).filter(|&now| self.made > date_of_loss(now));
-        let (fitting, sweep) = (&puts[..self.room_for(puts.len())], self.sweep);
+        let (fitting, sweep) = (&puts[..self.room_for(wanted)], self.sweep);
         let mut verdicts = match self.attempt(|database, now| commit(database, fitting, now, made, sweep)) {
             Ok(verdicts) => {
                 (self.made, self.sweep) = (made.unwrap_or(self.made), SWEEP.min(2 * sweep));
@@ -164,25 +180,43 @@ impl Embedded {
         verdicts.resize(puts.len(), Err(Rejection::DiskFull));
         let receipts: Vec<_> =
             puts.iter().zip(verdicts).map(|((put, _), verdict)| receipt(put.1, verdict)).collect();
-        let asked = jobs.iter_mut().filter(|job| job.put().is_some());
-        asked.zip(receipts).for_each(|(job, receipt)| self.finish(job, receipt));
+        asked.into_iter().zip(receipts).for_each(|(job, receipt)| self.finish(job, receipt));
     }
 
-    /// How many of so many `puts` the disk has room for. If that is none, the file first gives back what it does not use.
-    fn room_for(&mut self, puts: usize) -> usize {
-        let room = |path: &Path| match nix::sys::statvfs::statvfs(path) {
-            // Some file systems do not say how large they are.
-            Ok(disk) if disk.blocks() > 0 => {
-                (disk.blocks_available() * disk.fragment_size()).saturating_sub(LEAST_FREE) / SPACE_FOR_A_PUT
-            }
-            _ => u64::MAX,
+    /// Whether the disk has no room beside the reserve. If puts wait, the file first gives back what it does not use.
+    fn is_short_of_space(&mut self, has_puts: bool) -> bool {
+        let path = self.target();
+        let keep = |space: Space| {
+            let (reserve, bytes) = (path.with_added_extension("reserve"), RESERVE.min(space.size / 16));
+            space.keep_reserve(&reserve, bytes, LEAST_FREE + SPACE_FOR_A_PUT)
         };
+        let is_short = || Space::at(&path).and_then(keep).unwrap_or(false);
         let began = Instant::now();
-        if puts > 0 && room(&self.path) == 0 && began >= self.next_compaction {
+        if !is_short() {
+            return false;
+        } else if has_puts && began >= self.next_compaction {
             _ = self.attempt(|database, _| Ok(database.compact(redb::CompactionMode::Balanced)?));
             self.next_compaction = Instant::now() + TICK.max(began.elapsed() * REST_PER_COMPACTION);
         }
-        room(&self.path).min(puts as u64) as usize
+        is_short()
+    }
+
+    /// Whether the `job` puts a record for a call that has begun.
+    fn is_for_collecting(&mut self, job: &Job) -> bool {
+        let has_begun = |database: &mut Database, _| {
+            let entries = database.begin_read()?.open_table(ENTRIES)?;
+            let has_ledger = |leg| entries.get(&keys::ledger(leg)[..]).map(|entry| entry.is_some());
+            Ok(has_ledger(job.asker)? || has_ledger(job.asker.other())?)
+        };
+        job.is_record() && self.attempt(has_begun).unwrap_or(false)
+    }
+
+    /// How many of so many `puts` the disk has room for.
+    fn room_for(&self, puts: usize) -> usize {
+        let space = Space::at(&self.path).ok().filter(|space| space.size > 0);
+        space.map_or(puts, |space| {
+            puts.min((space.free.saturating_sub(LEAST_FREE) / SPACE_FOR_A_PUT) as usize)
+        })
     }
 
     /// Runs `work` with the file's clock, and closes the file if it fails. Opening it again rolls back to the last commit.
@@ -301,18 +335,24 @@ impl<'t> OpenTables<'t> {
 #[cfg(test)]
 mod tests {
     use std::io::Read;
-    use std::process::{Command, Stdio};
+    use std::ops::Range;
+    use std::process::{Child, Command, Stdio};
 
+    use wire::mail::{Claim, RECORD};
     use wire::{CallId, Party};
 
     use super::*;
 
     /// Puts one fragment for each of these `calls`, and returns whether they were taken.
-    fn takes(file: &mut Embedded, calls: std::ops::Range<u64>) -> bool {
+    fn takes(file: &mut Embedded, calls: Range<u64>) -> bool {
+        takes_from(file, calls, Party::A, &Request::put(MessageFragment { number: 1, body: vec![7; 1_100] }))
+    }
+
+    fn takes_from(file: &mut Embedded, calls: Range<u64>, party: Party, request: &Request) -> bool {
         let tally = std::sync::Arc::<crate::job::Tally>::default();
         let job = |call| Job {
-            asker: Leg { call: CallId(wire::mix(call, 1)), party: Party::A },
-            request: Request::put(MessageFragment { number: 1, body: vec![7; 1_100] }),
+            asker: Leg { call: CallId(wire::mix(call, 1)), party },
+            request: request.clone(),
             validity: None,
             numbering: wire::Numbering::First,
             due: tokio::time::Instant::now(),
@@ -323,17 +363,44 @@ mod tests {
         tally.stored.load(std::sync::atomic::Ordering::Relaxed) > 0
     }
 
+    /// A new file, on a disk that lasts until the process's input is closed.
+    fn on_a_small_disk(dir: &Path, kib: u64) -> (Child, Embedded) {
+        let mut disk = Command::new("unshare");
+        let script = format!("mount -t tmpfs -o size={kib}k small $0 && echo && read end");
+        disk.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(dir);
+        let mut disk = disk.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        disk.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+        let path = format!("/proc/{}/root{}/mail.redb", disk.id(), dir.display());
+        (disk, Embedded::open(path.as_ref(), Limits::default()))
+    }
+
+    #[test]
+    fn a_file_whose_disk_another_has_filled_takes_only_the_records_of_calls_that_have_begun() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut disk, mut file) = on_a_small_disk(dir.path(), 16_000);
+        let filler = file.path.with_file_name("filler");
+        let record = |after| {
+            Request::Put(
+                MessageFragment { number: RECORD, body: vec![7; 100] },
+                Some(Claim { stream: 1, after }),
+            )
+        };
+        for call in [0, 2] {
+            assert!(takes(&mut file, call..call + 1));
+            fs::write(&filler, vec![0; 16 << 20]).unwrap_err();
+            assert!((0..50).all(|version| takes_from(&mut file, call..call + 1, Party::B, &record(version))));
+            assert!(!takes_from(&mut file, call + 1..call + 2, Party::B, &record(0)));
+            assert!(!takes(&mut file, call..call + 2));
+            fs::remove_file(&filler).unwrap();
+        }
+        disk.wait().unwrap();
+    }
+
     #[test]
     fn a_file_that_has_filled_its_disk_takes_mail_again_once_that_has_expired() {
         for (kib, batch) in [(900, 1), (1_000, 4), (1_200, 16), (1_400, 2), (2_000, 8), (3_000, 1)] {
             let dir = tempfile::tempdir().unwrap();
-            let mut disk = Command::new("unshare");
-            let script = format!("mount -t tmpfs -o size={kib}k small $0 && echo && read end");
-            disk.args(["--map-root-user", "--mount", "sh", "-c", &script]).arg(dir.path());
-            let mut disk = disk.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-            disk.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
-            let path = format!("/proc/{}/root{}/mail.redb", disk.id(), dir.path().display());
-            let mut file = Embedded::open(path.as_ref(), Limits::default());
+            let (mut disk, mut file) = on_a_small_disk(dir.path(), kib);
             let refused = (0..).filter(|wave| !takes(&mut file, wave * batch..(wave + 1) * batch));
             assert!(refused.take(20).last() > Some(20));
 

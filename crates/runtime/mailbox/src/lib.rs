@@ -13,6 +13,7 @@ mod keys;
 mod memory;
 mod note;
 mod remote;
+mod reserve;
 mod rules;
 pub mod store;
 mod tls;

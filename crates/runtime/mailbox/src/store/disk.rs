@@ -5,14 +5,13 @@
 //! node, it refuses further mail, as it does at its quota. Whatever has filled the file system may take that reserve too,
 //! so the space that etcd will write next is allocated to its own files beforehand.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use nix::fcntl::{FallocateFlags, fallocate, posix_fallocate};
-use nix::sys::statvfs::statvfs;
+use nix::fcntl::{FallocateFlags, fallocate};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -23,6 +22,7 @@ use super::report::Report;
 use super::{Config, janitor, port};
 use crate::etcd::Client;
 use crate::keys::FULL_FILE_SYSTEMS;
+use crate::reserve::Space;
 
 /// Space for records, and for what is written until the cell says that it is full, if something else has filled the file system at once.
 const RESERVE: u64 = 16 << 20;
@@ -56,18 +56,8 @@ pub async fn watch(config: Config, report: watch::Sender<Report>) {
 
 /// Gives up the reserve if space is short, and takes it back once there is plenty.
 fn is_short_of_space(data_dir: &Path) -> io::Result<bool> {
-    let (space, reserve) = (statvfs(data_dir)?, data_dir.join("reserve"));
-    let [free, size] = [space.blocks_available(), space.blocks()].map(|it| it * space.fragment_size());
-    let least = LEAST_FREE.min(size / 16);
-    if reserve.exists() {
-        return if free < least { fs::remove_file(reserve).map(|()| true) } else { Ok(false) };
-    }
-    // Some file systems do not say how large they are.
-    if size > 0 && free < least + 2 * RESERVE {
-        return Ok(true);
-    }
-    posix_fallocate(File::create(reserve)?, 0, RESERVE as i64)?;
-    Ok(false)
+    let space = Space::at(data_dir)?;
+    space.keep_reserve(&data_dir.join("reserve"), RESERVE, LEAST_FREE.min(space.size / 16))
 }
 
 /// etcd allocates its log in advance, but its database is a sparse file. This changes neither its bytes nor its length.
