@@ -13,6 +13,7 @@ from media import AUDIO, VIDEO, Stream
 
 TICK_S = 0.02  # Audio's 50 packets a second.
 ENDS_S = 40  # After a hang-up. Only a party whose mailbox does not answer may take longer.
+WINDOW = ["--window", "256"]  # What docs/use/control.md asks of an app that gets more than one message in a round trip.
 VIDEO_PER_TICK = 3  # 1.44 Mbit/s, just under the token's 1.5.
 
 
@@ -107,6 +108,10 @@ class Party:
     def revive(self, state=True):
         self.call.away.append((self.died, time.time()))
         self.start(state)
+
+    def switch_window(self):
+        """Lives with the default window, which fall behind a burst, alternate with lives that ask for a wider one."""
+        self.flags = [] if self.flags == WINDOW else WINDOW
 
     def credential(self, **changes):
         """Its credential, after making these changes to it."""

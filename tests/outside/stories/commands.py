@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -39,10 +40,12 @@ async def commands(testbed):
         first = directory.read_text()
         directory.write_text(first + "# changed\n")
         await world.run("publish", "--dir", world.folder, "--wait")
-        for text in ("nonsense", first, first.replace("serial=1 ", "serial=9 ")):
+        serial = int(re.search(r"serial=(\d+)", directory.read_text())[1])  # A change of voters takes more than one.
+        expect("P92: a bad directory is rejected, and a mended one taken", serial > 1, serial)
+        for text in ("nonsense", first, first.replace("serial=1 ", f"serial={serial + 7} ")):
             command = ["curl", "-fs", "--noproxy", "*", "-X", "PUT", "--data-binary", "@-", f"{url}/v1/directory"]
             done = await asyncio.to_thread(subprocess.run, command, input=text.encode(), capture_output=True)
-            wrong = [relay for relay in relays if (await world.metrics(relay))["meshline_directory_serial"] != 2]
+            wrong = [relay for relay in relays if (await world.metrics(relay))["meshline_directory_serial"] != serial]
             testbed.verdicts.hold("P92: a bad directory is rejected, and a mended one taken", wrong + [text[:40]] * (done.returncode != 22), len(relays))
         await call.end()
         why = harm(call, call.since, call.until, loadgen.stalls)

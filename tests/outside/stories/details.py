@@ -9,6 +9,7 @@ from media import AUDIO
 from stories.shedding import delivered
 
 SITES = ["london", "paris", "new-york"]
+COSTS = "mailbox_stored", "mailbox_fetches"
 
 
 async def costs_and_pace(testbed, world, loadgen):
@@ -20,9 +21,8 @@ async def costs_and_pace(testbed, world, loadgen):
     call.says_per_s, on_joining = 5, await world.count("mailbox_stored")
     await asyncio.sleep(3)
     stored, fetches = await world.count("mailbox_stored"), await world.count("mailbox_fetches")
-    expect("P61: a healthy call costs the store no write", not stored, stored)
     expect("P133: a healthy call costs the store two writes for each party", stored <= 2, f"{stored} before they had left")
-    expect("P61: nor do its messages", stored == on_joining, stored - on_joining)
+    expect("P61: a healthy call's messages cost the store no write", stored == on_joining, stored - on_joining)
     testbed.verdicts.figures["reads that a healthy call cost the store"].append(fetches)
     call.says_per_s, start = 0, time.time()
     for _ in range(12):  # More than may be unacknowledged, so `connect` must stop reading.
@@ -37,6 +37,16 @@ async def costs_and_pace(testbed, world, loadgen):
     await whole.end()
     stored = await world.count("mailbox_stored") - before
     expect("P133: a healthy call costs the store two writes for each party", whole.since and stored <= 4, f"{stored} by its end")
+    await call.end()
+    before = [await world.count(counter) for counter in COSTS]
+    twelve = await loadgen.place("twelve", "london", "paris", says_per_s=0)
+    for party in twelve.parties * 6:
+        await asyncio.sleep(0.5)
+        party.say()
+    await asyncio.sleep(1)
+    await twelve.end()
+    writes, reads = [await world.count(counter) - earlier for counter, earlier in zip(COSTS, before)]
+    expect("P61: a call of 12 messages costs the store 4 writes and 16 reads", writes <= 4 and reads <= 16, f"{writes} and {reads}")
 
 
 async def counts(testbed, loadgen):

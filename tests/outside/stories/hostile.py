@@ -22,26 +22,35 @@ def unharmed(testbed, loadgen, claim, calls):
 
 
 async def empty_packet(testbed):
-    """A burst that the reservation allows ends with a packet of no bytes. The WebRTC party that it is for leaves while it is queued."""
+    """A burst that the reservation allows ends with a packet of no bytes. The party that it is for leaves while it is queued.
+
+    A WebRTC party can't be admitted with a library's. So one call is refused, and its burst is sent all the same. In the others
+    that party is admitted as a library's, and then joins again by ICE.
+    """
     needs_cryptography()
     async with testbed.fleet("--link-mbps", "100") as (fleet, loadgen):
         await fleet.start_all()
         calls = await background(loadgen, 2)
-        for _ in range(3):
+        for is_disguised in (False, True, True, True):
             call = await loadgen.book("empty", "london", "paris", video=True, says_per_s=0)
             loadgen.forget(call)
             sender = Rogue(call.a.credential())
+            if is_disguised:
+                disguise = Rogue(call.b.credential(), sender.edge["name"])
+                testbed.verdicts.expect("own: our own caller is admitted", all(await asyncio.gather(sender.join(8), disguise.join(8))), call.name)
+                disguise.close()
             browser = Ice(call.b.credential(), only=sender.edge["name"])
             stock = StockCall(loadgen, "empty", [browser, Ice(call.b.credential(), only="nobody")], False, "")
             stock.is_judged, stock.sends[0][0].client.hears = False, []
-            is_admitted = await sender.join(8)
-            testbed.verdicts.expect("own: our own caller is admitted", is_admitted, call.name)
-            for _ in range(20 * is_admitted):
+            if not is_disguised:
+                await sender.join(8)
+                testbed.verdicts.expect("P76: a library's call to a WebRTC party is refused", sender.state == REFUSED, call.name)
+            for _ in range(20):
                 sender.attach()
                 await asyncio.sleep(0.1)
             second = Rogue(call.b.credential(), sender.edge["name"])
             testbed.verdicts.expect("own: our own caller is welcomed", is_welcome := await second.welcomed(), call.name)
-            if is_admitted and is_welcome:
+            if is_welcome:
                 for number in range(110):
                     sender.send(bytes([VIDEO]) + bytes([number]) * 1000)
                 sender.send(bytes([VIDEO]), bytes([AUDIO]), bytes([CONTROL]), bytes([SIGNAL]), b"")

@@ -229,7 +229,8 @@ async def stores_out_of_reach(testbed):
         second, receiver, leaver = await overtaken.join(A), await overtaken.join(B, True), await lingering.join(B, True)
         _, *last = await asyncio.gather(overtaken.talk(second, 3, due=False), direct.talk(a, 5, due=False), direct.talk(b, 5, due=False))
         is_acked = lambda: all(bodies[-1] in direct.acked(side) for side, bodies in enumerate(last))
-        testbed.verdicts.expect("P60: its messages are acknowledged meanwhile", await until(is_acked, 10), direct.name)
+        is_early = await until(lambda: any(body in direct.acked(side) for side, bodies in enumerate(last) for body in bodies), 10)
+        testbed.verdicts.expect("P60: nothing is acknowledged while the store is down", not is_early, direct.name)
         first = await loadgen.book("first-join", "london", "paris", says_per_s=5)
         for party in first.parties:
             party.flags = ["--first-join"]

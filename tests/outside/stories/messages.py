@@ -6,7 +6,7 @@ import signal
 import time
 import tomllib
 
-from calls import until
+from calls import WINDOW, until
 
 SITES = ["london", "paris", "frankfurt", "new-york"]
 FRAGMENTS = 25
@@ -35,12 +35,16 @@ async def collect(call):
 
 
 async def come_and_go(testbed, loadgen, done):
-    """A talkative call whose parties are killed at any moment, and resume from their state files."""
+    """A talkative call whose parties are killed at any moment, and resume from their state files.
+
+    It says more than the default window carries. So each party's last life asks for a wider one.
+    """
     call = await loadgen.place("resumed", *testbed.dice.choices(loadgen.world.sites, k=2), state=True, says_per_s=15)
-    while not done():
-        party = testbed.dice.choice(call.parties)
+    while victims := [party for party in call.parties if not (done() and party.flags == WINDOW)]:
+        party = testbed.dice.choice(victims)
         await party.kill(testbed.dice.choice([signal.SIGKILL] * 3 + [signal.SIGTERM]))
         await asyncio.sleep(testbed.dice.choice([0, 0.2, 1, 4]))
+        party.switch_window()
         party.revive()
         await until(lambda: party.listening, 10)
         await asyncio.sleep(testbed.dice.choice([0.02, 0.3, 2.5]))

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import time
 
-from calls import until
+from calls import WINDOW, until
 from judge import judge_control
 from smalldisk import SmallDisk
 
@@ -42,6 +42,7 @@ class SlowReader:
     def __init__(self, output, path, dice):
         self.output, self.path, self.dice = output, path, dice
         self.stuck, self.cuts = False, 0
+        self.pause_s = 0.01  # Between two reads. `connect` prints a line only once the last has been read.
 
     def launch(self, command, **streams):
         self.ours, theirs = self.output(self.path)
@@ -65,13 +66,17 @@ class SlowReader:
                 yield line
             if dead and not data:
                 break
-            await asyncio.sleep(0 if dead else 0.01)
+            await asyncio.sleep(0 if dead else self.pause_s)
         self.cuts += bool(rest)
-        os.close(self.ours)
+        if self.output is unix_socket and not rest:  # A line that it has read counts only if it does not close just then.
+            asyncio.get_running_loop().call_later(0.5, os.close, self.ours)
+        else:
+            os.close(self.ours)
 
 
-async def book(testbed, loadgen, output):
+async def book(testbed, loadgen, output, flags=()):
     call = await loadgen.book(output.__name__, "london", "paris", says_per_s=0)
+    call.b.flags = flags
     call.b.reader = SlowReader(output, f"{call.b.path}.out", testbed.dice)
     call.a.start(), call.b.start(state=True)
     await until(lambda: call.since, 10)
@@ -82,7 +87,7 @@ async def killed_behind(testbed, loadgen, output, batches=(LONG_LINE, [0] * 300,
     """Gives the number of lines that were cut short."""
     call, dice, end = await book(testbed, loadgen, output), testbed.dice, time.time() + DURATION_S
     reader = call.b.reader
-    while time.time() < end:
+    while time.time() < end or call.b.flags != WINDOW:
         await until(lambda: call.b.listening and call.a.acked() == len(call.a.said), 5)
         if dice.random() < 0.5:
             reader.narrow()
@@ -92,6 +97,7 @@ async def killed_behind(testbed, loadgen, output, batches=(LONG_LINE, [0] * 300,
         await asyncio.sleep(dice.uniform(0, 1.2))
         await call.b.kill()
         reader.stuck = False
+        call.b.switch_window()
         call.b.revive()
     await until(lambda: call.a.acked() == len(call.a.said), 10)
     await call.end()
@@ -111,7 +117,7 @@ def excuse_one_repeat(party):
 
 async def unread(testbed, loadgen):
     """The reader sleeps through far more than a pipe holds. The judge sees to it that media flows meanwhile."""
-    call = await book(testbed, loadgen, pipe)
+    call = await book(testbed, loadgen, pipe, WINDOW)
     call.b.reader.stuck = True
     for _ in range(16):
         call.a.say()
@@ -122,7 +128,7 @@ async def unread(testbed, loadgen):
     for _ in range(2000):
         call.a.say()
     await asyncio.sleep(10)
-    call.b.reader.stuck = False
+    call.b.reader.stuck, call.b.reader.pause_s = False, 0.001  # Else its own pauses would take 20 s.
     caught_up = await until(lambda: len(call.b.saw("control")) == len(call.a.said), 15)
     testbed.verdicts.expect("P55: `connect` waits for its reader", caught_up, call.name)
 
@@ -220,6 +226,7 @@ async def stuck_and_orphaned(testbed):
         async def restart(call):
             await asyncio.sleep(testbed.dice.uniform(0.2, 0.7))
             await call.b.kill()
+            call.b.switch_window()
             call.b.revive()
             await until(lambda: call.b.listening, 5)
             call.b.reader.stuck = True
@@ -228,7 +235,7 @@ async def stuck_and_orphaned(testbed):
             await asyncio.sleep(3)
             call.b.reader.stuck = False
 
-        calls = await asyncio.gather(*(book(testbed, loadgen, pipe) for _ in range(16)))
+        calls = await asyncio.gather(*(book(testbed, loadgen, pipe, WINDOW) for _ in range(16)))
         for relay in ("paris/0", "paris/1"):
             await asyncio.sleep(2)
             await asyncio.gather(world.fault("crash", 1, target=relay), *map(restart, calls))

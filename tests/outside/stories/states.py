@@ -5,7 +5,7 @@ import socket
 import subprocess
 from pathlib import Path
 
-from calls import until
+from calls import WINDOW, until
 from judge import judge_control
 from media import AUDIO, Stream
 from smalldisk import OnDisk, SmallDisk, move_in
@@ -95,6 +95,7 @@ async def full_disk(testbed, loadgen):
     a = call.a
     with SmallDisk(move_in(a), 4) as disk:
         a.reader = OnDisk(disk)
+        a.flags = call.b.flags = WINDOW
         a.start(state=True), call.b.start()
         for kill in (False, True) * 2:
             await asyncio.sleep(1.5)
@@ -105,6 +106,7 @@ async def full_disk(testbed, loadgen):
                 await a.kill()
             disk.free()
             if a.life.done():
+                a.switch_window()
                 a.revive()
         call.says_per_s = 0
         testbed.verdicts.expect("P56: a call goes on after its state's disk was full", await exchange(call), call.name)
