@@ -49,8 +49,9 @@ await page.exposeFunction("report", async (event) => {
 await page.evaluate(async (credential) => {
   const { join } = await import("/src/index.js");
   const stream = await navigator.mediaDevices.getUserMedia({ audio: { echoCancellation: false, noiseSuppression: false } });
+  let peer;
   const newConnection = () => {
-    const peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+    peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
     stream.getTracks().forEach((track) => peer.addTrack(track, stream));
     return peer;
   };
@@ -58,6 +59,10 @@ await page.evaluate(async (credential) => {
   call.on("message", ({ seq, body }) => report({ event: "control", seq, body }));
   call.on("ended", ({ reason, isSettled }) => report({ event: "ended", reason, settled: isSettled }));
   for (const event of ["admitted", "refused", "acked", "error", "interrupted", "restored"]) call.on(event, (fields) => report({ event, ...fields }));
+  setInterval(async () => {
+    const audio = [...(await peer.getStats()).values()].find(({ type }) => type === "inbound-rtp");
+    if (audio?.packetsReceived) report({ event: "heard", packets: audio.packetsReceived });
+  }, 1000);
 }, JSON.parse(readFileSync(words[1])));
 print({ event: "joined" });
 

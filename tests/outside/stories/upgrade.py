@@ -1,6 +1,7 @@
 """The changelog's upgrade, step by step, under calls of every kind. All that the release made or ran is still in use."""
 
 import asyncio
+import itertools
 import signal
 import subprocess
 import time
@@ -119,14 +120,15 @@ async def chat(pages, lives, is_over):
         await asyncio.gather(*(pages.talk(life, 1) for life in lives))
 
 
-async def judge_pages(testbed, lives):
-    """A page reports each gap of 250 ms in the audio that it plays."""
+def judge_pages(testbed, lives):
+    """A page reports each gap of 250 ms in its audio, and each second how many packets it has had."""
     for life in lives:
-        is_heard = await until(lambda life=life: len(life.saw("interrupted")) == len(life.saw("restored")), RECOVERY_S)
+        counts = [event["packets"] for event in life.saw("heard")]
+        is_heard = len(counts) > 1 and all(before < after for before, after in itertools.pairwise(counts))
         gaps = [event for event in life.saw("restored") if event["gapMs"] >= RECOVERY_S * 1e3]
         is_kept = life.saw("admitted") and is_heard and not gaps and not life.saw("ended", "refused", "error")
         events = life.saw("interrupted", "restored", "ended", "refused", "error")
-        testbed.verdicts.expect("P1 P95: a page's call outlasts an upgrade", is_kept, f"{life.name}: {events}")
+        testbed.verdicts.expect("P1 P95: a page's call outlasts an upgrade", is_kept, f"{life.name}: {events}, {counts}")
 
 
 async def whole_upgrade(testbed):
@@ -172,7 +174,7 @@ async def whole_upgrade(testbed):
 
         is_over.set()
         await chatting
-        await judge_pages(testbed, lives)
+        judge_pages(testbed, lives)
         await lives[A].kill()
         pages.package = None  # It comes back with the new package, and the storage that the old one left.
         lives[A] = await pages.join(A)
