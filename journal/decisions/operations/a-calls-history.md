@@ -26,9 +26,10 @@ Real processes on three cores of a busy machine, once each:
 | one scan of 840 MiB in the page cache; `trace --user`, which scans twice | 0.31 s; 0.53 to 0.71 s. A cold disk was not measured |
 | a call's longest gap during seven such scans; with none | 23 ms; 24 ms |
 | a full disk | the call had a gap of 26 ms. Its line was counted as unwritten, and found in memory. Writing resumed once there was room |
+| 1,211 calls and 2,517 refused ones in 30 s, with a crash | the two busy relays' files had all 4,470 lines of their logs. One of them kept only 1,254 refusals, as bounded |
 | `fdatasync` never returns | calls had gaps of 24 ms, and were found in memory. SIGTERM took 4.6 s |
 
-In that last case `trace` first took 60 s, since a search waited for the writer without a limit of its own. It now waits 5 s.
+In that last case `trace` first took 60 s, since a search waited for the writer without a limit of its own. It now takes 10 s.
 
 ## Refusals
 
