@@ -102,6 +102,7 @@ function render() {
     route,
   };
   for (const [id, isShown] of Object.entries(shown)) element(id).hidden = !isShown;
+  element("camera").ariaPressed = String(!!line?.near.getVideoTracks().length);
   for (const side of /** @type {const} */ (["near", "far"])) {
     const [video, stream] = [/** @type {HTMLVideoElement} */ (element(side)), line?.[side] ?? null];
     if (video.srcObject !== stream) video.srcObject = stream;

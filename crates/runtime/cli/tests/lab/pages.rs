@@ -51,3 +51,8 @@ fn the_second_third_of_its_calls_in_browsers_pass() {
 fn the_last_third_of_its_calls_in_browsers_pass() {
     passes_in_browsers("3/3");
 }
+
+#[test]
+fn the_calling_app_rings_two_devices_outlives_an_edge_and_leaves_a_lasting_record() {
+    passes(node_test().arg("test/calling.mjs"));
+}
