@@ -1,7 +1,9 @@
 //! What the app's backend gives each party: a token for the relays, and a secret that they never see.
 
+use std::sync::Arc;
+
+use aws_lc_rs::signature::Ed25519KeyPair;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -38,7 +40,7 @@ impl Credential {
         let ice = Claims::peek(&self.token).ok().map(|claims| {
             let claims = IceClaims::from(&claims);
             let ice = key.mint(&claims, &self.edges);
-            IceCredential { ufrag: ice.ufrag + &claims.signature(&issuer.seed), ..ice }
+            IceCredential { ufrag: ice.ufrag + &claims.signature(&issuer.key), ..ice }
         });
         Self { ice, ..self }
     }
@@ -88,32 +90,27 @@ impl Invitation {
 /// The backend's signing key.
 #[derive(Clone)]
 pub struct Issuer {
-    key: EncodingKey,
-    seed: Secret,
-    public: PublicKey,
+    key: Arc<Ed25519KeyPair>,
 }
 
 impl Issuer {
     /// The issuer whose Ed25519 seed is `secret`.
     pub fn new(secret: &Secret) -> Self {
-        let signer = secret.signer();
-        let der = signer.to_pkcs8v1().expect("a key can be written out");
-        Self {
-            key: EncodingKey::from_ed_der(der.as_ref()),
-            seed: *secret,
-            public: PublicKey::of_signer(&signer),
-        }
+        Self { key: secret.signer().into() }
     }
 
     /// The key to list in the directory.
     pub fn public_key(&self) -> PublicKey {
-        self.public
+        PublicKey::of_signer(&self.key)
     }
 
-    /// The token for `claims`.
+    /// The token for `claims` (RFC 7515, section 7.1). `jsonwebtoken` would derive the key pair again for each, which
+    /// takes as long as the signature.
     pub fn sign(&self, claims: &Claims) -> String {
-        jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), claims, &self.key)
-            .expect("claims are plain data")
+        let encode = |part: &[u8]| BASE64_URL_SAFE_NO_PAD.encode(part);
+        let body = serde_json::to_vec(claims).expect("claims are plain data");
+        let signed = [encode(br#"{"typ":"JWT","alg":"EdDSA"}"#), encode(&body)].join(".");
+        format!("{signed}.{}", encode(self.key.sign(signed.as_bytes()).as_ref()))
     }
 
     /// Marks a `credential` that was just minted as one of its call's first, and says whether the parties are web `pages`.
@@ -138,20 +135,9 @@ impl Issuer {
 
     /// The credentials of parties A and B.
     pub fn mint(&self, directory: &Directory, invitation: &Invitation) -> [Credential; 2] {
-        self.mint_for(directory, invitation, [None; 2])
-    }
-
-    /// The same, with the names of their `users`.
-    pub fn mint_for(
-        &self,
-        directory: &Directory,
-        invitation: &Invitation,
-        users: [Option<&str>; 2],
-    ) -> [Credential; 2] {
-        invitation.claims(directory).map(|claims| {
-            let sub = users[claims.party as usize].map(Into::into);
-            self.credential(directory, Claims { sub, ..claims }, invitation.secret, |_| true)
-        })
+        invitation
+            .claims(directory)
+            .map(|claims| self.credential(directory, claims, invitation.secret, |_| true))
     }
 
     /// The credential for `claims`. Of the relays that the directory gives its call, it names those that are `wanted`.
@@ -178,7 +164,7 @@ impl Issuer {
         } else {
             format!("{expires}+{}", deadline.millis())
         };
-        let signature = self.seed.signer().sign(format!("meshline turn {terms}:{user}").as_bytes());
+        let signature = self.key.sign(format!("meshline turn {terms}:{user}").as_bytes());
         format!("{terms}.{}:{user}", BASE64_URL_SAFE_NO_PAD.encode(signature))
     }
 }

@@ -1,8 +1,7 @@
 //! The directory: the fleet's sites, relays, links and keys. The operator signs it, and the relays spread it.
 
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use crate::{
@@ -275,9 +274,10 @@ impl Directory {
 
     /// The relays at `site`, in the order in which `call` prefers them.
     pub fn ranked(&self, site: SiteId, call: CallId) -> impl Iterator<Item = RelayId> + use<> {
-        let mut relays: Vec<_> = self.relays_at(site).collect();
-        relays.sort_by_cached_key(|relay| Reverse(relay.weight(call.0)));
-        relays.into_iter()
+        // A heap, since few callers want more than the first few.
+        let mut heap = BinaryHeap::with_capacity(self.sites.get(&site).map_or(0, |it| it.relays.len()));
+        heap.extend(self.relays_at(site).map(|relay| (relay.weight(call.0), relay.index)));
+        std::iter::from_fn(move || heap.pop()).map(move |(_, index)| RelayId { site, index })
     }
 
     /// The relays that a WebRTC credential may have as its candidates, which its ufrag does not name. If its `home` has

@@ -30,14 +30,16 @@ impl Directory {
     /// Only the backend chooses. Both tokens name the cell, so no change of the directory moves a call.
     pub fn cell_for(&self, home: SiteId, call: CallId) -> Option<CellId> {
         let position = |site| Some(self.sites.get(&site)?.position);
+        let here = position(home);
         let km = |cell: &CellId| {
             let there = self.cells[cell].proxies.first().and_then(|proxy| position(proxy.site));
-            position(home).zip(there).map_or(f64::INFINITY, |(here, there)| distance_km(here, there))
+            here.zip(there).map_or(f64::INFINITY, |(here, there)| distance_km(here, there))
         };
-        let open = || self.cells.keys().filter(|cell| !self.retiring.contains(cell));
-        let nearest = open().map(km).reduce(f64::min)?;
-        let near = open().filter(|cell| km(cell) <= nearest + REGION_KM);
-        near.map(|&cell| self.present_number(cell)).max_by_key(|cell| mix(call.0, cell.0.into()))
+        let open = self.cells.keys().filter(|cell| !self.retiring.contains(cell));
+        let open: Vec<_> = open.map(|cell| (km(cell), *cell)).collect();
+        let nearest = open.iter().map(|&(km, _)| km).reduce(f64::min)?;
+        let near = open.into_iter().filter(|&(km, _)| km <= nearest + REGION_KM);
+        near.map(|(_, cell)| self.present_number(cell)).max_by_key(|cell| mix(call.0, cell.0.into()))
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::net::SocketAddr;
 
+use aws_lc_rs::signature::Ed25519KeyPair;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use serde::{Deserialize, Serialize};
 
@@ -53,10 +54,9 @@ impl IceClaims {
     /// ignored, so that a page can restart ICE alone.
     pub const SIGNATURE: usize = 88;
 
-    /// Their signature by the issuer that has this `seed`.
-    pub(crate) fn signature(&self, seed: &Secret) -> String {
-        let signer = seed.signer();
-        let (key, signature) = (PublicKey::of_signer(&signer), signer.sign(&self.statement()));
+    /// Their signature by the issuer that has this key.
+    pub(crate) fn signature(&self, signer: &Ed25519KeyPair) -> String {
+        let (key, signature) = (PublicKey::of_signer(signer), signer.sign(&self.statement()));
         BASE64_STANDARD_NO_PAD.encode([&key.0[..2], signature.as_ref()].concat())
     }
 

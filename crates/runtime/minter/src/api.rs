@@ -26,6 +26,9 @@ use crate::{Mint, unix_time};
 const MOST_BYTES: usize = 64 * 1_024;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Room for two credentials with all their spares.
+const ANSWER_BYTES: usize = 16 * 1_024;
+
 const IS_JSON: [(HeaderName, &str); 1] = [(header::CONTENT_TYPE, "application/json")];
 
 type Latest = watch::Receiver<Arc<Snapshot>>;
@@ -55,12 +58,14 @@ struct Minted {
 
 async fn call(Authorized(snapshot, request): Authorized<NewCall>) -> Result<impl IntoResponse, Refusal> {
     let (mint, now) = (ready(&snapshot)?, unix_time());
-    let order = request.order(&mint.listing)?;
+    let order = request.order(&mint.listing, &snapshot.places)?;
     order.users.iter().flatten().try_for_each(|user| check_user(mint, user))?;
     let [a, b] = mint.call(&order, now)?;
     let minted = Minted { call: a.call.clone(), expires: now + u64::from(order.valid_s), a, b };
     // Not by way of `Json`, whose writer is slow for an answer of so many small pieces.
-    Ok((IS_JSON, serde_json::to_vec(&minted).expect("it is plain data")))
+    let mut body = Vec::with_capacity(ANSWER_BYTES);
+    serde_json::to_writer(&mut body, &minted).expect("it is plain data");
+    Ok((IS_JSON, body))
 }
 
 async fn renewal(
@@ -106,7 +111,9 @@ async fn turn(Authorized(snapshot, request): Authorized<TurnClient>) -> Answer<V
         let urls = Vec::from_iter(snapshot.turn_urls.iter().map(fill));
         json!({ "urls": urls, "username": username, "credential": turn::password(secret, &username) })
     };
-    let servers = Vec::from_iter(mint.turn_servers(request.site(&mint.listing)?).into_iter().map(server));
+    let servers = Vec::from_iter(
+        mint.turn_servers(request.site(&mint.listing, &snapshot.places)?).into_iter().map(server),
+    );
     Ok(Json(json!({ "expires": expires, "iceServers": servers, "iceTransportPolicy": "relay" })))
 }
 

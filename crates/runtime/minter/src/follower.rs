@@ -12,6 +12,7 @@ use wire::RelayId;
 
 use crate::health::Health;
 use crate::keys::Keys;
+use crate::places::Places;
 use crate::{Config, Mint};
 
 /// The pause between rounds.
@@ -29,6 +30,7 @@ pub struct Snapshot {
     pub mint: Result<Mint, Problem>,
     /// That of the directory.
     pub serial: u64,
+    pub places: Places,
     pub turn_secret: Option<String>,
     pub turn_urls: Vec<String>,
 }
@@ -85,6 +87,7 @@ impl Follower {
             token: self.keys.token.clone(),
             mint: self.mint(),
             serial: self.version().serial,
+            places: self.held.as_ref().map(|(_, it)| Places::of(&it.directory)).unwrap_or_default(),
             turn_secret: self.keys.turn_secret.clone(),
             turn_urls: self.config.turn_urls.clone(),
         })

@@ -13,6 +13,7 @@ mod follower;
 mod health;
 mod keys;
 mod mint;
+mod places;
 mod request;
 
 use std::net::TcpListener;
@@ -53,6 +54,8 @@ impl Service {
     /// Answers requests on a thread of its own, and follows the fleet on this one, for ever.
     pub fn serve(self, listener: TcpListener) -> std::io::Result<()> {
         net::open_more_files()?;
+        // The standard library's backlog of 128 overflows when backends open their pools together.
+        socket2::SockRef::from(&listener).listen(MOST_CONNECTIONS as i32)?;
         listener.set_nonblocking(true)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;

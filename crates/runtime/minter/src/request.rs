@@ -5,18 +5,16 @@ use std::ops::RangeInclusive;
 use daemon::Listing;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use wire::{Deadline, Secret, SiteId, VideoRate, distance_km};
+use wire::{Deadline, Secret, SiteId, VideoRate};
 
 use crate::Order;
+use crate::places::Places;
 
 /// Any e-mail address fits, and so does the token that it goes in.
 const USER_BYTES: RangeInclusive<usize> = 1..=256;
 
 /// A token's mail is kept for as long as it lasts, so that is at most a week.
 const VALID_S: RangeInclusive<u32> = 1..=7 * 86_400;
-
-/// The position of a site that has none.
-const NOWHERE: (f64, f64) = (0.0, 0.0);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with the parties `a` and `b`")]
@@ -115,10 +113,11 @@ impl TryFrom<u32> for Lifetime {
 }
 
 impl NewCall {
-    pub fn order(self, listing: &Listing) -> Result<Order, String> {
+    pub fn order(self, listing: &Listing, places: &Places) -> Result<Order, String> {
         let check = |name: &str, party: &Party| {
             let video = within("`video_kbps`", party.video_kbps, 0..=VideoRate::MOST.0).map(VideoRate);
-            let both = video.and_then(|it| Ok((site(listing, party.site.as_deref(), party.position)?, it)));
+            let both =
+                video.and_then(|it| Ok((site(listing, places, party.site.as_deref(), party.position)?, it)));
             both.map_err(|why| format!("{name}: {why}"))
         };
         let (a, b) = (check("a", &self.a)?, check("b", &self.b)?);
@@ -135,8 +134,8 @@ impl NewCall {
 }
 
 impl TurnClient {
-    pub fn site(&self, listing: &Listing) -> Result<SiteId, String> {
-        site(listing, self.site.as_deref(), self.position)
+    pub fn site(&self, listing: &Listing, places: &Places) -> Result<SiteId, String> {
+        site(listing, places, self.site.as_deref(), self.position)
     }
 }
 
@@ -153,7 +152,12 @@ pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
 }
 
 /// The site with this `name`, or the nearest to this `position`.
-fn site(listing: &Listing, name: Option<&str>, position: Option<Position>) -> Result<SiteId, String> {
+fn site(
+    listing: &Listing,
+    places: &Places,
+    name: Option<&str>,
+    position: Option<Position>,
+) -> Result<SiteId, String> {
     let here = match (name, position) {
         (Some(name), None) => return listing.site(name).map_err(|problem| problem.in_full()),
         (None, Some(Position { latitude, longitude, .. })) => {
@@ -161,14 +165,7 @@ fn site(listing: &Listing, name: Option<&str>, position: Option<Position>) -> Re
         }
         _ => return Err("give either a `site` or a `position`".into()),
     };
-    let directory = &listing.directory;
-    let placed = directory.sites.iter().filter(|(_, it)| it.position != NOWHERE && !it.relays.is_empty());
-    let nearest = placed.min_by_key(|&(&id, it)| {
-        (directory.drained.has_site(id), (distance_km(here, it.position) * 1e3) as u64)
-    });
-    nearest
-        .map(|(&id, _)| id)
-        .ok_or_else(|| "no site in the directory has a position, so give a `site`".into())
+    places.nearest(here).ok_or_else(|| "no site in the directory has a position, so give a `site`".into())
 }
 
 fn within<T: PartialOrd + std::fmt::Debug>(
