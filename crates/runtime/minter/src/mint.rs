@@ -67,7 +67,9 @@ impl Mint {
         // If too few are left, the fault may be in our own view of them, and naming all does no harm.
         let names_all = left.len() < NEEDED || left[0].site != claims.home;
         let wanted = |relay: &RelayId| names_all || self.is_in_service(relay);
-        let credential = self.issuer.credential(&self.listing.directory, claims, secret, wanted);
+        let mut credential = self.issuer.credential(&self.listing.directory, claims, secret, wanted);
+        // Pages use no spares, and these URLs are an eighth of a large credential.
+        credential.spares.iter_mut().for_each(|it| it.web = None);
         if credential.token.len() > wire::MAX_TOKEN {
             let remedy = "shorten the call's name, or its users'";
             return Err(Problem::new("the token would be too long for a handshake", remedy));
@@ -117,6 +119,10 @@ impl Mint {
 
     /// How many more of the needed relays a party could have at `home`, if its call were not `call`.
     fn shortfall(&self, home: SiteId, call: CallId) -> usize {
+        let [first, last] = [0, u8::MAX].map(|index| RelayId { site: home, index });
+        if self.out_of_service.range(first..=last).next().is_none() {
+            return 0;
+        }
         let (directory, serves) = (&self.listing.directory, |it: &RelayId| self.is_in_service(it));
         let named = directory.ranked(home, call).take(EDGES_AT_HOME);
         directory.relays_at(home).filter(serves).take(NEEDED).count()
@@ -126,7 +132,7 @@ impl Mint {
 
 /// 96 bits, in hexadecimal so that it never looks like an option.
 fn random_name() -> String {
-    secrets::random().0[..12].iter().map(|byte| format!("{byte:02x}")).collect()
+    format!("{:024x}", u128::from_be_bytes(secrets::random().0.as_chunks().0[0]) >> 32)
 }
 
 #[cfg(test)]
