@@ -36,3 +36,24 @@ A former issuer's token is not renewed. A backend may pass on whatever a client 
 ## Speed
 
 `meshline mint` signed each token, then parsed and signed it again for each added claim. It now builds the claims first, so a call takes four signatures where it took six or eight.
+
+The aim is 5,000 calls a second on one core. `meshline bench minter` asks over HTTP, with 140 sites of 60 relays, so each answer names 46 relays.
+The guess was that signatures would be most of the cost, and that a release build on a quiet machine would be much faster than a test build on a busy one. Both were wrong.
+
+| on a quiet AMD EPYC, three runs each | calls a second |
+|---|---|
+| at first | 2,529, 3,067 and 3,356 |
+| with the three changes below | 4,963, 4,966 and 5,016 |
+
+They were timed only together. These shares of the service's time are from a profile before them:
+
+| cost | share | change |
+|---|---|---|
+| Ed25519, half of it to derive the key pair again for each signature | 27% | the issuer keeps its key pair, and writes the JWT itself |
+| distances to every site, and twice to every cell | about 15% | dot products with unit vectors; once for each cell |
+| sorting a site's 60 relays, twelve times | about 11% | a heap |
+
+After that the profile is flat: signatures take 25%, the kernel 17%, and listing and writing the relays about 25%. Keeping each relay's JSON ready might save half of the last, and was not built.
+Then spares lost their `web` URLs, which no client reads, and a site whose relays all run is no longer ranked for the draw.
+
+With 500 connections opened at once against a saturated service, the slowest 1% of requests took 3 s. The cause was not sought.
