@@ -77,7 +77,7 @@ impl Attachment {
     }
 
     /// The usual case, which is checked first because each packet asks.
-    fn is_edge_punctual(&self, now: Instant) -> bool {
+    pub(super) fn is_edge_punctual(&self, now: Instant) -> bool {
         self.active.is_some_and(|index| self.trunks.is_punctual(now, self.session(index).id, HEARD_EVERY))
     }
 

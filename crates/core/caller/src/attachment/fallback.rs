@@ -23,19 +23,17 @@ impl Attachment {
     ///
     /// More often it is the caller's network that has stalled, and it takes an RTT to the other site to find out.
     pub(super) fn copy_abroad(&mut self, now: Instant, sent_at: Instant, audio: &[u8]) -> Option<()> {
-        if now < self.home_heard + UNHEARD {
-            return None;
-        }
-        let (active, edge) = self.active.zip(self.edge_quality())?;
+        let active = self.active.filter(|_| !self.is_edge_punctual(now))?;
+        let edge = self.quality(active).filter(|it| now >= it.heard + UNHEARD)?;
         let site = self.candidates[active].hint.id.site;
         let is_abroad = |&index: &usize| self.candidates[index].hint.id.site != site;
         let sibling = self.standby.filter(|it| !is_abroad(it)).and_then(|it| self.quality(it));
-        self.home_heard = sibling.map_or(edge.heard, |it| it.heard.max(edge.heard));
+        let is_sibling_heard = sibling.is_some_and(|it| now < it.heard + UNHEARD);
         // A wired caller has asked its standby by now, and has time for the answer.
         let allowed = if self.is_cable(&edge) { edge.rtt } else { edge.queueing_delay };
         let overdue = now - edge.awaited - (edge.rtt + edge.ack_delay);
         let is_explained = edge.is_overloaded || self.trunks.is_last_mile_limited(self.session(active).id);
-        if now < self.home_heard + UNHEARD || overdue <= allowed || overdue >= COPIED_FOR || is_explained {
+        if is_sibling_heard || overdue <= allowed || overdue >= COPIED_FOR || is_explained {
             return None;
         }
         let abroad = self.standby.filter(is_abroad).or(self.fallback());

@@ -102,8 +102,6 @@ pub struct Attachment {
     probed: Instant,
     /// When audio was last copied to another site.
     copied: Instant,
-    /// The edge or a sibling was heard then, if not later. It spares most packets a look at the trunks.
-    home_heard: Instant,
     /// When the caller may next leave an edge because of packet loss.
     loss_move_backoff: Backoff,
     review_at: Instant,
@@ -147,7 +145,6 @@ impl Attachment {
             stranded: now,
             probed: now,
             copied: Instant::default(),
-            home_heard: now,
             loss_move_backoff: Backoff::default(),
             review_at: now,
         };
