@@ -8,7 +8,7 @@ use super::dial::Dial;
 use super::{Endpoint, Trunk};
 use crate::scheduler::LastMile;
 use crate::session::{Session, Side};
-use crate::{AccessId, Peer};
+use crate::{AccessId, Health, Peer};
 
 /// With half of all aliases taken, one session in 256 gets none, and keeps to full headers.
 const ALIAS_TRIES: u64 = 8;
@@ -40,7 +40,11 @@ impl Endpoint {
     /// Whether `id` has been heard `within` this time, and acknowledges on time. This takes far less work than
     /// [`Self::quality`], which has the last word if it is false.
     pub fn is_punctual(&self, now: Instant, id: AccessId, within: Span) -> bool {
-        self.trunks.fast_path_to(id).is_some_and(|fast_path| fast_path.is_punctual(now, within))
+        if let Some(fast_path) = self.trunks.fast_path_to(id) {
+            return fast_path.is_punctual(now, within);
+        }
+        let trunk = self.trunk(Peer::Access(id)).filter(|trunk| trunk.health < Health::Silent);
+        trunk.and_then(|trunk| trunk.session.as_ref()).is_some_and(|session| session.is_punctual(now, within))
     }
 
     /// The most video that the last mile to `id` carries beside audio, if a limit has been found.

@@ -434,6 +434,12 @@ impl Session {
         (self.rtt.path, self.rtt.latest)
     }
 
+    /// Whether the peer has been heard `within` this time, and no acknowledgement is late.
+    pub fn is_punctual(&self, now: Instant, within: Span) -> bool {
+        now < self.heard + within
+            && now < self.flight.oldest_awaited() + self.rtt.path + self.flight.ack_delay
+    }
+
     pub fn quality(&self, now: Instant, health: Health, since: Instant) -> Quality {
         Quality {
             health,
