@@ -54,6 +54,6 @@ They were timed only together. These shares of the service's time are from a pro
 | sorting a site's 60 relays, twelve times | about 11% | a heap |
 
 After that the profile is flat: signatures take 25%, the kernel 17%, and listing and writing the relays about 25%. Keeping each relay's JSON ready might save half of the last, and was not built.
-Then spares lost their `web` URLs, which no client reads, and a site whose relays all run is no longer ranked for the draw.
+Then spares lost their `web` URLs, which no client reads, and a site whose relays all run is no longer ranked for the draw. Three runs in turn on busy cores gave 155 to 211 µs a call, against 175 to 214, so no gain is shown.
 
 With 500 connections opened at once against a saturated service, the slowest 1% of requests took 3 s. The cause was not sought.
