@@ -48,8 +48,8 @@ const SAMPLES: usize = 3;
 /// The interval between challenges to a party that is away from home. A queue can grow unseen for this long.
 pub const AWAY_INTERVAL: Span = Span::from_millis(40);
 
-/// Enough for a slow echo to count, however often the challenge is repeated meanwhile.
-const MOST_CHALLENGES: usize = 16;
+/// Enough for an echo to count after 2.5 s, at 50 challenges a second. A queue whose echoes do not count stays unknown.
+const MOST_CHALLENGES: usize = 128;
 
 /// An address that is sent media is challenged once it has been silent for this long, and then at this interval.
 const QUIET: (Span, Span) = (Span::from_millis(200), Span::from_millis(50));

@@ -73,9 +73,8 @@ fn nothing_is_late_when_echoes_overtake_media_on_its_way_to_a_former_edge() {
     (0..12).for_each(|seed| Story::play(seed, Span::from_secs(1)));
 }
 
-/// About one seed in twenty shows it.
+/// In the first four, over 16 challenges are open before a slow echo comes. In the others, the least RTT has the queue in it.
 #[test]
-#[should_panic(expected = "a packet came late")]
-fn known_issue_overtaken_media_can_still_be_late_around_a_change_of_edge() {
-    (100..160).for_each(|seed| Story::play(seed, Span::from_secs(1)));
+fn nor_when_they_overtake_it_after_many_challenges() {
+    [105, 116, 122, 131, 107, 127].into_iter().for_each(|seed| Story::play(seed, Span::from_secs(1)));
 }

@@ -158,7 +158,7 @@ impl Uplink {
         for stream in &mut self.streams {
             stream.waits.iter_mut().for_each(|wait| *wait += fall);
             (stream.wait, stream.shown) = (stream.wait.min(queue), stream.shown.min(queue));
-            stream.echoed = Some(stream.echoed.map_or(queue, |before| before.min(queue)));
+            stream.echoed = Some(stream.echoed.map_or(queue, |before| (before + fall).min(queue)));
         }
     }
 

@@ -196,6 +196,16 @@ fn a_stream_has_waited_for_as_long_as_the_least_round_trip_falls() {
 }
 
 #[test]
+fn so_it_has_if_a_slow_echo_and_a_quick_one_come_between_two_of_its_packets() {
+    let (mut uplink, second) = (Uplink::default(), Span::from_secs(1));
+    let wait = |uplink: &mut Uplink, n: u16| wait_ms(uplink, u64::from(n) * 20, n, u32::from(n) * 960, false);
+    assert_eq!([0, 1].map(|n| wait(&mut uplink, n)), [0, 0]);
+    uplink.on_echo(second, second, Span::ZERO);
+    uplink.on_echo(Span::ZERO, second, second);
+    assert_eq!(wait(&mut uplink, 2), 1_000);
+}
+
+#[test]
 fn an_echo_that_has_overtaken_packets_does_not_shorten_their_wait() {
     let mut uplink = Uplink::default();
     let wait = |uplink: &mut Uplink, n: u16, queue: u64| {
