@@ -94,8 +94,8 @@ struct Context<'a> {
     sockets: &'a mut dyn Sockets,
     random: &'a mut ChaCha20Rng,
     counters: &'a mut Counters,
-    /// See [`Sidecar::keep_quiet`].
-    is_quiet: bool,
+    /// While it [keeps quiet](Sidecar::keep_quiet), the addresses beside loopback at which a new party hears its server.
+    only_from: Option<&'a [IpAddr]>,
     /// The party must be saved again.
     has_changed: bool,
 }
@@ -126,23 +126,26 @@ pub struct Sidecar {
     changed: BTreeSet<usize>,
     counters: Counters,
     quiet_until: Instant,
+    host_ips: Vec<IpAddr>,
     random: ChaCha20Rng,
 }
 
 impl Sidecar {
     /// One with no parties. The `seed` must be secret, and new at each start.
     pub fn new(settings: Settings, seed: [u8; 32]) -> Self {
-        let (slots, by_name, by_leg, timers, changed, counters, quiet_until) = Default::default();
+        let (slots, by_name, by_leg, timers, changed, counters, quiet_until, host_ips) = Default::default();
         let random = ChaCha20Rng::from_seed(seed);
-        Self { settings, slots, by_name, by_leg, timers, changed, counters, quiet_until, random }
+        Self { settings, slots, by_name, by_leg, timers, changed, counters, quiet_until, host_ips, random }
     }
 
     /// Says that the ports of the last process are not known. For [`QUIET_TIME`], as in TCP (RFC 9293, section 3.4.3), no
     /// new party then hears a server on another host, which may still send to its port for another call.
     ///
-    /// A server on this host can't have outlived its kernel, and [`Sockets::open`] has that remember the ports.
-    pub fn keep_quiet(&mut self, now: Instant) {
-        self.quiet_until = now + QUIET_TIME;
+    /// A server at one of the `host_ips` can't have outlived this kernel, and [`Sockets::open`] has that remember the ports.
+    pub fn keep_quiet(&mut self, now: Instant, host_ips: Vec<IpAddr>) {
+        if !self.settings.ips[0].is_loopback() {
+            (self.quiet_until, self.host_ips) = (now + QUIET_TIME, host_ips);
+        }
     }
 
     /// Adds the party called `name`, or changes it. After an error nothing has changed.
@@ -276,10 +279,7 @@ impl Sidecar {
     pub fn status(&self, now: Instant, unix_time: u64, name: &str) -> Option<Status> {
         let Slot { ports, party } = &self.slots[*self.by_name.get(name)?];
         let mut status = party.as_ref()?.status(now, unix_time, (self.settings.ips[0], ports[0]).into());
-        if status.state == State::SeekingServer
-            && now < self.quiet_until
-            && !self.settings.ips[0].is_loopback()
-        {
+        if status.state == State::SeekingServer && now < self.quiet_until {
             status.why = Some(
                 "the sidecar has started with a new folder, and hears no server on another host for 35 s",
             );
@@ -307,8 +307,8 @@ impl Sidecar {
     ) -> Option<T> {
         let party = self.slots.get_mut(slot)?.party.as_mut()?;
         let (random, counters) = (&mut self.random, &mut self.counters);
-        let is_quiet = now < self.quiet_until;
-        let mut cx = Context { now, slot, sockets, random, counters, is_quiet, has_changed: false };
+        let only_from = (now < self.quiet_until).then_some(&self.host_ips[..]);
+        let mut cx = Context { now, slot, sockets, random, counters, only_from, has_changed: false };
         let outcome = act(party, &mut cx);
         if cx.has_changed {
             self.changed.insert(slot);

@@ -143,9 +143,9 @@ impl Party {
         from: SocketAddr,
         datagram: &[u8],
     ) {
-        let is_remote = || from.ip() != self.ips[0] && !from.ip().is_loopback();
+        let is_remote = |own: &[IpAddr]| !own.contains(&from.ip()) && !from.ip().is_loopback();
         let taken = match (Protocol::of(datagram), side) {
-            (_, Side::Server) if cx.is_quiet && !self.edges.is_admitted && is_remote() => None,
+            (_, Side::Server) if cx.only_from.is_some_and(is_remote) && !self.edges.is_admitted => None,
             (Protocol::Stun, _) => self.on_stun(cx, side, from, datagram),
             _ if datagram.len() > rtp::pieces::MAX_PACKET => return cx.counters.too_large += 1,
             (_, Side::Server) => self.on_server_data(cx, arrived, from, datagram),

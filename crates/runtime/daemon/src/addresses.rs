@@ -32,7 +32,8 @@ pub(crate) fn watch<'a>(
     std::thread::Builder::new().name("addresses".into()).spawn(wait).map(drop)
 }
 
-fn own_addresses() -> impl Iterator<Item = IpAddr> {
+/// The addresses of this host's interfaces.
+pub fn own_addresses() -> impl Iterator<Item = IpAddr> {
     let addresses = getifaddrs().into_iter().flatten().filter_map(|interface| interface.address);
     addresses.filter_map(|it| {
         it.as_sockaddr_in().map(|it| it.ip().into()).or(it.as_sockaddr_in6().map(|it| it.ip().into()))

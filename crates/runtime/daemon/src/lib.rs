@@ -30,6 +30,7 @@ mod turn;
 mod watchdog;
 mod web;
 
+pub use addresses::own_addresses;
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};
 pub use document::read_text;
 pub use listing::Listing;

@@ -91,7 +91,7 @@ pub(crate) fn start(settings: Settings, mut folder: Folder) -> Result<Handle, Pr
     let (mut sidecar, mut ports) = (Sidecar::new(settings, secrets::random().0), Ports::new(settings.ips)?);
     folder.load(|saved| sidecar.restore(now(), saved, &mut ports))?;
     if !folder.is_complete() {
-        sidecar.keep_quiet(now());
+        sidecar.keep_quiet(now(), daemon::own_addresses().collect());
     }
     let bell = Arc::new(Bell::new().map_err(Problem::exhausted)?);
     let input = EpollEvent::new(EpollFlags::EPOLLIN, BELL);

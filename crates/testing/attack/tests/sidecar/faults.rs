@@ -101,7 +101,7 @@ fn a_sidecar_that_has_lost_its_folder_gives_a_new_call_nothing_of_the_one_that_h
 fn after_a_start_with_a_new_folder_a_server_on_another_host_gets_no_new_call_for_35_s() {
     let mut stage = Stage::new();
     let (old, now) = (stage.call(Lite), stage.world.now);
-    stage.world.sidecar(stage.sidecar).sidecar.keep_quiet(now);
+    stage.world.sidecar(stage.sidecar).sidecar.keep_quiet(now, vec![stage.sidecar.ip()]);
     stage.world.run(ms(31_000));
     let call = stage.call(Lite);
     let status = stage.status(&call);
