@@ -156,6 +156,11 @@ impl Path {
         now < self.kept_until && self.lapses.is_none()
     }
 
+    /// Whether an idle party that is kept alive may be sent one packet, to make it prove itself. Until then it is in doubt.
+    pub fn may_be_woken(&mut self, now: Instant) -> bool {
+        self.is_kept_alive(now) && !std::mem::replace(&mut self.is_in_doubt, true)
+    }
+
     /// Has its challenges nominate it, if the party waits for that. Says whether it still may.
     pub fn nominate(&mut self) -> bool {
         let signer = self.signer.as_mut().filter(|it| it.is_controlled && self.sent == Instant(0));

@@ -100,7 +100,9 @@ impl Session {
         if path.watch_silence(now - shared.backlog.unwrap_or_default()) {
             shared.challenge(now, self.slot, path);
         }
-        if path.may_be_anothers(now) {
+        // SCTP answers what it is sent, and a party with only a data channel has no other proof to give.
+        let is_only_data = || rtp::is_dtls_data(packet) && self.classifier.streams().is_empty();
+        if path.may_be_anothers(now) && !(is_only_data() && path.may_be_woken(now)) {
             if path.is_kept_alive(now) {
                 shared.report(self.claims.leg, Trouble::WithoutConsent);
             }

@@ -204,7 +204,7 @@ impl Listener {
                 self.world.tap.replace(Vec::new()).unwrap().iter().filter(|it| it.1 == LISTENER)
             {
                 self.surplus += (datagram.len() + IP_UDP_OVERHEAD).cast_signed();
-                heard += usize::from(datagram[0] == 0x80 && datagram.len() > 20);
+                heard += usize::from(matches!(datagram[0], 0x80 | 23) && datagram.len() > 20);
                 let Some(request) =
                     Message::from_bytes(datagram).ok().filter(|it| it.has_class(MessageClass::Request))
                 else {
@@ -300,6 +300,23 @@ fn a_party_that_sends_only_keepalives_is_served_if_it_signs_its_echoes_or_once_i
         assert_eq!(listener.hear(50), 50);
         assert_eq!((listener.world.total(|it| it.ice_counters.malformed), listener.troubles()), (0, vec![]));
     }
+}
+
+#[test]
+fn an_idle_party_with_only_a_data_channel_is_sent_one_record_and_more_once_it_answers() {
+    let mut listener = Listener::join("other", CONTROLLING, rejects);
+    listener.send(&record(1));
+    listener.idle(2);
+    assert_eq!(listener.hear(10), 0);
+    let tell = |listener: &mut Listener, number| {
+        listener.world.inject(listener.speaker, address(attack::relay(0, 0)), &record(number));
+        listener.listen(200)
+    };
+    assert_eq!([1, 2].map(|number| tell(&mut listener, number)), [1, 0]);
+    listener.idle(1);
+    assert_eq!(tell(&mut listener, 3), 0);
+    listener.send(&record(2));
+    assert_eq!([4, 5].map(|number| tell(&mut listener, number)), [1, 1]);
 }
 
 /// The next owner answers challenges, and sends keepalives and data of its own, whose numbers reach the party's.
