@@ -1,6 +1,6 @@
 # Packets are late through a relay that first met their sender during a queue
 
-Status: partly mended. Echoes that overtake media around a change of edge still make a packet late in 2 stories of 48, which were not traced.
+Status: mended
 
 **Found by** a tester.
 
@@ -18,5 +18,18 @@ slow packets, whose wait it then capped. Now an echo that is over 100 ms quicker
 **What that left.** If the party changes its edge just then, the newer packets go elsewhere. The former edge gets only the slow ones, and quick echoes: in 3 of 12 stories with ten such senders each, a packet came late.
 A sender that has stayed, and whose timestamps stood still, sends the same packets and echoes at the same times. We thought that to drop them for both would silence that one for good. It need only be for as long as the delay was, and [that is now done](../../decisions/clients/an-unknown-age-counts-as-old.md#echoes-that-overtake-media).
 
+**The last two causes** were taken for part of that, and were not. The sender's packets and challenges, as they went over the wire, showed both.
+
+- An edge kept 16 open challenges, and sends 20 to 40 a second to such a party. So it had forgotten each before its echo came, never measured the queue, and could not see that a quick echo had overtaken one. It now keeps 128.
+- The least queue that an echo had met since a stream's last packet did not rise when the least round trip fell. So a slow echo and a quick one, between two packets, set the wait to zero.
+
+| | stories with a late packet, of seeds 100 to 159 |
+|---|---|
+| before | 8 |
+| with 128 challenges | 11, of which one is among those 8 |
+| with both | 0, and 0 of 60 fresh seeds |
+
+The second was not run alone. A queue of over 2.5 to 6 s, by the rate of challenges, still outlasts them. If its sender is still served, and it ends at once, a packet could be late as before. That was not tried.
+
 **Tests.** `nothing_is_late_through_a_relay_that_first_met_its_sender_in_a_queue` (relay stories), and `a_stream_has_waited_for_as_long_as_the_least_round_trip_falls` and the two after it (`wire/src/uplink.rs`).
-Among [the findings' cases](../../../tests/outside/findings/README.md): `stock/streams.py born-in-queue`. `nothing_is_late_when_echoes_overtake_media_on_its_way_to_a_former_edge` has the change of edge, and `known_issue_overtaken_media_can_still_be_late_around_a_change_of_edge` is expected to fail.
+Among [the findings' cases](../../../tests/outside/findings/README.md): `stock/streams.py born-in-queue`. `nothing_is_late_when_echoes_overtake_media_on_its_way_to_a_former_edge` has the change of edge, and `nor_when_they_overtake_it_after_many_challenges` the last two causes.

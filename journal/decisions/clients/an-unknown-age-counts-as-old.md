@@ -26,7 +26,7 @@ These are 48 stories, each with ten such senders.
 | an echo that has passed earlier ones, and is 100 ms quicker, limits no wait until the slow way can have emptied (`Path::overtaken_queue`) | 5 |
 | both | 2 |
 
-We expected the first to be enough. But it helps only if a newer packet has come first, and the new edge may drop those as of unknown age. The two stories that are left were not traced.
+We expected the first to be enough. But it helps only if a newer packet has come first, and the new edge may drop those as of unknown age. The two stories that are left had [other causes](../../bugs/packet-age/bug-a-relay-first-met-a-party-in-a-queue.md).
 At first it dated video too. In the pinned world `late-in-the-receivers-stall`, whose path is only just in time, video then stopped for a second on 5 fresh seeds of 100, against 2 before. That may be chance, but three of the five passed once that dating was off, and no story showed a gain for video.
 The second costs a party that changes its edge just then as much more silence as the delay was long.
 

@@ -30,6 +30,17 @@ A profile at 700 legs, on a busy machine, as shares of the core:
 
 With no cost of its own at all it would carry about 1,130. So the program was left simple.
 
+**Leaner input and output** were tried later, at 900 legs for 3 s on a quiet machine. Each row had three runs. Those with no figure were cut off, as setting the legs up takes most of the 20 s that they had.
+
+| | µs a packet | busy | lost |
+|---|---|---|---|
+| as it is | 11.4 | 100% | 2.5% |
+| one `sendmsg` without the batch's arrays | no reading | | |
+| that, and reading one datagram at a time | 10.0, 10.2 | 90%, 91% | none |
+| that, and turns of 3 ms | 14.5, 18.8 | 100% | 24%, 41% |
+
+So about a tenth may be had, by one reading against two. It was left out. A socket that gives one datagram a turn can't keep up with video, and is never seen empty, which the dating of packets needs after a step of the clock.
+
 **What would reach the aim** is fewer datagrams: many legs' packets in one datagram to each edge. That nearly halves the kernel's work, and would spare the edges too. It needs a new kind of address in the relay, its own proof of address,
 and a place in overload's triage, which goes by a datagram's size. By the figures above it would give 1,600 to 1,900 legs, so the server's side would need one socket too, with a loopback address for each party. Neither was built.
 
