@@ -503,7 +503,7 @@ impl ClientSession {
         let Some(reason) = self.objection(cx, true).filter(|_| !self.is_evicted) else {
             return false;
         };
-        if let Some(call_leg) = &mut self.call_leg {
+        if let Some(call_leg) = self.call_leg.as_mut().filter(|it| it.page_goodbye(cx).is_none()) {
             if reason == Reason::Denied {
                 call_leg.announce_denial(cx);
             }

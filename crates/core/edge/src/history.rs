@@ -14,7 +14,7 @@ use record::{Cause, History, Media, Move, RoundTripMeter};
 /// A ticket holds the first move and the latest few.
 const MOVES_KEPT: usize = 5;
 
-/// The least time in which another site takes over a WebRTC party whose own has gone dark.
+/// The least time in which another site takes over a WebRTC party whose edge has died.
 const SITE_TAKEOVER: Span = Span::from_millis(300);
 
 /// What a failover has lost is counted this long after it. With more packets missing, the sender has paused.
@@ -43,6 +43,8 @@ pub(super) struct Recorder {
     reviewed: [bool; 3],
     /// When the party's failed edge was last heard, until what was lost since then has been counted.
     lost_since: Option<Instant>,
+    /// The leg has just come from a drained edge.
+    has_left_drain: bool,
     pub signs: Signs,
     pub round_trips: RoundTripMeter,
 }
@@ -115,11 +117,12 @@ impl CallLeg {
         path: Path,
     ) {
         let (here, is_new_here) = (cx.view.me.site, !super::succession::is_of_this_run(cx, written));
-        // No trunk need join two sites' edges, but a party leaves its home site only when that fails.
+        self.recorder.has_left_drain = cx.view.directory.drained.has_relay(before);
+        // No trunk need join two sites' edges, but a party leaves its home site only when that fails or is drained.
         let has_failed = match before.site == here {
             true if before == cx.view.me => is_new_here,
             true => cx.neighbours.has_failed(before),
-            false => before.site == self.pass.homes[0],
+            false => before.site == self.pass.homes[0] && !self.recorder.has_left_drain,
         };
         history.has_lost_edge |= has_failed;
         let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
@@ -130,12 +133,13 @@ impl CallLeg {
             self.recorder.lost_since = Some(trunk.heard).filter(|_| !has_witness);
         }
         // No standby at home has timed the silence. A site that drains hands its parties over while it still answers.
-        let is_dark = || {
-            let mut trunks =
-                cx.view.directory.relays_at(before.site).filter_map(|it| cx.neighbours.quality(it));
-            trunks.all(|trunk| cx.now >= trunk.heard + STALL)
-        };
-        if has_failed && before.site != here && self.is_webrtc(cx) && is_dark() {
+        let is_silent = |relay| cx.neighbours.quality(relay).map(|trunk| cx.now >= trunk.heard + STALL);
+        let is_dark = || cx.view.directory.relays_at(before.site).filter_map(is_silent).all(|it| it);
+        if has_failed
+            && before.site != here
+            && self.is_webrtc(cx)
+            && is_silent(before).unwrap_or_else(is_dark)
+        {
             history.for_party.0.audio.note_gap(SITE_TAKEOVER);
         }
         // The party has long been out of touch with an edge that ran. No meter saw both ends of that.
@@ -156,7 +160,12 @@ impl CallLeg {
         self.recorder.round_trips.set_overlay(delays.fold(Span::ZERO, |sum, it| sum + it));
         let cause = match before {
             Some(before) if before.route.primary == after.route.primary => return,
-            Some(before) if after.displacements > before.displacements => Cause::PathFailed,
+            Some(before)
+                if after.displacements > before.displacements
+                    && !self.is_planned(cx, before.route.primary, after.route.primary) =>
+            {
+                Cause::PathFailed
+            }
             Some(_) => Cause::PathChanged,
             None => {
                 // A standby sees only scraps of the media, so the meter starts afresh.
@@ -170,6 +179,16 @@ impl CallLeg {
             }
         };
         self.recorder.note_move(cx, cause, after.route.primary);
+    }
+
+    /// Whether a path has changed because a party left a drained site, or went home.
+    fn is_planned(&self, cx: &Context, before: Path, after: Path) -> bool {
+        let ends = |path: Path| [path.sites()[0], path.reversed().sites()[0]];
+        let (left, reached, directory) = (ends(before), ends(after), &cx.view.directory);
+        let is_drained = |site| directory.relays_at(site).all(|it| directory.drained.has_relay(it));
+        (0..2).any(|end| {
+            left[end] != reached[end] && (is_drained(left[end]) || reached[end] == self.pass.homes[end])
+        })
     }
 
     pub fn history(&self, cx: &Context) -> History {
@@ -204,10 +223,12 @@ impl CallLeg {
     pub fn measure(&self, cx: &Context) -> (Reception, Reception, bool) {
         let (history, carried) = (&self.recorder.history, self.carried(cx));
         let flow = cx.flows.get(&self.pass.leg).and_then(|flow| flow.meter.as_ref());
+        // While a WebRTC party moves, relays pass on its packets to each other, as they do after a failure.
+        let is_moving = (cx.view.is_drained() || self.recorder.has_left_drain) && self.is_webrtc(cx);
         (
             history.from_party.0.then(carried.from_party),
             history.for_party.0.then(carried.for_party),
-            history.is_hit || flow.is_some_and(|it| it.is_rerouted),
+            history.is_hit || flow.is_some_and(|it| it.is_rerouted && !is_moving),
         )
     }
 
@@ -230,6 +251,10 @@ impl CallLeg {
         self.review_signs(cx);
         self.recorder.round_trips.note_last_mile(self.access_delay(cx) * 2);
         self.count_failover_loss(cx);
+        if cx.now >= self.started + LOSS_COUNTED_AFTER && std::mem::take(&mut self.recorder.has_left_drain) {
+            let flow = cx.flows.get_mut(&self.pass.leg).and_then(|flow| flow.meter.as_mut());
+            flow.into_iter().for_each(|it| it.is_rerouted = false);
+        }
         let (from_party, for_party, is_hit) = self.measure(cx);
         let trouble = [is_hit, from_party.harm() >= 1.0, for_party.harm() >= 1.0];
         self.has_news |= std::mem::replace(&mut self.recorder.reviewed, trouble) != trouble;

@@ -238,6 +238,11 @@ impl CallLeg {
         Some(stretch)
     }
 
+    /// When the party's page hung up, unless it has gone on sending.
+    pub(super) fn page_goodbye(&self, cx: &Context) -> Option<Instant> {
+        self.recorder.signs.goodbye.filter(|&at| self.last_heard(cx) <= at + LAST_PACKETS)
+    }
+
     /// How the stretch really ended, where its session's `ending` only says that the party fell silent; and when.
     fn explain_ending(
         &self,
@@ -249,8 +254,8 @@ impl CallLeg {
         let (signs, heard) = (&self.recorder.signs, self.last_heard(cx));
         let was_interrupted =
             signs.is_out_of_touch(cx) || signs.interrupted.is_some_and(|at| cx.now < at + CATCHING_UP);
-        match (ending, signs.goodbye.filter(|&at| heard <= at + LAST_PACKETS)) {
-            (Ending::Vanished | Ending::Interrupted, Some(at)) => (Ending::HungUp, at),
+        match (ending, self.page_goodbye(cx)) {
+            (Ending::Vanished | Ending::Interrupted | Ending::Denied, Some(at)) => (Ending::HungUp, at),
             // Another relay has said that it has the party.
             (Ending::Vanished, _) if self.refresh_from == Instant::NEVER => (Ending::Moved, heard),
             (Ending::Vanished, _) if was_interrupted => (Ending::Interrupted, heard),

@@ -173,6 +173,14 @@ fn a_site_loses_its_callers_to_its_neighbour_and_gets_them_back() {
     drain(&mut world, Drained::default());
     world.run(ROUND * 2);
     assert_eq!(count(&mut world, &calls, at_paris), 12);
+
+    let now = world.now;
+    calls.iter().flatten().for_each(|&it| world.phone(it).caller.hang_up(now));
+    browsers.iter().flatten().for_each(|&it| world.kill(it));
+    world.run(ROUND * 2);
+    let records = meshline_relay::merge(&world.stretches);
+    assert_eq!(records.len(), 14);
+    assert_eq!(records.iter().find(|it| it.is_hit), None, "a drain is no failure");
 }
 
 #[test]

@@ -371,6 +371,37 @@ fn a_webrtc_call_is_as_long_as_its_parties_were_there_and_a_page_hangs_up() {
     assert_eq!((record.seconds.abs_diff(6) <= 1, record.is_hit, record.blame), (true, false, None));
 }
 
+#[test]
+fn a_user_who_is_denied_after_her_page_has_hung_up_was_not_denied_that_call() {
+    let (mut world, credentials, parties, [edge, _]) = webrtc_call([0, 1]);
+    let (now, call) = (world.now, wire::CallId::named(&credentials[0].call));
+    world.relay(edge).note_page_goodbye(now, wire::Leg { call, party: Party::A });
+    parties.into_iter().for_each(|it| world.kill(it));
+    world.run(Span::from_secs(10));
+    let mut next = (*world.directory).clone();
+    next.denied.calls.insert(call);
+    world.reload(next);
+    assert_eq!(record(world).parties[0].ending, Ending::HungUp);
+}
+
+#[test]
+fn the_record_has_the_gap_of_a_webrtc_party_that_left_a_site_whose_other_relay_runs() {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let mut credentials = world.mint_ice(VideoRate::NONE, [1, 0]);
+    credentials[0].edges.remove(1);
+    credentials[0].ice.as_mut().unwrap().candidates.remove(1);
+    let [a, b] = credentials.each_ref().map(|it| world.browse(it));
+    world.run(Span::from_secs(8));
+    [a, b].into_iter().for_each(|it| world.browser(it).is_judged = false);
+    world.kill(address(credentials[0].edges[0].id));
+    world.run(Span::from_secs(5));
+    assert_eq!(edge_of(&mut world, a).site, SiteId(0));
+    assert!(world.browser(a).longest_gap >= Span::from_millis(200));
+    [a, b].into_iter().for_each(|it| world.kill(it));
+    let record = record(world);
+    assert!(record.parties[0].at_edge.audio.worst_gap_ms >= 200, "{record:#?}");
+}
+
 /// Some stacks answer the standby and go on sending to the dead edge. Others have long stopped checking the standby.
 #[test]
 fn a_webrtc_call_that_dies_with_its_edge_is_hit_and_unusable() {
