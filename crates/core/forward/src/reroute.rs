@@ -110,10 +110,12 @@ impl Reroute {
         }
     }
 
-    /// Replays on a detour what was last sent on the link to `far`, which has begun to lose heavily.
-    pub fn on_onset(&mut self, now: Instant, switch: &mut Switch, far: SiteId) {
-        for relay in switch.links[far].far.ranked.clone() {
-            self.reclaim_since(now, switch, relay, now - LAST_MOMENT, Some(far));
+    /// Replays on a detour what was last sent on each link that has begun to lose or delay packets.
+    fn replay_onsets(&mut self, now: Instant, switch: &mut Switch) {
+        while let Some(far) = switch.links.take_onset(switch.view) {
+            for relay in switch.links[far].far.ranked.clone() {
+                self.reclaim_since(now, switch, relay, now - LAST_MOMENT, Some(far));
+            }
         }
     }
 
@@ -163,6 +165,7 @@ impl Reroute {
 
     /// Takes the replay's next turn, if it is due.
     pub fn advance(&mut self, now: Instant, switch: &mut Switch) {
+        self.replay_onsets(now, switch);
         self.begin_copies(now, switch);
         while let Some(at) = self.held.iter().position(|&(until, _)| now >= until) {
             let (_, relay) = self.held.swap_remove(at);

@@ -348,12 +348,15 @@ impl Bandwidth {
     }
 
     /// The load of all the gateways. Siblings that have not reported yet are taken to have as much as this one.
+    /// But one that is unheard when the link has long been limited has only just come back, and carries nothing.
     fn pressure(&self, now: Instant, situation: &Situation) -> Pressure {
         let own = self.own_load(now, situation.load.overhead);
         let theirs =
             fresh(&self.heard, now).filter_map(|(from, report)| Some((from, *report.load.as_deref()?)));
         let unheard = unheard(situation.siblings.len(), self.lanes, theirs.clone().map(|(from, _)| from));
-        let all = theirs.map(|(_, load)| load).chain(std::iter::repeat_n(own, unheard));
+        let is_new = self.limited_since.is_none_or(|since| now < since + REPORT_LIFETIME);
+        let guessed = std::iter::repeat_n(own, if is_new { unheard } else { 0 });
+        let all = theirs.map(|(_, load)| load).chain(guessed);
         let (offered, stuck) = all.fold(own, |sum, one| (sum.0.plus(one.0), sum.1 + one.1));
         Pressure { offered, stuck, can_leave: situation.can_leave }
     }

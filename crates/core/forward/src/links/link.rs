@@ -8,6 +8,7 @@ use super::Bandwidth;
 use super::brake::{Backlog, STEP};
 use super::round_robin::RoundRobin;
 use crate::layout::LinkLayout;
+use crate::load::LoadReport;
 use crate::neighbours::{Neighbours, Tier};
 use crate::view::{Cached, View};
 
@@ -177,6 +178,11 @@ impl Link {
             confirmed,
             overflow: overflows.max_by_key(|it| it.is_deep).filter(|_| is_shared || self.is_braking()),
         }
+    }
+
+    /// A relay that is over half full has no room for copies, and may be where the packets are lost or held up.
+    pub(super) fn has_room_for_copies(&self, now: Instant, neighbours: &Neighbours, own: LoadReport) -> bool {
+        !self.far.ranked.iter().map(|&it| neighbours.load_of(now, it)).chain([own]).any(LoadReport::is_busy)
     }
 
     /// Whether a queue is growing on it, either way.

@@ -4,7 +4,7 @@
 //! - `gateway_choice`, `round_robin`: which gateways to use at each end, avoiding dead ones
 //! - `liveness`: whether a silent gateway means that the link has failed
 //! - `bandwidth`: how much a link can carry, and which calls must leave it
-//! - `onset`: the copies that bridge the start of heavy loss
+//! - `onset`: the copies that bridge the start of heavy loss or lateness
 //! - `brake`: what it is sent when it suddenly falls behind
 //! - `shares`, `report`: how its gateways divide that bandwidth
 
@@ -40,8 +40,8 @@ use crate::view::View;
 /// How often a link is reviewed while it is limited, or has packets waiting.
 const REVIEW_INTERVAL: Span = Span::from_millis(2);
 
-/// How often a link that carries video is checked for overdue acknowledgements: with no way round, and with one.
-const CHECK_INTERVALS: (Span, Span) = (Span::from_millis(4), Span::from_millis(250));
+/// How often a link that carries video is checked for overdue acknowledgements.
+const CHECK_INTERVAL: Span = Span::from_millis(4);
 
 /// A link that is limited to less than this, and loses so much, may have a buffer that is smaller than a bundle.
 const SLOW_LINK: Rate = Rate::from_kbps(2_400);
@@ -59,6 +59,10 @@ pub struct Links {
     next_gateway_review: Instant,
     /// The links whose shedding threshold has changed since the gateway last reported.
     pub changed: Vec<SiteId>,
+    /// The links on which copies have begun, and whose last frames are yet to be replayed.
+    onsets: Vec<SiteId>,
+    /// This relay's load, at the last feedback.
+    own_load: LoadReport,
 }
 
 impl Links {
@@ -166,6 +170,7 @@ impl Links {
         own_load: LoadReport,
     ) -> bool {
         let far = gateway.site;
+        self.own_load = own_load;
         let Some(link) = self.get_mut(far) else { return false };
         let active = link.active_siblings();
         // The loss of a relay at either end is not congestion of the link.
@@ -179,21 +184,31 @@ impl Links {
             link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, &feedback, active, load));
         let arrivals = |&far: &RelayId| neighbours.endpoint.arrivals(now, far);
         let is_heavy_inbound = arrivals(&gateway).has_gaps((1, 100))
-            && link.far.ranked.iter().map(arrivals).sum::<Arrivals>().has_gaps(onset::HEAVY_GAPS);
+            && link
+                .far
+                .ranked
+                .iter()
+                .map(arrivals)
+                .sum::<Arrivals>()
+                .has_gaps(onset::heavy_gaps(link::trunks(&link.far, neighbours)));
         let is_losing = is_heavy_inbound || link.bandwidth.as_ref().is_some_and(|it| it.suspects_loss());
-        // A relay that is over half full has no room for copies, and may be where the packets are lost.
-        let mut loads = link.far.ranked.iter().map(|&it| neighbours.load_of(now, it)).chain([own_load]);
-        if is_losing && !loads.any(LoadReport::is_busy) {
-            link.onset.note_sign(now, now - feedback.sent_at);
+        if is_losing
+            && link.has_room_for_copies(now, neighbours, own_load)
+            && link.onset.note_loss(now, now - feedback.sent_at)
+        {
+            self.onsets.push(far);
         }
         has_news || neighbours.quality(gateway).is_some_and(|trunk| trunk.overflow.is_some())
     }
 
-    /// Says once that heavy loss has begun on the link to `far`, if there is a way round it.
-    pub fn take_onset(&mut self, far: SiteId, view: &View) -> bool {
-        self.get_mut(far).is_some_and(|link| std::mem::take(&mut link.onset.is_news))
-            && view.policy.makes_detours()
-            && self.has_way_round(view, far)
+    /// The next link on which copies have just begun, and that has a way round.
+    pub fn take_onset(&mut self, view: &View) -> Option<SiteId> {
+        loop {
+            let far = self.onsets.pop()?;
+            if view.policy.makes_detours() && self.has_way_round(view, far) {
+                return Some(far);
+            }
+        }
     }
 
     /// Takes the news of a black hole on the link to `far`, and says whether that needs a review.
@@ -209,15 +224,24 @@ impl Links {
     }
 
     /// Whether the link to `far`, which is about to be sent video, has fallen behind and needs a review first.
+    /// One with a way round never does, since its video is copied there instead.
     pub fn is_behind(&mut self, now: Instant, far: SiteId, view: &View, neighbours: &Neighbours) -> bool {
         if now < self[far].next_check {
             return false;
         }
-        let has_way_round = self.has_way_round(view, far);
-        self[far].next_check = now + if has_way_round { CHECK_INTERVALS.1 } else { CHECK_INTERVALS.0 };
-        !has_way_round
-            && view.policy.steering == Steering::Reserved
-            && self[far].backlog(now, neighbours).is_overdue
+        self[far].next_check = now + CHECK_INTERVAL;
+        if view.policy.steering != Steering::Reserved {
+            return false;
+        }
+        let backlog = self[far].backlog(now, neighbours);
+        if !self.has_way_round(view, far) {
+            return backlog.is_overdue;
+        }
+        let is_late = !backlog.is_prompt && self[far].has_room_for_copies(now, neighbours, self.own_load);
+        if self[far].onset.note_lateness(now, backlog.rtt, is_late) {
+            self.onsets.push(far);
+        }
+        false
     }
 
     /// The links that are limited or have packets `waiting`, if it is time to review them.
@@ -296,6 +320,7 @@ impl Links {
             .kept_up_with()
             .filter(|_| bandwidth.brake.is_for_a_queue())
             .map_or(share, |it| it.min(share));
+        neighbours.endpoint.set_link_delay(id, backlog.rtt / 2);
         neighbours.endpoint.space_probes(id, share / trunks);
         neighbours.endpoint.hold_video(id, bandwidth.brake.is_on());
         // If the link has grown longer, what has waited would come late, and make fresh frames late behind it.

@@ -1,37 +1,66 @@
-//! The onset of heavy loss on a link, as when a policer begins to drop.
+//! The onset of trouble on a link: heavy loss, as when a policer begins to drop, or acknowledgements that are late,
+//! as when a queue begins to fill or the link has just been cut.
 //!
-//! Few frames of video cross such a link whole. The estimator needs an RTT and some tens of milliseconds to find that,
-//! which on a long link is too late. So from the first sign in either direction, video is also copied onto its backups,
-//! where bandwidth is reserved for it. That lasts until the estimator has had its time.
+//! Few frames of video cross such a link whole and in time. The estimator and the trunks need an RTT and some tens of
+//! milliseconds to be sure, which on a long link is too late. So from the first sign in either direction, video is also
+//! copied onto its backups, where bandwidth is reserved for it. That lasts until they have had their time. Most
+//! lateness is only a host's stall, so those copies end as soon as it does.
 
+use trunk::Quality;
 use wire::{Instant, Span};
 
-/// Inbound loss is heavy at four gaps, if they are one in six datagrams.
-pub const HEAVY_GAPS: (u32, u32) = (4, 6);
+/// Inbound loss is heavy at so many gaps, if they are one in so many datagrams. It takes more where the link's `trunks`
+/// usually lose some.
+pub fn heavy_gaps(mut trunks: impl Iterator<Item = Quality>) -> (u32, u32) {
+    if trunks.any(|it| it.loss > 0.0) { (4, 6) } else { (3, 16) }
+}
 
 /// Copies are sent for an RTT plus this.
 const ESTIMATORS_TIME: Span = Span::from_millis(150);
 
-/// Loss is an onset only after this long without a sign of it. So a link that stays lossy gets no more copies.
+/// A sign is an onset only after this long without one of its kind. So a link that stays troubled gets no more copies.
 const CALM: Span = Span::from_secs(3);
+
+/// The time for which one kind of sign makes copies.
+#[derive(Default)]
+struct Episode {
+    copies_until: Instant,
+    calm_from: Instant,
+}
+
+impl Episode {
+    /// Notes a sign on a link with this `rtt`, and returns whether it begins an episode.
+    fn note_sign(&mut self, now: Instant, rtt: Span) -> bool {
+        let begins = now >= std::mem::replace(&mut self.calm_from, now + CALM);
+        if begins {
+            self.copies_until = now + rtt + ESTIMATORS_TIME;
+        }
+        begins
+    }
+}
 
 #[derive(Default)]
 pub struct Onset {
-    copies_until: Instant,
-    calm_from: Instant,
-    /// Copies have begun, and the frames just before them are yet to be replayed.
-    pub is_news: bool,
+    loss: Episode,
+    lateness: Episode,
+    is_late: bool,
 }
 
 impl Onset {
-    /// Notes a sign of heavy loss on a link with this `rtt`.
-    pub fn note_sign(&mut self, now: Instant, rtt: Span) {
-        if now >= std::mem::replace(&mut self.calm_from, now + CALM) {
-            (self.copies_until, self.is_news) = (now + rtt + ESTIMATORS_TIME, true);
-        }
+    /// Notes a sign of heavy loss on a link with this `rtt`. Returns whether copies begin.
+    pub fn note_loss(&mut self, now: Instant, rtt: Span) -> bool {
+        let was_copying = self.wants_copies(now);
+        self.loss.note_sign(now, rtt) && !was_copying
+    }
+
+    /// Notes whether acknowledgements are late. Returns whether copies begin.
+    pub fn note_lateness(&mut self, now: Instant, rtt: Span, is_late: bool) -> bool {
+        let was_copying = self.wants_copies(now);
+        self.is_late = is_late;
+        is_late && self.lateness.note_sign(now, rtt) && !was_copying
     }
 
     pub fn wants_copies(&self, now: Instant) -> bool {
-        now < self.copies_until
+        now < self.loss.copies_until || self.is_late && now < self.lateness.copies_until
     }
 }

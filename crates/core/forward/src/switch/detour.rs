@@ -87,12 +87,13 @@ impl Switch<'_> {
 
     /// Sends a copy of a packet on its own backup, if that starts here.
     #[cold]
-    pub(super) fn copy_to_backup(&mut self, now: Instant, packet: Packet) {
+    pub(super) fn copy_to_backup(&mut self, now: Instant, packet: Packet) -> Fate {
         let backup = packet.header.backup.filter(|backup| self.is_open(&packet.header, backup));
-        if let Some((backup, copy)) =
-            backup.zip(packet.diverted()).filter(|_| self.view.policy.makes_detours())
-        {
-            _ = self.send_round(now, copy.demoted(), backup, packet.sent_at.at + USABLE_AGE);
+        match backup.zip(packet.diverted()).filter(|_| self.view.policy.makes_detours()) {
+            Some((backup, copy)) => {
+                self.send_round(now, copy.demoted(), backup, packet.sent_at.at + USABLE_AGE)
+            }
+            None => Fate::Stranded,
         }
     }
 
@@ -127,9 +128,19 @@ impl Switch<'_> {
     /// Admitted video on a full link leaves a tenth of it free, in which a failure's backlog would expire. So detoured
     /// video shares the class of admitted video, for as long as the link's queue is short. So does the audio of a
     /// call that has given way, which its edge marks as detoured.
+    ///
+    /// Video at the minimum rate has the class of audio. But a WebRTC party's frames may still be of the old size, and
+    /// would crowd audio out, so they wait just behind it.
     pub(super) fn class_on_link(&self, header: &Header, next: SiteId) -> TrafficClass {
-        let is_rescued = header.class == TrafficClass::VideoProtection && header.detours > 0;
-        if is_rescued && !self.is_backlogged(next) { TrafficClass::Video } else { header.class }
+        match header.class {
+            TrafficClass::Audio if header.is_pinned && header.kind == Kind::Video => {
+                TrafficClass::AudioProtection
+            }
+            TrafficClass::VideoProtection if header.detours > 0 && !self.is_backlogged(next) => {
+                TrafficClass::Video
+            }
+            class => class,
+        }
     }
 
     fn is_backlogged(&self, next: SiteId) -> bool {

@@ -165,8 +165,14 @@ impl Switch<'_> {
         {
             self.links.review(now, next, self.view, self.neighbours, self.out);
         }
-        if !is_shed && class == TrafficClass::Video && self.links[next].onset.wants_copies(now) {
-            self.copy_to_backup(now, packet);
+        if !is_shed
+            && class == TrafficClass::Video
+            && self.links[next].onset.wants_copies(now)
+            && self.links[next].trust(now, self.neighbours) == Trust::Clear
+            && self.copy_to_backup(now, packet).is_sent()
+        {
+            // With a copy on its way, this one is not worth retransmitting or replaying.
+            return self.send_across_until(now, packet, next, now).max(Fate::Sent);
         }
         if is_shed && self.relieve(now, packet, next).is_sent() {
             return Fate::Sent;

@@ -87,6 +87,11 @@ impl Endpoint {
         self.padded.extend(probed.map(|peer| (link, peer)));
     }
 
+    /// Sets the one-way delay of `link`. Media that waits for it is dropped once it could not cross in time.
+    pub fn set_link_delay(&mut self, link: LinkId, delay: Span) {
+        self.shared.scheduler.set_link_delay(link, delay);
+    }
+
     /// Sets whether `link` is sent its packets one at a time, from the next change of its rate on.
     pub fn set_shallow(&mut self, link: LinkId, is_shallow: bool) {
         self.shared.scheduler.set_shallow(link, is_shallow);

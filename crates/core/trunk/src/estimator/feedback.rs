@@ -8,6 +8,8 @@ const DRIFT: u64 = 10_000;
 /// What happened to the datagrams that were sent since the previous feedback.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Feedback {
+    /// They were all sent after this.
+    pub since: Instant,
     /// When the newest of them was sent.
     pub sent_at: Instant,
     /// Its one-way delay above the least seen. `None` if the receiver had a backlog and read it late.
@@ -33,7 +35,7 @@ pub struct Acknowledged {
 /// Turns one session's acknowledgements into feedback.
 #[derive(Default)]
 pub struct Sampler {
-    last: Option<Acknowledged>,
+    last: Option<(Instant, Acknowledged)>,
     /// The least one-way delay in µs, which includes the offset between the two clocks.
     least_delay: Option<(i64, Instant)>,
 }
@@ -56,8 +58,9 @@ impl Sampler {
             }
             Span((delay - least).max(0) as u64)
         });
-        let before = self.last.replace(totals)?;
+        let (since, before) = self.last.replace((sent_at, totals))?;
         Some(Feedback {
+            since,
             sent_at,
             extra_delay,
             reordering,

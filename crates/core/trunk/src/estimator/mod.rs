@@ -72,6 +72,11 @@ const LONGEST_TEST: Span = Span::from_millis(200);
 const PROBE_START: f64 = 0.95;
 const PROBE_TIME: Span = Span::from_millis(2_500);
 
+/// By this time the curve is a sixth above the estimate. If a link carries that for an RTT, its bottleneck has most
+/// likely gone, and the curve goes on so many times as fast.
+const PAST_THE_LIMIT: Span = Span::from_millis(1_500);
+const RECOVERY_PACE: f64 = 3.0;
+
 /// A rate that was measured as a queue drained errs low, so its curve starts this far along.
 const MEASURED_START: Span = Span::from_millis(600);
 
@@ -184,6 +189,10 @@ impl Estimator {
             return true;
         }
         if is_stale {
+            return false;
+        }
+        // A trunk that lost all it sent before a cut reports that only now. It must not count against the test.
+        if self.test.is_some() && feedback.since < self.changed {
             return false;
         }
         self.round_trip = now - feedback.sent_at;
@@ -382,7 +391,11 @@ impl Estimator {
         } else {
             (1.0, LEAST_PROBE)
         };
-        let time = (at - probing_since).0 as f64 / PROBE_TIME.0 as f64 / slowness;
+        let mut elapsed = at - probing_since;
+        if !self.detector.is_for_one_call {
+            elapsed += (elapsed - (PAST_THE_LIMIT + self.round_trip)).scaled(RECOVERY_PACE - 1.0);
+        }
+        let time = elapsed.0 as f64 / PROBE_TIME.0 as f64 / slowness;
         limit.rate.scaled(PROBE_START) + limit.rate.max(least).scaled(time.powi(3))
     }
 

@@ -41,6 +41,8 @@ pub struct Link {
     /// Most links never have to queue anything.
     queues: Option<Box<[FairQueue; CLASSES]>>,
     pub rate: Option<Rate>,
+    /// The one-way delay. A packet that leaves less than this before its deadline comes too late.
+    pub delay: Span,
     pub probe_spacing: Span,
     /// Video and all below it wait, whatever the shaper allows.
     pub holds_video: bool,

@@ -22,7 +22,7 @@ pub use self::last_mile::LastMile;
 use self::link::Link;
 pub use self::link::LinkLoad;
 use self::shaper::Shaper;
-use crate::{Payload, Payloads, Peer};
+use crate::{Content, Payload, Payloads, Peer};
 
 /// How often waiting packets are served.
 const SERVICE_INTERVAL: Span = Span::from_millis(1);
@@ -68,7 +68,7 @@ pub struct Queued {
     pub to: Peer,
     flow: u32,
     class: TrafficClass,
-    content: crate::Content,
+    content: Content,
     sent_at: Timestamp,
     deadline: Instant,
     pub(crate) expires: Instant,
@@ -113,6 +113,10 @@ impl Scheduler {
 
     pub fn set_link_rate(&mut self, now: Instant, link: LinkId, rate: Rate) {
         self.link(link).set_rate(now, rate);
+    }
+
+    pub fn set_link_delay(&mut self, link: LinkId, delay: Span) {
+        self.link(link).delay = delay;
     }
 
     pub fn space_probes(&mut self, link: LinkId, rate: Rate) {
@@ -160,12 +164,12 @@ impl Scheduler {
 
     #[cold]
     fn enqueue(&mut self, now: Instant, id: LinkId, to: Peer, payload: &Payload, class: TrafficClass) {
-        let expires = if class == TrafficClass::Audio {
-            now + AUDIO_WAIT
-        } else {
-            payload.deadline.max(now + AUDIO_WAIT)
-        };
         let link = self.link(id);
+        let expires = (now + AUDIO_WAIT).max(match (class, payload.content) {
+            (TrafficClass::Audio, _) => now,
+            (_, Content::Media) => payload.deadline - link.delay,
+            _ => payload.deadline,
+        });
         let was_idle = link.first_waiting().is_none();
         link.queue(class).push(Queued { class, ..Queued::new(to, payload, expires) });
         if was_idle && !self.waiting.contains(&id) {

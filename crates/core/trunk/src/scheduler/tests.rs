@@ -133,3 +133,33 @@ fn repair_waits_for_higher_classes_and_padding_for_all() {
     let allows = [Audio, Video].map(|class| scheduler.allows_repair(at(10_000), LINK, class.protection()));
     assert_eq!((allows, scheduler.allows_padding(at(10_000), LINK)), ([true, false], false));
 }
+
+#[test]
+fn a_standing_queue_sends_whole_frames_that_can_cross_the_link_in_time() {
+    let (mut scheduler, delay) = (Scheduler::default(), Span::from_millis(100));
+    scheduler.set_link_rate(at(0), LINK, Rate::from_kbps(800));
+    scheduler.set_link_delay(LINK, delay);
+    let mut in_time = [0; 300];
+    for (millis, now) in (0..9_900).map(|millis| (millis, at(millis))) {
+        let mut count = |payload: &Payload| {
+            in_time[(payload.sent_at.at - at(0)).0 as usize / 33_000] +=
+                u32::from(now + delay <= payload.deadline);
+        };
+        let payload = Payload {
+            sent_at: now.into(),
+            deadline: now + Span::from_millis(385),
+            class: Video,
+            flow: 0,
+            content: crate::Content::Media,
+            head: &[],
+            body: &[0; 1_200],
+        };
+        (0..5)
+            .filter(|_| millis % 33 == 0 && scheduler.submit(now, LINK, PEER, &payload))
+            .for_each(|_| count(&payload));
+        scheduler.serve(now, |packet| count(&packet.payload()));
+    }
+    // The link has room for 164.
+    let whole = in_time.iter().filter(|&&packets| packets == 5).count();
+    assert!(whole >= 155, "{whole} frames");
+}

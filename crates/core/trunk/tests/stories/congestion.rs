@@ -1,6 +1,6 @@
 //! The estimator finds a link's rate behind any kind of queue. Loss, jitter and longer paths don't lower it.
 
-use meshline_trunk::Estimator;
+use meshline_trunk::{Estimator, Feedback};
 use wire::{Rate, VideoRate};
 
 use crate::rig::*;
@@ -91,7 +91,7 @@ fn padding_finds_that_it_has_recovered_although_no_call_is_left() {
 
         rig.ends[NEAR].wire.conditions.rate = None;
         let took = rig.run_until(|rig| rig.limit().is_none_or(|limit| limit > rate * 4));
-        assert!(took < ms(5_000), "{queue:?}: {took:?}");
+        assert!(took < ms(3_300), "{queue:?}: {took:?}");
     }
 }
 
@@ -256,4 +256,34 @@ fn two_senders_do_not_set_and_lift_one_limit_for_ever() {
         assert_eq!(rounds, 1);
         assert_eq!(measurer.share(now), prober.share(now));
     }
+}
+
+/// Behind a policer, a link's second trunk had lost a key frame, and reported that in the middle of the test.
+#[test]
+fn loss_from_before_a_cut_does_not_undo_it() {
+    let at = |millis: u64| wire::Instant(0) + ms(10_000 + millis);
+    let feedback = |since: u64, sent: u64, datagrams: u32, delivered: u32| Feedback {
+        since: at(since),
+        sent_at: at(sent),
+        extra_delay: Some(ms(0)),
+        datagrams,
+        bytes_sent: datagrams * 1_200,
+        bytes_delivered: delivered * 1_200,
+        reordering: ms(0),
+    };
+    let (mut estimator, mut cut) = (Estimator::default(), None::<u64>);
+    estimator.set_capacity(CAPACITY);
+    for sent in (10..1_000).step_by(10) {
+        let now = at(sent + 100);
+        let usual = match cut.is_some_and(|cut| sent > cut) {
+            true => feedback(sent - 10, sent, 2, 2),
+            false => feedback(sent - 10, sent, 10, 4),
+        };
+        estimator.handle_feedback(now, &usual, Default::default);
+        if cut.is_some_and(|cut| sent == cut + 40) {
+            estimator.handle_feedback(now, &feedback(0, sent, 40, 1), Default::default);
+        }
+        cut = cut.or(estimator.is_limited().then_some(sent + 100));
+    }
+    assert!(cut.is_some() && estimator.is_confirmed(at(1_100)));
 }

@@ -54,3 +54,57 @@ fn links_that_lose_some_flows_or_large_packets_cause_no_gap_of_a_second_beside_p
         );
     }
 }
+
+/// Twelve video calls from London to Singapore, whose link is halved behind this `queue`.
+fn halved_far_away(queue: &str) -> Report {
+    run(&format!(
+        "seed = 1
+duration_s = 6
+world = {{ sites = ['london', 'singapore', 'frankfurt', 'paris'], relays_per_site = 3, relay_mbps = 1000, link_mbps = 50 }}
+calls = [{{ name = 'all', count = 12, from = 'london', to = 'singapore', ramp_s = 1, video_share = 1 }}]
+fault = [{{ at_s = 3, for_s = 2, kind = 'congest', target = ['london', 'singapore'], load_share = 0.5, {queue} }}]
+"
+    ))
+}
+
+#[test]
+fn video_takes_its_backup_as_soon_as_acknowledgements_are_late() {
+    let report = halved_far_away("queue = 'tail-drop', queue_ms = 100");
+    assert!(median_gap_ms(&report) < 125.0, "{report}");
+}
+
+#[test]
+fn three_gaps_on_a_clean_link_start_the_copies() {
+    let report = halved_far_away("queue = 'policer', queue_ms = 20");
+    assert!(median_gap_ms(&report) < 180.0, "{report}");
+}
+
+#[test]
+fn a_browsers_whole_frames_do_not_crowd_out_audio_on_the_only_link() {
+    let report = run("seed = 1
+duration_s = 12
+world = { sites = ['london', 'new-york'], relays_per_site = 3, relay_mbps = 1000, link_mbps = 50 }
+calls = [{ name = 'all', count = 12, from = 'london', to = 'new-york', ramp_s = 1, client = 'webrtc', video_share = 1 },
+         { name = 'audio', count = 2, from = 'london', to = 'new-york', ramp_s = 1, client = 'webrtc' }]
+fault = [{ at_s = 3, for_s = 2, kind = 'congest', target = ['london', 'new-york'], load_share = 0.1 }]
+");
+    let losses = report.verdicts.iter().filter(|call| call.group == "audio").map(|call| call.lost);
+    assert!(losses.max().unwrap() < 25, "{report}");
+}
+
+#[test]
+fn a_gateway_that_returns_to_a_limited_link_has_no_more_calls_shed() {
+    let shed = [4, 7].map(|down_s| {
+        let report = run(&format!(
+            "seed = 1
+duration_s = 9
+world = {{ sites = ['london', 'paris'], relays_per_site = 2, relay_mbps = 1000, link_mbps = 50 }}
+calls = [{{ name = 'all', count = 12, from = 'london', to = 'paris', ramp_s = 1, video_share = 1 }}]
+fault = [{{ at_s = 2, for_s = {down_s}, kind = 'crash', target = 'london/0' }},
+         {{ at_s = 3, for_s = 6, kind = 'congest', target = ['london', 'paris'], load_share = 0.9 }}]
+"
+        ));
+        report.verdicts.iter().filter(|call| call.lost > 100).count()
+    });
+    assert!(shed[1] > 0 && shed[0] <= shed[1], "{shed:?}");
+}
