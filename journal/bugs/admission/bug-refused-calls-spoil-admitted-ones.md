@@ -20,6 +20,8 @@ In a surge a wrong guess of the home stands, and in a flood of hellos a new call
 
 **What is left.** The remaining pings, where callers' datagrams share the link between two sites. A relay can't rank what it has not yet received.
 4,000 callers in the same millisecond send 150 ms of pings to a link of 8 Mbit/s, and still harm the calls on a full link of 24. A site with one relay also gets no say before the first hello goes to the next site.
+60 refused attempts a second also spoil two or three of seven video calls on a full link of 15 Mbit/s. Their signals fill the link to the shaper's rate, and a queue of 20 ms forms, presumably from their pings.
+The estimator then cuts by 5 to 20%, and calls are shed. [A gateway's return](../../decisions/one-hop/what-a-full-link-sends.md) made that worse, which is mended.
 
 **Tried.** A caller pinged other sites only once its home had answered, and not "busy". With that, 4,000 callers harmed nobody on four seeds of four.
 But every call took a round trip of its last mile longer to set up, and that change of timing made seven pinned worlds show other open bugs. It was undone, as the rarer bug is the lesser one.

@@ -20,6 +20,7 @@ The policer gives priority to 12 kB of each. Two more frames go between those as
 where the library's, of one packet, does. Audio goes on. An edge can't make a frame smaller, since it has no key.
 Where the link hardly holds its audio, such frames also expire at the gateway. We tried letting them wait until their deadline, and then also giving each a whole turn.
 Of 125 congested worlds, those with a gap in video fell from 73 to 59 and 53. But calls whose audio stopped or was a trickle rose from 159 to over 200, so neither was kept.
+Such frames now [wait just below audio](../../decisions/one-hop/what-a-full-link-sends.md), with both changes. That keeps audio whole, and leaves the gaps in video.
 
 **Test.** The policer's own test; `a_key_frame_that_the_shaper_passes_at_the_minimum_rate_arrives_whole`, `the_shaper_leaves_no_gap_in_video_on_a_long_path` and
 `known_issue_whole_frames_cross_a_link_with_a_policer` in `crates/testing/sim/tests/found/webrtc_recovery.rs`.

@@ -30,4 +30,4 @@ The first 1,500 of those seeds were then run three ways:
 | `25e2367e` | by packets | 28 | 10 | 19 | 79.9% |
 
 So half of the rise is the judge's. Between the last two rows, ten seeds began to fail and five ceased to, which chance alone does about three times in ten.
-Seven of the ten have tight links, so the new copies and probes are the first thing to look at.
+Seven of the ten have tight links, so we suspected the new copies and probes. [It was chance](../../experiments/what-the-sweeps-still-find.md).

@@ -1,0 +1,45 @@
+# What the sweeps still find
+
+## Ten seeds that began to fail were chance
+
+Of 1,500 seeds of the second sweep from 93,000,000, [ten began to fail](../decisions/testing/the-fault-table.md) with the changes for policers, lossy relays and dark sites. We suspected their copies and probes.
+Each of the ten worlds was run on eight other seeds, at `2cf4a198`:
+
+| | runs that fail, of 80 | usable, of the calls hit | `late-behind-a-replay`, of 60 |
+|---|---|---|---|
+| with those changes | 5 | 41.1% | 15 |
+| with their copies and probes switched off | 9 | 36.0% | 16 |
+
+So the worlds fail now and then either way, and the seeds had been picked for failing. The rise of `late-behind-a-replay` from 9 in 100 is not those changes' either. It has last miles, so it is presumably the stricter judge's.
+With the changes off, its seed 17 also delivered 24 packets late, which were [held up after the last edge](../bugs/packet-age/bug-held-up-after-the-last-edge.md).
+
+| seeds | what the trace showed |
+|---|---|
+| 0147, 0493, 1062 | The call [began 0.02 to 0.4 s after its link narrowed](../bugs/admission/bug-admitted-as-a-fault-begins.md) |
+| 0565, 0747 | It began on a link that was already lossy, or policed with a burst of 0.7 s |
+| 0571, 1287 | [A last mile narrowed](../bugs/congestion/bug-a-last-mile-narrows.md), and video was back after 1.03 and 1.05 s |
+| 0676 | A link lost 2 of a call's 95 packets, and their copies on the backup took 304 and 308 ms |
+| 0195 | A link of 4.5 Mbit/s between two lone relays that stall shed a fifth of its calls for 0.3 s, with no fault |
+| 0887 | Six packets in a row were lost between two radios at one relay that stalls. Not traced further |
+
+## The failures at `2cf4a198`, by cause
+
+These are 1,000 seeds of the second sweep from 96,000,000, and 500 with WebRTC, by their last three digits. Those in bold were traced. The rest are sorted by their faults and by what the judge said.
+
+| cause | library | WebRTC |
+|---|---|---|
+| A link is congested, mostly with no way round | 019 **550** 776 805 | 019 026 **057** **086** 113 159 174 **189** **190** 234 273 351 406 |
+| Its estimate recovers too slowly | | **029** 104 310 380 444 **462** |
+| The only path left is within the receiver's margin | 065 **634** | **007** **065** 279 |
+| A young call meets a fault | 005 **021** 174 **416** 738 810 818 | 005 132 278 |
+| A last mile narrows, or seems to | 155 **279** 827 | 073 107 **289** 345 403 437 |
+| A party is away from home | 050 | **076** 258 259 291 **498** |
+| Small relays are overfilled | **118** **775** | 399 |
+| Not sorted | 007 | 172 489 |
+| **all** | **20** | **39** |
+
+The first two rows led to [five changes](../decisions/one-hop/what-a-full-link-sends.md). They mend the second row, and audio in the first, but not its gaps in video.
+
+Ledgers and moves without a grant can explain at most the rows for parties away from home and for small relays: 9 seeds of 59. That agrees with [an earlier count](what-the-sweep-blames-on-ledgers.md), so again nothing was built for them.
+
+Two leads were not followed. In the library's 279, a last mile was cut for a queue of 21 ms, with no fault, and video was lower for 2 s. In 550, a right cut was undone because a full queue's delay does not move, and the next estimate was a tenth of the link's rate.
