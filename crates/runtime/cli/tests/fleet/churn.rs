@@ -280,6 +280,20 @@ fn an_ephemeral_relay_that_is_silent_is_taken_out_and_its_host_can_join_again() 
 }
 
 #[test]
+fn a_listed_host_that_changes_its_mind_about_being_ephemeral_is_refused() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let registrar = Registrar::with(&fleet, "");
+    for (first, then) in [("--ephemeral", ""), ("", "--ephemeral")] {
+        let address = ipv4();
+        let join = |flag| format!("{} {flag} --out {address} {address} paris", registrar.1);
+        let (name, again) = (fleet.run(&join(first)), fleet.attempt(&join(then)));
+        let said = String::from_utf8_lossy(&again.stderr);
+        assert!(!again.status.success() && said.contains("--ephemeral"), "{said}");
+        assert_eq!(fleet.run(&join(first)), name);
+    }
+}
+
+#[test]
 fn a_host_leaves_by_its_own_key_and_by_no_other() {
     let fleet = start(&["london", "paris", "rome"]);
     let registrar = Registrar::with(&fleet, "");

@@ -131,7 +131,11 @@ impl World {
         let registrar = Registrar::at(&self.fleet, &format!("{0}/hosts --out {0}", self.office));
         let site = id.map_or("paris", |id| self.model.directory.site_name(id.site));
         let address = id.map_or(ipv4(), |id| self.model.directory.member(id).unwrap().address);
-        let flag = if id.is_some() { "--replace" } else { "" };
+        let flag = match id.and_then(|id| self.model.directory.member(id)) {
+            Some(member) if member.is_ephemeral => "--replace --ephemeral",
+            Some(_) => "--replace",
+            None => "",
+        };
         let home = format!("homes/{}", ipv4());
         let join = format!("{} {flag} {options} --out {home} {address} {site}", registrar.1);
         if self.run(&join).is_err() {

@@ -283,6 +283,11 @@ impl Batch<'_> {
             let what = format!("{address} is listed already, as {}", lister.relay_name(id));
             return Err(Problem::new(what, "name that site, or remove that relay first"));
         }
+        if lister.member(id).is_some_and(|it| it.is_ephemeral != application.is_ephemeral) {
+            let before = if application.is_ephemeral { "without" } else { "with" };
+            let what = format!("{address} is listed already, {before} --ephemeral");
+            return Err(Problem::new(what, format!("join {before} it, or run `meshline leave` first")));
+        }
         Ok((id, generation(lister, id)))
     }
 }
