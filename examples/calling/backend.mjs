@@ -29,7 +29,8 @@ export function createBackend(minter) {
 
   /** All that this backend does with Meshline. @param {string} from @param {string} to */
   async function mint(from, to) {
-    const [a, b] = [from, to].map((user) => ({ user, position: positions.get(user) ?? positions.get(from), video_kbps: 2500 }));
+    const either = positions.get(from) ?? positions.get(to);
+    const [a, b] = [from, to].map((user) => ({ user, position: positions.get(user) ?? either, video_kbps: 2500 }));
     const response = await fetch(`${minter.url}/v1/calls`, {
       method: "POST",
       headers: { authorization: `Bearer ${minter.token}` },
@@ -43,7 +44,8 @@ export function createBackend(minter) {
 
   /** @param {Device} device @param {URLSearchParams} query @param {Response} stream */
   function connect(device, query, stream) {
-    positions.set(device.user, { latitude: Number(query.get("latitude")), longitude: Number(query.get("longitude")) });
+    const [latitude, longitude] = ["latitude", "longitude"].map((name) => parseFloat(query.get(name) ?? ""));
+    if (Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180) positions.set(device.user, { latitude, longitude });
     streams.set(stream.writeHead(200, { "content-type": "text/event-stream", "cache-control": "no-store" }), device);
     tell(device, stream);
     stream.on("close", () => {
