@@ -12,21 +12,25 @@ use daemon::admin::Console;
 use daemon::records::Query;
 use relay::{CallReport, CallStatus, Line, TroubleStatus};
 use serde_json::json;
-use wire::SiteId;
+use wire::{SiteId, UserId};
 
 use self::explanation::explain;
 use self::sources::Source;
+use crate::deny::parse_user_hash;
 use crate::operator::{Fleet, print_path, sites};
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The app's name for the call, or its id from a relay's log
-    #[arg(required_unless_present_any = ["log", "user"])]
+    #[arg(required_unless_present_any = ["log", "user", "user_hash"])]
     call: Option<String>,
-    /// Or explain the past calls of a user: the `sub` of their tokens, the name in their TURN credentials, or its hash
+    /// Or explain the past calls of a user: the `sub` of their tokens, or the name in their TURN credentials
     #[arg(long, value_name = "NAME", conflicts_with = "call")]
     user: Option<String>,
+    /// The same, by the user's hash in a record
+    #[arg(long, value_name = "HASH", conflicts_with_all = ["call", "user"], value_parser = parse_user_hash)]
+    user_hash: Option<UserId>,
     /// Only calls from then on, in UTC: 2027-01-07, "2027-01-07 18:30", today, yesterday, or an age such as 36h
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<u64>,
@@ -63,15 +67,16 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
 
 impl Args {
     pub fn run(self) -> Outcome {
+        let user = self.user.as_deref().map(UserId::named).or(self.user_hash);
         let source = if self.log.is_empty() {
             let console = self.fleet.console()?;
             let sites = sites(&console, &self.site)?;
             Source::Relays(console.into(), sites)
         } else {
-            Source::of_logs(&self.log, self.user.is_some())?
+            Source::of_logs(&self.log, user.is_some())?
         };
         let timed = |query| Query { since: self.since, until: self.until, ..query };
-        match (&self.call, &self.user) {
+        match (&self.call, user) {
             (Some(call), _) => self.trace_call(&source, call, &timed(Query::of_call(call))),
             (None, Some(user)) => {
                 let query = timed(Query::of_user(user));
@@ -81,7 +86,9 @@ impl Args {
                         "No call of this user was found. Only calls that have ended, and whose credentials name their users, can be."
                     );
                 }
-                let name = |hash: &str| if query.users.contains(hash) { user } else { hash }.to_owned();
+                let name = |hash: &str| {
+                    self.user.as_deref().filter(|_| query.users.contains(hash)).unwrap_or(hash).to_owned()
+                };
                 print_all(
                     reports.iter().map(|it| if self.fleet.json { as_json(it) } else { explain(it, name) }),
                 )?;

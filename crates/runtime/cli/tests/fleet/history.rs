@@ -49,7 +49,9 @@ fn a_users_calls_are_found_and_explained_after_every_relay_has_restarted() {
     assert_eq!(call["parties"][1]["user"], UserId::named("bob").to_string());
     assert!(call["parties"][0]["round_trips"]["last_mile_ms"].as_u64().unwrap() > 0);
     assert_eq!(serde_json::from_str::<Value>(&fleet.run("trace first")).unwrap()["parties"], call["parties"]);
-    let words = fleet.run("trace --user ada");
+    let (words, hash) = (fleet.run("trace --user ada"), wire::UserId::named("ada"));
+    assert_eq!(fleet.attempt(&format!("trace --user {hash}")).status.code(), Some(1), "it is another's name");
+    assert_eq!(fleet.run(&format!("trace --user-hash {hash}")).replace(&hash.to_string(), "ada"), words);
     assert!(words.contains("A (ada) received audio") && words.lines().count() < 10, "{words}");
 
     let folders = ["london/0", "paris/0"].map(|it| fs::read_dir(fleet.file(it, "records")).unwrap());

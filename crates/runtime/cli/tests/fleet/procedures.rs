@@ -205,8 +205,19 @@ fn undoing_a_change_undoes_no_denial_and_says_what_it_does() {
     assert!(denies(in_force(&fleet, "london/0"), "eve") && file(&fleet) == in_force(&fleet, "london/0"));
     assert!(said.contains("link_mbps: 500.0 -> 1000.0") && said.contains("keeps denials"), "{said}");
 
-    fleet.run(&format!("deny --undo --user {:016x}", wire::UserId::named("eve").0));
+    fleet.run(&format!("deny --undo --user-hash {:016x}", wire::UserId::named("eve").0));
     assert!(!denies(in_force(&fleet, "london/0"), "eve"));
+}
+
+#[test]
+fn a_user_whose_name_is_anothers_hash_lifts_no_denial_of_theirs() {
+    let (fleet, namesake) = (start(&["london"]), wire::UserId::named("ada").to_string());
+    fleet.run(&format!("deny --user ada --user {namesake}"));
+    let undo = format!("deny --undo --user {namesake}");
+    fleet.run(&undo);
+    let again = fleet.attempt(&undo);
+    assert_eq!(["ada", &namesake].map(|user| denies(in_force(&fleet, "london/0"), user)), [true, false]);
+    assert!(!again.status.success() && String::from_utf8_lossy(&again.stderr).contains("--user-hash"));
 }
 
 #[test]

@@ -34,12 +34,9 @@ pub fn read_log(mut log: impl BufRead, query: &Query, mut take: impl FnMut(Line)
     let (mut damaged, mut bytes) = (0, Vec::new());
     while log.read_until(b'\n', &mut bytes)? > 0 {
         if query.may_match(&bytes) {
-            let text = String::from_utf8_lossy(&bytes);
-            match find(&text) {
-                Some(line) if query.matches(&line) => take(line),
-                Some(_) => {}
-                None => damaged += usize::from(is_marked(&text)),
-            }
+            let (lines, is_damaged) = find(&String::from_utf8_lossy(&bytes));
+            lines.into_iter().filter(|it| query.matches(it)).for_each(&mut take);
+            damaged += usize::from(is_damaged);
         }
         bytes.clear();
     }
@@ -50,11 +47,32 @@ fn is_marked(text: &str) -> bool {
     MARKS.iter().any(|words| words.iter().all(|it| text.contains(it)))
 }
 
-fn find(text: &str) -> Option<Line> {
-    let start = text.find("{\"").filter(|_| is_marked(text))?;
-    let object: Value = serde_json::Deserializer::from_str(&text[start..]).into_iter().next()?.ok()?;
-    let inner = || object.as_object()?.values().filter_map(Value::as_str).find_map(find);
-    Line::deserialize(&object).ok().or_else(|| whole_record(&object)).or_else(inner)
+/// The lines in a `text`, and whether one more is damaged. There can be several where files were joined, since one that
+/// was cut short has no last newline.
+fn find(text: &str) -> (Vec<Line>, bool) {
+    let (mut lines, mut is_damaged, mut broken_at, mut next) = (Vec::new(), false, None, 0);
+    if !is_marked(text) {
+        return (lines, false);
+    }
+    while let Some(start) = text[next..].find("{\"").map(|it| next + it) {
+        let mut objects = serde_json::Deserializer::from_str(&text[start..]).into_iter();
+        let Some(Ok(object)) = objects.next() else {
+            (broken_at, next) = (broken_at.or(Some(start)), start + 1);
+            continue;
+        };
+        next = start + objects.byte_offset();
+        if let Some(line) = line_in(&object) {
+            is_damaged |= broken_at.take().is_some_and(|it| is_marked(&text[it..start]));
+            lines.push(line);
+        }
+    }
+    is_damaged |= lines.is_empty() || broken_at.is_some_and(|it| is_marked(&text[it..]));
+    (lines, is_damaged)
+}
+
+fn line_in(object: &Value) -> Option<Line> {
+    let inner = || object.as_object()?.values().filter_map(Value::as_str).find_map(|it| find(it).0.pop());
+    Line::deserialize(object).ok().or_else(|| whole_record(object)).or_else(inner)
 }
 
 /// The record in a `call ended` line of release `61ee3f41`, which listed only parties that had left.
@@ -66,6 +84,8 @@ fn whole_record(object: &Value) -> Option<Line> {
 
 #[cfg(test)]
 mod tests {
+    use wire::UserId;
+
     use super::*;
 
     /// A line that this format's first version wrote. Every later version must read it.
@@ -100,9 +120,31 @@ mod tests {
     }
 
     #[test]
+    fn a_file_that_is_cut_anywhere_hides_no_line_of_the_next() {
+        let formats: [fn(&str) -> String; 3] = [
+            str::to_owned,
+            |object| format!("INFO call: stretch ended record={object}"),
+            |object| serde_json::json!({ "record": object }).to_string(),
+        ];
+        let (first, second) = (find(SAMPLE).0[0].ids().0.to_owned(), "0123456789abcdef");
+        for wrap in formats {
+            let (torn, good) = (wrap(SAMPLE.trim()), wrap(&SAMPLE.trim().replace(&first, second)));
+            let joined = |length| format!("{}{good}\n", &torn[..length]).into_bytes();
+            for length in 0..=torn.len() {
+                let mut found = 0;
+                read_log(&joined(length)[..], &Query::of_call(second), |_| found += 1).unwrap();
+                assert_eq!(found, 1, "after {}", &torn[..length]);
+            }
+            assert_eq!([200, torn.len()].map(|length| read(&joined(length))), [(1, 1), (2, 0)]);
+        }
+    }
+
+    #[test]
     fn a_query_finds_its_user_or_call_within_its_times_in_any_wrapping() {
-        let Some(Line::Stretch(mut stretch)) = find(SAMPLE) else { panic!("the sample is a stretch") };
-        stretch.user = Some(wire::UserId::named("ada").to_string());
+        let Some(Line::Stretch(mut stretch)) = find(SAMPLE).0.pop() else {
+            panic!("the sample is a stretch")
+        };
+        stretch.user = Some(UserId::named("ada").to_string());
         let (call, admitted, ended) = (stretch.call.to_uppercase(), stretch.admitted, stretch.ended);
         let own = log(&Line::Stretch(stretch));
         let text = format!("{own}\n{}", serde_json::json!({ "record": own }));
@@ -112,12 +154,20 @@ mod tests {
             found
         };
         assert_eq!(
-            [Query::of_call(&call), Query::of_user(&call), Query::of_user("bob")].map(count),
+            [
+                Query::of_call(&call),
+                Query::of_user(UserId(u64::from_str_radix(&call, 16).unwrap())),
+                Query::of_user(UserId::named("bob"))
+            ]
+            .map(count),
             [2, 0, 0]
         );
         let times = [(ended, ended + 1), (ended + 1, ended + 2), (0, admitted), (0, admitted + 1)];
-        let within =
-            |(since, until)| Query { since: Some(since), until: Some(until), ..Query::of_user("ada") };
+        let within = |(since, until)| Query {
+            since: Some(since),
+            until: Some(until),
+            ..Query::of_user(UserId::named("ada"))
+        };
         assert_eq!(times.map(within).map(count), [2, 0, 0, 2]);
     }
 }

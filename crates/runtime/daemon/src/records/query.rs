@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use relay::Line;
 use serde::{Deserialize, Serialize};
+use wire::{CallId, UserId};
 
 /// The length of an identifier in hexadecimal.
 const ID_LENGTH: usize = 16;
@@ -26,21 +27,16 @@ pub struct Query {
     pub until: Option<u64>,
 }
 
-/// An app's name for a call or a user may look like an identifier, so it is tried as both.
-fn ids(name: &str) -> BTreeSet<String> {
-    let id = Some(name).filter(|it| it.len() == ID_LENGTH).map(str::to_ascii_lowercase);
-    id.into_iter().chain([wire::CallId::named(name).to_string()]).collect()
-}
-
 impl Query {
-    /// For the call that has this `name`, or this identifier.
+    /// For the call that has this `name`, or this identifier. An app's name may look like one, so it is tried as both.
     pub fn of_call(name: &str) -> Self {
-        Self { calls: ids(name), ..Self::default() }
+        let id = Some(name).filter(|it| it.len() == ID_LENGTH).map(str::to_ascii_lowercase);
+        Self { calls: id.into_iter().chain([CallId::named(name).to_string()]).collect(), ..Self::default() }
     }
 
-    /// For the user who has this `name`, or this hash.
-    pub fn of_user(name: &str) -> Self {
-        Self { users: ids(name), ..Self::default() }
+    /// For one `user`.
+    pub fn of_user(user: UserId) -> Self {
+        Self { users: [user.to_string()].into(), ..Self::default() }
     }
 
     /// Whether any of a `period` is of interest.
@@ -60,7 +56,10 @@ impl Query {
 
     /// Whether a line's `text` is worth parsing.
     pub(super) fn may_match(&self, text: &[u8]) -> bool {
-        let length = if text.starts_with(OWN_HEAD.0) { OWN_HEAD.1.min(text.len()) } else { text.len() };
+        // If it was cut short, another file's first line may follow it.
+        let is_alone = |rest| str::from_utf8(rest).is_ok_and(|it| !it.contains("call"));
+        let is_own = text.strip_prefix(OWN_HEAD.0).is_some_and(is_alone);
+        let length = if is_own { OWN_HEAD.1.min(text.len()) } else { text.len() };
         let words = text[..length].split(|it| matches!(it, b'"' | b'\\')).filter(|it| it.len() == ID_LENGTH);
         let mut ids = words.filter_map(|it| str::from_utf8(it).ok());
         self.is_for_all() || ids.any(|id| self.calls.contains(id) || self.users.contains(id))
