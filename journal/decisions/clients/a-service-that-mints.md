@@ -22,9 +22,9 @@ No relay changes, so this works with a fleet of `61ee3f41`. One stopped relay ca
 
 The service's view can be wrong, as behind a firewall. Taking every silent relay for stopped would then send all calls to the few that it can reach. So:
 
-- A relay that has never answered or refused a connection counts as running.
+- A relay that has never answered or refused a connection counts as running, [unless another of its site has](../../bugs/failover/bug-a-new-minter-trusted-silent-hosts.md).
 - A home moves only to a neighbour that the directory lists, by the relays' own rule.
-- A credential that would have under two edges, or none at home, names them all.
+- A credential that would have under two edges, or none at home, names them all. One that would have one at home names its siblings too.
 
 ## The directory
 

@@ -20,7 +20,7 @@ use wire::{Claims, Credential, RelayId, UserId};
 
 use crate::follower::Snapshot;
 use crate::request::{self, NewCall, Renewal, TurnClient};
-use crate::{Mint, unix_time};
+use crate::{Mint, names, unix_time};
 
 /// The longest body: several times the longest credential.
 const MOST_BYTES: usize = 64 * 1_024;
@@ -76,6 +76,9 @@ async fn renewal(
     // A former issuer's tokens are not renewed: its key may have been stolen.
     let claims =
         directory.verify(credential.token.as_bytes()).map_err(|why| format!("credential.token: {why}"))?;
+    if names::is_of_another(&claims.call, &credential.secret) {
+        return Err(String::from("credential.secret: it is not the secret of this token's call").into());
+    }
     if directory.denied.lists(claims.leg().call, claims.user()) {
         return Err(Refusal(StatusCode::FORBIDDEN, "the operator has denied this call, or its user".into()));
     }

@@ -8,7 +8,6 @@ use daemon::{Listing, Problem, read_text};
 use directory::{Head, Signed, Version};
 use tokio::sync::watch;
 use tracing::{info, warn};
-use wire::RelayId;
 
 use crate::health::Health;
 use crate::keys::Keys;
@@ -42,6 +41,8 @@ pub struct Follower {
     held: Option<(Version, Arc<Listing>)>,
     /// The admin URLs that the file had at the start. They may be tunnels, which the published directory lacks.
     first_urls: Vec<String>,
+    /// Those of a former publisher's directory, until the present one's is held.
+    former_urls: Vec<String>,
     /// A relay that is ready has shown that `held` is not out of date, or there is none to ask.
     is_confirmed: bool,
     health: Health,
@@ -54,7 +55,8 @@ impl Follower {
         let own = has_file.then(|| Listing::read(&config.directory)).transpose()?;
         let first_urls = Vec::from_iter(own.iter().flat_map(|it| it.admin.values().cloned()));
         let is_confirmed = first_urls.is_empty() && config.relays.is_empty();
-        let mut this = Self { config, keys, held: None, first_urls, is_confirmed, health: Health::new() };
+        let (former_urls, health) = (Vec::new(), Health::new());
+        let mut this = Self { config, keys, held: None, first_urls, former_urls, is_confirmed, health };
         if is_confirmed {
             this.read_file()?;
             this.mint()?;
@@ -104,18 +106,22 @@ impl Follower {
                 format!("add \"{}\" to the directory's `issuers`", String::from(issuer.public_key()));
             return Err(Problem::new("no relay would honour tokens signed with this issuer.key", remedy));
         }
-        let is_down = |relay: &RelayId| listing.admin.get(relay).is_some_and(|url| self.health.is_down(url));
-        let out_of_service =
-            directory.relays().filter(|it| directory.drained.has_relay(*it) || is_down(it)).collect();
+        let down_at = |&site| {
+            let urls =
+                directory.relays_at(site).filter_map(|it| Some((it, listing.admin.get(&it)?.as_str())));
+            self.health.down_at_site(&Vec::from_iter(urls))
+        };
+        let drained = directory.relays().filter(|it| directory.drained.has_relay(*it));
+        let out_of_service = directory.sites.keys().flat_map(down_at).chain(drained).collect();
         Ok(Mint { listing, issuer, ice_key: Some(self.keys.ice), out_of_service })
     }
 
     /// Looks at everything once. Whatever has a problem stays as it was.
     fn round(&mut self) -> Vec<Problem> {
-        let keys = Keys::read(&self.config).map(|keys| self.keys = keys);
+        let keys = Keys::read(&self.config).map(|keys| self.use_keys(keys));
         let file = self.read_file();
         let listed = self.held.iter().flat_map(|(_, it)| it.admin.values());
-        let mut urls = listed.chain(&self.first_urls).peekable();
+        let mut urls = listed.chain(&self.first_urls).chain(&self.former_urls).peekable();
         // Beside relays, the file may be absent or a draft.
         let directory = if urls.peek().is_none() && self.config.relays.is_empty() {
             self.is_confirmed = true;
@@ -125,6 +131,15 @@ impl Follower {
             self.fetch(ready)
         };
         [keys, directory].into_iter().filter_map(Result::err).collect()
+    }
+
+    /// A former publisher's key may have been stolen, so its directory is dropped, however high its serial.
+    fn use_keys(&mut self, keys: Keys) {
+        if let Some((_, former)) = self.held.take_if(|_| keys.publisher != self.keys.publisher) {
+            self.former_urls = former.admin.values().cloned().collect();
+            self.is_confirmed = false;
+        }
+        self.keys = keys;
     }
 
     fn read_file(&mut self) -> Result<(), Problem> {
@@ -162,6 +177,7 @@ impl Follower {
             )
         })?;
         self.held = Some((signed.version(), Listing::parse(name, file)?.into()));
+        self.former_urls.clear();
         info!("following directory {}", signed.version().serial);
         Ok(())
     }

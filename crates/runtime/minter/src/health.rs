@@ -13,11 +13,19 @@ const PER_ROUND: usize = 128;
 /// A few round trips to the far side of the world.
 const TIMEOUT: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Ready,
+    /// It is not ready, refuses connections, or has fallen silent.
+    Down,
+    /// It has only ever been silent.
+    Unheard,
+}
+
 pub struct Health {
     agent: Agent,
-    /// Whether each admin URL was ready when it was last asked. One that has only ever been silent is absent: a firewall
-    /// may hide a relay that runs.
-    is_ready: BTreeMap<String, bool>,
+    /// That of each admin URL when it was last asked.
+    states: BTreeMap<String, State>,
     /// Those that have yet to be asked in this pass over the fleet.
     waiting: Vec<String>,
 }
@@ -27,36 +35,43 @@ impl Health {
         let config = Agent::config_builder().proxy(None).max_redirects(0).timeout_global(Some(TIMEOUT));
         Self {
             agent: config.max_idle_connections(0).build().into(),
-            is_ready: BTreeMap::new(),
+            states: BTreeMap::new(),
             waiting: Vec::new(),
         }
     }
 
-    /// Whether the relay at `url` is known to take no calls.
-    pub fn is_down(&self, url: &str) -> bool {
-        self.is_ready.get(url) == Some(&false)
+    /// Which of one site's `relays`, each with its URL, take no calls. If none was ever heard, a firewall may hide them.
+    pub fn down_at_site<T: Copy>(&self, relays: &[(T, &str)]) -> Vec<T> {
+        let is_visible = relays.iter().any(|(_, url)| self.has_heard(url));
+        let is_down = |url| is_visible && self.states.get(url).is_some_and(|&it| it != State::Ready);
+        relays.iter().filter_map(|&(relay, url)| is_down(url).then_some(relay)).collect()
+    }
+
+    fn has_heard(&self, url: &str) -> bool {
+        self.states.get(url).is_some_and(|&it| it != State::Unheard)
     }
 
     /// Asks the next few of the `listed` URLs, and all the `seeds`. Returns those that are ready, in a random order.
     pub fn round<'a>(&mut self, listed: impl Iterator<Item = &'a String>, seeds: &[String]) -> Vec<String> {
         if self.waiting.is_empty() {
             let listed = BTreeSet::from_iter(listed.cloned());
-            self.is_ready.retain(|url, _| listed.contains(url));
+            self.states.retain(|url, _| listed.contains(url));
             self.waiting = shuffled(listed);
         }
         let next = self.waiting.drain(self.waiting.len().saturating_sub(PER_ROUND)..);
         let urls = Vec::from_iter(BTreeSet::from_iter(next.chain(seeds.iter().cloned())));
-        let answers = in_parallel(urls, |url| Some((self.ask(&url)?, url)));
-        self.is_ready.extend(answers.iter().flatten().map(|(is_ready, url)| (url.clone(), *is_ready)));
-        shuffled(answers.into_iter().flatten().filter_map(|(is_ready, url)| is_ready.then_some(url)))
+        let answers = in_parallel(urls, |url| (self.ask(&url), url));
+        self.states.extend(answers.iter().map(|(state, url)| (url.clone(), *state)));
+        shuffled(answers.into_iter().filter_map(|(state, url)| (state == State::Ready).then_some(url)))
     }
 
-    fn ask(&self, url: &str) -> Option<bool> {
+    fn ask(&self, url: &str) -> State {
         match self.agent.get(format!("{}/readyz", url.trim_end_matches('/'))).call() {
-            Ok(_) => Some(true),
-            Err(Error::StatusCode(_)) => Some(false),
-            Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => Some(false),
-            Err(_) => self.is_ready.contains_key(url).then_some(false),
+            Ok(_) => State::Ready,
+            Err(Error::StatusCode(_)) => State::Down,
+            Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => State::Down,
+            Err(_) if self.has_heard(url) => State::Down,
+            Err(_) => State::Unheard,
         }
     }
 }
@@ -65,4 +80,17 @@ fn shuffled(urls: impl IntoIterator<Item = String>) -> Vec<String> {
     let (mut urls, salt) = (Vec::from_iter(urls), daemon::secrets::random());
     urls.sort_by_cached_key(|url| salt.derive(url.as_bytes()).0);
     urls
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_that_was_never_heard_is_down_only_if_another_at_its_site_was_heard() {
+        let states = [("a", State::Unheard), ("b", State::Unheard), ("c", State::Ready)];
+        let health = Health { states: states.map(|(url, it)| (url.into(), it)).into(), ..Health::new() };
+        assert!(health.down_at_site(&[(0, "a"), (1, "b")]).is_empty());
+        assert_eq!(health.down_at_site(&[(0, "a"), (1, "b"), (2, "c"), (3, "unasked")]), [0, 1]);
+    }
 }

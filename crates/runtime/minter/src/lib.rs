@@ -13,6 +13,7 @@ mod follower;
 mod health;
 mod keys;
 mod mint;
+mod names;
 mod places;
 mod request;
 

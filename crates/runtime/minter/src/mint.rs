@@ -1,5 +1,6 @@
 //! Chooses a call's name, homes and relays, and signs its credentials.
 
+use std::cmp::min_by_key;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -8,6 +9,8 @@ use wire::{
     CallId, Claims, Credential, Deadline, EDGES_AT_HOME, IceKey, Invitation, Issuer, RelayId, Secret, SiteId,
     VideoRate,
 };
+
+use crate::names;
 
 /// The relays that a party needs: an edge and a standby.
 const NEEDED: usize = 2;
@@ -50,9 +53,10 @@ impl Mint {
     /// The credentials of a new call, at the time `now` in seconds since 1970.
     pub fn call(&self, order: &Order, now: u64) -> Result<[Credential; 2], Problem> {
         let Order { sites, video, pages, deadline, .. } = *order;
-        let call = order.name.clone().unwrap_or_else(|| self.draw_name(&sites));
+        let (call, secret) =
+            order.name.clone().map_or_else(|| self.draw_name(&sites), |name| (name, secrets::random()));
         let homes = sites.map(|site| self.home(site, CallId::named(&call)));
-        let (expires, secret) = (now + u64::from(order.valid_s), secrets::random());
+        let expires = now + u64::from(order.valid_s);
         let invitation = Invitation { call, video, homes, since: now, expires, secret };
         let [a, b] = invitation.claims(&self.listing.directory).map(|claims| {
             let sub = order.users[claims.party as usize].clone();
@@ -63,10 +67,8 @@ impl Mint {
 
     /// The credential for `claims`, with the relays that its call has now.
     pub(crate) fn credential(&self, claims: Claims, secret: Secret) -> Result<Credential, Problem> {
-        let left = Vec::from_iter(self.edges_in_service(claims.home, claims.leg().call).take(NEEDED));
-        // If too few are left, the fault may be in our own view of them, and naming all does no harm.
-        let names_all = left.len() < NEEDED || left[0].site != claims.home;
-        let wanted = |relay: &RelayId| names_all || self.is_in_service(relay);
+        let exempt = self.named_regardless(claims.home, claims.leg().call);
+        let wanted = |relay: &RelayId| exempt(relay) || self.is_in_service(relay);
         let mut credential = self.issuer.credential(&self.listing.directory, claims, secret, wanted);
         // Pages use no spares, and these URLs are an eighth of a large credential.
         credential.spares.iter_mut().for_each(|it| it.web = None);
@@ -82,7 +84,7 @@ impl Mint {
 
     /// Two TURN servers for a client near `site`.
     pub(crate) fn turn_servers(&self, site: SiteId) -> Vec<RelayId> {
-        let draw = CallId::named(&self.draw_name(&[site]));
+        let draw = CallId::named(&self.draw_name(&[site]).0);
         let mut relays = Vec::from_iter(self.listing.directory.edges_for(self.home(site, draw), draw));
         relays.sort_by_key(|relay| !self.is_in_service(relay));
         relays.truncate(NEEDED);
@@ -93,8 +95,15 @@ impl Mint {
         !self.out_of_service.contains(relay)
     }
 
-    fn edges_in_service(&self, home: SiteId, call: CallId) -> impl Iterator<Item = RelayId> {
-        self.listing.directory.edges_for(home, call).filter(|it| self.is_in_service(it))
+    /// Which relays a credential names even if they are out of service.
+    fn named_regardless(&self, home: SiteId, call: CallId) -> impl Fn(&RelayId) -> bool {
+        let (left, out): (Vec<_>, Vec<_>) =
+            self.listing.directory.edges_for(home, call).partition(|it| self.is_in_service(it));
+        let at_home = left.iter().filter(|it| it.site == home).count();
+        // If too few are left, the fault may be in our own view of them, and naming all does no harm.
+        let names_all = left.len() < NEEDED || at_home == 0;
+        // A sibling may be back in a moment, and a WebRTC party can't add a candidate later.
+        move |relay| names_all || at_home < NEEDED && relay.site == home && out.contains(relay)
     }
 
     /// `site`, or if all its relays are out of service, the site that they would send `call` to.
@@ -104,17 +113,21 @@ impl Mint {
         [site].into_iter().chain(directory.fallback_sites(site, call)).find(serves).unwrap_or(site)
     }
 
-    /// A name that gives the parties at `sites` relays that are in service.
+    /// A name that gives the parties at `sites` relays that are in service, and its secret.
     ///
     /// Relays work out a call's edges from its name, so others can't be put in their place. But the name is ours to
     /// choose. See journal/decisions/clients/a-service-that-mints.md.
-    fn draw_name(&self, sites: &[SiteId]) -> String {
+    fn draw_name(&self, sites: &[SiteId]) -> (String, Secret) {
         let draw = || {
-            let name = random_name();
+            let secret = secrets::random();
+            let name = names::of_secret(&secret);
             let call = CallId::named(&name);
-            (sites.iter().map(|&site| self.shortfall(self.home(site, call), call)).max().unwrap_or(0), name)
+            let shortfall = sites.iter().map(|&site| self.shortfall(self.home(site, call), call)).max();
+            (shortfall.unwrap_or(0), (name, secret))
         };
-        (1..DRAWS).fold(draw(), |best, _| if best.0 == 0 { best } else { best.min(draw()) }).1
+        (1..DRAWS)
+            .fold(draw(), |best, _| if best.0 == 0 { best } else { min_by_key(best, draw(), |it| it.0) })
+            .1
     }
 
     /// How many more of the needed relays a party could have at `home`, if its call were not `call`.
@@ -130,11 +143,6 @@ impl Mint {
     }
 }
 
-/// 96 bits, in hexadecimal so that it never looks like an option.
-fn random_name() -> String {
-    format!("{:024x}", u128::from_be_bytes(secrets::random().0.as_chunks().0[0]) >> 32)
-}
-
 #[cfg(test)]
 mod tests {
     use wire::{Directory, Identity, Member, Rate, Site};
@@ -143,10 +151,14 @@ mod tests {
 
     /// Mints a call from site 0 to site 1 many times, in three sites of 60.
     fn calls(is_out: impl Fn(&RelayId) -> bool) -> (Mint, Vec<Credential>) {
+        calls_in_sites_of(60, is_out)
+    }
+
+    fn calls_in_sites_of(size: u8, is_out: impl Fn(&RelayId) -> bool) -> (Mint, Vec<Credential>) {
         let member =
             Member::new(([127, 0, 0, 1], 7_400).into(), &Identity::new(&Secret([1; 32])), Rate::ZERO);
         let site = |id: u8| {
-            let relays = (0..60).map(|index| (index, member.clone())).collect();
+            let relays = (0..size).map(|index| (index, member.clone())).collect();
             let neighbours = [1, 2].map(|step| SiteId((id + step) % 3)).into();
             (SiteId(id), Site { neighbours, ..Site::new(format!("site-{id}"), relays) })
         };
@@ -180,6 +192,15 @@ mod tests {
             let running = edges.iter().filter(|it| it.id.site == claims.home && it.id.index < 20).count();
             // The draws leave one party in 100,000 with a single relay at home.
             assert!(running == 1 || running > 1 && edges.iter().chain(&spares).all(|it| it.id.index < 20));
+        }
+    }
+
+    #[test]
+    fn a_partys_only_sibling_is_named_though_it_is_down() {
+        for Credential { token, edges, .. } in calls_in_sites_of(2, |relay| relay.index == 1).1 {
+            let home = Claims::peek(&token).unwrap().home;
+            let down = Vec::from_iter(edges.iter().map(|it| it.id).filter(|it| it.index == 1));
+            assert_eq!(down, [RelayId { site: home, index: 1 }]);
         }
     }
 

@@ -84,7 +84,10 @@ pub struct User(pub String);
 impl TryFrom<String> for User {
     type Error = String;
     fn try_from(name: String) -> Result<Self, String> {
-        within("its length in bytes", name.len(), USER_BYTES).map(|_| Self(name))
+        within("its length in bytes", name.len(), USER_BYTES)?;
+        // A token is JSON, in which a quote takes two bytes, and a control character up to six.
+        let escaped = serde_json::json!(name).to_string().len() - r#""""#.len();
+        within("it is too long: its length with JSON's escapes", escaped, USER_BYTES).map(|_| Self(name))
     }
 }
 
@@ -146,9 +149,19 @@ pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
     let not_json = |error: &serde_json::Error| format!("the body is not JSON in UTF-8: {error}");
     match serde_path_to_error::deserialize(&mut json) {
         Ok(request) => json.end().map(|()| request).map_err(|it| not_json(&it)),
-        Err(error) if error.inner().is_data() => Err(error.to_string()),
+        Err(error) if error.inner().is_data() => Err(without_value(error.to_string())),
         Err(error) => Err(not_json(error.inner())),
     }
+}
+
+/// serde quotes a string that stands where it should not. That may be a whole credential, and backends log errors.
+fn without_value(mut error: String) -> String {
+    if let Some(start) = error.find(": string \"")
+        && let Some(length) = error[start..].rfind(", expected ")
+    {
+        error.replace_range(start..start + length, ": string");
+    }
+    error
 }
 
 /// The site with this `name`, or the nearest to this `position`.

@@ -184,6 +184,17 @@ fn it_follows_denials_drains_stops_and_new_keys() {
 }
 
 #[test]
+fn it_avoids_a_relay_that_was_silent_before_it_started() {
+    let mut fleet = Deployment::plan(&["london", "london", "paris", "rome"], ipv4, "");
+    fleet.start();
+    fleet.signal("london/1", SIGSTOP);
+    let minter = Minter::spawn(&fleet, "");
+    minter.wait_until_it_avoids(1);
+    fleet.signal("london/1", SIGCONT);
+    minter.wait_until_it_avoids(0);
+}
+
+#[test]
 fn coturns_client_allocates_with_its_signed_name() {
     let mut fleet = Deployment::plan(&["london", "london", "paris"], ipv4, "--turn");
     for relay in fleet.names() {
@@ -231,6 +242,46 @@ fn closed_fleet() -> Deployment {
 }
 
 #[test]
+fn a_thiefs_directory_is_dropped_with_the_key_that_signed_it() {
+    let fleet = closed_fleet();
+    let sign = |serial| daemon::publish::sign(&fleet.shared("directory.toml"), Some(serial)).unwrap();
+    sign(1_000_000);
+    let minter = Minter::start(&fleet, "");
+    let readiness = || minter.ask("get", "/readyz", "");
+    assert_eq!(readiness().1["serial"], 1_000_000);
+
+    let next = daemon::secrets::random();
+    fs::write(fleet.shared("publisher.key"), String::from(next)).unwrap();
+    fs::write(fleet.shared("publisher.pub"), String::from(wire::Identity::new(&next).signing_key())).unwrap();
+    eventually("it mints nothing from that directory", || readiness().0 == 503);
+    sign(50);
+    eventually("it follows the new key's", || readiness().1["serial"] == 50);
+}
+
+#[test]
+fn an_error_repeats_no_credential() {
+    let fleet = closed_fleet();
+    let minter = Minter::start(&fleet, "");
+    let [ada, _] = minter.mint(&ada_calls_bob());
+    let as_text = |value: Value| json!(value.to_string());
+    for body in [json!({ "credential": as_text(json!(ada)) }), as_text(json!({ "credential": ada }))] {
+        let said = minter.post("/v1/renewals", &body).1.to_string();
+        assert!(said.contains("invalid type: string, expected") && !said.contains(&ada.token), "{said}");
+    }
+}
+
+#[test]
+fn a_token_is_not_renewed_with_another_calls_secret() {
+    let fleet = closed_fleet();
+    let minter = Minter::start(&fleet, "");
+    let [[ada, _], [other, _]] = [(); 2].map(|()| minter.mint(&ada_calls_bob()));
+    assert!(minter.renew(&ada).is_ok());
+    assert_eq!(minter.renew(&Credential { secret: other.secret, ..ada }), Err(400));
+    fleet.run(&format!("mint --from london --to paris --call {} a.json b.json", "a".repeat(32)));
+    assert!(minter.renew(&fleet.credentials()[0]).is_ok(), "an app's own name fits any secret");
+}
+
+#[test]
 fn a_bad_request_is_told_what_is_wrong() {
     let fleet = closed_fleet();
     let mut minter = Minter::start(&fleet, "");
@@ -265,6 +316,10 @@ fn a_bad_request_is_told_what_is_wrong() {
         400,
         "too long",
     );
+    let quotes =
+        |count| minter.post("/v1/calls", &with(ada_calls_bob(), "a.user", json!("\"".repeat(count))));
+    assert_eq!(quotes(128).0, 200);
+    is_told(quotes(256), 400, "a.user: it is too long: its length with JSON's escapes");
     for body in ["", "a=1", "{\"a\":", &format!("{}x", ada_calls_bob())] {
         is_told(minter.ask("post", "/v1/calls", body), 400, "not JSON");
     }
