@@ -55,7 +55,7 @@ These ran at `161ee140`, before the changes above.
 
 [The rows were then run beside the release](../../experiments/the-hardest-rows-beside-the-release.md).
 
-- `neighbour-dark` can still ruin the neighbour's own calls, if that is over 90% busy.
+- `neighbour-dark` can still ruin the neighbour's own calls, if that is over 90% busy. That, and `lone-theft` below, [have since been mended](own-calls-before-guests.md).
 - `one-double` meets its aim narrowly, and not in every run.
 - `lone-theft` still breaks promise 1 in most runs, and `lone-pause` in some. A starved relay is 300 ms behind, so it tells the last of its callers late.
 - A real relay needs 80 to 150 µs for each guest, with its packets. So after a full lone relay's hiccup most calls have a gap of 200 to 400 ms.

@@ -177,6 +177,7 @@ impl ClientSession {
         if self.pass.is_away(cx) {
             cx.out.messages.push_back(Message::ShareLink(self.id, self.pass.homes[0]));
         }
+        cx.flows.at_mut(self.id)?.is_guest = !self.pass.homes.contains(&cx.view.me.site);
         let crosses_link = self.pass.is_away(cx);
         cx.flows.open(cx.now, self.id, crosses_link)
     }

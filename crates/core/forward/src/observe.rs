@@ -182,6 +182,9 @@ pub struct Counters {
     /// Datagrams dropped for the same reason, before they were decrypted.
     #[serde(default)]
     pub unread: u64,
+    /// Datagrams of callers from other sites that waited for those of the lane's own, for lack of CPU time.
+    #[serde(default)]
+    pub put_off: u64,
     /// Packets of admitted audio that expired in the scheduler's queues.
     pub expired_audio: u64,
     /// Packets of admitted video that expired there.

@@ -15,6 +15,9 @@ use crate::{ISOLATED_AFTER, Relay};
 /// The most datagrams in a batch. Their payloads and their senders' flows stay in the core's own cache between the stages.
 const BATCH: usize = 64;
 
+/// How many of the guests' datagrams that were put off are read with each new datagram. With one their queue could stand.
+const GUESTS_FOR_EACH: usize = 2;
+
 const READING: Pipeline = Pipeline { way: Way::In, depth: Endpoint::PREFETCH_DEPTH, stride: 1 };
 const PASSING: Pipeline = Pipeline { way: Way::Out, ..READING };
 const SWITCHING: Pipeline = Pipeline { way: Way::Out, depth: Endpoint::PREFETCH_DEPTH, stride: 3 };
@@ -90,9 +93,23 @@ impl Relay {
     }
 
     fn read(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &mut [u8]) {
-        if self.parts.turns_away(now, arrived, from, datagram) {
-            return;
+        for _ in 0..GUESTS_FOR_EACH {
+            let Some((arrived, from, mut held)) = self.parts.load.cpu_overload.guest_queue.pop(now - arrived)
+            else {
+                break;
+            };
+            if !self.parts.turns_away(now, arrived, from, &held) {
+                self.take_in(now, arrived, from, &mut held);
+            }
         }
+        if !self.parts.puts_off(now, arrived, from, datagram)
+            && !self.parts.turns_away(now, arrived, from, datagram)
+        {
+            self.take_in(now, arrived, from, datagram);
+        }
+    }
+
+    fn take_in(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &mut [u8]) {
         if self.parts.webrtc.agent.accepts(from, datagram) {
             if !self.parts.view.is_catching_up {
                 self.switch_all(now);

@@ -35,6 +35,11 @@ impl Relay {
         &self.parts.out.counters
     }
 
+    /// How many datagrams it has been given, and has put off reading.
+    pub fn held_datagrams(&self) -> usize {
+        self.parts.load.cpu_overload.guest_queue.count()
+    }
+
     /// Where the media of an admitted `leg` goes now. It changes only when the caller is sent a new status.
     pub fn dispatch(&self, leg: Leg) -> Option<Dispatch> {
         self.edge.dispatch(&self.parts, leg)

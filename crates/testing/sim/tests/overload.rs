@@ -88,22 +88,50 @@ fn a_hiccup_at_one_of_two_full_relays_starts_no_collapse() {
     assert_clean_from(&check::judge(&run, &recordings), 12.2);
 }
 
-/// Two such relays, each the only one of its site, are full of calls between them when the first meets the `fault`.
-fn run_two(fault: &str) -> Report {
+/// Two such relays, each the only one of its site, are full of calls between these `ends` when they meet the `faults`.
+fn run_two(ends: &[[&str; 2]], faults: &str) -> Report {
+    let group = |[from, to]: &[&str; 2]| {
+        let count = 200 / ends.len();
+        format!("[[calls]]\nname = '{from}'\ncount = {count}\nfrom = '{from}'\nto = '{to}'\nramp_s = 6\n")
+    };
     let text = format!(
-        "duration_s = 11\nfault = [{{ at_s = 7, target = 'london/0', {fault} }}]\n\
+        "duration_s = 11\nfault = [{faults}]\n\
          [world]\nsites = ['london', 'paris']\nrelays_per_site = 1\nlanes = 1\n\
-         relay_mbps = 25000\nlink_mbps = 25000\nhost_scale = 0.1\n\
-         [[calls]]\nname = 'main'\ncount = 200\nfrom = 'london'\nto = 'paris'\nramp_s = 6"
+         relay_mbps = 25000\nlink_mbps = 25000\nhost_scale = 0.1\n{}",
+        ends.iter().map(group).collect::<String>()
     );
     let scenario = Scenario::parse(&text, "overload.toml".as_ref(), Atlas::built_in()).unwrap();
     let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
     check::judge(&run, &recordings)
 }
 
+fn figure(report: &Report, key: &str) -> f64 {
+    report.get(key).unwrap().as_f64().unwrap()
+}
+
 #[test]
-fn callers_that_a_starved_relay_suspends_are_heard_at_its_neighbour_within_a_second() {
-    let report = run_two("kind = 'starve', core_share = 0.25, for_s = 3");
-    let gap = report.get("audio_gap_ms.max").unwrap().as_f64().unwrap();
-    assert!(report.all.calls.refused > 0 && gap < 1_000.0, "{report}");
+fn callers_that_a_starved_relay_suspends_are_heard_at_its_neighbour_within_half_a_second() {
+    let theft = "{ at_s = 7, target = 'london/0', kind = 'starve', core_share = 0.25, for_s = 3 }";
+    let report = run_two(&[["london", "paris"]], theft);
+    assert!(report.all.calls.refused > 0 && figure(&report, "audio_gap_ms.max") < 500.0, "{report}");
+}
+
+/// Its core has slowed a little since it admitted its calls, as real ones do.
+#[test]
+fn a_full_relay_takes_over_from_its_paused_neighbour_unheard() {
+    let faults = "{ at_s = 6.7, target = 'paris/0', kind = 'starve', core_share = 0.85, for_s = 4 }, \
+                  { at_s = 7, target = 'london/0', kind = 'pause', for_s = 3 }";
+    let report = run_two(&[["london", "paris"]], faults);
+    assert!(report.all.calls.refused > 0 && report.all.calls.usable_share >= Some(0.95), "{report}");
+}
+
+/// Its core has slowed so much since it admitted its calls that it must bundle them.
+#[test]
+fn a_dark_sites_callers_leave_no_gap_in_the_calls_of_a_neighbour_that_has_no_time_to_spare() {
+    let faults = "{ at_s = 6.7, target = 'paris/0', kind = 'starve', core_share = 0.6, for_s = 4 }, \
+                  { at_s = 7, target = 'london', kind = 'outage' }";
+    let report = run_two(&[["london"; 2], ["paris"; 2]], faults);
+    assert!(report.all.calls.refused > 0, "{report}");
+    assert_eq!(figure(&report, "groups.paris.calls.usable_share"), 1.0, "{report}");
+    assert!(figure(&report, "audio_gap_ms.max") < 1_000.0, "{report}");
 }

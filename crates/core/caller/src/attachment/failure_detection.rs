@@ -114,7 +114,7 @@ impl Attachment {
             return;
         }
         let Some((index, edge)) = self.active.zip(self.edge_quality()) else { return };
-        if edge.health >= Health::Silent {
+        if edge.health >= Health::Silent || edge.is_suspended {
             self.review_at = now;
         } else if brings_media && now >= edge.heard + HEARD_EVERY {
             self.trunks.probe(now, Peer::Access(self.session(index).id));

@@ -74,6 +74,8 @@ pub struct Flow {
     pub is_thinned: bool,
     /// This relay has no capacity for the party, so its video has lower priority.
     pub is_surplus: bool,
+    /// Neither party of the call has its home at this site.
+    pub is_guest: bool,
 }
 
 /// Measures the media that has crossed the overlay to a party's edge.
@@ -155,6 +157,7 @@ impl Flows {
             repeats: None,
             is_thinned: false,
             is_surplus: false,
+            is_guest: false,
         }));
     }
 
@@ -194,6 +197,10 @@ impl Flows {
 
     pub fn in_slot(&self, slot: usize) -> Option<&Flow> {
         self.slots.get(slot)?.as_deref()
+    }
+
+    pub fn is_guest(&self, slot: usize) -> bool {
+        self.in_slot(slot).is_some_and(|flow| flow.is_guest)
     }
 
     /// Whether a session's party is reached in this way.

@@ -28,6 +28,10 @@ const BURST: f64 = 1.2;
 /// Every lane keeps time for at least this much more work: a large site may lose a sixth of its relays at once.
 const LEAST_INHERITED: f64 = 0.2;
 
+/// A relay with no sibling stands by for another site, whose callers are taken to be like its own. Bundling pays for most
+/// of their audio, and this share of it is kept for their takeover. See journal/decisions/admission/own-calls-before-guests.md.
+const FOR_GUESTS: f64 = 0.4;
+
 /// A reading says nothing of a load that has grown by more than this many times itself.
 const MOST_GROWTH: f64 = 2.0;
 
@@ -87,9 +91,12 @@ pub struct Processor {
 }
 
 impl Processor {
-    /// Takes the `share` of its time for which the lane has lately been busy, and whether its audio `was_bundled`.
-    pub fn note_busy(&mut self, share: f64, was_bundled: bool, callers: Work, forwarded: f64) {
-        let share = if was_bundled { scaled(share, 1.0 / callers.share_if_bundled()) } else { share };
+    /// Takes the `share` of its time for which the lane has lately been busy, and whether it `was_overloaded`, and so bundled.
+    pub fn note_busy(&mut self, mut share: f64, was_overloaded: bool, callers: Work, forwarded: f64) {
+        if was_overloaded {
+            // A lane that is kept waiting for its core seems to sleep, which must not pass for time to spare.
+            share = scaled(share, 1.0 / callers.share_if_bundled()).max(self.usual_busy(callers).min(1.0));
+        }
         self.readings.rotate_right(1);
         self.readings[0] = Some(Reading { share, callers, forwarded });
     }
@@ -109,7 +116,10 @@ impl Processor {
     pub fn needed(&self, callers: Work) -> f64 {
         let (busy, (siblings, theirs)) = (self.usual_busy(callers), self.siblings);
         let sibling = busy.max(self.least_busy(theirs));
-        let part = if siblings == 0 { 0.0 } else { (sibling - WAKING) / f64::from(siblings) };
+        let part = match siblings {
+            0 => (busy - WAKING) * callers.bundled_share() * FOR_GUESTS,
+            _ => (sibling - WAKING) / f64::from(siblings),
+        };
         busy + part.max((busy - WAKING) * LEAST_INHERITED).max(0.0) * BURST
     }
 
@@ -231,6 +241,26 @@ mod tests {
         (0..KEPT).for_each(|_| processor.note_busy(0.6, true, own, 0.0));
         let has_room = |motive| processor.has_room(own, own.scaled(0.3), motive, 0.9);
         assert!(processor.needed(own) > 0.9 && has_room(Motive::Flight) && !has_room(Motive::Choice));
+    }
+
+    #[test]
+    fn a_lone_relay_keeps_more_time_if_its_callers_can_fail_over_at_once() {
+        let is_full = |has_trunk, busy| {
+            let (mut processor, own) = (Processor::default(), Work::of([VideoRate::NONE; 2], has_trunk));
+            (0..RECENT).for_each(|_| processor.note_busy(busy, false, own, 0.0));
+            processor.needed(own) >= 0.9
+        };
+        assert_eq!([is_full(true, 0.62), is_full(true, 0.63), is_full(false, 0.73)], [false, true, false]);
+    }
+
+    #[test]
+    fn a_full_lane_stays_full_while_it_is_overloaded_however_idle_it_seems() {
+        let mut processor = lane([0.75; KEPT]);
+        let needed = [true, false].map(|was_overloaded| {
+            (0..KEPT).for_each(|_| processor.note_busy(0.3, was_overloaded, callers(100), 0.0));
+            processor.needed(callers(100))
+        });
+        assert!(needed[0] > 0.9 && needed[1] < 0.4, "{needed:?}");
     }
 
     #[test]

@@ -41,9 +41,14 @@ impl Work {
         self.packets as f64
     }
 
+    /// The share of its packets that can be bundled.
+    pub fn bundled_share(self) -> f64 {
+        self.bundled as f64 / self.packets().max(1.0)
+    }
+
     /// The share of its CPU time that it still takes while audio is bundled.
     pub fn share_if_bundled(self) -> f64 {
-        1.0 - SAVED_BY_BUNDLING * self.bundled as f64 / self.packets().max(1.0)
+        1.0 - SAVED_BY_BUNDLING * self.bundled_share()
     }
 
     pub fn scaled(self, by: f64) -> Self {

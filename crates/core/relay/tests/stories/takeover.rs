@@ -105,9 +105,9 @@ fn a_surge_is_refused_at_the_limit_and_not_a_second_later() {
     work(&mut world, &edge, 0.01, ms(500));
     calls.extend(join(&mut world, 60, 0, VideoRate::NONE));
     work(&mut world, &edge, 0.01, Span::from_secs(3));
-    // 34 calls make it 73% busy.
+    // 28 calls make it 61% busy.
     let admitted = admitted(&mut world, &calls);
-    assert!((33..=40).contains(&admitted), "{admitted}");
+    assert!((27..=34).contains(&admitted), "{admitted}");
     assert!(calls[..20].iter().all(|&call| world.lost(call) == 0));
 }
 

@@ -239,10 +239,10 @@ impl Endpoint {
         self.session_in(slot).into_iter().for_each(|session| session.suspended_until = until);
     }
 
-    /// Tells the caller in `slot` that its media is carried again.
-    pub fn resume(&mut self, now: Instant, slot: usize) {
+    /// The same, and sends one at once. If that time has come, it says that the media is carried again.
+    pub fn announce_suspension(&mut self, now: Instant, slot: usize, until: Instant) {
         if let Some(session) = self.session_in(slot) {
-            session.resume(now);
+            session.announce_suspension(now, until);
             self.schedule(now, slot as u32);
         }
     }

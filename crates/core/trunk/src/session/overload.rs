@@ -62,15 +62,17 @@ impl Session {
         }
     }
 
-    /// Flushes the open bundle, unless the payload of this `class` that has joined it is audio that may wait. Returns
-    /// whether it did.
+    /// Flushes the open bundle, unless the payload of this `class` that has joined it is audio, or a copy, that may wait.
+    /// Returns whether it did.
     pub(super) fn complete_bundle(&mut self, now: Instant, class: TrafficClass) -> bool {
         if !self.is_bundling() {
             return false;
         }
         // With so few datagrams, a run of losses would look like a dead edge.
         let may_be_lost = self.side == Side::Caller && self.overdue(now) > Some(Span::ZERO);
-        let is_due = |flushed| class != TrafficClass::Audio || may_be_lost || now >= flushed + BUNDLE_AFTER;
+        let may_wait =
+            matches!(class, TrafficClass::Audio | TrafficClass::AudioProtection | TrafficClass::BestEffort);
+        let is_due = |flushed| !may_wait || may_be_lost || now >= flushed + BUNDLE_AFTER;
         let outflow = self.outflow.as_mut().filter(|outflow| is_due(outflow.flushed));
         outflow.map(|outflow| outflow.flushed = Instant(0)).is_some()
     }
@@ -93,9 +95,9 @@ impl Session {
         if is_calm { self.last_sent + SUSPENDED_PROBE } else { Instant(0) }
     }
 
-    /// Tells the caller at once that its media is carried again.
-    pub fn resume(&mut self, now: Instant) {
-        self.suspended_until = now;
+    /// Tells the caller at once whether its media is dropped, which it is `until` then.
+    pub fn announce_suspension(&mut self, now: Instant, until: Instant) {
+        self.suspended_until = until;
         self.receipts.owe_at_once(now, Purpose::Probe);
     }
 
@@ -106,6 +108,12 @@ impl Session {
             self.receipts.owe_at_once(now, Purpose::Probe);
         }
         is_due
+    }
+
+    /// Whether this edge has yet to tell its caller of its overload. A standby that is sent replays has nothing to acknowledge,
+    /// but must be told before they can be bundled.
+    pub(super) fn has_untold_overload(&self) -> bool {
+        self.side == Side::Edge && self.is_strained && self.told_overload.is_none()
     }
 
     /// What the acknowledgement that is being written must say.

@@ -156,7 +156,9 @@ impl Session {
     }
 
     fn wants_ack(&self, now: Instant) -> bool {
-        now >= self.receipts.deadline() || self.receipts.has_news(now, ACK_SPACING)
+        now >= self.receipts.deadline()
+            || self.receipts.has_news(now, ACK_SPACING)
+            || self.has_untold_overload()
     }
 
     pub(super) fn may_send(&self) -> bool {

@@ -146,6 +146,24 @@ fn audio_that_ends_a_gap_waits_for_no_bundle() {
 }
 
 #[test]
+fn an_overloaded_standby_bundles_replays_although_it_has_nothing_to_acknowledge() {
+    for seed in seeds() {
+        let mut rig = caller(seed);
+        rig.stop_calls();
+        rig.run(ms(200));
+        let (since, (edge, now)) = (rig.now, rig.at(FAR));
+        edge.note_overload(now + ms(300));
+        let before = edge.counters().sent;
+        for _ in 0..6 {
+            rig.send_as(FAR, 100, wire::TrafficClass::AudioProtection);
+            rig.run(ms(4));
+        }
+        assert!(rig.at(FAR).0.counters().sent <= before + 2);
+        assert_eq!(rig.finish(since).lost, 0.0);
+    }
+}
+
+#[test]
 fn a_suspended_caller_sends_no_media_until_its_edge_has_time_again() {
     for seed in seeds() {
         let mut rig = caller(seed);
@@ -161,7 +179,7 @@ fn a_suspended_caller_sends_no_media_until_its_edge_has_time_again() {
         assert!(rig.quality(NEAR).is_suspended && rig.is_up());
         assert_eq!(arrived(&rig), before);
         let (edge, now) = rig.at(FAR);
-        edge.resume(now, id.slot());
+        edge.announce_suspension(now, id.slot(), now);
         rig.run(ms(30));
         let since = rig.now;
         rig.run(ms(1_000));

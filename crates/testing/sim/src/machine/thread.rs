@@ -214,11 +214,16 @@ impl Thread {
     fn take_in(&mut self, now: Instant, envelope: Envelope, datagram: &mut [u8]) {
         let reading = self.clock.read(now);
         let Address::Cell(_) = envelope.from.into() else {
-            let relay::Counters { signals, call_signals, unread, .. } = *self.relay.counters();
+            let relay::Counters { signals, call_signals, unread, put_off, .. } = *self.relay.counters();
             let arrived = self.clock.read(envelope.at.time()).min(reading);
+            let waiting = self.relay.held_datagrams() + 1;
             self.relay.handle_waited(reading, arrived, envelope.from.into(), datagram);
-            if self.relay.counters().unread > unread {
-                return self.spend(now, self.costs.unread);
+            // It may have put this one off, and read some that it had put off before.
+            let dropped = self.relay.counters().unread - unread;
+            let read = (waiting - self.relay.held_datagrams()) as u64 - dropped;
+            let sorting = self.costs.unread * (dropped + self.relay.counters().put_off - put_off);
+            if read == 0 {
+                return self.spend(now, sorting);
             }
             let mut signals = self.relay.counters().signals - signals;
             if !self.costs.is_starved {
@@ -227,7 +232,9 @@ impl Thread {
                 self.cores.add(now, self.costs.signal * shared);
                 signals -= shared;
             }
-            let work = self.cost_of_datagram(envelope.from.into()) + self.newly_counted();
+            let reads =
+                self.cost_of_datagram(envelope.from.into()) + self.costs.callers_datagram * (read - 1);
+            let work = sorting + reads + self.newly_counted();
             return self.spend(now, work + self.costs.signal * signals);
         };
         let Answer { id, replies } = wire::decode(datagram).expect("cells are not reached by lossy links");

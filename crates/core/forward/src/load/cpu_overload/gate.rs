@@ -1,6 +1,6 @@
 //! Drops datagrams before they are decrypted, which costs about a tenth of carrying them.
 //!
-//! Input stays in one queue, in order of arrival, so no trunk sees reordering. It is dropped at the queue's head, where
+//! Each sender's input stays in order of arrival, so no trunk sees reordering. It is dropped at the queue's head, where
 //! its age and its call are known.
 
 use std::net::SocketAddr;
@@ -9,11 +9,8 @@ use wire::{Instant, Purpose, Span};
 
 use super::CpuOverload;
 use super::backlog::TOO_OLD;
-use super::suspension::{KEEPALIVE, WEBRTC_KEEPALIVE};
+use super::suspension::{KEEPALIVE, TOLD_FOR, WEBRTC_KEEPALIVE};
 use crate::parts::Parts;
-
-/// A suspended caller is told so for this long after each datagram that is read, which outlasts a delayed acknowledgement.
-const TOLD_FOR: Span = Span::from_millis(80);
 
 impl Parts {
     /// Measures a datagram's wait, and says whether this lane has no time to read it.
@@ -24,6 +21,25 @@ impl Parts {
                 || self.load.cpu_overload.is_on() && self.is_shed(now, from, datagram));
         self.out.counters.unread += u64::from(is_dropped);
         is_dropped
+    }
+
+    /// Puts a guest's datagram in the guests' queue, if the lane's own callers must go first. Returns whether it did.
+    #[inline]
+    pub fn puts_off(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
+        let is_overloaded = self.load.cpu_overload.is_overloaded(now);
+        let CpuOverload { guest_queue, backlog, .. } = &mut self.load.cpu_overload;
+        if !guest_queue.is_needed(if is_overloaded { now - arrived } else { Span::ZERO }) {
+            return false;
+        }
+        backlog.note_wait(now - guest_queue.oldest().unwrap_or(now));
+        let stock_client = self.webrtc.agent.flow_at(from).map(|(slot, _)| slot);
+        let slot = stock_client.or_else(|| self.neighbours.endpoint.slot_of(datagram));
+        let is_guest = slot.is_some_and(|slot| self.flows.is_guest(slot));
+        if is_guest {
+            self.out.counters.put_off += 1;
+            self.out.counters.unread += guest_queue.push(now, (arrived, from, datagram.to_vec()));
+        }
+        is_guest
     }
 
     /// Whether it is media that would only be dropped further on. A caller with a trunk is told to slow its video, and

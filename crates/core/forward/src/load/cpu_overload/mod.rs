@@ -7,13 +7,16 @@
 //! | stands, or the socket overflows | says so in its acknowledgements, so that both ends of each trunk repair less, and callers' audio is bundled. It drops unread what is too old |
 //! | passes 20 ms | tells at once the callers that have yet to hear of it |
 //! | passes 60 ms | defers handshakes |
+//! | passes 90 ms | reads its own callers' input before that of guests |
 //! | passes 90 ms, and grows | drops replayed video, limits calls' video to the minimum, and then drops it |
 //! | passes 130 ms, with all video dropped | suspends whole calls, the newest first, and drops their datagrams unread |
 //!
-//! `backlog` and `rush` measure, `video` and `suspension` choose what to shed, and `gate` drops datagrams unread.
+//! `backlog` and `rush` measure, `video` and `suspension` choose what to shed, and `gate` drops datagrams unread, or puts
+//! them in the `guest_queue`.
 
 mod backlog;
 mod gate;
+mod guest_queue;
 mod rush;
 mod suspension;
 mod video;
@@ -22,6 +25,7 @@ use trunk::Endpoint;
 use wire::{Address, CallId, Instant, Kind, RelayId, Span, TrafficClass};
 
 use self::backlog::{Backlog, LOOK, Sample, TOO_OLD};
+use self::guest_queue::GuestQueue;
 use self::rush::Rush;
 use self::suspension::Suspension;
 use self::video::{SPARED_UNTIL, VideoShedding};
@@ -49,6 +53,7 @@ pub(super) const HOLD_DOWN: Span = Span::from_secs(2);
 pub struct CpuOverload {
     pub backlog: Backlog,
     pub suspension: Suspension,
+    pub guest_queue: GuestQueue,
     rush: Rush,
     /// The count of all callers that have failed over from other sites, and any rush of those.
     pub guests: u64,
@@ -173,9 +178,7 @@ impl CpuOverload {
         self.was_overloaded |= self.is_overloaded(now);
         let (sample, before) = (self.backlog.end_turn(now)?, self.video.level);
         let is_dropping = std::mem::replace(&mut self.dropped, dropped) != dropped;
-        let suspended = self.suspension.percent;
         self.shed(now, sample, is_dropping);
-        self.suspension.resumed_since(suspended).for_each(|slot| endpoint.resume(now, slot));
         if self.is_on() {
             self.held_down_until = now + HOLD_DOWN;
         }
@@ -195,11 +198,9 @@ impl CpuOverload {
         let is_audios_turn = self.has_only_audio && !self.spares_own_calls()
             || is_video_gone && (suspends || !is_dropping_video || now >= self.video_trial_ends);
         if is_audios_turn && (self.rush.since.is_none() || self.suspension.is_by_age()) {
-            self.suspension.review(now, sample, self.busy);
+            self.suspension.review(now, sample, self.busy, self.guest_queue.own_wait());
         } else {
-            // Time was kept for a sibling's callers, so their backlog has longer to go by itself.
-            let is_pressed = is_audios_turn && sample.backlog >= suspension::PRESSING;
-            let rush = self.rush.since.filter(|_| is_pressed || self.spares_own_calls());
+            let rush = self.rush.since.filter(|_| is_audios_turn || self.spares_own_calls());
             self.suspension.review_rush(now, sample, rush);
         }
         if is_video_gone && self.suspension.percent > 0.0 || self.suspension.is_by_age() {

@@ -1,4 +1,4 @@
-//! Which whole calls give way when audio does not fit: those that came to this edge last.
+//! Which whole calls give way when audio does not fit: guests, and then those that came to this edge last.
 //!
 //! A suspended call keeps its sessions, its reservations and its control messages. Only its media is dropped.
 //!
@@ -6,6 +6,7 @@
 //! the backlog's growth shows to be too much, and falls by what the lane's idle time shows to fit.
 
 use rustc_hash::FxHashMap;
+use trunk::Endpoint;
 use wire::{CallId, Instant, Span};
 
 use super::backlog::{Sample, TOO_OLD};
@@ -20,8 +21,9 @@ const DRAIN: f64 = 0.05;
 /// The time between two rises. Telling the callers is work too, so at first the backlog goes on growing.
 const SETTLING: Span = Span::from_millis(450);
 
-/// From this backlog on, half of that must do: the calls that are kept would soon be late too.
-pub const PRESSING: Span = Span::from_millis(220);
+/// From this backlog on, half of that must do: the calls that are kept would soon be late too. A rush is
+/// suspended no sooner, since time was kept for it, and its backlog may go by itself.
+const PRESSING: Span = Span::from_millis(220);
 
 /// The share of its input for which a lane is taken to have no time, if a step has left its backlog at the limit.
 const GROWTH_IF_SWAMPED: f64 = 0.65;
@@ -46,16 +48,36 @@ pub const KEEPALIVE: Span = Span::from_millis(150);
 /// The same for a WebRTC party, which then looks like one that is muted.
 pub const WEBRTC_KEEPALIVE: Span = Span::from_millis(380);
 
+/// A suspended caller is told so for this long after each datagram that is read, which outlasts a delayed acknowledgement.
+pub const TOLD_FOR: Span = Span::from_millis(80);
+
+/// An admitted leg: whether it is a guest, when it came here, its call, and its caller's slot. The greatest gives way first.
+type Arrival = (bool, Instant, CallId, usize);
+
+#[derive(Clone, Copy)]
+struct Caller {
+    /// Its call's.
+    rank: f32,
+    /// When one of its datagrams was last read.
+    read: Instant,
+    /// The last that it was told is that it is suspended.
+    is_told: bool,
+}
+
 #[derive(Default)]
 pub struct Suspension {
     /// The percentage of calls that are suspended.
     pub percent: f64,
     /// Only the callers of a rush that began then are among them.
     rush: Option<Instant>,
-    /// The percentage of this edge's legs that are newer than each call.
+    /// The percentage of this edge's legs that give way before each call.
     ranks: FxHashMap<CallId, f32>,
-    /// The same by each caller's slot, with when one of its datagrams was last read.
-    callers: Vec<(f32, Instant)>,
+    /// The last rise began at this percentage, and is to suspend only guests.
+    guests_only_from: Option<f64>,
+    /// Indexed by slot.
+    callers: Vec<Caller>,
+    /// How many callers there were at the last ranking, unless the share has changed since.
+    ranked: Option<f64>,
     next_ranking: Instant,
     /// When the share last changed, and which way.
     stepped: Instant,
@@ -66,7 +88,8 @@ pub struct Suspension {
 
 impl Suspension {
     /// Suspends more calls or fewer, given a sample of the backlog and the share of its time that the lane is `busy`.
-    pub fn review(&mut self, now: Instant, sample: Sample, busy: f64) {
+    /// If the backlog is that of guests, the lane's other input has its `own_wait`.
+    pub fn review(&mut self, now: Instant, sample: Sample, busy: f64, own_wait: Option<Span>) {
         if self.rush.take().is_some() {
             self.next_ranking = now;
         }
@@ -81,6 +104,7 @@ impl Suspension {
         let is_news = std::mem::replace(&mut self.busy, busy) != busy || now >= self.stepped + BUSY_EVERY * 2;
         let kept = 1.0 - self.percent / 100.0;
         let kept = if sample.backlog >= FROM && is_short && is_settled {
+            self.guests_only_from = own_wait.filter(|&wait| wait < FROM).map(|_| self.percent);
             kept * (1.0 - growth - DRAIN)
         } else if sample.backlog == Span::ZERO && is_news {
             Some(kept * (REFILL_TO - WAKING) / (busy - WAKING).max(0.01))
@@ -97,7 +121,7 @@ impl Suspension {
         if sample.backlog == Span::ZERO {
             self.rush = None;
             self.step_to(now, 0.0);
-        } else if sample.backlog >= FROM && sample.is_growing && self.rush.is_none() && rush.is_some() {
+        } else if sample.backlog >= PRESSING && sample.is_growing && self.rush.is_none() && rush.is_some() {
             // Ranking them finds the true percentage.
             (self.rush, self.next_ranking) = (rush, now);
             self.step_to(now, 100.0);
@@ -112,6 +136,7 @@ impl Suspension {
     fn step_to(&mut self, now: Instant, percent: f64) {
         if percent != self.percent {
             (self.has_risen, self.percent, self.stepped) = (percent > self.percent, percent, now);
+            (self.ranked, self.next_ranking) = (None, now);
         }
     }
 
@@ -124,19 +149,12 @@ impl Suspension {
 
     /// Whether the caller in `slot` is a party to such a call.
     pub fn has_caller(&self, slot: usize) -> bool {
-        self.percent > 0.0 && self.callers.get(slot).is_some_and(|&(rank, _)| f64::from(rank) < self.percent)
-    }
-
-    /// The slots of the callers that have come back since the percentage was `before`.
-    pub fn resumed_since(&self, before: f64) -> impl Iterator<Item = usize> {
-        let callers = if before > self.percent { &self.callers[..] } else { &[] };
-        let has_returned = move |rank: f32| (self.percent..before).contains(&rank.into());
-        callers.iter().enumerate().filter(move |(_, (rank, _))| has_returned(*rank)).map(|(slot, _)| slot)
+        self.percent > 0.0 && self.callers.get(slot).is_some_and(|it| f64::from(it.rank) < self.percent)
     }
 
     /// Whether to read media or a probe from the suspended caller in `slot` all the same.
     pub fn take_keepalive(&mut self, now: Instant, slot: usize, every: Span) -> bool {
-        let (_, read) = &mut self.callers[slot];
+        let read = &mut self.callers[slot].read;
         let is_due = now >= *read + every;
         if is_due {
             *read = now;
@@ -144,32 +162,51 @@ impl Suspension {
         is_due
     }
 
-    /// Puts the calls in order, if that is due. Of its `callers`, `legs` gives those that may be suspended: when each
-    /// came here, its call and its slot.
-    pub fn rank<I: Iterator<Item = (Instant, CallId, usize)>>(
+    /// Puts the calls in order if that is due, and tells each caller that is now suspended, or no longer is. Of its
+    /// `callers`, `legs` gives those that may be suspended.
+    pub fn rank<I: Iterator<Item = Arrival>>(
         &mut self,
         now: Instant,
         callers: u64,
         legs: impl FnOnce(Option<Instant>) -> I,
+        endpoint: &mut Endpoint,
     ) {
-        if self.percent == 0.0 || now < self.next_ranking {
+        if now < self.next_ranking {
             return;
         }
-        self.next_ranking = now + RANK_EVERY;
-        let mut legs: Vec<_> = legs(self.rush).collect();
-        let all = callers.max(legs.len() as u64).max(1) as f32;
+        if self.percent > 0.0 {
+            self.put_in_order(callers, legs(self.rush).collect());
+        }
+        self.next_ranking = if self.percent > 0.0 { now + RANK_EVERY } else { Instant::NEVER };
+        for slot in 0..self.callers.len() {
+            let is_suspended = self.has_caller(slot);
+            if std::mem::replace(&mut self.callers[slot].is_told, is_suspended) != is_suspended {
+                endpoint.announce_suspension(now, slot, if is_suspended { now + TOLD_FOR } else { now });
+            }
+        }
+    }
+
+    fn put_in_order(&mut self, callers: u64, mut legs: Vec<Arrival>) {
+        let all = callers.max(legs.len() as u64).max(1) as f64;
+        let before = self.ranked.replace(all).unwrap_or(all);
         if self.rush.is_some() {
-            self.percent = (100.0 * legs.len() as f32 / all).into();
+            self.percent = 100.0 * legs.len() as f64 / all;
+        } else if let Some(from) = self.guests_only_from.take() {
+            let guests = legs.iter().filter(|(is_guest, ..)| *is_guest).count();
+            self.percent = self.percent.min(from.max(100.0 * guests as f64 / all));
+        } else if all < before {
+            // Suspended callers leave if they can. As many are kept as before, or others would take their places.
+            self.percent = (100.0 - (100.0 - self.percent) * before / all).max(0.0);
         }
         legs.sort_unstable();
         self.ranks.clear();
-        self.callers.iter_mut().for_each(|(rank, _)| *rank = f32::MAX);
-        for (newer, &(_, call, slot)) in legs.iter().rev().enumerate() {
-            let rank = *self.ranks.entry(call).or_insert(100.0 * newer as f32 / all);
+        self.callers.iter_mut().for_each(|it| it.rank = f32::MAX);
+        for (newer, &(.., call, slot)) in legs.iter().rev().enumerate() {
+            let rank = *self.ranks.entry(call).or_insert((100.0 * (newer as f64 + 0.5) / all) as f32);
             if slot >= self.callers.len() {
-                self.callers.resize(slot + 1, (f32::MAX, Instant::default()));
+                self.callers.resize(slot + 1, Caller { rank: f32::MAX, read: Instant(0), is_told: false });
             }
-            self.callers[slot].0 = rank;
+            self.callers[slot].rank = rank;
         }
     }
 }

@@ -147,10 +147,14 @@ fn the_backlog_of_a_rush_costs_only_its_own_callers_and_only_until_it_is_gone() 
         lane.overload.note_arrivals(lane.now, resumed, 100, &mut lane.endpoint)
     });
     assert!(lane.is_overloaded());
-    let Lane { now, overload, .. } = lane.turns((0..=200).step_by(18));
-    overload
-        .suspension
-        .rank(*now, 100, |rush| (0..40).map(move |it| (rush.unwrap(), CallId(it), it as usize)));
+    assert_eq!(lane.turns((0..=200).step_by(18)).overload.suspension.percent, 0.0);
+    let Lane { now, overload, endpoint, .. } = lane.turns([216, 234]);
+    overload.suspension.rank(
+        *now,
+        100,
+        |rush| (0..40).map(move |it| (true, rush.unwrap(), CallId(it), it as usize)),
+        endpoint,
+    );
     assert!((0..200).all(|call| overload.suspension.has_call(CallId(call)) == (call < 40)));
     assert!((0..200).all(|call| overload.sheds(CallId(call), true) && !overload.sheds(CallId(call), false)));
     assert_eq!(lane.turns([120, 60, 0]).overload.suspension.percent, 0.0);
@@ -158,13 +162,44 @@ fn the_backlog_of_a_rush_costs_only_its_own_callers_and_only_until_it_is_gone() 
 
 #[test]
 fn the_newest_calls_give_way_with_both_parties_and_each_is_still_heard_now_and_then() {
-    let Lane { now, overload: CpuOverload { mut suspension, .. }, .. } = Lane::at_twice_its_work();
+    let Lane { now, overload: CpuOverload { mut suspension, .. }, mut endpoint, .. } =
+        Lane::at_twice_its_work();
     // The first call's second party came last of all.
     let legs = [(1, 1), (2, 2), (3, 2), (4, 3), (5, 3), (6, 4), (7, 4), (8, 5), (9, 5), (10, 1)];
-    suspension
-        .rank(now, 10, |_| legs.into_iter().map(|(came, call)| (Instant(came), CallId(call), came as usize)));
+    suspension.rank(
+        now,
+        10,
+        |_| legs.into_iter().map(|(came, call)| (false, Instant(came), CallId(call), came as usize)),
+        &mut endpoint,
+    );
     assert_eq!([1, 2, 4, 5].map(|call| suspension.has_call(CallId(call))), [true, false, true, true]);
     assert_eq!([1, 10, 2, 3, 11].map(|slot| suspension.has_caller(slot)), [true, true, false, false, false]);
     let read = (0..50).filter(|&nth| suspension.take_keepalive(now + LOOK * nth, 1, suspension::KEEPALIVE));
     assert_eq!(read.count(), 7);
+}
+
+#[test]
+fn no_call_takes_the_place_of_a_suspended_one_that_has_left() {
+    let Lane { mut now, overload: CpuOverload { mut suspension, .. }, mut endpoint, .. } =
+        Lane::at_twice_its_work();
+    let kept = [100, 80, 60].map(|callers| {
+        let legs = |_| (0..callers).map(|it| (false, Instant(it), CallId(it), it as usize));
+        suspension.rank(now, callers, legs, &mut endpoint);
+        now += Span::from_millis(100);
+        (0..callers as usize).filter(|&slot| !suspension.has_caller(slot)).count()
+    });
+    assert!(kept[0] <= 50 && kept == [kept[0]; 3], "{kept:?}");
+}
+
+#[test]
+fn only_guests_are_suspended_for_a_backlog_that_only_they_wait_in() {
+    let suspended = [90, 150].map(|own_wait_ms| {
+        let (Lane { now, mut endpoint, .. }, mut suspension) = (Lane::new(), Suspension::default());
+        let sample = Sample { backlog: TOO_OLD, is_growing: true, growth: 0.55, ..Sample::default() };
+        suspension.review(now, sample, 1.0, Some(Span::from_millis(own_wait_ms)));
+        let legs = |_| (0..10).map(|it| (it < 3, Instant(it), CallId(it), it as usize));
+        suspension.rank(now, 10, legs, &mut endpoint);
+        (0..10).filter(|&slot| suspension.has_caller(slot)).collect::<Vec<_>>()
+    });
+    assert_eq!(suspended, [vec![0, 1, 2], vec![0, 1, 2, 7, 8, 9]]);
 }
