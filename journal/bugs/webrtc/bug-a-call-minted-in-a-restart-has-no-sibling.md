@@ -11,3 +11,7 @@ That call went to Paris, with a gap of 442 ms. The other six stock calls had gap
 A stock client can't learn a candidate later, as the library does. So each restart at a site of two, as in an upgrade, leaves such calls behind.
 
 **Fix.** Since `07505411` it does not leave out a party's only sibling.
+
+**Cost.** A party may dial that sibling while it is still down.
+
+**Test.** `a_partys_only_sibling_is_named_though_it_is_down`, in `crates/runtime/minter/src/mint.rs`.
