@@ -40,6 +40,13 @@ These are 1,000 seeds of the second sweep from 96,000,000, and 500 with WebRTC, 
 
 The first two rows led to [five changes](../decisions/one-hop/what-a-full-link-sends.md). They mend the second row, and audio in the first, but not its gaps in video.
 
+| the first 300 seeds: `2cf4a198`, `59b2764a` | seeds that fail | promise 1 | promise 4 | usable, of the calls hit | admitted |
+|---|---|---|---|---|---|
+| library, just before the last two changes | 10, 10 | 2, 3 | 9, 8 | 76.9, 77.4% | 9,946, 9,957 |
+| WebRTC | 27, 24 | 19, 18 | 15, 7 | 49.1, 50.1% | 9,352, 9,346 |
+
+The changes were made for these seeds, so fresh ones may gain less. None broke promise 2 or 3.
+
 Ledgers and moves without a grant can explain at most the rows for parties away from home and for small relays: 9 seeds of 59. That agrees with [an earlier count](what-the-sweep-blames-on-ledgers.md), so again nothing was built for them.
 
 Two leads were not followed. In the library's 279, a last mile was cut for a queue of 21 ms, with no fault, and video was lower for 2 s. In 550, a right cut was undone because a full queue's delay does not move, and the next estimate was a tenth of the link's rate.

@@ -27,6 +27,22 @@ Traces showed where the time went:
 
 The last two are not in: each cost bytes, for a gain that two seeds can't show. All rows but the first also have [the changes for full links](what-a-full-link-sends.md).
 
+**In the whole table.** At `59b2764a` those corridors gave 96, 49, 91 and 92%. These are five rows of the table itself, with one seed, 92,000,000, so a call is about a point:
+
+| | video usable, %: `2cf4a198`, `59b2764a` | bytes between sites | needless changes of edge |
+|---|---|---|---|
+| cut | 85, 91 | 1.459, 1.460 | 1, 1 |
+| one-way-cut | 49, 54 | 1.457, 1.456 | 2, 5 |
+| half-policer | 76, 95 | 1.438, 1.423 | 1, 2 |
+| half-tail-drop | 94, 93 | 1.442, 1.439 | 3, 1 |
+| relay-loses-30 | 91, 88 | 1.373, 1.389 | 8, 16 |
+
+The last row may be a real loss. A lossy relay's gaps start copies too, which pass the same relay, while the originals are no longer retransmitted. That was not traced.
+
+**Against `61ee3f41`.** Nine of the small worlds, two of them with no fault, ran for 12 s on two seeds. Bytes between sites went from 1.696 to 1.633, and needless changes of edge from 23 to 10.
+The bytes fell only under congestion. They rose by 0.1% with no fault, 0.4% with hosts that stall now and then, up to 1% in an outage, and 1 and 6% with a lossy relay.
+On 100 seeds of the second sweep, 3,433 calls were admitted then, and 3,444 now.
+
 **Why lateness is safe now.** [It was a sign once](the-onset-of-a-policer.md), and its copies overfilled a small relay. Nothing is copied any more while a gateway is over half full.
 And these copies end with the lateness, so a host's stall costs its own length and 35 ms of video, at most once in 3 s. Loss and lateness each have their own calm, or hosts that stall often would switch off both.
 

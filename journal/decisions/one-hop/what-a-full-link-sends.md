@@ -21,10 +21,11 @@
 | or whole frames in the class of video | 15 | 15 | 2 | 778 |
 | **or whole frames just below audio** | 12 | 12 | 2 | 769 |
 | the same, without the earlier expiry | 13 | 12 | 3 | 774 |
+| all five, as they are at `59b2764a` | 14 | 13 | 2 | 772 |
 
 The count of usable calls moves by about 20 with any change of timing. Every variant that put whole frames below audio had 769 to 778, and every other 733 to 756.
 
-**The price.** Where a link hardly holds its audio, a browser's video now stops for longer: 4 s in two worlds, where it was 1.2 and 1.9. So as many seeds break promise 1 as before. We took audio over a frame each second.
+**The price.** Where a link hardly holds its audio, a browser's video now stops for longer: up to 3.2 s in a small world where it was 2.5. So two more seeds break promise 1 than before. We took audio over a frame each second.
 
 **What we got wrong.** We expected the earlier expiry to end those gaps, and it ended none. At 400 kbit/s a frame takes 120 ms to leave, and the last edge's margins leave it about as long.
 It stays because it halved the packets that a video call loses behind a short queue in [the table's corridors](copying-video-at-the-first-sign.md), from 6 and 10 to 3 and 4.
