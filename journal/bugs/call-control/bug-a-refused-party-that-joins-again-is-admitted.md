@@ -11,3 +11,5 @@ It prints `admitted` and `rate`, and 70 to 160 ms later `refused`. The other par
 The edge admits a party whose peer has just left: it did so 1.3 s after the end, and not 3.6 or 12.7 s after. Why it still counts that peer as present was not traced.
 
 **Smallest case.** A lab of three sites with links of 5 Mbit/s, so that one video call fits. Place two. When both parties of the refused one have ended, hang up the first, wait 0.3 s, and start one refused party again.
+
+**Test.** Expected to fail: `tests/outside/findings/goodbyes/refused_then_admitted.py`.
