@@ -71,6 +71,16 @@ Three runs in turn with `61ee3f41`, seeds 31 to 33, four rows at a time. The lon
 
 The release kept no call usable in any of its four rows.
 
+With the limit of 62%, the debug build ran on seven cores of a busy machine, and the simulator at a scale of 0.25:
+
+| usable, % | real | simulated | simulated, before |
+|---|---|---|---|
+| `lone-pause` | 100, 95, 86 | 100 | 93 |
+| `lone-theft` | 44, 62 | 100 | 31 |
+| `neighbour-dark`, own calls | 100, 100 | 100 | 100 |
+
+No promise broke in these. One thing got worse: in the simulator's `sites-restart` the guests' median gap rose from 253 to 274 ms, probably because copies now wait for bundles.
+
 `sim-full-site.toml` keeps all its 4,488 calls usable, with gaps of 140 ms at most. `sim-full-site-loses-ten.toml` drops none, and its longest audio gap is 192 ms.
 
 ## What failed
@@ -90,7 +100,8 @@ One more trial gained, and was not taken up. A caller with no loss sent its witn
 ## What is left
 
 - **A lone relay's pause is often heard.** Its callers need about 100 ms to reach the other site, and a bundle up to 60 more. That leaves 40 ms for the backlog. If that reaches 220 ms, all guests are suspended for a moment.
-- **A relay with nowhere to send its callers breaks promise 1 at twice its work.** Bundling saves 45%, where 50% are needed, so some calls must wait.
+- **A relay with nowhere to send its callers can break promise 1 at twice its work.** Bundling saves about 45%, where 50% are needed, so its calls fit only just, if at all.
+  In one timeline they did, but callers heard of the overload after 130 ms, and 62% were suspended for 300 ms by the growth from before they bundled.
 - **A full lane has time for few of a dark neighbour's WebRTC calls.** They can't bundle.
 - A guest that has been turned away still returns slowly (3). With audio alone that now takes a core that has slowed by a quarter.
 - **`two-crash` on AF_XDP had gaps of just over 200 ms.** It was not traced. About 1.6 times the limit was offered. In single runs on busy cores it kept 93% without these changes and 100% with the first of them, and sockets did the same.
