@@ -2,6 +2,8 @@
 
 Status: open.
 
+This page is about the runs until `61ee3f41`. [Since then](../../experiments/the-outside-check-after-the-redesigns.md) `all_goes_back` and `mixed_libraries` hold, and so do the stories of slow messages, whose parties now ask for a window.
+
 Each was seen on real processes, by a story of [the check](../../../tests/outside/README.md#the-verdicts), which keeps its claim and fails. Two whole runs were on overloaded cores, at `d2e2235` (seed 777840) and `d330fef` (seed 699849).
 Four *quiet* ones had time to spare: at `a55d299` (seeds 994021 and 395183), `ecd3d45` (854298) and `46dccfb` (703525).
 The last three, at `6e28a7f` (251854 and 449363) and `2ff90d6` (5744), were in between: their cores were 60% to 70% busy.
