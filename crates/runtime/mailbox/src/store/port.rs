@@ -83,11 +83,21 @@ pub async fn get(address: SocketAddr, name: &str, tls: Option<&TlsConnector>, pa
         let mut etcd = secure(TcpStream::connect(address).await?, name, tls).await?;
         etcd.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
         etcd.flush().await?;
-        etcd.read_to_end(&mut answer).await
+        // etcd may keep the connection open for 5 s after its answer.
+        while !is_whole(&answer) && etcd.read_buf(&mut answer).await? > 0 {}
+        io::Result::Ok(())
     };
     // It is no failure if the connection is closed without TLS's goodbye.
     _ = timeout(SLOWEST_PAGE, exchange).await.ok()?;
     String::from_utf8(answer).ok().filter(|it| it.split(' ').nth(1) == Some("200"))
+}
+
+/// Whether an HTTP `answer` has all of the body that its header announces.
+fn is_whole(answer: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(answer);
+    let Some((header, body)) = text.split_once("\r\n\r\n") else { return false };
+    let length = header.lines().find_map(|line| line.strip_prefix("Content-Length: ")?.parse().ok());
+    length.is_some_and(|length: usize| body.len() >= length)
 }
 
 /// Adds `tls` to a connection with the host of this `address`.
@@ -99,4 +109,25 @@ async fn secure(stream: TcpStream, address: &str, tls: Option<&TlsConnector>) ->
         }
         None => Box::new(stream),
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_answer_counts_although_etcd_keeps_the_connection_open() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let parts = ["HTTP/1.0 200 OK\r\nContent-Length: 4\r\n\r\n12", "34"];
+        let etcd = async {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            for part in parts {
+                stream.write_all(part.as_bytes()).await.unwrap();
+                tokio::task::yield_now().await;
+            }
+            stream
+        };
+        let (answer, _open) = tokio::join!(get(listener.local_addr().unwrap(), "", None, "/version"), etcd);
+        assert_eq!(answer, Some(parts.concat()));
+    }
 }
