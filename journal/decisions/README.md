@@ -13,6 +13,7 @@
 - [One load figure for each relay](admission/one-load-figure.md)
 - [One steward for each site](admission/one-steward-for-each-site.md)
 - [Overload makes less work](admission/overload-makes-less-work.md)
+- [A lane's own calls before its guests, and more slack at a lone relay](admission/own-calls-before-guests.md)
 - [Pacing onto a link](admission/pacing-onto-a-link.md)
 - [Rates, not classes](admission/rates-not-classes.md)
 - [Refuges that are too far](admission/refuges-that-are-too-far.md)
@@ -42,6 +43,7 @@
 - [A packet's age, for a client that can't tell it](clients/a-packets-age-for-a-stock-client.md)
 - [A page that keeps its own call](clients/a-page-that-keeps-its-own-call.md)
 - [A queue on the uplink must not silence the downlink](clients/a-queue-on-the-uplink.md)
+- [A service that mints](clients/a-service-that-mints.md)
 - [A sidecar for media servers](clients/a-sidecar-for-servers.md)
 - [A stalled TCP connection: stop writing, and do not reset it](clients/a-stalled-tcp-connection.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
@@ -49,6 +51,7 @@
 - [One reader of RTP, for ICE and TURN](clients/one-reader-of-rtp.md)
 - [Reaching a relay: two families, TCP, and the nearest site](clients/reaching-a-relay.md)
 - [Receipts from the app, in place of guesses about its reader](clients/receipts-from-the-app.md)
+- [Ringing several devices](clients/ringing-several-devices.md)
 - [Signed challenges, for stacks that ignore unsigned ones](clients/signed-challenges.md)
 - [The edge as the far end of ICE](clients/the-edge-as-the-far-end-of-ice.md)
 - [The rules of the ICE agent](clients/the-rules-of-the-ice-agent.md)
@@ -90,6 +93,7 @@
 ## One hop
 
 - [Clocks behind a queue](one-hop/clocks-behind-a-queue.md)
+- [Copying video at the first sign of trouble](one-hop/copying-video-at-the-first-sign.md)
 - [Dating from end to end](one-hop/dating-from-end-to-end.md)
 - [Messages that can grow](one-hop/messages-that-can-grow.md)
 - [Narrow paths, and one dead route among many](one-hop/narrow-paths-and-dead-routes.md)
@@ -101,9 +105,11 @@
 - [Resend, parity, or both](one-hop/resend-parity-or-both.md)
 - [Telling congestion from loss](one-hop/telling-congestion-from-loss.md)
 - [The onset of a policer](one-hop/the-onset-of-a-policer.md)
+- [What a full link sends, and how soon it is trusted again](one-hop/what-a-full-link-sends.md)
 
 ## Operations
 
+- [A call's history: by user, with refusals, on each relay's own disk](operations/a-calls-history.md)
 - [A dashboard for 8,400 relays](operations/a-dashboard-for-8400-relays.md)
 - [A few voters, and leases by grant](operations/a-few-voters-and-leases-by-grant.md)
 - [A plan by the relays' own rules](operations/a-plan-by-the-relays-own-rules.md)
@@ -118,6 +124,7 @@
 - [Call records without keepers](operations/records-without-keepers.md)
 - [Safe defaults, and no silent guess in a typed file](operations/safe-defaults-and-typed-files.md)
 - [Spreading the directory](operations/spreading-the-directory.md)
+- [The switches that are off by default](operations/switches-that-are-off.md)
 - [Denials and drains are a list at the top of the directory](operations/the-list-at-the-top-of-the-directory.md)
 - [Whatever renews a lease names the directory](operations/what-renews-a-lease-names-the-directory.md)
 
@@ -134,6 +141,7 @@
 - [A budget for the big relay](speed/a-budget-for-the-big-relay.md)
 - [A cheaper load generator](speed/a-cheaper-load-generator.md)
 - [A fair rig over veth](speed/a-fair-rig-over-veth.md)
+- [A flat profile: two small gains, and what gave none](speed/a-flat-profile.md)
 - [A flow table, and a fast path](speed/a-flow-table-and-a-fast-path.md)
 - [A lane count for each relay](speed/a-lane-count-for-each-relay.md)
 - [A slower beat on a crowded host](speed/a-slower-beat-on-a-crowded-host.md)

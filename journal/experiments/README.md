@@ -5,6 +5,7 @@
 - [A thousand relays on one machine](a-thousand-relays-on-one-machine.md)
 - [A thousand relays](a-thousand-relays.md)
 - [Acknowledged and not delivered: slow mail, or lost mail?](acknowledged-and-not-delivered.md)
+- [Checking the promises from outside, at peak load](checking-from-outside-at-peak-load.md)
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
 - [Each mechanism, switched off](each-mechanism-switched-off.md)
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
@@ -18,6 +19,7 @@
 - [The flow table, the fast path and AF_XDP under faults](the-flow-table-under-faults.md)
 - [The hardest rows at peak load, beside the release](the-hardest-rows-beside-the-release.md)
 - [The library on other systems](the-library-on-other-systems.md)
+- [The outside check after the redesigns](the-outside-check-after-the-redesigns.md)
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
 - [The whole fleet on separate machines](the-whole-fleet-on-separate-machines.md)
@@ -29,6 +31,7 @@
 - [What only the full size showed](what-the-planet-found.md)
 - [How much of the sweep's failures comes from ledgers and grants](what-the-sweep-blames-on-ledgers.md)
 - [What the sweep found](what-the-sweep-found.md)
+- [What the sweeps still find](what-the-sweeps-still-find.md)
 - [Whole calls beside coturn, over veth](whole-calls-beside-coturn-over-veth.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
 

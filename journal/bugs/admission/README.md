@@ -32,8 +32,10 @@
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
 - [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
 - [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)
+- [A user's name within the stated limit was refused](bug-a-name-within-the-limit-was-refused.md)
 - [A leader that knows only some reservations lets a full link be overbooked](bug-a-partial-list-overbooks-a-link.md)
 - [A plan counted on dead links and drained sites](bug-a-plan-counted-on-dead-links.md)
+- [A renewal took another call's secret](bug-a-renewal-took-any-secret.md)
 - [A rollback, or a crash during an upgrade, overbooks a full link](bug-a-rollback-overbooked-a-link.md)
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
 - [A slow stand-in and the returned leader both lead, and overbook a link](bug-a-slow-stand-in-overbooked-a-link.md)

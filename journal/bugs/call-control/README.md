@@ -3,6 +3,7 @@
 ## Open
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
+- [A refused party that joins again is told `admitted`, and then `refused`](bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
 - [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)

@@ -70,6 +70,7 @@
 - [Four procedures did not work as they were written](bug-four-procedures-did-not-work.md)
 - [Four small faults of the commands](bug-four-small-faults-of-the-commands.md)
 - [Hosts that waited to join were cut off](bug-hosts-that-waited-to-join-were-cut-off.md)
+- [`join` ignored a change of `--ephemeral`](bug-join-ignored-a-change-of-ephemeral.md)
 - [The runbook could not change lanes in a fleet of two](bug-lanes-could-not-change-in-a-fleet-of-two.md)
 - [New lanes for every relay took the fleet down](bug-lanes-for-all-took-the-fleet-down.md)
 - [Most relays could start together without a confirmed change](bug-most-relays-start-without-a-change.md)

@@ -31,6 +31,7 @@
 - [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)
 - [A link that loses all its gateways at both ends stays down](bug-a-link-loses-all-gateways-at-both-ends.md)
 - [Media stops more often at a busy relay that loses half](bug-a-lossy-relay-stops-media-more-often.md)
+- [A minting service that started while hosts were off took them for running](bug-a-new-minter-trusted-silent-hosts.md)
 - [A pause in a handshake left a trunk that was never found dead](bug-a-pause-in-a-handshake-left-a-dead-trunk.md)
 - [A relay that wakes delivers old leg states, and calls keep a stale video limit](bug-a-relay-that-wakes-delivers-old-leg-states.md)
 - [A call whose issuer was removed is lost after an absence, or a restart of the fleet](bug-a-removed-issuers-call-is-lost.md)

@@ -17,6 +17,7 @@
 - [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
 - [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)
 - [A cell whose lines had been taken out was published](bug-a-cell-without-lines-was-published.md)
+- [A cell that started under load stayed down until the load stopped](bug-a-cold-start-under-load-never-ended.md)
 - [A copy of a damaged store stays, and the sound store freezes](bug-a-copy-of-a-damaged-store-stays.md)
 - [A crash amid the rewriting of a log made its disk pass for an empty one](bug-a-crash-amid-a-logs-rewriting-emptied-its-disk.md)
 - [A damaged mailbox file crashed its relay at every start](bug-a-damaged-file-crashed-its-relay.md)
@@ -40,10 +41,12 @@
 - [A full cell might never expire its mail](bug-a-full-cell-may-not-expire-mail.md)
 - [A full cell that was restored answered no fetch](bug-a-full-cell-that-was-restored-answered-no-fetch.md)
 - [Messages came again because a full cell took no record](bug-a-full-cell-took-no-record.md)
+- [A file on a full disk handed out no mail](bug-a-full-file-handed-out-no-mail.md)
 - [While the cell was down, a sender with a full window was never woken](bug-a-full-window-woke-nobody.md)
 - [A guest without a vote was tried after each second failure](bug-a-guest-without-a-vote-was-tried.md)
 - [A gate went on hiding its log, and acknowledged mail was lost with only one disk gone](bug-a-hidden-log-passed-for-an-empty-disk.md)
 - [A host stood down though its sound disk had the only copy](bug-a-host-stood-down-with-the-only-copy.md)
+- [A cold start under load can take two minutes](bug-a-host-without-a-quorum-does-not-answer.md)
 - [One follower's hung disk stopped the whole cell](bug-a-hung-follower-stopped-its-cell.md)
 - [A jump of one store's clock deleted the cell's mail](bug-a-jump-of-one-clock-deleted-mail.md)
 - [A live backup makes sound stores report a loss](bug-a-live-backup-passes-for-a-restore.md)

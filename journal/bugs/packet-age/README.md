@@ -7,7 +7,6 @@
 ## Partly mended
 
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
-- [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [A stream whose timestamps stepped far back was silent for a second](bug-a-step-back-silenced-a-stream.md)
 - [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
 - [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
@@ -25,6 +24,7 @@
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
 - [A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
 - [A pause within a turn sent expired packets](bug-a-pause-within-a-turn-sent-expired-packets.md)
+- [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [After a step of a clock, a failover on a full link cuts admitted video](bug-a-stepped-clock-makes-tickets-lapse.md)
 - [A stream whose numbers or timestamps seemed to have gone back was no longer timed](bug-a-stream-that-seemed-to-go-back-was-no-longer-timed.md)
 - [On AF_XDP in a time namespace, WebRTC calls were silent](bug-af-xdp-dated-frames-by-the-hosts-clock.md)

@@ -15,6 +15,7 @@
 
 ## Mended
 
+- [In the calling example, a bad position made a user uncallable](bug-a-bad-position-made-a-user-uncallable.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A dialog that was open for a minute ended a healthy call](bug-a-dialog-ended-a-call.md)
 - [In Firefox, a listener's dialog repeated one message and lost the next](bug-a-dialog-lost-a-message.md)

@@ -13,13 +13,16 @@
 - [A denial is blamed on its user's last mile](bug-a-denial-was-blamed-on-a-last-mile.md)
 - [A denied TURN user is recorded as having hung up](bug-a-denied-turn-user-is-recorded-as-hung-up.md)
 - [A drain logs a WebRTC call whose parties are both away for a moment](bug-a-drain-logs-calls-that-go-on.md)
+- [A drain was recorded as a failure, and a hang-up as a denial](bug-a-drain-was-recorded-as-a-failure.md)
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
+- [A WebRTC call that failed over past a live sibling was recorded as usable](bug-a-move-past-a-live-sibling-left-no-gap.md)
 - [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
 - [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
 - [The crash of an edge that comes back is blamed on the last mile](bug-a-restarted-edge-is-not-blamed.md)
 - [A silent G.711 sender made its call unusable in the record](bug-a-silent-telephone-was-a-gap.md)
 - [A stand-in keeper gave up its half, and the call had no record](bug-a-stand-in-gave-up-its-half.md)
 - [A stuck lane or TURN worker left its relay half alive](bug-a-stuck-thread-goes-unnoticed.md)
+- [A torn file hid the first line of the next](bug-a-torn-file-hid-the-next-line.md)
 - [A WebRTC redial is recorded as a failure](bug-a-webrtc-redial-is-recorded-as-a-failure.md)
 - [A sound fleet raises `MeshlineLinkDown` for two sites that have no link](bug-an-alert-for-a-link-that-does-not-exist.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)

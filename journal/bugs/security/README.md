@@ -35,10 +35,13 @@
 - [A token was good for up to 2 s after it expired](bug-a-token-was-good-for-two-more-seconds.md)
 - [A WebRTC user could not be denied](bug-a-webrtc-user-can-not-be-denied.md)
 - [A stranger at the admin port made a relay allocate gigabytes](bug-admin-port-takes-gigabytes.md)
+- [An error of the minting service repeated a whole credential](bug-an-error-repeated-a-credential.md)
 - [One caller turned its attaches into top-priority traffic on a link](bug-attaches-draw-a-flood-of-signals.md)
 - [A WebRTC party turned its checks into top-priority traffic on a link](bug-checks-draw-a-flood-of-signals.md)
+- [`deny --undo` and `trace` took one user's name for another's hash](bug-deny-took-a-name-for-a-hash.md)
 - [Expired WebRTC credentials drew a flood of offers](bug-expired-credentials-drew-a-flood-of-offers.md)
 - [One user's false signatures shut out all new WebRTC calls](bug-false-signatures-shut-out-webrtc-calls.md)
 - [One credential disturbed others' calls over TCP](bug-one-credential-evicts-tcp-calls.md)
+- [The minting service kept a thief's directory after its key was replaced](bug-the-minter-kept-a-thiefs-directory.md)
 
 <!-- Written by scripts/journal_index.py. -->

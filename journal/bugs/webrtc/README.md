@@ -2,8 +2,8 @@
 
 ## Open
 
-- [A bad renewal ends a sidecar's call](bug-a-bad-renewal-ends-a-sidecars-call.md)
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
+- [A browser whose site goes dark in its first seconds is silent for up to 2 s](bug-a-young-browser-has-no-other-site.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](bug-relays-add-to-a-last-miles-loss.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
@@ -15,8 +15,6 @@
 - [Two WebRTC calls were crossed when a NAT gave one party the other's port](bug-a-newcomer-followed-another-calls-media.md)
 - [A party without checks was dropped](bug-a-party-without-checks-was-dropped.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
-- [A sidecar whose folder fails crosses calls, or loses them](bug-a-sidecars-folder-fails.md)
-- [A slow sender's packets wait for a lease until they are late](bug-a-slow-senders-packets-wait-for-a-lease.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
 - [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC refusal renewed itself for ever between the candidates](bug-a-webrtc-refusal-renewed-itself.md)
@@ -34,14 +32,18 @@
 
 ## Mended
 
+- [A bad renewal ends a sidecar's call](bug-a-bad-renewal-ends-a-sidecars-call.md)
 - [A browser and the library were admitted to one call](bug-a-browser-and-the-library-were-admitted-together.md)
 - [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
 - [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
+- [A WebRTC call that is minted while a relay restarts has no sibling for its whole life](bug-a-call-minted-in-a-restart-has-no-sibling.md)
 - [A site that is cut off keeps a party whose other party is at a site with one link](bug-a-cut-off-hub-kept-its-party.md)
 - [A lease that ran out for a moment stranded WebRTC parties](bug-a-lapsed-lease-stranded-webrtc-parties.md)
 - [A WebRTC party that came back with a credential for more video never got it](bug-a-new-credential-got-no-more-video.md)
 - [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
 - [A sidecar forgot packets before their deadline](bug-a-sidecar-forgot-packets-before-their-deadline.md)
+- [A sidecar whose folder fails crosses calls, or loses them](bug-a-sidecars-folder-fails.md)
+- [A slow sender's packets wait for a lease until they are late](bug-a-slow-senders-packets-wait-for-a-lease.md)
 - [A storm of resends never ended](bug-a-storm-of-resends-never-ended.md)
 - [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
 - [A WebRTC credential whose home site was removed starts no call](bug-a-webrtc-credential-of-a-removed-site.md)
