@@ -1,16 +1,24 @@
 # The long run of real stacks has not passed
 
-Status: open
+Status: partly mended. One call of 23 fails, by a bug of werift.
 
-**How it shows.** `tests/stacks/run --way ice --way turn --long 2160` failed for 5 calls of 17. The relays' wall clock was set so that nonces went stale in minute 32. An allocation of a full hour was not outlasted.
+**How it showed.** `tests/stacks/run --way ice --way turn --long 2160` failed for 5 calls of 17. aiortc and werift closed their connections or had gaps of up to 29 s, and libdatachannel had one of 12.5 s.
 
-| call | what happened | with only that stack running |
-|---|---|---|
-| aiortc by ICE, and by TURN | a party closed its connection in minute 5 | both lasted 22 minutes, but failed with gaps of 17 and 29 s |
-| werift by ICE | silent from minute 14, and a party's connection failed | passed 11 minutes, with no gap over 0.2 s |
-| werift by TURN | a gap of 29 s, and only 76% of one flow | not run |
-| libdatachannel by ICE | a gap of 12.5 s | not run |
+**Cause.** The parties need about seven cores, and had five. On those, with no idle time, four calls were silent within a minute, and werift's by TURN never began. Without the browsers, the other 19 passed seven minutes on the same cores and program.
+The GStreamer party also had a race in its bindings, which lost its video.
 
-**The likely cause,** which is not proven. The machine's load was 200 to 300, on 32 cores. The processes of aiortc and werift waited for a core two to ten times as long as they ran. For their calls by ICE, `trace` said that all packets were too old to deliver. libdatachannel's gap was not traced.
+**In parts,** on five cores of a busy machine, once each:
 
-**What to do.** Run the whole hour on five idle cores.
+| calls | minutes | passed | longest gap |
+|---|---|---|---|
+| the seven stacks by TURN, and pion with a slow clock | 61, past every lifetime | 7 of 8 | werift 6.4 s, aiortc 1.5 s, the others under 0.4 s |
+| the seven by ICE, and five through the sidecar | 11 or 16, past consent and the credential | 12 of 12 | under 0.4 s |
+| GStreamer by ICE, only listening, or with only data and signed echoes | 11 | 2 of 2 | 0.06 s |
+| with only data, unsigned | 11 | 1 of 1 | 4.3 s. That was luck, and led to [another fix](../webrtc/bug-a-party-without-checks-was-dropped.md). Six such calls then had 0.05 s in 12 minutes |
+
+**What is left.** werift 0.24.4 stops for 6.4 s when its nonce goes stale, every 30 to 60 minutes. After error 438 it signs its request again without removing the old signature and fingerprint, and its own parser rejects the result.
+The server drops that as malformed, as RFC 8489 asks: it counted 14, which is seven tries by each party. werift holds its media until that ChannelBind times out, after 6.35 s, and then succeeds with the new nonce. The moment of the gap was not recorded.
+
+The server could answer a request with a bad fingerprint from an allocation's address with a signed error. That was not built.
+
+**What to do.** Run all 23 calls together for the hour, on eight idle cores.

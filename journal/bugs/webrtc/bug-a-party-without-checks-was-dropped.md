@@ -23,7 +23,7 @@ A party with only a data channel also stayed silent after an outage, since nothi
 | Any echo is proof | a browser's address would be sent its call for as long as the next owner answers |
 | A keepalive is proof | the first comes after the 20 s, and a next owner of the same stack sends them too |
 | Count the 20 s from the first packet that is sent | 20 s of a call could reach the next owner at any later time |
-| Send an idle party nothing until it next sends | built first. We expected SCTP's heartbeats to bound the wait to 15 s, but its timers back off at both ends. Six real calls of 15 minutes, with a message every 25 to 43 s, had gaps of 4 to 172 s |
+| Send an idle party nothing until it next sends | built first. We expected SCTP's heartbeats to bound the wait to 15 s, but its timers back off at both ends. Six real calls of 15 minutes, with a message every 25 to 43 s, had gaps of 4 to 172 s. With the one record they had 0.05 s at most, in 12 minutes |
 | Only signed echoes | GStreamer can give them, by an edit of its own description. But a data channel would end after 20 s in each app that lacks the step |
 
 **What is left,** for GStreamer with only a data channel, and without [that step](../../decisions/clients/signed-challenges.md):

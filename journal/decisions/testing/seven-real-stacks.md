@@ -20,4 +20,4 @@ Each fault that a stack showed also has a story in virtual time, so it is guarde
 | Every pair of stacks | 28 pairs would test the stacks against each other. An edge deals with one party at a time |
 | Short lifetimes, in place of a long run | the stacks' own timers are what is tested |
 
-The long form needs cores to itself. A starved aiortc misses its own consent checks, and hangs up.
+The long form needs eight cores to itself. A starved aiortc misses its own consent checks, and hangs up.
