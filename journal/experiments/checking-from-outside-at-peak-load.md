@@ -31,14 +31,16 @@ All were on seven cores of a machine of 32 whose load was 60 to 190, mostly from
 | `f169e02a` | 861356 | all | 76 | [a gap of 442 ms](../bugs/webrtc/bug-a-call-minted-in-a-restart-has-no-sibling.md) in `cores`, which [its record hid](../bugs/records/bug-a-move-past-a-live-sibling-left-no-gap.md) |
 | `f169e02a` | 580117 | `cores`; an edit of ours broke the others | 38 | 16 calls were unusable as a cut healed: see below |
 | `f169e02a` | 608439 | all | 861 | [the cell was down for two minutes](../bugs/mailbox/bug-a-host-without-a-quorum-does-not-answer.md) |
+| `f169e02a` | 205783 | all | 79 | 4 calls were unusable as a cut healed. A restarted party was silent for 1.1 s: see below |
 
-In none did a packet come twice, late or from another call, nor did media stop for a second. No message came out of order, or again beyond its window.
+In none did a packet come twice, late or from another call. Media never stopped for a second, except for that restarted party. No message came out of order, or again beyond its window.
 
 ## Lesser things
 
 - **A WebRTC party at a site of two relays,** London to New York. When its edge fails, what it sends is back in 80 to 120 ms, and what it hears in 165 to 235. With no third relay as [a witness](../decisions/clients/the-rules-of-the-ice-agent.md) it waits for the call's round trip. The manual warns of that. We left the limit at 200 ms.
 - **A relay that is cut off only from other relays** costs its library callers 250 to 390 ms, in most runs. A crash costs 80 to 195.
-- **As such a cut healed,** once, the four relays that share a core with the stores fell 90 to 118 ms behind and took each other for dead. They had up to 109 callers each, and logged stalls of up to 97 ms with under 12 ms of work. Calls through them had gaps of up to 640 ms. London's relays suspended nothing. We did not trace what else took that core just then.
+- **As such a cut healed,** in two runs, the four relays that share a core with the stores fell 90 to 126 ms behind. In the first they took each other for dead. They had up to 109 callers each, and logged stalls of up to 97 ms with under 12 ms of work. Calls through them had gaps of up to 640 ms. London's relays suspended nothing. We did not trace what else took that core just then.
+- **A party that joined again without state,** a second after one of London's two relays was killed, was admitted only 1.1 s later, in Paris. Its call was silent meanwhile. It happened once, and we did not trace it.
 
 ## Our own mistakes
 
