@@ -15,7 +15,9 @@ but that was kept in the party's session, and went with it. The new session beli
 **Fix.** A relay keeps each such last report for 3.5 s, apart from any session, and ignores what a rendezvous point says if that is older (`edge/src/departures.rs`). The party's standby is sent the report too.
 The party now waits, until it reads its record or the other joins again.
 
-**Cost.** No datagram is added, and no set-up waits. An edge and a standby each hold one leg's state for 3.5 s after a hang-up or a refusal.
+**Cost.** There is no new signal, and no new wait in a set-up. An edge and a standby each hold one leg's state for 3.5 s after a hang-up or a refusal.
+An entry that is ignored can shift a world's timing. None of `found` or `promises` flipped. But seed 1 of `far-apart`, which refuses 250 calls, now admits 84 and not 85, and keeps
+[the promise that it broke](../failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md). That bug is not mended, and which entry was ignored there was not traced.
 
 | not built | why |
 |---|---|
