@@ -12,6 +12,8 @@ Now a loss excuses only what spans it, no state is ever handed a message twice, 
 - A party joined without state after the cell's loss, and was then killed. The other party went back to a state from before the loss. The first got `StaleState` for its latest state.
 - Two incarnations of a receiver ran. One held an acknowledged message, which the cell then lost. The other was handed a later message, and then the first handed over its own. Both had been told of the loss, and each app's own order was right.
 
+The second showed again with `MESHLINE_WINDOW=8`, on seed 72828129.
+
 **Cause.** Turns begin again in a cell that has lost its records. So a stream from before the loss, which the old state names, can have a higher turn than one since. And nothing was left to tell either receiver what the other held.
 
 **Fix.** None is possible. A stream that really came later, and whose record was lost, looks just the same as the first, and to go on after that would repeat or reorder messages.
