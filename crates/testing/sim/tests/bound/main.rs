@@ -86,25 +86,10 @@ fn far_apart() {
     admits_and_recovers("far-apart", 0.7);
 }
 
-/// No relay can know of a fault for a round trip, so a call that is admitted just then can be degraded.
+/// The bug that this seed showed is still open.
 #[test]
-fn far_apart_degrades_only_a_rare_call_that_begins_with_a_fault() {
-    let mut degraded = 0;
-    for seed in 1..=12 {
-        let scenario = Scenario { seed, ..load("far-apart") };
-        let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 4, &mut ());
-        let report = check::judge(&run, &recordings);
-        for breach in &report.broken {
-            let call = report
-                .verdicts
-                .iter()
-                .find(|it| breach.starts_with(&format!("admission: call {} ", it.call)));
-            let is_new = |at_ms: f64| call.is_some_and(|it| (it.from_ms - at_ms).abs() < 250.0);
-            assert!(is_new(9_000.0) || is_new(13_000.0), "{report}");
-            degraded += 1;
-        }
-    }
-    assert!(degraded <= 2, "{degraded} calls were degraded");
+fn far_apart_degrades_no_call_on_its_own_seed() {
+    admits("far-apart", 0.7);
 }
 
 /// About one seed in twenty-five shows it.

@@ -110,7 +110,7 @@ fn known_issue_a_link_that_was_lossy_stays_overbooked() {
     holds("ledgers", &seeded(include_str!("../found/through-the-lossy-relay.toml"), 7), 60);
 }
 
-/// One seed in several hundred shows it.
+/// One seed in a hundred shows it.
 #[test]
 #[should_panic(expected = "admission did not hold")]
 fn known_issue_video_has_a_gap_seconds_after_a_relay_has_stopped_losing_packets() {
