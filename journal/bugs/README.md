@@ -5,7 +5,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 4 | 10 | 1 | 33 |
-| [Call control](call-control/README.md) | 5 | 4 | 3 | 85 |
+| [Call control](call-control/README.md) | 4 | 4 | 3 | 86 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 95 |
@@ -15,9 +15,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Pages](pages/README.md) | 2 | 5 | 0 | 70 |
 | [Records](records/README.md) | 0 | 2 | 0 | 31 |
 | [Security](security/README.md) | 0 | 6 | 3 | 26 |
-| [Tests](tests/README.md) | 5 | 1 | 1 | 18 |
+| [Tests](tests/README.md) | 4 | 2 | 1 | 18 |
 | [TURN](turn/README.md) | 2 | 3 | 0 | 23 |
-| [WebRTC](webrtc/README.md) | 5 | 13 | 3 | 31 |
+| [WebRTC](webrtc/README.md) | 6 | 13 | 3 | 31 |
 
 ## Open
 
@@ -26,7 +26,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [An idle relay on a busy host refuses calls](admission/bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
-- [A refused party that joins again is told `admitted`, and then `refused`](call-control/bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](call-control/bug-a-superseded-process-deafens-its-successor.md)
 - [After a loss of disks, two incarnations can't be put in order](call-control/bug-what-a-loss-of-disks-leaves-in-doubt.md)
@@ -40,7 +39,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)
-- [The long run of real stacks has not passed](tests/bug-the-long-run-of-stacks-fails.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
@@ -48,6 +46,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
+- [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](webrtc/bug-a-young-browser-has-no-other-site.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](webrtc/bug-relays-add-to-a-last-miles-loss.md)

@@ -20,10 +20,12 @@
 - [The hardest rows at peak load, beside the release](the-hardest-rows-beside-the-release.md)
 - [The library on other systems](the-library-on-other-systems.md)
 - [The outside check after the redesigns](the-outside-check-after-the-redesigns.md)
+- [The planet after the redesigns](the-planet-after-the-redesigns.md)
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
 - [The whole fleet on separate machines](the-whole-fleet-on-separate-machines.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
+- [Three versions in turn](three-versions-in-turn.md)
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [What breaks the first promise in the sweeps](what-breaks-the-first-promise-in-the-sweeps.md)

@@ -1,6 +1,6 @@
 # Earlier runs in the lab
 
-[The latest](../../docs/test/results.md) are kept with the documents. These show how much depends on having the machine to itself.
+There are [later ones](../history/the-lab-beside-the-simulator.md). These show how much depends on having the machine to itself.
 
 ## On a quiet machine
 

@@ -12,6 +12,7 @@
 - [Sweeps until `61ee3f41`](sweeps-until-61ee3f41.md)
 - [The directory in detail, as of `61ee3f41`](the-directory-in-detail.md)
 - [The judge's finer rules](the-judges-finer-rules.md)
+- [The lab beside the simulator, before `61ee3f41`](the-lab-beside-the-simulator.md)
 - [The outside check until `61ee3f41`](the-outside-check-until-61ee3f41.md)
 - [The README's results and limits, as they stood at `61ee3f41`](the-readmes-results-at-61ee3f41.md)
 - [The runbook's rare cases](the-runbooks-rare-cases.md)

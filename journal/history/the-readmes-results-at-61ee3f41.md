@@ -28,7 +28,7 @@ scripts/compare-with-plain scenarios/single-failures.toml
 
 | | measured | more |
 |---|---|---|
-| six failures on six sites, on real processes | 100% usable in three runs of three on a quiet machine; longest gap 159 ms | [results](../../docs/test/results.md) |
+| six failures on six sites, on real processes | 100% usable in three runs of three on a quiet machine; longest gap 159 ms | [results](the-lab-beside-the-simulator.md) |
 | 3 million calls on 8,400 relays (simulated; 0.3% of the calls send packets, and the rest are rates) | 0.08% refused; 100% usable when a transit relay, an edge or a link fails; 96% when Frankfurt goes dark | [scale](../../docs/test/scale.md) |
 | an ocean link with 200,000 calls halves, then flaps (simulated) | 100% usable both times. In a smaller test, letting every call take the best path keeps 3% | [scale](../../docs/test/scale.md), [why](../decisions/admission/moving-without-a-stampede.md) |
 | a relay with over 40,000 calls dies, among 8,284 (simulated) | **74% usable as an edge, and promise 4 broken,** now that modelled calls pay for processor time; 98% when they did not | [scale](../../docs/test/scale.md) |
@@ -44,7 +44,7 @@ Each page says at which commit its figures were taken, and gives the worse runs 
 
 - It carries two-party calls, and only their packets and messages: no codecs, mixing or conferences.
 - A [stock WebRTC client](../../docs/use/webrtc.md) gets no repair on its last mile, and loses the packets that it sends to a dead edge. Through TURN it has no standby either.
-- **For stock WebRTC clients the second promise is not exact.** Before the fixes, one of 2,000 random worlds delivered packets after 400 ms, and so did [a run on a small machine](../../docs/test/results.md#the-harder-networks). [An edge can only predict their age](../decisions/clients/a-packets-age-for-a-stock-client.md). At `6e28a7f` none of 5,000 did, but 771 broke the first or the fourth, or overbooked a ledger ([the sweeps](../../docs/test/simulator.md#the-sweep)).
+- **For stock WebRTC clients the second promise is not exact.** Before the fixes, one of 2,000 random worlds delivered packets after 400 ms, and so did [a run on a small machine](the-lab-beside-the-simulator.md#the-harder-networks). [An edge can only predict their age](../decisions/clients/a-packets-age-for-a-stock-client.md). At `6e28a7f` none of 5,000 did, but 771 broke the first or the fourth, or overbooked a ledger ([the sweeps](../../docs/test/simulator.md#the-sweep)).
 - On a [last mile](../../docs/design/last-mile.md) that often carries under 100 kbit/s, a call without video loses 3 to 4 points more than plain UDP would, and on the worst trace 11.
   No recorded mobile network has been tried since that leg was rebuilt.
 - Callers hear the loss of a whole site, as a gap of a quarter to half a second. Video also stutters when a long link (over about

@@ -2,7 +2,6 @@
 
 ## Open
 
-- [The long run of real stacks has not passed](bug-the-long-run-of-stacks-fails.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)
@@ -11,6 +10,7 @@
 ## Partly mended
 
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
+- [The long run of real stacks has not passed](bug-the-long-run-of-stacks-fails.md)
 
 ## No fix is possible
 

@@ -3,6 +3,7 @@
 ## Open
 
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
+- [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](bug-a-young-browser-has-no-other-site.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](bug-relays-add-to-a-last-miles-loss.md)
