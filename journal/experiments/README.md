@@ -16,6 +16,7 @@
 - [Failures at peak load, with the flow table](peak-load-with-the-flow-table.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [The baseline](the-baseline.md)
+- [The fault table at 0.2.0](the-fault-table-at-0-2-0.md)
 - [The flow table, the fast path and AF_XDP under faults](the-flow-table-under-faults.md)
 - [The hardest rows at peak load, beside the release](the-hardest-rows-beside-the-release.md)
 - [The library on other systems](the-library-on-other-systems.md)
