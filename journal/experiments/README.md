@@ -11,6 +11,7 @@
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [Finding a browser's dark site sooner](finding-a-browsers-dark-site-sooner.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
+- [Failures at peak load, at 0.2.0](peak-load-at-0-2-0.md)
 - [Failures at peak load, before and after the redesign](peak-load-before-and-after.md)
 - [Failures at peak load, with bids at once](peak-load-with-bids-at-once.md)
 - [Failures at peak load, with the flow table](peak-load-with-the-flow-table.md)

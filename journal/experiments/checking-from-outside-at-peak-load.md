@@ -35,6 +35,17 @@ All were on seven cores of a machine of 32 whose load was 60 to 190, mostly from
 
 In none did a packet come twice, late or from another call. Media never stopped for a second, except for that restarted party. No message came out of order, or again beyond its window.
 
+## After the last fixes
+
+Both runs are of `42313ddb`, with all three worlds. Other checks ran on the machine's other cores.
+
+| seed | calls | verdict |
+|---|---|---|
+| 17175 | 297 | **failed:** [one sidecar's call was silent for 1.6 s](../bugs/webrtc/bug-a-sidecars-call-from-during-a-cut.md). All else held |
+| 628619 | 256 | all held. The longest gap was 679 ms |
+
+`control-chaos.toml` met its `[expect]` in the lab, at the same commit.
+
 ## Lesser things
 
 - **A WebRTC party at a site of two relays,** London to New York. When its edge fails, what it sends is back in 80 to 120 ms, and what it hears in 165 to 235. With no third relay as [a witness](../decisions/clients/the-rules-of-the-ice-agent.md) it waits for the call's round trip. The manual warns of that. We left the limit at 200 ms.

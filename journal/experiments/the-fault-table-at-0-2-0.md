@@ -54,3 +54,12 @@ The mean misses its aim for two rows. In a site's outage, WebRTC parties and vid
 | site-outage | 1.361 | 1206 | 23 | 93 | 1795 | admission 1 | audio gap 521, audio loss 458, audio slow 3, video gap 363, video loss 213, video slow 3, video withheld 65 |
 | new-address | 1.355 | 1234 | 0 | 5 | 143 | none | video loss 2 |
 | stall-120 | 1.355 | 1234 | 0 | 6 | 189 | none | video loss 2 |
+
+## The sweeps
+
+Of 2,000 seeds from 97,000,000, 14 fail the first sweep, 45 the second, and 190 with WebRTC. The aims are 5, 5 and 20. On other seeds `2cf4a198` had 21, 46 and 188.
+
+Seed 97000522 with WebRTC **delivers packets late.** A lone edge is cut off, and a link then has a queue of 295 ms. `61ee3f41` and `2cf4a198` do so too, with fewer packets in its first two calls.
+It looks like packets that are [held up after the last edge](../bugs/packet-age/bug-held-up-after-the-last-edge.md), but was not traced.
+
+Of 100,000 fresh random histories at each of the windows 1, 8 and 256, one failed, for [a known limit](../bugs/call-control/bug-what-a-loss-of-disks-leaves-in-doubt.md).

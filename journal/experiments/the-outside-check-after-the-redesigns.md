@@ -71,3 +71,22 @@ The changelog's edits to `signed_ufrags` and `[policy]` are not tried, since a f
 ## The hour
 
 `endure.py` held, and kept 2.1 cores busy. The four relays that never restarted grew by 372 to 924 KiB from its second quarter to its last, where 2,048 are allowed. That growth was not traced.
+
+## The best run
+
+**6 stories of 137 failed**: seed 524042, at `f9e5c233` with [one fix](../bugs/mailbox/bug-a-full-file-handed-out-no-mail.md), in 25 minutes on four cores that were 83% busy.
+Of 3,318,096 packets none came twice, late or from another call, and all 191,164 acknowledged messages were delivered.
+
+| story | promises | what happened | cause |
+|---|---|---|---|
+| `histories` | P5, P7 | three messages came again, each after its receiver had lost its state | [no fix is possible](../bugs/call-control/bug-one-message-comes-again.md) |
+| `only_just` | P1, P15 | a path of 385 ms carried nothing, and one of 370 ms 83% | [last miles count in full](../bugs/packet-age/bug-silent-on-a-path-just-in-time.md) |
+| `own_turn_server` | P1, P13 | a TURN call was silent while its server was paused | [an allocation can't move](../bugs/turn/bug-turn-call-dies-with-its-server.md) |
+| `stores_out_of_reach` | P60 | a burst from a party with a state file waited for the cell | [its receipts must be recorded](../bugs/call-control/bug-repeats-around-a-hang-up.md) |
+| `cut_lines` | P32, P103 | two restarted parties were not heard for 1.3 and 1.5 s, as another story started 80 processes | they were slow to start, probably [waiting for the disk](../bugs/call-control/bug-a-restart-waits-for-the-disk.md) |
+| `whole_upgrade` | P1, P95 | its pages had gaps of up to 17 s, from before the upgrade began | the run had been given priority over its browsers, and starved them. Without that, the same seed held |
+
+The first four fail in most runs. Two more fail in some: `hostile_party`, where [a lying relay hides a packet's age](../bugs/security/bug-a-stolen-relay-hides-a-packets-age.md),
+and `way_round`, where [more calls than the excess leave a link](../bugs/congestion/bug-more-than-the-excess-leaves.md).
+
+[The checker's page](../../tests/outside/README.md#the-verdicts) has two later runs, which were worse. They ran three times as many stories at once.

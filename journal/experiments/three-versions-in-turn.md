@@ -25,6 +25,8 @@ The commands are those of [the last such runs](whole-calls-beside-coturn-over-ve
 - Audio carries 1.27 times the release's calls with the library, and 1.34 times through TURN. WebRTC's 1.14 is inside the noise.
 - **All four WebRTC rows are about a fifth worse than at `a561b3cd`,** and the others are within a tenth. Those two versions did not run in turn.
   We did not find the cause among the 32 commits to `ice` and `rtp`. One profile shows no new costly function. Prefetching, which reads a party's whole session, is a sixth of the edge's time.
+  A later trial on busy cores confirmed the loss, at 0.9 to 2.4 µs a packet in three rounds. Since `9dd6de74` a standby too prefetches the receiver's session (`relay/input.rs`).
+  Doing so only at the edge took 8,292, 11,439 and 8,840 ns to 7,517, 9,755 and 9,004. That is within the noise, so it awaits a quiet measurement, and is not in.
 - Only `turn video` meets its aim.
 
 At half the limit, the p99 of library audio was 5.63, 5.28 and 5.54 ms, against the release's 5.57, 5.92 and 5.50.
@@ -78,4 +80,4 @@ By that rule those runs had eight, which were 65 and 87% busy before the crash. 
 ## On a crowded host
 
 An earlier trial had a host that took 6 to 8.5 cores away. `big-relay.toml` with 12,000 and 14,000 calls, and `big-edge.toml` with 13,000, were all invalid and kept no call usable.
-Both runs of the first also reported promise 3 as broken, with messages waiting for 20 to 32 s. Their records were not kept, so we can't say whether mail was lost or only late. No quiet run reported that.
+Both runs of the first also reported promise 3 as broken, with messages waiting for 20 to 32 s. Their records were not kept, so we can't say whether mail was lost or only late. No quiet run reported that, nor did one of 2,200 calls that overloaded four cores.
