@@ -5,12 +5,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 4 | 10 | 1 | 33 |
-| [Call control](call-control/README.md) | 4 | 4 | 3 | 86 |
+| [Call control](call-control/README.md) | 5 | 4 | 3 | 85 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 95 |
 | [Failover](failover/README.md) | 1 | 11 | 0 | 26 |
-| [Mailbox](mailbox/README.md) | 0 | 2 | 2 | 91 |
+| [Mailbox](mailbox/README.md) | 1 | 2 | 2 | 90 |
 | [Packet age](packet-age/README.md) | 1 | 5 | 4 | 20 |
 | [Pages](pages/README.md) | 2 | 5 | 0 | 70 |
 | [Records](records/README.md) | 0 | 2 | 0 | 31 |
@@ -26,6 +26,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [An idle relay on a busy host refuses calls](admission/bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
+- [A refused party that joins again is told `admitted`, and then `refused`](call-control/bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](call-control/bug-a-superseded-process-deafens-its-successor.md)
 - [After a loss of disks, two incarnations can't be put in order](call-control/bug-what-a-loss-of-disks-leaves-in-doubt.md)
@@ -36,6 +37,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
+- [A cell that started under load stayed down until the load stopped](mailbox/bug-a-cold-start-under-load-never-ended.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)

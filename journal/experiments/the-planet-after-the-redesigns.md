@@ -23,3 +23,7 @@ The run took 28,400 core-seconds, against 23,000. A profile of its ramp is flat,
 One measured call of 10,174 was unusable, from Manila to Cape Town, for one packet that took 300 ms. The longest gap was 122 ms, and set-up took 224 ms at the median and 708 at p99.
 
 The scenario as it ran also expected promises 1 and 4 to be `held`. With no fault and no shortage the judge says `not exercised`, so it now expects no refusal in their place.
+
+## The herd
+
+`sim-herd.toml` at `ce2f9793` **broke promise 4** 14 times, and met its other nine expectations. The breaches that we saw were about two seconds after the second cut. They were not traced.

@@ -1,6 +1,8 @@
 # A refused party that joins again is told `admitted`, and then `refused`
 
-Status: mended
+Status: open
+
+**The fix below was taken back,** since `calls_outside_the_sample_fill_the_same_queues_…` failed with it. That was not traced.
 
 **Found by** [the check at peak load](../../experiments/checking-from-outside-at-peak-load.md), twice in one run, at `2cf4a198`.
 

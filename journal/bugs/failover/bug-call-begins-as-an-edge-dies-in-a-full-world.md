@@ -11,7 +11,7 @@ or they waited behind the other calls' replays, which fill a link for 100 ms. If
 
 **Tried.** No fix. The changes that exposed it mend calls that were silent for good, which is worse. The world's share of admitted calls, and promise 1, are still checked.
 
-**Seed 1 holds only narrowly.** Its call 248 is [admitted as a link is cut](../admission/bug-admitted-as-a-fault-begins.md). That broke promise 4 at `5a0c875b`, and not before or after. Of 84 seeds, six broke it there and six at `2cf4a198`.
+**Seed 1 holds only narrowly.** Its call 248 is [admitted as a link is cut](../admission/bug-admitted-as-a-fault-begins.md). That broke promise 4 at `5a0c875b`, and does again, so its test is expected to fail. Of 84 seeds, six broke it there and six at `2cf4a198`.
 A test of twelve seeds that excused such calls was tried in place of that seed's. A second reader found it less strict, so it was taken back.
 
 **Test.** `known_issue_a_call_that_begins_as_an_edge_dies_is_not_slowed` in `sim/tests/bound`.

@@ -1,5 +1,9 @@
 # Bugs: Mailbox
 
+## Open
+
+- [A cell that started under load stayed down until the load stopped](bug-a-cold-start-under-load-never-ended.md)
+
 ## Partly mended
 
 - [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
@@ -17,7 +21,6 @@
 - [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
 - [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)
 - [A cell whose lines had been taken out was published](bug-a-cell-without-lines-was-published.md)
-- [A cell that started under load stayed down until the load stopped](bug-a-cold-start-under-load-never-ended.md)
 - [A copy of a damaged store stays, and the sound store freezes](bug-a-copy-of-a-damaged-store-stays.md)
 - [A crash amid the rewriting of a log made its disk pass for an empty one](bug-a-crash-amid-a-logs-rewriting-emptied-its-disk.md)
 - [A damaged mailbox file crashed its relay at every start](bug-a-damaged-file-crashed-its-relay.md)

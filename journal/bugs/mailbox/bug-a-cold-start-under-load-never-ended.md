@@ -1,6 +1,8 @@
 # A cell that started under load stayed down until the load stopped
 
-Status: mended
+Status: open
+
+**The fix below was taken back,** since `a_sound_copy_does_not_give_way_to_a_damaged_ledger` failed in one run of two with it. That was not traced.
 
 **Found by** [the check at peak load](../../experiments/checking-from-outside-at-peak-load.md), in two of its three whole runs of `2cf4a198`.
 

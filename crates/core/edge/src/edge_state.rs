@@ -9,7 +9,6 @@ use wire::access::Isolation;
 use wire::{Instant, Leg, Rate, RelayId, Secret, Span, WallClock, mix};
 
 use super::absence::Absentee;
-use super::departures::Departures;
 use super::rekeying::FleetChanges;
 use super::request_window::RequestWindow;
 use super::shortages::Shortages;
@@ -29,7 +28,6 @@ use forward::view::{Cached, View};
 pub(super) struct EdgeState {
     pub local_reservations: LocalReservations,
     pub absentees: BTreeMap<Leg, Absentee>,
-    pub departures: Departures,
     pub handovers: Handovers,
     pub releases: super::succession::Releases,
     pub load: EdgeLoad,
@@ -72,7 +70,6 @@ impl EdgeState {
         Self {
             local_reservations: LocalReservations::default(),
             absentees: BTreeMap::new(),
-            departures: Departures::default(),
             handovers: Handovers::new(),
             releases: Default::default(),
             load: EdgeLoad::default(),

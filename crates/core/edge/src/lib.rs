@@ -9,7 +9,6 @@
 //! - `preemption`: giving way when more is reserved than fits
 //! - `flow`: what the forwarding plane is told of a leg
 //! - `contact`: signalling with the other party's edge
-//! - `departures`: other parties that have just left, though a rendezvous point still names them
 //! - `request_window`: flow control for the reservation requests of admitted calls
 //! - `rate`: raising and lowering a leg's video rate
 //! - `startup_copies`: copies of a new leg's media, on its backup
@@ -42,7 +41,6 @@ mod call_leg;
 mod client;
 mod clocks;
 mod contact;
-mod departures;
 mod dispatch;
 mod drain;
 mod early_audio;
@@ -223,11 +221,6 @@ impl Edge {
     }
 
     pub fn on_leg_state(&mut self, now: Instant, parts: &mut Parts, leg_state: LegState, first_hand: bool) {
-        if first_hand {
-            self.edge_state.departures.note(now, leg_state);
-        } else if self.edge_state.departures.outdates(&leg_state) {
-            return;
-        }
         if let Some(id) = parts.flows.session_of(leg_state.leg.other()) {
             self.with(now, parts, id, |client, cx| client.on_leg_state(cx, leg_state, first_hand));
         }
@@ -352,7 +345,6 @@ impl Edge {
         self.review_island(now, parts);
         Context::new(now, parts, &mut self.edge_state).report_load();
         self.edge_state.shortages.forget(now);
-        self.edge_state.departures.forget(now);
         self.edge_state.vouched.forget(now);
         self.edge_state.changes.forget(now);
         self.edge_state.window.follow(&parts.view.directory);

@@ -5,11 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Instant, Leg};
+use wire::{Instant, Leg, Span};
 
 use forward::outputs::Outputs;
 use forward::signal::LegState;
 use forward::signal::Signal;
+
+/// How long an entry is kept: long enough to survive one lost repeat.
+const NOTICE_LIFETIME: Span = Span::from_millis(2_500);
 
 #[derive(Default)]
 pub(crate) struct Rendezvous {
@@ -21,7 +24,7 @@ impl Rendezvous {
         if self.notices.get(&leg_state.leg).is_some_and(|(pinned, _)| leg_state.is_before(pinned)) {
             return;
         }
-        self.notices.insert(leg_state.leg, (leg_state, now + LegState::NOTICE_LIFETIME));
+        self.notices.insert(leg_state.leg, (leg_state, now + NOTICE_LIFETIME));
         if let Some(&(other, _)) = self.notices.get(&leg_state.leg.other()) {
             out.tell(leg_state.location.edge, Signal::Introduce(other));
             out.tell(other.location.edge, Signal::Introduce(leg_state));

@@ -51,9 +51,6 @@ impl LegState {
     /// The other party has been gone for so long that nothing is reserved for it. Earlier versions admit it all the same.
     pub const RELEASED: VideoRate = VideoRate(u32::MAX);
 
-    /// How long a rendezvous point keeps a leg's state: long enough to survive one lost repeat.
-    pub const NOTICE_LIFETIME: Span = Span::from_millis(2_500);
-
     /// Whether `other` is known to have been written later.
     pub fn is_before(&self, other: &Self) -> bool {
         let is_same_count = (self.epoch, self.location.edge) == (other.epoch, other.location.edge);

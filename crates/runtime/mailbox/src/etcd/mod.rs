@@ -77,7 +77,6 @@ pub async fn serve(
         role,
         history,
         open_check: Mutex::default(),
-        can_confirm: watch::Sender::new(true),
     });
     tokio::spawn(proxy.clone().watch());
     tokio::spawn(proxy.clone().remember());
@@ -98,8 +97,6 @@ struct Proxy {
     history: watch::Sender<Option<History>>,
     /// The last check that it has seen open, and since when.
     open_check: Mutex<Option<(u64, Instant)>>,
-    /// False while the watch gets a confirmed answer from no node. Batches then wait, as behind a circuit breaker.
-    can_confirm: watch::Sender<bool>,
 }
 
 impl Proxy {
@@ -141,14 +138,10 @@ impl Proxy {
     async fn attempt(self: Arc<Self>, mut tasks: Vec<Task>) -> Vec<Task> {
         let due = tasks.iter().map(|task| task.job.due).fold(Instant::now() + FAIR_CHANCE, Instant::max);
         let (copy, are_puts) = (tasks[0].copy(), tasks[0].job.put().is_some());
-        let work = self.contact.with_node(copy, async |nodes| match are_puts {
+        let attempt = self.contact.with_node(copy, async |nodes| match are_puts {
             true => self.store(&nodes, &mut tasks).await,
             false => self.fetch(&nodes, &mut tasks).await,
         });
-        let attempt = async {
-            _ = self.can_confirm.subscribe().wait_for(|&it| it).await;
-            work.await
-        };
         if let Ok(Some(Err(status))) = timeout_at(due, attempt).await {
             debug!(%status, "etcd refused a batch");
             let is_doubt = status.code() == Code::DataLoss;

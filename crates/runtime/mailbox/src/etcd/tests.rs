@@ -261,28 +261,3 @@ async fn a_call_leaves_one_key_for_each_party_and_once_it_is_forgotten_does_not_
     until_gone(&client, keys::ledger(dropped[1])).await;
     until_gone(&client, keys::shelf(dropped[1].call)).await;
 }
-
-#[tokio::test]
-async fn a_cell_that_can_confirm_nothing_is_sent_no_writes_until_it_can() {
-    let dir = tempfile::tempdir().unwrap();
-    let (_stores, client, proxy) = cell(&dir);
-    let leg = |call| Leg { call: CallId(call), party: Party::A };
-    let message = MessageFragment { number: 1, body: vec![1] };
-    let put = async |call| proxy.answer(leg(call), Request::put(message.clone())).await.pop();
-    assert_eq!(insist(async || put(0).await).await, message.stored());
-
-    // With no voter, the check stays open.
-    proxy.take_role(Role { voters: None, ..Role::ALONE });
-    insist(async || check::open(&client).await.ok()).await;
-    for call in 1.. {
-        assert_eq!(put(call).await, None);
-        let ledger = insist(async || client.range(Range::of(keys::ledger(leg(call)))).await.ok()).await;
-        if ledger.found.is_empty() {
-            break;
-        }
-        assert!(call < 10, "the proxy still writes");
-    }
-
-    proxy.take_role(Role::ALONE);
-    assert_eq!(insist(async || put(100).await).await, message.stored());
-}

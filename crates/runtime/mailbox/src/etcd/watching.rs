@@ -43,15 +43,12 @@ impl Proxy {
     }
 
     /// Looks at the cell, for ever. It takes the nodes in turn while that fails, since one may be damaged.
-    ///
-    /// Once all three have failed, a batch would fail too, and would only slow a cell that is starting.
     pub(super) async fn watch(self: Arc<Self>) {
-        let mut failures = 0;
+        let mut rank = 0;
         loop {
-            let look = self.contact.with_node(failures % 3, async |nodes| self.look(&nodes).await);
+            let look = self.contact.with_node(rank, async |nodes| self.look(&nodes).await);
             let outcome = timeout_at(Instant::now() + REQUEST_TIMEOUT, look).await;
-            failures = if matches!(outcome, Ok(Some(Ok(())))) { 0 } else { failures + 1 };
-            self.can_confirm.send_replace(failures < 3);
+            rank = if matches!(outcome, Ok(Some(Ok(())))) { 0 } else { (rank + 1) % 3 };
             sleep(WATCH).await;
         }
     }

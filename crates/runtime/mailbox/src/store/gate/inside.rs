@@ -14,10 +14,9 @@ use crate::etcd::check;
 use crate::etcd::history::{self, Recorded};
 use crate::etcd::proto::NodeStatus;
 use crate::store::node::{Access, Start};
-use crate::store::rejoin::step;
 use crate::store::report::{Report, StoreStatus};
 use crate::store::wal::Wal;
-use crate::store::{backlog, janitor};
+use crate::store::{backlog, janitor, rejoin};
 
 /// Most restarts of a stuck etcd. Each gains at least a megabyte, so a node that needs more can't keep up anyway.
 const MOST_FRESH_STARTS: u32 = 30;
@@ -54,7 +53,7 @@ impl StartupGate {
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
-                has_history = self.record_history().await.is_ok();
+                has_history = rejoin::step(self.record_history()).await.is_ok();
             }
             if has_history {
                 self.config.mark_as_used().map_err(Error::file(&self.config.data_dir))?;
@@ -102,17 +101,17 @@ impl StartupGate {
     async fn record_history(&self) -> Result<(), Status> {
         let (own, is_loss) = (&self.clients[self.place], self.report.borrow().is_loss_untold);
         if self.access() == Access::GatesOnly {
-            step(janitor::disarm(own)).await?;
+            janitor::disarm(own).await?;
         }
         if is_loss {
-            step(history::record_loss(own)).await?;
+            history::record_loss(own).await?;
         } else {
-            step(history::found(own, self.next_history)).await?;
+            history::found(own, self.next_history).await?;
         }
         if self.must_open_check {
-            step(check::open(own)).await?;
+            check::open(own).await?;
         }
-        if let Recorded::History(history) = step(history::read(own)).await? {
+        if let Recorded::History(history) = history::read(own).await? {
             self.config.label_data(history.date);
         }
         Ok(())
