@@ -7,15 +7,16 @@
 
 import { covers } from "./control/format.js";
 import { inherit } from "./control/former.js";
+import { PREFIX, RIVAL, removeCalls } from "./storage.js";
 
-/** @typedef {Pick<Storage, "getItem" | "setItem"> & Partial<Pick<Storage, "removeItem">>} StateStorage */
+/** @typedef {import("./storage.js").StateStorage} StateStorage */
 /** @typedef {import("./control/format.js").Message} Message */
 
 /** Holds the space that the next cursor may take, so that a storage which fills can't make a reload repeat its message. */
 export const SPARE = " ".repeat(48);
 
-/** Where a load that is held notes the name that it has yielded to. */
-const RIVAL = "rival";
+/** A call's state is kept for this long after its last load, which is well beyond the time for collecting its mail. */
+const KEPT_MS = 30 * 86_400_000;
 
 /** The time with which a load's name begins. @param {string} name */
 export const timeOf = (name) => parseInt(name.slice(0, 9), 36) || 0;
@@ -71,6 +72,8 @@ const fresh = () => ({
   hasPeerClosed: false,
   /** @type {import("./call.js").Ending | null} Why the call is ending. */
   ending: null,
+  /** The last load has ended settled. No message depends on this state any more, so another call may have its space. */
+  isSettled: false,
 });
 
 /** @typedef {ReturnType<typeof fresh>} Saved */
@@ -96,7 +99,8 @@ export class State {
    */
   constructor({ call, party }, storage, isLate = false) {
     this.#storage = storage;
-    this.#key = `meshline/2/${call}/${party}`;
+    this.#key = `${PREFIX}${call}/${party}`;
+    removeCalls(storage, this.#key, (values) => values.every(({ latest }) => timeOf(latest) < Date.now() - KEPT_MS));
     // Earlier versions kept the state itself under that key.
     const { owner, ...head } = this.#read(this.#key);
     this.saved = { ...fresh(), ...inherit(this.#read(`meshline/${call}/${party}`)), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
@@ -104,7 +108,7 @@ export class State {
     this.#owner = this.id = nameAfter(...[this.saved, head, this.#read(this.#keyOf(RIVAL))].map(({ latest = "" }) => latest));
     const writers = [...new Set(this.saved.pending.map(({ from }) => from)), this.id];
     const pending = this.saved.pending.map((it) => ({ ...it, heirs: writers.slice(writers.indexOf(it.from) + 1) }));
-    this.update({ latest: this.id, pending });
+    this.update({ latest: this.id, pending, isSettled: false });
   }
 
   /** @returns {string | undefined} A later incarnation that has taken this storage over. */
@@ -131,7 +135,7 @@ export class State {
     if (latest > this.id) throw new Error("the call has ended, since this party has joined from another tab");
     if (this.isHeld) return void ([this.saved, this.#isWritten] = [next, true]);
     if (latest !== this.id) this.#takeOver(owner ?? "", latest !== undefined);
-    this.#storage.setItem(this.#keyOf(this.#owner), JSON.stringify(next));
+    this.#write(this.#keyOf(this.#owner), next);
     [this.saved, this.#isWritten] = [next, true];
   }
 
@@ -197,10 +201,10 @@ export class State {
 
   /** Moves the state to this load's key. If that does not fit, it stays where it is. @param {string} former @param {boolean} isThere */
   #takeOver(former, isThere) {
-    const name = () => this.#storage.setItem(this.#key, JSON.stringify({ owner: this.#owner, latest: this.id }));
+    const name = () => this.#write(this.#key, { owner: this.#owner, latest: this.id });
     try {
       this.#owner = this.id;
-      this.#storage.setItem(this.#keyOf(this.id), JSON.stringify(this.saved));
+      this.#write(this.#keyOf(this.id), this.saved);
       name();
     } catch (error) {
       this.#remove(this.id);
@@ -214,7 +218,7 @@ export class State {
   /** @param {string} latest */
   #noteRival(latest) {
     try {
-      this.#storage.setItem(this.#keyOf(RIVAL), JSON.stringify({ latest }));
+      this.#write(this.#keyOf(RIVAL), { latest });
     } catch {
       // The storage is full, so the next load has only its clock.
     }
@@ -228,6 +232,17 @@ export class State {
   /** @param {string} key */
   #read(key) {
     return JSON.parse(this.#storage.getItem(key) || "{}");
+  }
+
+  /** Throws if the storage is full, even without the calls that have settled. @param {string} key @param {object} value */
+  #write(key, value) {
+    const text = JSON.stringify(value);
+    try {
+      this.#storage.setItem(key, text);
+    } catch {
+      removeCalls(this.#storage, this.#key, (values) => values.some(({ isSettled }) => isSettled));
+      this.#storage.setItem(key, text);
+    }
   }
 
   /** @param {string} owner */

@@ -740,3 +740,62 @@ test("upgraded pages talk on, after that mail or after an error about what is mi
     assert.deepEqual(receiver.events.map(({ name, body }) => body ?? name), ["one", isWhole ? "two" : "error", "new"]);
   }
 });
+
+test("a message keeps its stream and seq in a new tab, and no other has them", async () => {
+  const [world, a, b] = empty();
+  const [sender, first] = [new Tab(a), new Tab(b)];
+  await world.run(1000);
+  ["one", "two"].forEach((text) => sender.call.send(text));
+  await world.runUntil(() => sender.call.counts.acked === 2);
+  // The tab is closed before its receipt for this one leaves.
+  const { send } = b;
+  first.call.on("message", () => (b.send = () => {}));
+  sender.call.send("three");
+  await world.runUntil(() => first.bodies.length === 3);
+  b.isAway = true;
+  const reloaded = new Tab(a, undefined, sender.storage);
+  ["four", "five"].forEach((text) => reloaded.call.send(text));
+  await world.runUntil(() => reloaded.call.counts.acked === 5);
+  const second = new Tab(Object.assign(b, { send }));
+  await world.runUntil(() => second.bodies.includes("five"));
+  const all = [first, second].flatMap(({ events }) => events.filter(({ name }) => name === "message"));
+  const kept = all.filter((it) => it === all.find(({ stream, seq }) => stream === it.stream && seq === it.seq));
+  assert.deepEqual(second.bodies, ["three", "four", "five"]);
+  assert.deepEqual(kept.map(({ seq, body }) => `${seq} ${body}`), ["1 one", "2 two", "3 three", "4 four", "5 five"]);
+});
+
+test("a sender that has lost its storage numbers from 1, in a new stream", async () => {
+  const [world, a, b] = empty();
+  const receiver = new Tab(b);
+  for (const text of ["one", "again"]) {
+    new Tab(a).call.send(text);
+    await world.runUntil(() => receiver.bodies.includes(text));
+  }
+  const [one, again] = receiver.events;
+  assert.deepEqual([one.seq, again.seq, one.stream === again.stream], [1, 1, false]);
+});
+
+test("a page that is alone stores its first message within a second", async () => {
+  const [world, a] = empty();
+  const { call } = new Tab(a);
+  call.send("ring");
+  await world.run(1000);
+  assert.equal(call.counts.acked, 1);
+});
+
+test("`ending` comes once before every `ended`", async () => {
+  const causes = [
+    ["refused", (tab) => (tab.status = EXPIRED)],
+    ["refused", (tab) => (tab.status = (_, socket) => (socket.onclose?.({ code: 4001 }), {}))],
+    ["superseded", (tab) => tab.storage.set("meshline/2/test/a", JSON.stringify({ latest: "z" }))],
+    ["hung-up", (tab) => tab.call.hangUp()],
+  ];
+  for (const [expected, cause] of causes) {
+    const [world, a] = empty();
+    const [tab, told] = [new Tab(a), []];
+    for (const name of ["ending", "ended"]) tab.call.on(name, ({ reason }) => told.push(`${name} ${reason}`));
+    cause(tab);
+    await world.runUntil(() => tab.ended);
+    assert.deepEqual(told, [`ending ${expected}`, `ended ${expected}`]);
+  }
+});

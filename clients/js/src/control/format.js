@@ -9,7 +9,7 @@ export const Kind = { APP: 1, SIGNAL: 2, GOODBYE: 3 };
 /**
  * @typedef {object} Message
  * @property {string} from The incarnation that wrote it. With `number`, this names it for good.
- * @property {number} number
+ * @property {number} number For one of the app's, what `send` returned. Version 0.2.0 counted all kinds, from 1 in each load.
  * @property {number} kind
  * @property {string} text
  * @property {string[]} [heirs] Incarnations that carried it over. All their own messages come after it.

@@ -94,7 +94,7 @@ export class Former {
       const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
       const message = { from: Math.floor(last / NUMBERS).toString(36), number: last % NUMBERS, kind, text };
       const received = this.#state.saved.received + Number(kind === Kind.APP);
-      if (kind === Kind.APP && !(this.#state.flush() && this.#hooks.deliver(message, received, true))) return;
+      if (kind === Kind.APP && !(this.#state.flush() && this.#hooks.deliver(message, true))) return;
       // A goodbye is read again by each load.
       if (kind === Kind.GOODBYE) return (this.#highest = 0), this.#fragments.clear(), this.#hooks.peerHungUp(text);
       this.#state.update({ former: last, received });

@@ -138,7 +138,7 @@ export class Inbox {
       const awaited = this.window.waitsFor(from);
       if (awaited && !this.#isRemembered(awaited, isDirect && covers(this.receipt, awaited))) return false;
       if (!this.#state.saved.spare) this.#state.update({ spare: SPARE });
-      if (!(this.#state.flush() && this.#deliver(message, received, this.window.mayBeRepeat([from, number])))) return false;
+      if (!(this.#state.flush() && this.#deliver(message, this.window.mayBeRepeat([from, number])))) return false;
       this.window.add((this.last = [from, number]));
     }
     this.#advance([from, number], received, kind === Kind.APP ? { spare: "" } : {});
