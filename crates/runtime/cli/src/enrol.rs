@@ -4,8 +4,9 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use daemon::fleet::joining::Registrar;
+use daemon::fleet::joining::{Registrar, Token};
 use daemon::{Problem, publish, secrets};
+use tracing::{info, warn};
 
 use crate::{Exit, Outcome, fleet};
 
@@ -17,7 +18,7 @@ pub struct Args {
     /// Where new hosts will reach this machine
     #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:9401")]
     listen: SocketAddr,
-    /// The token that they must have, as `meshline keygen --kind shared` writes it [default: a new one]
+    /// The token that they must have, as `meshline keygen --kind shared` writes it. It is read for each join [default: a new one]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// Take out an ephemeral relay that has been silent for so long
@@ -27,11 +28,13 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let token = self.token_file.as_deref().map_or_else(|| Ok(secrets::random()), secrets::read)?;
+        let _log = crate::outcome::show_logs();
+        let token = self.token_file.map_or_else(|| Token::Fixed(secrets::random()), Token::InFile);
+        let first = String::from(token.read()?);
         let listener =
             TcpListener::bind(self.listen).map_err(|it| Problem::listening("--listen", self.listen, &it))?;
-        println!("meshline join http://{} --token={}", listener.local_addr()?, String::from(token));
-        eprintln!(
+        println!("meshline join http://{} --token={first}", listener.local_addr()?);
+        info!(
             "Run that on each new host, with its address and its site at the end. While this runs, hosts can also leave, and silent voters are replaced."
         );
         let registrar = Registrar {
@@ -41,9 +44,9 @@ impl Args {
             token,
             publish: |path, change| {
                 let outcome = publish::publish(path, change)?;
-                Ok(outcome.inspect_err(|problem| eprintln!("{}", problem.in_full())).ok().map(|it| it.file))
+                Ok(outcome.inspect_err(|problem| warn!("{}", problem.in_full())).ok().map(|it| it.file))
             },
-            log: |line| eprintln!("{line}"),
+            log: |line| info!("{line}"),
         };
         registrar.serve(listener, Duration::from_secs(self.forget_after))?;
         Ok(Exit::OK)

@@ -117,7 +117,7 @@ impl Host {
             std::io::stdout().write_all(hosts.describe(&scenario.world, &atlas)?.as_bytes())?;
             return Ok(Exit::OK);
         };
-        show_logs();
+        let _log = show_logs();
         let [start, warm_up] = [start, self.warm_up_s].map(|it| Span::from_secs(it.into()));
         let (key, options) =
             (daemon::secrets::read(&key)?, Options::new(out.clone(), Store::best_installed())?);
@@ -177,7 +177,7 @@ fn run(scenario: &Scenario, options: &Options) -> Outcome {
 }
 
 fn up(scenario: &Scenario, options: &Options) -> anyhow::Result<()> {
-    show_logs();
+    let _log = show_logs();
     let stop = Stop::on_signals()?;
     let lab = Lab::up(scenario, options, &stop)?;
     let (relays, file) = (lab.handle().cluster().relays.len(), options.dir.join(Cluster::FILE));

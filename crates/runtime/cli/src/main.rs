@@ -43,9 +43,11 @@ mod arguments;
 mod operator;
 mod outcome;
 
+use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::Parser;
+use nix::sys::signal::{SigHandler, Signal, signal};
 use outcome::{Exit, Outcome};
 
 /// Simulating the planet spends a tenth of its time in the system's allocator, and far less in this one.
@@ -140,6 +142,23 @@ enum Command {
     Bench(bench::Args),
 }
 
+impl Command {
+    /// Whether it runs until it is stopped, and usually unattended.
+    fn is_service(&self) -> bool {
+        use Command::{Dashboard, Enrol, FileStore, Minter, Relay, Sidecar, Store};
+        matches!(self, Relay(_) | Store(_) | FileStore(_) | Minter(_) | Sidecar(_) | Enrol(_) | Dashboard(_))
+    }
+}
+
+/// Ignores SIGHUP, which service managers and log rotation send. A store's etcd inherits that, and a relay goes on to reload
+/// at it. A command in a terminal is left to end with that, so that no registrar stays open unseen.
+fn outlive_sighup() {
+    if !std::io::stderr().is_terminal() {
+        // SAFETY: no handler is installed, so no code runs at the signal.
+        unsafe { signal(Signal::SIGHUP, SigHandler::SigIgn) }.ok();
+    }
+}
+
 fn main() -> ExitCode {
     let command = Command::parse();
     // The first touch of a huge page can stop a thread for long enough to be heard, above all in a virtual machine.
@@ -155,7 +174,11 @@ fn main() -> ExitCode {
     if matches!(command, Command::Lab(_)) {
         keep_freed_memory();
     }
-    outcome::conclude(match command {
+    let is_service = command.is_service();
+    if is_service {
+        outlive_sighup();
+    }
+    let outcome = match command {
         #[cfg(feature = "test-rigs")]
         Command::Demo(args) => args.run(),
         #[cfg(feature = "test-rigs")]
@@ -193,5 +216,6 @@ fn main() -> ExitCode {
         Command::FileStore(args) => args.serve_file(),
         #[cfg(feature = "test-rigs")]
         Command::Bench(args) => args.run(),
-    })
+    };
+    outcome::conclude(outcome, is_service)
 }

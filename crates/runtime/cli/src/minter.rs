@@ -39,7 +39,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let Self { token_file, listen, directory, keys, relays, turn_urls } = self;
-        crate::outcome::show_logs();
+        let _log = crate::outcome::show_logs();
         let keys = keys.unwrap_or_else(|| directory.with_file_name(""));
         let service = Service::open(Config { directory, keys, token_file, relays, turn_urls })?;
         let listener = TcpListener::bind(listen).map_err(|it| Problem::listening("--listen", listen, &it))?;

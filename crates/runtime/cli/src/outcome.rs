@@ -1,9 +1,10 @@
 //! A command's exit status, and its logs and errors on standard error.
 
-use std::io::{IsTerminal, Write};
+use std::io::Write;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use daemon::Problem;
+use daemon::{Log, LogFormat, Problem};
 
 /// What a command returns. An error means that it could not do its job, and exits with 2.
 pub type Outcome = Result<Exit, Failure>;
@@ -58,21 +59,27 @@ impl<E: Into<Box<dyn std::error::Error + Send + Sync>> + 'static> From<E> for Fa
     }
 }
 
-/// Sends what the libraries log to standard error.
-pub fn show_logs() {
-    let is_terminal = std::io::stderr().is_terminal();
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_ansi(is_terminal).with_target(false).init();
+/// Sends what the libraries log to standard error, as a relay does, until the result is dropped.
+pub fn show_logs() -> Log {
+    daemon::start_log(LogFormat::Text)
 }
 
-/// Reports `outcome` to the user.
-pub fn conclude(outcome: Outcome) -> ExitCode {
+/// Reports `outcome` to the user. A service that has failed must exit, to be restarted, even if nobody reads its log.
+pub fn conclude(outcome: Outcome, is_service: bool) -> ExitCode {
+    const SERVICE_PATIENCE: Duration = Duration::from_secs(2);
     match outcome {
         Ok(Exit(status)) => ExitCode::from(status),
         Err(Failure(report)) => {
             // Wrapping would break paths and commands that people copy out of the message.
             let style = miette::MietteHandlerOpts::new().wrap_lines(false).build();
             let text = std::fmt::from_fn(|f| miette::ReportHandler::debug(&style, report.as_ref(), f));
-            writeln!(std::io::stderr(), "{text:?}").ok();
+            let text = format!("{text:?}\n");
+            let write = move || _ = std::io::stderr().write_all(text.as_bytes());
+            if is_service {
+                Log::write_within(SERVICE_PATIENCE, write)
+            } else {
+                write()
+            }
             ExitCode::from(2)
         }
     }

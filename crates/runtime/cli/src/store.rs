@@ -16,13 +16,13 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        show_logs();
+        let _log = show_logs();
         store::run(store::Config::read(&self.config)?)?;
         Ok(Exit::OK)
     }
 
     pub fn serve_file(self) -> Outcome {
-        show_logs();
+        let _log = show_logs();
         mailbox::FileStore::read(&self.config)?.serve()?;
         Ok(Exit::OK)
     }

@@ -34,7 +34,7 @@ pub use addresses::own_addresses;
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};
 pub use document::read_text;
 pub use listing::Listing;
-pub use log::start as start_log;
+pub use log::{Log, start as start_log};
 pub use problem::Problem;
 pub use proxy::CellEpoch;
 pub use run::{check, run};

@@ -1,7 +1,8 @@
-//! Structured logs, on standard error. If the reader is slow, lines are dropped and the relay does not block.
+//! Structured logs, on standard error. If the reader is slow, lines are dropped and the program does not block.
 
 use std::io::{IsTerminal, stderr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use relay::{Event, RefusalRecord};
 use tokio::sync::mpsc;
@@ -17,8 +18,35 @@ use crate::node::Node;
 /// Length of the log queue. When a large event ends, tens of thousands of calls do so at once.
 pub(crate) const WAITING_NEWS: usize = 65_536;
 
-/// Starts logging, at the level that `MESHLINE_LOG` gives. Dropping the result flushes the log.
-pub fn start(format: LogFormat) -> WorkerGuard {
+/// How long the log's reader may hold up an exit.
+const FLUSH_LIMIT: Duration = Duration::from_secs(1);
+
+/// Flushes the log when it is dropped.
+#[must_use]
+pub struct Log(Option<WorkerGuard>);
+
+impl Log {
+    /// Runs a last `write` to standard error, and gives it up if the reader is stuck.
+    pub fn write_within(limit: Duration, write: impl FnOnce() + Send + 'static) {
+        let (done, wait) = std::sync::mpsc::channel();
+        let finish = move || {
+            write();
+            done.send(())
+        };
+        std::thread::Builder::new().spawn(finish).ok();
+        wait.recv_timeout(limit).ok();
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        let guard = self.0.take();
+        Self::write_within(FLUSH_LIMIT, || drop(guard));
+    }
+}
+
+/// Starts logging, at the level that `MESHLINE_LOG` gives.
+pub fn start(format: LogFormat) -> Log {
     let (writer, guard) = NonBlockingBuilder::default().buffered_lines_limit(WAITING_NEWS).finish(stderr());
     let filter =
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("MESHLINE_LOG");
@@ -30,7 +58,7 @@ pub fn start(format: LogFormat) -> WorkerGuard {
         LogFormat::Text => logger.with_ansi(stderr().is_terminal()).try_init().ok(),
         LogFormat::Json => logger.json().flatten_event(true).try_init().ok(),
     };
-    guard
+    Log(Some(guard))
 }
 
 /// Logs the lanes' notices and call records, for as long as the lanes run.

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::fs::{DirBuilder, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind, PipeWriter};
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
@@ -57,6 +57,15 @@ pub enum Access {
     GatesOnly,
 }
 
+/// A pipe whose lines go to the gate's log. On the gate's own standard error, etcd would hang or die with the reader.
+fn pipe_to_log() -> io::Result<PipeWriter> {
+    let (reader, writer) = io::pipe()?;
+    let lines = BufReader::new(reader).split(b'\n').map_while(Result::ok);
+    let log = |line: Vec<u8>| tracing::warn!(target: "etcd", "{}", String::from_utf8_lossy(&line));
+    std::thread::Builder::new().name("etcd-log".into()).spawn(move || lines.for_each(log))?;
+    Ok(writer)
+}
+
 /// A data folder, and the etcd that runs on it, if any.
 pub struct Etcd {
     /// The folder's lock. etcd inherits it, so a new gate can't take it while the previous gate's etcd still runs.
@@ -107,6 +116,7 @@ impl Etcd {
             .env("ETCD_SNAPSHOT_COUNT", SNAPSHOT_COUNT.to_string());
         command.env("GOGC", std::env::var_os("GOGC").unwrap_or(HEAP_GROWTH.into()));
         command.stdin(self.lock.try_clone().map_err(Error::file(&config.data_dir))?).stdout(Stdio::null());
+        command.stderr(pipe_to_log().map_err(Error::system("read etcd's log"))?);
         let gate = getpid();
         let die_with_gate = move || {
             set_pdeathsig(Signal::SIGKILL)?;

@@ -97,7 +97,14 @@ fn join_a_fleet(input: &[u8], is_founded: bool) {
     if is_founded {
         fleet::write(&list, &out, &options).expect("the list is valid");
     }
-    let registrar = Registrar { list, out, options, token, publish: |_, _| Ok(None), log: |_| {} };
+    let registrar = Registrar {
+        list,
+        out,
+        options,
+        token: daemon::fleet::joining::Token::Fixed(token),
+        publish: |_, _| Ok(None),
+        log: |_| {},
+    };
     assert_eq!(registrar.answer(input), None);
     if registrar.answer(&seal(&token, &[], input.to_vec())).is_some() {
         let placed = fleet::write(&registrar.list, &registrar.out, &registrar.options)

@@ -134,7 +134,14 @@ mod tests {
         let (folder, token, own) = (tempfile::tempdir().unwrap(), Secret([5; 32]), Ephemeral::new());
         let (list, out, options) =
             (folder.path().join("hosts"), folder.path().join("fleet"), Default::default());
-        let registrar = Registrar { list, out, options, token, publish: |_, _| Ok(None), log: |_| {} };
+        let registrar = Registrar {
+            list,
+            out,
+            options,
+            token: super::super::Token::Fixed(token),
+            publish: |_, _| Ok(None),
+            log: |_| {},
+        };
         let application = Application {
             address: ([192, 0, 2, 1], 7_400).into(),
             words: vec!["london".into()],

@@ -20,4 +20,4 @@ mod upkeep;
 
 pub use host::{Wishes, join, leave};
 pub use message::{Application, seal};
-pub use registrar::Registrar;
+pub use registrar::{Registrar, Token};

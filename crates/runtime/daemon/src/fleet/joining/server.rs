@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use wire::PublicKey;
 
 use super::challenges::Challenges;
-use super::message::{Application, Departure, open};
+use super::message::{Application, Departure};
 use super::{Registrar, upkeep};
 use crate::config::DIRECTORY_FILE;
 use crate::fleet::record::Record;
@@ -125,8 +125,8 @@ impl Desk {
 
 async fn join(State(desk): State<Arc<Desk>>, request: Bytes) -> Result<Vec<u8>, StatusCode> {
     // Strangers are turned away before they can take a place in the queue.
-    let is_fresh = |it: &Application| lock(&desk.challenges).redeem(&it.challenge, &request);
-    open(&desk.registrar.token, &[], &request).filter(is_fresh).ok_or(StatusCode::FORBIDDEN)?;
+    let is_fresh = |(_, it): &(_, Application)| lock(&desk.challenges).redeem(&it.challenge, &request);
+    desk.registrar.open(&request).filter(is_fresh).ok_or(StatusCode::FORBIDDEN)?;
     let (reply, answer) = oneshot::channel();
     desk.queue.send(Request::Join(request, reply)).ok();
     answer.await.ok().flatten().ok_or(StatusCode::INTERNAL_SERVER_ERROR)
