@@ -1,21 +1,23 @@
-//! Keeps the service's keys, its directory and its view of the relays up to date.
+//! Keeps the service's keys, its directory and its view of the relays up to date. Relays are asked on other threads, so this
+//! one never waits for any.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
-use daemon::admin::{Client, in_parallel};
+use daemon::admin::Client;
 use daemon::{Listing, Problem, read_text};
 use directory::{Head, Signed, Version};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use crate::health::Health;
+use crate::health::{Health, State};
 use crate::keys::Keys;
 use crate::places::Places;
 use crate::{Config, Mint};
 
-/// The pause between rounds.
-const PAUSE: Duration = Duration::from_secs(1);
+/// The length of a round.
+const ROUND: Duration = Duration::from_secs(1);
 
 /// How many relays are asked for a newer directory in each round, since one may be stolen, and how long each has.
 const SOURCES: usize = 3;
@@ -34,6 +36,13 @@ pub struct Snapshot {
     pub turn_urls: Vec<String>,
 }
 
+/// What the relay at a URL has answered.
+enum Answer {
+    Readiness(String, State),
+    /// Its directory's file, unless that is the known one.
+    Directory(String, Result<Option<String>, Problem>),
+}
+
 pub struct Follower {
     config: Config,
     keys: Keys,
@@ -45,7 +54,12 @@ pub struct Follower {
     former_urls: Vec<String>,
     /// A relay that is ready has shown that `held` is not out of date, or there is none to ask.
     is_confirmed: bool,
+    /// The relays of the first directory have been asked. None is named before.
+    knows_relays: bool,
     health: Health,
+    /// The URLs from which a directory is awaited.
+    sources: BTreeSet<String>,
+    answers: (mpsc::Sender<Answer>, mpsc::Receiver<Answer>),
 }
 
 impl Follower {
@@ -55,8 +69,18 @@ impl Follower {
         let own = has_file.then(|| Listing::read(&config.directory)).transpose()?;
         let first_urls = Vec::from_iter(own.iter().flat_map(|it| it.admin.values().cloned()));
         let is_confirmed = first_urls.is_empty() && config.relays.is_empty();
-        let (former_urls, health) = (Vec::new(), Health::new());
-        let mut this = Self { config, keys, held: None, first_urls, former_urls, is_confirmed, health };
+        let mut this = Self {
+            config,
+            keys,
+            held: None,
+            first_urls,
+            former_urls: Vec::new(),
+            is_confirmed,
+            knows_relays: is_confirmed,
+            health: Health::new(),
+            sources: BTreeSet::new(),
+            answers: mpsc::channel(),
+        };
         if is_confirmed {
             this.read_file()?;
             this.mint()?;
@@ -68,19 +92,13 @@ impl Follower {
     pub fn run(mut self, news: &watch::Sender<Arc<Snapshot>>) -> ! {
         let mut logged = Vec::new();
         loop {
-            let had_directory = self.held.is_some();
-            let mut problems = self.round();
-            // The relays of a first directory are asked before any is named.
-            if !had_directory && self.held.is_some() {
-                continue;
-            }
-            let snapshot = self.snapshot();
-            problems.extend(snapshot.mint.as_ref().err().cloned());
-            news.send_replace(snapshot);
+            let keys = Keys::read(&self.config).map(|keys| self.use_keys(keys));
+            let directory = self.round(news);
+            let mint = news.borrow().mint.as_ref().map(drop).map_err(Clone::clone);
+            let problems = Vec::from_iter([keys, directory, mint].into_iter().filter_map(Result::err));
             let lines = Vec::from_iter(problems.iter().map(Problem::in_full));
             lines.iter().filter(|line| !logged.contains(*line)).for_each(|line| warn!("{line}"));
             logged = lines;
-            std::thread::sleep(PAUSE);
         }
     }
 
@@ -96,7 +114,7 @@ impl Follower {
     }
 
     fn mint(&self) -> Result<Mint, Problem> {
-        let Some((_, listing)) = self.held.clone().filter(|_| self.is_confirmed) else {
+        let Some((_, listing)) = self.held.clone().filter(|_| self.is_confirmed && self.knows_relays) else {
             let remedy = "start the fleet, let this host reach its admin ports, and check publisher.pub";
             return Err(Problem::new("no relay that is ready has confirmed the directory yet", remedy));
         };
@@ -116,28 +134,59 @@ impl Follower {
         Ok(Mint { listing, issuer, ice_key: Some(self.keys.ice), out_of_service })
     }
 
-    /// Looks at everything once. Whatever has a problem stays as it was.
-    fn round(&mut self) -> Vec<Problem> {
-        let keys = Keys::read(&self.config).map(|keys| self.use_keys(keys));
+    /// Looks at the file and asks some relays. Whatever has a problem stays as it was.
+    fn round(&mut self, news: &watch::Sender<Arc<Snapshot>>) -> Result<(), Problem> {
         let file = self.read_file();
         let listed = self.held.iter().flat_map(|(_, it)| it.admin.values());
         let mut urls = listed.chain(&self.first_urls).chain(&self.former_urls).peekable();
         // Beside relays, the file may be absent or a draft.
-        let directory = if urls.peek().is_none() && self.config.relays.is_empty() {
-            self.is_confirmed = true;
-            file
-        } else {
-            let ready = self.health.round(urls, &self.config.relays);
-            self.fetch(ready)
-        };
-        [keys, directory].into_iter().filter_map(Result::err).collect()
+        if urls.peek().is_none() && self.config.relays.is_empty() {
+            (self.is_confirmed, self.knows_relays) = (true, true);
+            news.send_replace(self.snapshot());
+            std::thread::sleep(ROUND);
+            return file;
+        }
+        let answers = self.answers.0.clone();
+        let tell = move |url, state| _ = answers.send(Answer::Readiness(url, state));
+        self.health.ask_some(urls, &self.config.relays, tell);
+        news.send_replace(self.snapshot());
+        self.handle_answers(news)
+    }
+
+    /// Takes answers until the round ends, and asks the first few relays that are ready for a newer directory. One good
+    /// answer to that is enough.
+    fn handle_answers(&mut self, news: &watch::Sender<Arc<Snapshot>>) -> Result<(), Problem> {
+        let (end, had_directory, mut fetches) = (Instant::now() + ROUND, self.held.is_some(), 0);
+        let remedy = "check the fleet, and the way to its admin ports";
+        let mut outcome = Err(Problem::new("no relay that was asked is ready", remedy));
+        while let Ok(answer) = self.answers.1.recv_timeout(end.saturating_duration_since(Instant::now())) {
+            let before = (self.version(), self.is_confirmed, self.knows_relays);
+            match answer {
+                Answer::Readiness(url, state) => {
+                    self.health.note(&url, state);
+                    self.knows_relays |= had_directory && !self.health.awaits_a_first_answer();
+                    fetches += usize::from(state == State::Ready && fetches < SOURCES && self.fetch(url));
+                }
+                Answer::Directory(url, file) => {
+                    self.sources.remove(&url);
+                    let taken =
+                        file.and_then(|it| it.map_or(Ok(()), |it| self.take("the fleet's directory", it)));
+                    self.is_confirmed |= taken.is_ok() && self.held.is_some();
+                    outcome = outcome.or(taken);
+                }
+            }
+            if before != (self.version(), self.is_confirmed, self.knows_relays) {
+                news.send_replace(self.snapshot());
+            }
+        }
+        outcome
     }
 
     /// A former publisher's key may have been stolen, so its directory is dropped, however high its serial.
     fn use_keys(&mut self, keys: Keys) {
         if let Some((_, former)) = self.held.take_if(|_| keys.publisher != self.keys.publisher) {
             self.former_urls = former.admin.values().cloned().collect();
-            self.is_confirmed = false;
+            (self.is_confirmed, self.knows_relays) = (false, false);
         }
         self.keys = keys;
     }
@@ -147,22 +196,17 @@ impl Follower {
         self.take(&path.display().to_string(), read_text(&path)?)
     }
 
-    /// Asks a few of the `ready` relays for a newer directory. One good answer is enough.
-    fn fetch(&mut self, mut ready: Vec<String>) -> Result<(), Problem> {
-        ready.truncate(SOURCES);
-        let known = self.version();
-        let ask = |url: String| Client::new(&url, None).with_timeout(FILE_TIMEOUT).directory(known);
-        let remedy = "check the fleet, and the way to its admin ports";
-        let mut outcome = Err(Problem::new("no relay that was asked is ready", remedy));
-        for answer in in_parallel(ready, ask) {
-            let taken =
-                answer.and_then(|file| file.map_or(Ok(()), |it| self.take("the fleet's directory", it)));
-            outcome = outcome.or(taken);
-        }
-        if outcome.is_ok() && self.held.is_some() {
-            self.is_confirmed = true;
-        }
-        outcome
+    /// Asks the relay at `url` for a newer directory, unless enough are being asked. Returns whether it did.
+    fn fetch(&mut self, url: String) -> bool {
+        let (known, answers, own) = (self.version(), self.answers.0.clone(), url.clone());
+        let ask = move || {
+            let file = Client::new(&own, None).with_timeout(FILE_TIMEOUT).directory(known);
+            answers.send(Answer::Directory(own, file)).ok();
+        };
+        self.sources.len() < SOURCES
+            && !self.sources.contains(&url)
+            && std::thread::Builder::new().spawn(ask).is_ok()
+            && self.sources.insert(url)
     }
 
     /// Holds `file` from now on, if it is genuine and newer.

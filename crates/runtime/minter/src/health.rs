@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use daemon::admin::in_parallel;
 use ureq::{Agent, Error};
 
 /// How many relays are asked in one round, whatever the size of the fleet.
@@ -14,7 +13,7 @@ const PER_ROUND: usize = 128;
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
+pub enum State {
     Ready,
     /// It is not ready, refuses connections, or has fallen silent.
     Down,
@@ -26,6 +25,8 @@ pub struct Health {
     agent: Agent,
     /// That of each admin URL when it was last asked.
     states: BTreeMap<String, State>,
+    /// Those whose answers are awaited.
+    asked: BTreeSet<String>,
     /// Those that have yet to be asked in this pass over the fleet.
     waiting: Vec<String>,
 }
@@ -36,6 +37,7 @@ impl Health {
         Self {
             agent: config.max_idle_connections(0).build().into(),
             states: BTreeMap::new(),
+            asked: BTreeSet::new(),
             waiting: Vec::new(),
         }
     }
@@ -51,28 +53,48 @@ impl Health {
         self.states.get(url).is_some_and(|&it| it != State::Unheard)
     }
 
-    /// Asks the next few of the `listed` URLs, and all the `seeds`. Returns those that are ready, in a random order.
-    pub fn round<'a>(&mut self, listed: impl Iterator<Item = &'a String>, seeds: &[String]) -> Vec<String> {
+    /// Asks the next few of the `listed` URLs, and all the `seeds`. Each has a thread, which will `tell` what it finds, so
+    /// that a silent relay holds up nothing.
+    pub fn ask_some<'a>(
+        &mut self,
+        listed: impl Iterator<Item = &'a String>,
+        seeds: &[String],
+        tell: impl Fn(String, State) + Clone + Send + 'static,
+    ) {
         if self.waiting.is_empty() {
             let listed = BTreeSet::from_iter(listed.cloned());
-            self.states.retain(|url, _| listed.contains(url));
+            self.states.retain(|url, _| listed.contains(url) || seeds.contains(url));
             self.waiting = shuffled(listed);
         }
         let next = self.waiting.drain(self.waiting.len().saturating_sub(PER_ROUND)..);
-        let urls = Vec::from_iter(BTreeSet::from_iter(next.chain(seeds.iter().cloned())));
-        let answers = in_parallel(urls, |url| (self.ask(&url), url));
-        self.states.extend(answers.iter().map(|(state, url)| (url.clone(), *state)));
-        shuffled(answers.into_iter().filter_map(|(state, url)| (state == State::Ready).then_some(url)))
+        for url in next.chain(seeds.iter().cloned()) {
+            let (agent, tell, own) = (self.agent.clone(), tell.clone(), url.clone());
+            let work = move || tell(own.clone(), ask(&agent, &own));
+            if !self.asked.contains(&url) && std::thread::Builder::new().spawn(work).is_ok() {
+                self.asked.insert(url);
+            }
+        }
     }
 
-    fn ask(&self, url: &str) -> State {
-        match self.agent.get(format!("{}/readyz", url.trim_end_matches('/'))).call() {
-            Ok(_) => State::Ready,
-            Err(Error::StatusCode(_)) => State::Down,
-            Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => State::Down,
-            Err(_) if self.has_heard(url) => State::Down,
-            Err(_) => State::Unheard,
-        }
+    /// Notes what was told.
+    pub fn note(&mut self, url: &str, state: State) {
+        let has_fallen_silent = state == State::Unheard && self.has_heard(url);
+        self.states.insert(url.into(), if has_fallen_silent { State::Down } else { state });
+        self.asked.remove(url);
+    }
+
+    /// Whether any relay has been asked for the first time, and its time to answer is not up.
+    pub fn awaits_a_first_answer(&self) -> bool {
+        self.asked.iter().any(|url| !self.states.contains_key(url))
+    }
+}
+
+fn ask(agent: &Agent, url: &str) -> State {
+    match agent.get(format!("{}/readyz", url.trim_end_matches('/'))).call() {
+        Ok(_) => State::Ready,
+        Err(Error::StatusCode(_)) => State::Down,
+        Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => State::Down,
+        Err(_) => State::Unheard,
     }
 }
 
