@@ -50,7 +50,9 @@ impl Listing {
     /// Whether it has any key that a relay of `61ee3f41` would refuse it for.
     pub(crate) fn needs_upgraded_relays(&self) -> bool {
         let mut members = self.directory.sites.values().flat_map(|site| site.relays.values());
-        self.directory.drained != Default::default() || members.any(|it| it.is_ephemeral || it.generation > 0)
+        self.directory.drained != Default::default()
+            || !self.directory.renewals.is_empty()
+            || members.any(|it| it.is_ephemeral || it.generation > 0)
     }
 
     /// Reads and checks a directory file, but not its signature.

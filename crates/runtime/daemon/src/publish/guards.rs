@@ -16,7 +16,7 @@ pub(super) fn check(old: &Edition, next: &Edition, votes: &Votes) -> Result<(), 
         None => Ok(()),
         Some(vote) => Err(Problem::new(
             format!(
-                "nothing was published: {} knows nothing of drains, ephemeral relays or numbers that are used again",
+                "nothing was published: {} knows nothing of drains, renewed cells, ephemeral relays or numbers that are used again",
                 next.listing.directory.relay_name(vote.relay)
             ),
             "upgrade every relay first",
