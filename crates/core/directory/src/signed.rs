@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use wire::{Identity, PublicKey};
 
 use crate::fetch::Fetch;
@@ -23,7 +23,7 @@ pub struct Signed {
 }
 
 /// A directory, as its differences from another.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct Patch {
     head: Head,
     pieces: Vec<Vec<u8>>,
@@ -97,19 +97,13 @@ impl Signed {
         BTreeMap::from_iter(beyond).into_values().map(|piece| &**piece)
     }
 
-    /// Its head and those pieces, to be stored beside the file of `base`.
-    pub fn patch_for(&self, base: &Self) -> Vec<u8> {
-        wire::encode(&Patch {
-            head: self.head.clone(),
-            pieces: self.pieces_beyond(base).map(Vec::from).collect(),
-        })
-    }
-
-    /// The directory that such a `patch` makes of this one, if it fits and one of `publishers` signed it.
-    pub fn patched(&self, patch: &[u8], publishers: &[PublicKey]) -> Option<Self> {
+    /// The directory that a `patch` of 0.2.0 makes of the `base` file, if it fits and one of `publishers` signed it. The base
+    /// need not be verified, since the patch's head covers each piece that is taken from it.
+    pub fn patched(base: &str, patch: &[u8], publishers: &[PublicKey]) -> Option<Self> {
         let Patch { head, pieces } =
             wire::decode(patch).ok().filter(|it: &Patch| it.head.is_signed_by(publishers))?;
-        Fetch::with_pieces(head, pieces.into_iter().map(|it| (hash(&it), it.into())).collect()).descend(self)
+        let pieces = pieces.into_iter().map(|it| (hash(&it), it.into())).collect();
+        Fetch::with_pieces(head, pieces).descend(&Self::unsigned(Head::split(base).1, 0))
     }
 
     pub(crate) fn piece(&self, name: &Hash) -> Option<&Arc<[u8]>> {

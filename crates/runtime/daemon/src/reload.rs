@@ -45,7 +45,7 @@ pub(crate) fn check(running: &Settings, next: Settings) -> Result<Settings, Prob
 }
 
 /// Enough of a file's metadata to see that it was written or replaced. `None` if it is missing.
-type Stamp = Option<(u64, u64, SystemTime)>;
+pub(crate) type Stamp = Option<(u64, u64, SystemTime)>;
 
 /// Polls a relay's files for changes. Kernel notifications would miss swapped symlinks and remote mounts.
 pub(crate) struct Watch {
@@ -82,10 +82,12 @@ impl Watch {
     }
 }
 
+pub(crate) fn stamp(path: &Path) -> Stamp {
+    fs::metadata(path).ok().and_then(|file| Some((file.ino(), file.len(), file.modified().ok()?)))
+}
+
 fn stamps(files: &[PathBuf]) -> Vec<Stamp> {
-    let stamp =
-        |path| fs::metadata(path).ok().and_then(|file| Some((file.ino(), file.len(), file.modified().ok()?)));
-    files.iter().map(stamp).collect()
+    files.iter().map(|path| stamp(path)).collect()
 }
 
 #[cfg(test)]

@@ -24,7 +24,7 @@ pub struct Settings {
     pub signed: Arc<Published>,
     /// Whether `listing` says just what that does, and has nothing of a later directory that could be used only in part.
     pub(crate) is_whole: bool,
-    /// Whether the directory that the relay started with was on its disk, and did not come from a seed.
+    /// Whether the directory that the relay started with was whole on its disk, and came from neither a seed nor a patch.
     pub(crate) is_from_disk: bool,
     /// What it says.
     pub listing: Arc<Listing>,
@@ -55,7 +55,7 @@ impl Settings {
     pub(crate) fn load_with(path: &Path, fetched: Option<Signed>) -> Result<Self, Problem> {
         let document = Document::read(path)?;
         let config = Config::parse(&document)?.anchored(path);
-        let is_from_disk = fetched.is_none();
+        let is_from_disk = fetched.is_none() && !disk::patch_file(&config.directory).exists();
         let signed = fetched.map_or_else(|| disk::read(&document, &config), Ok)?;
         let (signed, listing) = Published::parse(&config.directory, signed.into())?;
         Ok(Self { is_from_disk, ..Self::assemble(document, config, signed, Arc::new(listing))? })

@@ -1,11 +1,10 @@
 //! The relay's copy of the directory on disk, with which it can find its neighbours when it starts.
 //!
-//! A large directory is not written again for each small change. The pieces that differ from the file are kept beside it.
+//! It is always written whole, so that reading it depends on no earlier file.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use directory::{Ballot, Head, Signed};
 use wire::{CellId, PublicKey};
@@ -16,12 +15,6 @@ use crate::{Config, Problem};
 
 /// What `meshline join` leaves beside the configuration if the fleet has yet to confirm the directory that lists the host.
 pub const PROVISIONAL_FILE: &str = "provisional.toml";
-
-/// A shorter directory is always written whole, which costs no more than the sync.
-const SHORTEST_TO_PATCH: usize = 64 << 10;
-
-/// A patch is at most this fraction of the directory.
-const PATCH_DIVISOR: usize = 8;
 
 /// The provisional directory, for a relay whose own copy does not list it as it is now.
 pub fn read_provisional(path: &Path) -> Option<Signed> {
@@ -47,36 +40,35 @@ pub fn read(document: &Document, config: &Config) -> Result<Signed, Problem> {
     }
 }
 
-/// The directory at `path`, with its patch if that is newer.
+/// The directory at `path`, or what its [patch](patch_file) makes of it if that is newer.
 pub fn open(path: &Path, publishers: &[PublicKey]) -> Result<Signed, String> {
     let file = document::read_text(path).map_err(|problem| problem.to_string())?;
-    let base =
-        Signed::open(&file, publishers).map_err(|why| format!("{} is refused: {why}", path.display()))?;
-    let patched = fs::read(patch_file(path)).ok().and_then(|patch| base.patched(&patch, publishers));
-    Ok(patched.filter(|it| it.version() > base.version()).unwrap_or(base))
+    let whole =
+        Signed::open(&file, publishers).map_err(|why| format!("{} is refused: {why}", path.display()));
+    let patched =
+        fs::read(patch_file(path)).ok().and_then(|patch| Signed::patched(&file, &patch, publishers));
+    patched.filter(|it| Some(it.version()) > whole.as_ref().ok().map(Signed::version)).map_or(whole, Ok)
 }
 
-/// Where the patch for the directory at `path` is.
+/// Where 0.2.0 stored the pieces in which a large directory differed from the file at `path`.
 pub fn patch_file(path: &Path) -> PathBuf {
     path.with_added_extension("patch")
 }
 
-/// Stores `signed`, given the `base` that the file is known to hold. Returns what the file then holds.
-pub fn write(path: &Path, signed: Arc<Signed>, base: Option<Arc<Signed>>) -> Result<Arc<Signed>, Problem> {
-    // An operator may have put another file there.
-    if let Some(base) =
-        base.filter(|it| it.text_len() >= SHORTEST_TO_PATCH && head_of(path).as_ref() == Some(it.head()))
-    {
-        let (patch, file) = (signed.patch_for(&base), patch_file(path));
-        if patch.len() <= base.text_len() / PATCH_DIVISOR {
-            return document::replace(&file, &patch, 0o666)
-                .map(|()| base)
-                .map_err(|it| Problem::io("write", &file, &it));
-        }
-    }
+/// Stores `signed`.
+pub fn write(path: &Path, signed: &Signed) -> Result<(), Problem> {
     document::write_text(path, &signed.file())?;
     fs::remove_file(patch_file(path)).ok();
-    Ok(signed)
+    Ok(())
+}
+
+/// Whether the `stored` directory has been deleted, damaged, or replaced by an older one. A copy that another publisher
+/// signed is left alone, since that is how an operator replaces a thief's directory.
+pub fn has_lost(config: &Config, stored: &Head) -> bool {
+    let is_foreign = |head: &Head| !head.is_signed_by(&config.publishers);
+    let is_readable =
+        open(&config.directory, &config.publishers).is_ok_and(|it| it.version() >= stored.version);
+    !is_readable && head_of(&config.directory).is_none_or(|it| !is_foreign(&it) && !is_foreign(stored))
 }
 
 /// The head of the file at `path`, which is not verified.

@@ -5,13 +5,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use directory::Version;
 use tokio::time::{sleep, timeout};
 use tracing::error;
 
 use super::disk;
 use crate::node::Node;
 use crate::problem::off_thread;
+use crate::reload::{self, Stamp};
 use crate::{Config, Problem};
 
 /// A write that takes this long is reported.
@@ -24,17 +24,14 @@ const RETRY: Duration = Duration::from_millis(500);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 pub(crate) async fn run(node: Arc<Node>) {
-    let (spread, mut base) = (&node.spread, Some(node.settings().signed.tree.clone()));
+    let spread = &node.spread;
     let mut place = node.settings().config.directory.clone();
-    let mut was_there = false;
+    // The file's stamp when it was last found sound.
+    let mut stamp = None;
     loop {
         let former = std::mem::replace(&mut place, node.settings().config.directory.clone());
-        let is_gone = spread.state().stored != Version::default() && {
-            let is_there = on_disk(&node, |config| Ok(config.directory.exists())).await.unwrap_or(true);
-            std::mem::replace(&mut was_there, is_there) && !is_there
-        };
-        if former != place || is_gone {
-            // A reload has moved it, or it was deleted, and the next start will read only what is there.
+        if former != place || has_lost_file(&node, &mut stamp).await {
+            // The next start will read only what is there.
             spread.state().forget_disk();
         }
         let (promised, valid, stored) = {
@@ -43,10 +40,13 @@ pub(crate) async fn run(node: Arc<Node>) {
             (promised, state.valid.tree.clone(), state.stored)
         };
         let outcome = if valid.version() != stored {
-            let (version, known) = (valid.version(), base.take());
-            on_disk(&node, move |config| disk::write(&config.directory, valid, known)).await.map(|whole| {
+            let version = valid.version();
+            let write = move |Config { directory, .. }: &Config| {
+                disk::write(directory, &valid).map(|()| reload::stamp(directory))
+            };
+            on_disk(&node, write).await.map(|written| {
                 let mut state = spread.state();
-                (state.stored, was_there, base) = (version, true, Some(whole));
+                (state.stored, stamp) = (version, written);
                 state.note_kept();
             })
         } else if let Some(promised) = promised {
@@ -66,6 +66,21 @@ pub(crate) async fn run(node: Arc<Node>) {
             sleep(RETRY).await;
         }
     }
+}
+
+/// Whether the stored directory has been lost. It is read only if it no longer has this `stamp`.
+async fn has_lost_file(node: &Node, stamp: &mut Stamp) -> bool {
+    let (head, known) = (node.spread.state().valid.head().clone(), *stamp);
+    if node.spread.state().stored != head.version {
+        return false;
+    }
+    let look = move |config: &Config| {
+        let found = reload::stamp(&config.directory);
+        Ok((found, found != known && disk::has_lost(config, &head)))
+    };
+    let is_lost;
+    (*stamp, is_lost) = on_disk(node, look).await.unwrap_or((known, false));
+    is_lost
 }
 
 async fn on_disk<T: Send + 'static>(
