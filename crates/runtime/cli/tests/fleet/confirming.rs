@@ -338,6 +338,18 @@ fn a_relay_whose_directory_is_deleted_stores_it_again() {
 }
 
 #[test]
+fn so_does_one_whose_directory_is_damaged_or_replaced_by_an_older_one() {
+    let fleet = start(&["london"]);
+    let (path, first) = (fleet.file("london/0", "directory.toml"), in_force(&fleet, "london/0"));
+    fleet.run("deny --user eve");
+    let present = in_force(&fleet, "london/0");
+    for other in [&first, &present[..present.len() - 9]] {
+        fs::write(&path, other).unwrap();
+        eventually("it is back", || fs::read_to_string(&path).unwrap() == present);
+    }
+}
+
+#[test]
 fn a_denial_reaches_relays_that_the_operators_file_has_yet_to_move() {
     let fleet = start(&["london", "paris", "rome"]);
     let london = fleet.admin("london/0");

@@ -13,8 +13,12 @@ use crate::deployment::{Deployment, eventually, repository, succeed};
 const RAN: [&str; 4] = ["london/0", "london/1", "paris/0", "paris/1"];
 
 fn unpack(commit: &str, part: &str) -> Deployment {
+    unpack_from(&format!("{commit}/files"), part)
+}
+
+fn unpack_from(archive: &str, part: &str) -> Deployment {
     let (fleet, archive) =
-        (Deployment::empty(), repository(&format!("tests/formats/fleet/{commit}/files.tar.gz")));
+        (Deployment::empty(), repository(&format!("tests/formats/fleet/{archive}.tar.gz")));
     let mut tar = Command::new("tar");
     succeed(
         tar.args(["--no-same-owner", "--strip-components=1", "-xzf"])
@@ -92,4 +96,16 @@ fn the_cell_of_each_release_gets_a_new_proxy_from_its_authority() {
         assert!(old == new && old.0.len() == 1, "{commit}");
         assert!(mailbox::store::Config::read(&fleet.shared("store-0-0/store.toml")).unwrap().tls.is_some());
     }
+}
+
+/// The program of `61ee3f41` reads only that file.
+#[test]
+fn a_patch_of_cc437d93_on_a_former_publishers_file_opens_and_is_stored_whole() {
+    let mut fleet = unpack_from("cc437d93/patched", "patched");
+    let [whole, patch] = ["directory.toml", "directory.toml.patch"].map(|it| fleet.file("london/0", it));
+    assert!(patch.exists());
+    fleet.start();
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+    eventually("the patch is gone", || !patch.exists());
+    assert_eq!(fs::read_to_string(whole).unwrap(), crate::amending::file(&fleet));
 }

@@ -4,14 +4,15 @@ use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 
 use nix::sys::signal::Signal::SIGKILL;
 
-use crate::confirming::hosts;
+use crate::confirming::{edit_hosts, hosts, start};
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4};
+use crate::overruling::{add_a_publisher, believe};
 
 /// A running `meshline enrol`, and the arguments of the command that it printed.
 pub struct Registrar(pub Child, pub String);
@@ -26,7 +27,10 @@ impl Registrar {
     }
 
     pub fn at(fleet: &Deployment, arguments: &str) -> Self {
-        let mut command = fleet.command(&format!("enrol {arguments} --listen 127.0.0.1:0"));
+        Self::spawn(&mut fleet.command(&format!("enrol {arguments} --listen 127.0.0.1:0")))
+    }
+
+    pub fn spawn(command: &mut Command) -> Self {
         let (mut child, mut line) = (command.stdout(Stdio::piped()).spawn().unwrap(), String::new());
         BufReader::new(child.stdout.take().unwrap()).read_line(&mut line).unwrap();
         Self(child, line.trim().strip_prefix("meshline ").unwrap().into())
@@ -187,4 +191,43 @@ fn a_host_that_replaces_another_is_given_no_key_that_has_since_been_changed() {
     assert_eq!(settings.admin_token, Some(daemon::admin::token_of(&admin, "london/0")));
     assert_eq!(settings.metrics_token, Some(metrics));
     assert_eq!(daemon::secrets::read(&home.join("turn.secret")).unwrap(), turn);
+}
+
+#[test]
+fn a_token_that_has_been_replaced_or_deleted_lets_nobody_join() {
+    let fleet = start(&["london"]);
+    ["old.key", "new.key"].iter().for_each(|it| _ = daemon::secrets::create(&fleet.shared(it)).unwrap());
+    fs::copy(fleet.shared("old.key"), fleet.shared("join.key")).unwrap();
+    let registrar = Registrar::with(&fleet, "--token-file fleet/join.key");
+    let joins = |token: &str| {
+        let (url, address) = (registrar.1.split(' ').nth(1).unwrap(), ipv4());
+        let command = format!("join {url} --token-file fleet/{token} --out {address} {address} paris");
+        fleet.attempt(&command).status.success()
+    };
+    fs::copy(fleet.shared("new.key"), fleet.shared("join.key")).unwrap();
+    assert_eq!(["old.key", "new.key"].map(joins), [false, true]);
+    fs::remove_file(fleet.shared("join.key")).unwrap();
+    assert_eq!(["old.key", "new.key"].map(joins), [false, false]);
+}
+
+#[test]
+fn a_new_host_believes_the_next_publisher_but_no_former_one_and_none_that_one_voter_names() {
+    let (fleet, relays) = (start(&["london", "paris", "rome"]), ["london/0", "paris/0", "rome/0"]);
+    let publishers =
+        |home: &str| daemon::Config::read(&fleet.shared(home).join("relay.toml")).unwrap().publishers;
+    let (old, new) = (publishers("london-0")[0], add_a_publisher(&fleet, &relays));
+    believe(&fleet, &["rome/0"], |keys| {
+        keys.push(wire::Identity::new(&daemon::secrets::random()).signing_key())
+    });
+    let registrar = Registrar::with(&fleet, "");
+    let join = format!("{} --ephemeral --out new {} paris", registrar.1, ipv4());
+    fleet.run(&join);
+    edit_hosts(&fleet, |hosts| format!("{hosts}{} oslo\n", ipv4()));
+    fleet.run("fleet hosts");
+    assert_eq!(["../new", "oslo-0"].map(publishers), [[old, new]; 2]);
+
+    fs::rename(fleet.shared("next.key"), fleet.shared("publisher.key")).unwrap();
+    fleet.run("publish");
+    fleet.run(&join);
+    assert_eq!(publishers("../new"), [new]);
 }

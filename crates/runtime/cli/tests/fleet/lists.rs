@@ -1,4 +1,4 @@
-//! Denials and drains, which a relay takes without reading or writing the rest of the directory.
+//! Denials and drains, which a relay takes without parsing the rest of the directory.
 
 use std::fs;
 
@@ -28,7 +28,7 @@ fn relays_links_and_sites_are_drained_and_put_back() {
 }
 
 #[test]
-fn a_large_directory_is_not_written_again_for_a_denial_and_every_relay_restarts_with_it() {
+fn a_large_directory_is_stored_whole_with_each_denial_and_every_relay_restarts_with_it() {
     let mut fleet = start(&["london", "paris", "rome"]);
     let (path, padding) =
         (fleet.shared("directory.toml"), (0..9_000).map(|n| format!("# {:x}\n", wire::mix(n, 0))));
@@ -37,11 +37,15 @@ fn a_large_directory_is_not_written_again_for_a_denial_and_every_relay_restarts_
     let (copy, whole) = (fleet.file("rome/0", "directory.toml"), in_force(&fleet, "rome/0"));
     eventually("it is stored", || fs::read_to_string(&copy).unwrap() == whole);
     fleet.run("deny --user eve");
+    // Damage to the file does not outlast a change.
+    fs::write(&copy, &whole[..whole.len() / 2]).unwrap();
     fleet.run("deny --user mallory");
+    eventually("it is stored", || fs::read_to_string(&copy).unwrap() == in_force(&fleet, "rome/0"));
     fleet.names().iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
-    assert!(fs::read_to_string(&copy).unwrap() == whole);
+    assert!(fs::read_to_string(&copy).unwrap() == fs::read_to_string(&path).unwrap());
 
-    // One patch is damaged, which is as if that disk were old.
+    // One disk is old, and has a damaged patch.
+    fs::write(&copy, whole).unwrap();
     fs::write(fleet.file("rome/0", "directory.toml.patch"), "junk").unwrap();
     fleet.start();
     assert!(denies(in_force(&fleet, "rome/0"), "mallory") && !fleet.admits("rome/0", "eve"));

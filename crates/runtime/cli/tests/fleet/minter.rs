@@ -19,10 +19,14 @@ struct Minter {
 
 impl Minter {
     fn spawn(fleet: &Deployment, options: &str) -> Self {
+        Self::logging_to(Stdio::inherit(), fleet, options)
+    }
+
+    fn logging_to(log: Stdio, fleet: &Deployment, options: &str) -> Self {
         let token = daemon::secrets::read_or_create(&fleet.folder.path().join("minter.key")).unwrap().into();
         let mut command =
             fleet.command(&format!("minter --token-file minter.key --listen 127.0.0.1:0 {options}"));
-        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut process = command.stdout(Stdio::piped()).stderr(log).spawn().unwrap();
         let line = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         Self { process, url: line.rsplit_once(' ').unwrap().1.into(), token }
     }
@@ -355,4 +359,40 @@ fn it_does_not_start_without_a_token_or_from_a_forged_directory() {
     let file = fleet.shared("directory.toml");
     fs::write(&file, fs::read_to_string(&file).unwrap().replace(":7400", ":7500")).unwrap();
     is_refused("--token-file minter.key", "use a published directory");
+}
+
+#[test]
+fn it_follows_a_denial_whatever_its_logs_reader_does() {
+    let (fleet, (stalled, _reader)) =
+        (crate::confirming::start(&["london", "paris"]), crate::logs::stalled());
+    let closed = crate::logs::stalled().0;
+    let minters = [stalled, closed].map(|log| Minter::logging_to(log, &fleet, ""));
+    minters.iter().for_each(|minter| minter.wait_until_it_avoids(0));
+    fleet.run("deny --user ada");
+    for minter in minters {
+        eventually("she is denied", || minter.post("/v1/calls", &ada_calls_bob()).0 == 403);
+    }
+}
+
+/// That relay says that it is ready, and then hangs. All must happen before its request is given up, and made again.
+#[test]
+fn a_relay_that_hangs_holds_up_neither_a_denial_nor_a_new_key() {
+    let (fleet, hung) =
+        (crate::confirming::start(&["london", "paris"]), tiny_http::Server::http("127.0.0.1:0").unwrap());
+    let (options, (hold, held)) =
+        (format!("--relay http://{}", hung.server_addr()), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        for request in hung.incoming_requests() {
+            match request.url() {
+                "/readyz" => _ = request.respond(tiny_http::Response::empty(200)),
+                _ => _ = hold.send(request),
+            }
+        }
+    });
+    let mut minter = Minter::start(&fleet, &options);
+    fleet.run("deny --user ada");
+    minter.token = daemon::secrets::random().into();
+    fs::write(fleet.folder.path().join("minter.key"), &minter.token).unwrap();
+    eventually("she is denied", || minter.send("post", "/v1/calls", &ada_calls_bob().to_string()).0 == 403);
+    assert_eq!(held.try_iter().count(), 1);
 }

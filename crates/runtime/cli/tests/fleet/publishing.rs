@@ -164,7 +164,9 @@ fn two_relays_of_three_come_up_at_the_operators_word_and_two_directories_with_on
     eventually("both are ready", || both.iter().all(|it| fleet.admin(it).is_ready()));
     assert_eq!(Conversation::start_alone(fleet.mint("london", "london")).finish().lost, 0);
     fleet.start();
-    eventually("the third has it", || fleet.report("rome/0").directory_serial == 3);
+    let published = Head::split(&file(&fleet)).0.unwrap().version;
+    assert!(published.serial >= 3);
+    eventually("the third has it", || fleet.report("rome/0").directory.version == published.to_string());
 }
 
 #[test]

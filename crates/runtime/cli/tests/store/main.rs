@@ -8,6 +8,7 @@ mod full_disks;
 mod hung_node;
 mod lifecycle;
 mod live_backups;
+mod logs;
 mod losses;
 mod mid_rejoin;
 mod random_faults;

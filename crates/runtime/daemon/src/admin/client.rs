@@ -131,7 +131,16 @@ impl Client {
 
     /// The file of the newest directory that the relay has, even if that is not in force.
     pub(crate) fn newest_directory(&self) -> Result<String, Problem> {
-        let body = self.accepted(self.get("/v1/directory/newest").call())?.into_with_config();
+        self.file("/v1/directory/newest")
+    }
+
+    /// That of a directory which was overruled without being seen. It is empty if the relay has kept none.
+    pub(crate) fn overruled_directory(&self) -> Result<String, Problem> {
+        self.file("/v1/directory/overruled")
+    }
+
+    fn file(&self, path: &str) -> Result<String, Problem> {
+        let body = self.accepted(self.get(path).call())?.into_with_config();
         body.limit(publication::MOST_BYTES as u64).read_to_string().map_err(|error| self.unanswered(&error))
     }
 

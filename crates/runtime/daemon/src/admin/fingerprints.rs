@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Report;
 use crate::Settings;
 use crate::publish::preamble::short_hash;
+use crate::publish::rotation::PUBLISHERS;
 
 /// Those of the secrets that a relay has in force, by the name of their file in the operator's folder.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -37,10 +38,12 @@ impl Fingerprints {
     }
 }
 
-/// The same, and that of the relay's own admin token.
+/// The same, with that of the relay's own admin token, and its publishers.
 pub(crate) fn for_a_vote(settings: &Settings) -> directory::Fingerprints {
     let token = settings.admin_token.map(|it| ("admin.key".into(), vec![fingerprint(&String::from(it))]));
-    Fingerprints::of(settings).0.into_iter().chain(token).collect()
+    let publishers =
+        (PUBLISHERS.into(), settings.config.publishers.iter().copied().map(String::from).collect());
+    Fingerprints::of(settings).0.into_iter().chain(token).chain([publishers]).collect()
 }
 
 pub(crate) fn fingerprint(secret: &str) -> String {

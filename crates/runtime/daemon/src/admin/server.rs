@@ -57,6 +57,7 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         // The directory is signed and holds no secret, and a backend that fetches it should not hold a token.
         .route("/v1/directory", get(publication::serve).put(publication::accept))
         .route("/v1/directory/newest", get(voting::newest))
+        .route("/v1/directory/overruled", get(voting::overruled))
         .route("/v1/directory/vote", post(voting::vote).layer(DefaultBodyLimit::max(voting::MOST_BYTES)))
         .layer(middleware::from_fn_with_state(node.clone(), check_host))
         // These two need no token: they reveal nothing, and load balancers send none.

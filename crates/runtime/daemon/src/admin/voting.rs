@@ -33,3 +33,8 @@ pub(super) async fn vote(
 pub(super) async fn newest(State(node): State<Arc<Node>>) -> Bytes {
     node.spread.held_file()
 }
+
+/// A directory that was overruled without being seen, and that the fleet has yet to merge.
+pub(super) async fn overruled(State(node): State<Arc<Node>>) -> Result<Bytes, StatusCode> {
+    node.spread.overruled_file().ok_or(StatusCode::NO_CONTENT)
+}

@@ -155,3 +155,11 @@ pub(super) fn admin_url(host: &Host, options: &Defaults) -> Option<String> {
     let address = SocketAddr::new(host.address.ip(), admin_port(host));
     (options.open_admin || address.ip().is_loopback()).then(|| format!("http://{address}"))
 }
+
+/// Has the relay in `folder` believe the publishers of the fleet in `out`, whose directory is this `file`.
+pub(super) fn list_publishers(folder: &Path, file: &str, out: &Path) -> Result<(), Problem> {
+    let own = Identity::new(&secrets::read(&out.join(publish::KEY_FILE))?).signing_key();
+    let (path, publishers) = (folder.join("relay.toml"), publish::rotation::publishers(file, own));
+    let config = Config::read(&path)?;
+    if config.publishers == publishers { Ok(()) } else { Config { publishers, ..config }.write(&path) }
+}

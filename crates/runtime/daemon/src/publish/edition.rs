@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use directory::{Head, Version, Voters};
 
 use super::{Change, preamble};
@@ -41,18 +42,21 @@ impl Edition {
         self.listing.directory.member(relay).map(|it| it.exchange_key)
     }
 
-    /// This, with the amendment that `change` makes in the `fleet`'s directory. Without one it gets the fleet's denials, which
-    /// only an amendment takes away.
+    /// This, with any amendment that `change` makes in the `fleet`'s directory.
     pub(crate) fn amended(&self, change: &Change, fleet: &Self) -> Result<Self, Problem> {
         let mut listing = self.listing.clone();
-        if let Some(amend) = change.amendment {
-            amend(fleet, &mut listing)?;
-        } else {
-            let (denied, kept) = (&mut listing.directory.denied, &fleet.listing.directory.denied);
-            denied.calls.extend(&kept.calls);
-            denied.users.extend(&kept.users);
-        }
-        Ok(Self { version: self.version, file: listing.edited_into(&self.file, &self.listing), listing })
+        change.amendment.map_or(Ok(()), |amend| amend(fleet, &mut listing))?;
+        Ok(self.with_listing(listing))
+    }
+
+    /// This, edited to say `listing`.
+    pub(super) fn with_listing(&self, listing: Listing) -> Self {
+        Self { version: self.version, file: listing.edited_into(&self.file, &self.listing), listing }
+    }
+
+    /// Whether its text is the one that its head names, whoever signed that.
+    pub(super) fn is_unedited(&self) -> bool {
+        digest(&SHA256, Head::split(&self.file).1.as_bytes()).as_ref() == self.version.digest
     }
 
     /// This, with all that the record of the `old` directory has, and with the relays that it takes out of that.
@@ -60,6 +64,14 @@ impl Edition {
         let removals = preamble::removals(&old.listing.directory, &self.listing.directory);
         let record = preamble::record(&old.file).into_iter().chain(preamble::record(&self.file));
         self.with_record(record.chain(removals))
+    }
+
+    /// The former issuers that this must name if it replaces the `old` directory. The fleet's disks may have gone back, and
+    /// this then knows of more.
+    pub(super) fn former_issuers_after(&self, old: &Self) -> Vec<wire::PublicKey> {
+        let former_issuers = [old, self].map(|it| preamble::former_issuers(&it.file)).concat();
+        wire::Directory { former_issuers, ..old.listing.directory.clone() }
+            .former_issuers_beside(&self.listing.directory.issuers)
     }
 
     /// This, with these `entries` in its record.
@@ -74,6 +86,6 @@ impl Edition {
     }
 }
 
-fn version_of(file: &str) -> Version {
+pub(super) fn version_of(file: &str) -> Version {
     Head::split(file).0.map(|head| head.version).unwrap_or_default()
 }

@@ -6,6 +6,8 @@
 //! - `proposal`: one attempt to replace the fleet's directory
 //! - `edition`: one version of a directory's file
 //! - `survey`, `voting`: asking the relays
+//! - `exclusions`: the denials and removals that every next directory keeps
+//! - `eras`: which overruled directories those have been taken from
 //! - `guards`: changes that are refused
 //! - `rotation`: which secrets the fleet has
 //! - `unconfirmed`: the directories that were sent from the file since
@@ -13,6 +15,8 @@
 //! - `preamble`: what a directory says of the one before it, and of who votes
 
 mod edition;
+pub(crate) mod eras;
+mod exclusions;
 mod guards;
 pub(crate) mod preamble;
 mod proposal;
@@ -32,6 +36,7 @@ use directory::{Head, Signed, Version, Voters};
 use wire::{Identity, PublicKey, RelayId};
 
 pub use self::edition::Edition;
+use self::exclusions::Exclusions;
 use self::proposal::{Attempt, Proposal};
 pub use self::voting::Poll;
 use crate::document::{self, Document};
@@ -55,8 +60,12 @@ pub struct Change<'a> {
     pub needs_newest_file: bool,
     /// The admin URLs of the relays to give it to. By default, the first in the directory that answers.
     pub to: Vec<String>,
-    /// A serial with which to overrule a newer directory, and voters that do not answer.
+    /// The least serial with which to overrule a newer directory, and voters that do not answer.
     pub serial: Option<u64>,
+    /// Whether what it overrules is a thief's, of which nothing is to be kept.
+    pub is_after_theft: bool,
+    /// The relays, by name, and the issuers, by key, that may be listed though their keys were removed.
+    pub readmitted: Vec<String>,
     /// Whether it is made only for hosts that join or leave. Relays that are cut off are then not waited for, unless it does more.
     pub is_enrolment: bool,
 }
@@ -67,7 +76,7 @@ pub struct Confirmed {
     pub version: Version,
     /// Its file.
     pub file: String,
-    /// In words, what the operator's file has changed. An amendment leaves this empty.
+    /// In words, what the operator's file has changed, and what has been kept that it lacked.
     pub changes: Vec<String>,
     /// The relay that was given it.
     pub url: String,
@@ -145,6 +154,8 @@ pub(crate) struct Newest {
     pub answering: BTreeSet<RelayId>,
     /// Whether a change would now get other voters, and could be confirmed.
     pub has_better_voters: bool,
+    /// Whether a change would merge an overruled directory.
+    pub has_unmerged: bool,
 }
 
 /// Asks the fleet whose file is at `path`.
@@ -155,7 +166,8 @@ pub(crate) fn newest(path: &Path) -> Result<Newest, Problem> {
         && survey.choose_voters(&voters, &survey.newest, false) != voters;
     let (secrets, answering) =
         (rotation::entries(&survey.newest, votes, document::folder_of(path)), votes.relays());
-    Ok(Newest { edition: survey.newest.with_record(secrets), answering, has_better_voters })
+    let has_unmerged = !survey.unmerged.is_empty();
+    Ok(Newest { edition: survey.newest.with_record(secrets), answering, has_better_voters, has_unmerged })
 }
 
 /// Checks the directory at `path`, and signs it in place without asking any relay, which is safe only while none has
@@ -178,19 +190,24 @@ pub(crate) fn first(path: &Path, text: &str) -> Result<Signed, Problem> {
     Ok(Signed::new(text, 1, &publisher(path)?))
 }
 
-/// Signs the directory at `path` in place, as one that overrules all others. No relay is asked, so it is in force only where
-/// it is copied to.
-pub fn sign_to_overrule(path: &Path, serial: u64) -> Result<Version, Problem> {
-    let (draft, publisher) = (Edition::parse(path, Document::read(path)?.text)?, publisher(path)?);
-    Listing::check_portable(&draft.file)?;
-    let (voters, issuers) =
-        (Voters { former: Default::default(), ..draft.voters() }, preamble::former_issuers(&draft.file));
-    let signed = Signed::new(
-        &preamble::rewrite(&draft.file, None, &draft.listing.directory, &voters, &issuers),
-        serial,
-        &publisher,
-    );
-    document::write_text(path, &signed.file()).map(|()| signed.version())
+/// Signs the directory at `path` in place, as one that overrules all others. No relay is given it, so it is in force only
+/// where it is copied to. Its serial owes nothing to theirs, which may be the last there is.
+///
+/// Returns its version, and in words what it has kept of the directories that relays show.
+pub fn sign_to_overrule(path: &Path, change: &Change) -> Result<(Version, Vec<String>), Problem> {
+    let office = survey::Office::open(path)?;
+    Listing::check_portable(&office.draft.file)?;
+    let survey = office.survey_for(change, survey::VOTE_TIMEOUT);
+    let exclusions = Exclusions::new(&office, &survey, change);
+    exclusions.check(&office.draft)?;
+    let serial = eras::first_serial(change.serial.unwrap_or(0), 0);
+    let next = exclusions.kept_in(&office.draft).succeeding(&survey.newest);
+    let next = next.with_record(exclusions.merged().chain([eras::begun(serial)]));
+    let voters = Voters { former: Default::default(), ..next.voters() };
+    let issuers = next.former_issuers_after(&survey.newest);
+    let text = preamble::rewrite(&next.file, None, &next.listing.directory, &voters, &issuers);
+    let signed = Signed::new(&text, serial, &office.publisher);
+    document::write_text(path, &signed.file()).map(|()| (signed.version(), exclusions.remarks(&office.draft)))
 }
 
 /// The directory at `path`, for a new relay to start with. If it is yet to be published it gets serial 0, so that it can

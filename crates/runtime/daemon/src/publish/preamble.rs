@@ -92,6 +92,11 @@ pub(crate) fn removals(old: &Directory, new: &Directory) -> Vec<(String, String)
     old.relays().filter_map(|id| entry(old, id).filter(|it| entry(new, id).as_ref() != Some(it))).collect()
 }
 
+/// Those entries in the record of `file`.
+pub(super) fn recorded_removals(file: &str) -> impl Iterator<Item = (String, String)> {
+    record(file).into_iter().filter(|(key, _)| key.starts_with("removed."))
+}
+
 /// The `file`, with [`HAVE_LEASES`] and [`UPGRADED`] in its record.
 pub(crate) fn with_leases(file: &str, is_upgraded: bool) -> String {
     with_record(file, [(HAVE_LEASES.into(), "true".into()), (UPGRADED.into(), is_upgraded.to_string())])

@@ -6,11 +6,12 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use directory::{Ballot, Basis, Failure, Head, Proposer, Signed, Step, Version, Vote, Voters, Votes};
-use wire::{Directory, PublicKey, RelayId};
+use wire::{PublicKey, RelayId};
 
+use super::exclusions::Exclusions;
 use super::survey::{FILE_TIMEOUT, Office, Survey, VOTE_TIMEOUT};
 use super::voting::Poll;
-use super::{Change, Confirmed, Edition, Unreached, guards, preamble, rotation, unconfirmed, upgrade};
+use super::{Change, Confirmed, Edition, Unreached, eras, guards, preamble, rotation, unconfirmed, upgrade};
 use crate::admin::{Client, in_parallel};
 use crate::{Listing, Problem, document};
 
@@ -57,7 +58,7 @@ impl<'a> Proposal<'a> {
         }
         // Later attempts allow more.
         let timeout = if spent < VOTE_TIMEOUT { VOTE_TIMEOUT } else { VOTE_TIMEOUT * 3 };
-        let survey = office.survey(&change.to, change.amendment.is_none(), timeout);
+        let survey = office.survey_for(change, timeout);
         Ok(Self { change, spent: spent + began.elapsed(), timeout, confirmed, demoted, office, survey })
     }
 
@@ -85,8 +86,10 @@ impl<'a> Proposal<'a> {
         }
         if !overrules {
             self.follows(newest.version)?;
-            self.check_key(newest)?;
+        } else if !is_shown && !self.change.is_after_theft && votes.iter().next().is_some() {
+            return Ok(Attempt::Again(unshown()));
         }
+        self.check_key(newest)?;
         let rival = votes.rival(known, &self.office.keys);
         if rival.is_some() && !overrules && self.spent < GIVE_WAY {
             return Ok(Attempt::Again(contended()));
@@ -98,10 +101,7 @@ impl<'a> Proposal<'a> {
             None if overrules => self.survey.choose_voters(&old_voters, &next, true),
             None => self.survey.choose_voters(&old_voters, &next, false).succeeding(&old_voters),
         };
-        // A relay that is no longer listed has neither trunks nor a URL, so its vote must not be needed by then.
-        let is_listed = |it: &Edition, id: &RelayId| it.listing.directory.member(*id).is_some();
-        let demotes = voters.former.iter().flatten().any(|id| is_listed(newest, id) && !is_listed(&next, id))
-            && voters.present.iter().all(|id| is_listed(newest, id));
+        let demotes = must_demote_first(&voters, newest, &next);
         let mut next = self.noting_the_former_key(if demotes { newest.clone() } else { next }, newest);
         let overruled = self.survey.overruled(&next, overrules);
         next.file = preamble::with_leases(&next.file, upgrade::is_over(newest, &next, votes));
@@ -140,16 +140,17 @@ impl<'a> Proposal<'a> {
     /// The directory that stands for the fleet's, with the secrets that the `votes` name, and the one that is to follow it.
     fn next_edition(&self, newest: &Edition, is_shown: bool, votes: &Votes) -> Result<[Edition; 2], Problem> {
         let overrules = self.change.serial.is_some();
-        let base = self.base(newest, is_shown)?;
-        // Whoever stole a key that has been replaced may have denied anybody. And an older directory may have denials that were undone.
-        let is_foreign = overrules
-            && (newest.version < self.office.draft.version
-                || Signed::open(&newest.file, &self.office.keys[..1]).is_err());
-        let fleet = if self.change.amendment.is_some() || is_foreign { base } else { newest };
+        let (base, exclusions) = (self.base(newest, is_shown)?, self.exclusions());
+        if self.change.amendment.is_none() {
+            exclusions.check(base)?;
+        }
+        let base = exclusions.kept_in(base);
+        let fleet = if self.change.amendment.is_some() { &base } else { newest };
         let out = document::folder_of(self.office.path);
         let secrets = rotation::entries(fleet, votes, out);
         let fleet = fleet.clone().with_record(secrets.clone());
-        let next = base.amended(self.change, &fleet)?.succeeding(newest).with_record(secrets);
+        let merged = exclusions.merged().filter(|_| overrules || !self.survey.unmerged.is_empty());
+        let next = base.amended(self.change, &fleet)?.succeeding(newest).with_record(merged.chain(secrets));
         if !overrules && self.change.amendment.is_none() {
             rotation::check_new_relays(newest, &next, out)?;
         }
@@ -157,6 +158,10 @@ impl<'a> Proposal<'a> {
             guards::check(newest, &next, votes)?;
         }
         Ok([fleet, next])
+    }
+
+    fn exclusions(&self) -> Exclusions<'_> {
+        Exclusions::new(&self.office, &self.survey, self.change)
     }
 
     /// Refuses to sign with a key that has been replaced. The relays are about to stop believing it, and could not restart.
@@ -254,11 +259,7 @@ impl<'a> Proposal<'a> {
                 Step::Failed(failure) => return Ok(failed(failure, version, &url)),
             }
         };
-        let changes = if self.change.amendment.is_none() {
-            self.changes(&self.survey.newest, next)
-        } else {
-            Vec::new()
-        };
+        let changes = self.changes(&self.survey.newest, next)?;
         let poll = Poll { urls, ballot: inquiry, timeout: self.timeout };
         let confirmed =
             Confirmed { version, file, changes, url, disks, voters: voters.present.len(), unreached, poll };
@@ -312,11 +313,10 @@ impl<'a> Proposal<'a> {
         known: Version,
         rival: Option<Version>,
     ) -> Signed {
-        let Change { serial, .. } = *self.change;
-        // The fleet's disks may have gone back, and the operator's file then knows of more.
-        let former_issuers = [newest, next].map(|it| preamble::former_issuers(&it.file)).concat();
-        let former_issuers = Directory { former_issuers, ..newest.listing.directory.clone() }
-            .former_issuers_beside(&next.listing.directory.issuers);
+        // The operator's file may be a copy of a thief's, with the last serial there is.
+        let known_serial = if self.change.is_after_theft { 0 } else { known.serial };
+        let serial = self.change.serial.map(|least| eras::first_serial(least, known_serial));
+        let former_issuers = next.former_issuers_after(newest);
         if let Ok(signed) = Signed::open(&next.file, &self.office.keys[..1])
             && (serial, rival) == (None, None)
             && signed.version() >= newest.version
@@ -326,7 +326,8 @@ impl<'a> Proposal<'a> {
             return signed;
         }
         let replaces = Some(known).filter(|_| serial.is_none());
-        let text = preamble::rewrite(&next.file, replaces, &next.listing.directory, voters, &former_issuers);
+        let file = preamble::with_record(&next.file, serial.map(eras::begun));
+        let text = preamble::rewrite(&file, replaces, &next.listing.directory, voters, &former_issuers);
         Signed::new(
             &text,
             serial.unwrap_or(rival.unwrap_or(known).serial.saturating_add(1)),
@@ -334,14 +335,15 @@ impl<'a> Proposal<'a> {
         )
     }
 
-    /// What the operator's file has changed, to make the `next` directory from the `newest`, and what it has not.
-    fn changes(&self, newest: &Edition, next: &Edition) -> Vec<String> {
+    /// What the operator's file has changed, to make the `next` directory from the `newest`, and what has been kept.
+    fn changes(&self, newest: &Edition, next: &Edition) -> Result<Vec<String>, Problem> {
+        let kept = self.exclusions().remarks(self.base(newest, self.survey.is_shown)?);
+        if self.change.amendment.is_some() {
+            return Ok(kept);
+        }
         let changes = next.listing.changes_from(&newest.listing).into_iter();
         let changes = changes.chain(crate::fleet::changed_limits(&newest.file, &next.file));
-        let changes = changes.map(|it| format!("Changed: {it}"));
-        let kept = "The fleet keeps denials that the file lacked. `meshline deny --undo` takes them away.";
-        let has_kept = next.listing.directory.denied != self.office.draft.listing.directory.denied;
-        changes.chain(has_kept.then(|| kept.into())).collect()
+        Ok(changes.map(|it| format!("Changed: {it}")).chain(kept).collect())
     }
 
     /// Makes the amendment in the operator's file as it is now, and then has that `stamped`. A file that has meanwhile been
@@ -354,7 +356,9 @@ impl<'a> Proposal<'a> {
                 .parse_similar(self.office.path, file.into())
                 .ok()
                 .filter(|it| it.continues(&self.office.draft));
-            Ok(draft.and_then(|it| it.amended(self.change, fleet).ok()).map(|it| stamped(it.file)))
+            let amended =
+                draft.and_then(|it| self.exclusions().kept_in(&it).amended(self.change, fleet).ok());
+            Ok(amended.map(|it| stamped(it.file)))
         })
     }
 
@@ -389,6 +393,14 @@ fn give(url: &str, file: &str, ballot: Option<&Ballot>) -> Result<Result<(), Pro
         Some(ballot) => client.vote(ballot, false).and_then(|_| client.publish_as_promised(file)),
         None => client.publish(file),
     }
+}
+
+/// Whether `next` removes some of the former `voters`, who can first be replaced in the `newest`. A relay that is no longer
+/// listed has neither trunks nor a URL, so its vote must not be needed by then.
+fn must_demote_first(voters: &Voters, newest: &Edition, next: &Edition) -> bool {
+    let is_listed = |it: &Edition, id: &RelayId| it.key(*id).is_some();
+    voters.former.iter().flatten().any(|id| is_listed(newest, id) && !is_listed(next, id))
+        && voters.present.iter().all(|id| is_listed(newest, id))
 }
 
 /// Whether `next` shuts out no caller that `old` lets in, and takes no listed relay's key away.
@@ -446,7 +458,7 @@ fn behind(newest: Version, own: Version) -> Problem {
 fn unshown() -> Problem {
     Problem::new(
         "nothing was published: no relay has sent a directory that publisher.key or publisher.pub verifies",
-        "if the publisher's key has been changed, get the new one; otherwise run this again",
+        "if the publisher's key has been changed, get the new one, and keep the old in publisher.pub until it has published; after a theft, add --serial and --after-theft; otherwise run this again",
     )
 }
 

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use directory::{Vote, Votes};
+use wire::PublicKey;
 
 use super::Edition;
 use super::preamble::{self, SECRET};
@@ -17,6 +18,9 @@ use crate::{Problem, document, secrets};
 /// The files of which every relay has a copy, and the one from which each relay's own token is derived.
 const COPIED: [&str; 3] = ["fleet.key", "metrics.key", "turn.secret"];
 const ADMIN: &str = "admin.key";
+
+/// Under this name a vote has the keys that the relay believes. They are public, so they are given whole.
+pub(crate) const PUBLISHERS: &str = "publishers";
 
 /// The most secrets of one kind that a vote is believed to have. There are two during a rotation.
 const MOST_OF_A_KIND: usize = 8;
@@ -38,6 +42,12 @@ pub(super) fn entries(fleet: &Edition, votes: &Votes, out: &Path) -> BTreeMap<St
         counts.retain(|_, count| *count * 2 >= holders.len());
         record.insert(key(file), value(counts.into_keys()));
     }
+    // A stolen voter may name a key of its own, so this takes most of all the voters.
+    let lists = Vec::from_iter(said.iter().filter_map(|vote| vote.secrets.get(PUBLISHERS)));
+    let is_agreed = |key: &&String| lists.iter().filter(|it| it.contains(key)).count() * 2 > voters.len();
+    let agreed = lists.iter().flat_map(|it| it.iter().take(MOST_OF_A_KIND)).filter(is_agreed);
+    let agreed = BTreeSet::from_iter(agreed.map(String::as_str).filter(|it| it.parse::<PublicKey>().is_ok()));
+    record.insert(key(PUBLISHERS), value(agreed));
     // No relay has the admin secret, so only the one in this folder can be tried.
     let holders = holders(ADMIN);
     if let Some(secret) = secrets::read(&out.join(ADMIN)).ok().filter(|_| !holders.is_empty()) {
@@ -53,6 +63,15 @@ pub(super) fn entries(fleet: &Edition, votes: &Votes, out: &Path) -> BTreeMap<St
         }
     }
     record
+}
+
+/// The keys that a new relay must believe: the operator's `own`, and any other that the voters of this `file` have been given,
+/// unless it has been replaced.
+pub(crate) fn publishers(file: &str, own: PublicKey) -> Vec<PublicKey> {
+    let record = preamble::record(preamble::split(file).0);
+    let listed = record.get(&key(PUBLISHERS)).into_iter().flat_map(|it| it.trim_matches('"').split(' '));
+    let is_next = |&key: &PublicKey| key != own && !record.contains_key(&preamble::former_publisher(key));
+    [own].into_iter().chain(listed.filter_map(|it| it.parse().ok()).filter(is_next)).collect()
 }
 
 /// Refuses any of the `files` in `folder` whose secret the `fleet`'s directory does not list, if it lists any of that kind.

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use directory::{Ballot, Candidate, Claim, Head, Signed, Version, Voters};
+use directory::{Ballot, Candidate, Claim, Head, Signed, Version, Vote, Voters};
 use wire::{Identity, PublicKey, RelayId};
 
-use super::Edition;
 use super::voting::{Answers, Urls};
-use crate::admin::Client;
+use super::{Change, Edition, eras};
+use crate::admin::{Client, in_parallel};
 use crate::document::Document;
 use crate::{Problem, secrets};
 
@@ -41,6 +41,8 @@ pub(super) struct Survey {
     /// The newest directory that one of them has shown, or else the operator's file.
     pub newest: Edition,
     pub is_shown: bool,
+    /// The directories that it has overruled, and has yet to merge.
+    pub unmerged: Vec<Edition>,
 }
 
 impl<'a> Office<'a> {
@@ -70,7 +72,14 @@ impl<'a> Office<'a> {
             .into_iter()
             .find_map(|vote| self.fetch(&answers.urls[&vote.relay]).filter(|it| it.version >= vote.held));
         let Some(newest) = shown else {
-            return Survey { urls, asked, answers, newest: self.draft.clone(), is_shown: false };
+            return Survey {
+                urls,
+                asked,
+                answers,
+                newest: self.draft.clone(),
+                is_shown: false,
+                unmerged: Vec::new(),
+            };
         };
         // The fleet may have other voters, and relays that the operator's file lacks or has moved.
         let mut more = Urls { listed: Default::default(), named: Vec::new() };
@@ -84,7 +93,17 @@ impl<'a> Office<'a> {
         answers.extend(more.ask(&ballot, timeout));
         more.listed.retain(|&id, _| !urls.listed.contains_key(&id) || answers.votes.has(id));
         urls.listed.extend(more.listed);
-        Survey { urls, asked, answers, newest, is_shown: true }
+        let unmerged = self.unmerged(&newest, &answers);
+        Survey { urls, asked, answers, newest, is_shown: true, unmerged }
+    }
+
+    /// Asks the fleet for a `change`. What a thief has published counts as not shown.
+    pub fn survey_for(&self, change: &Change, timeout: Duration) -> Survey {
+        let survey = self.survey(&change.to, change.amendment.is_none(), timeout);
+        match change.is_after_theft {
+            true => Survey { newest: self.draft.clone(), is_shown: false, unmerged: Vec::new(), ..survey },
+            false => survey,
+        }
     }
 
     fn fetch(&self, url: &str) -> Option<Edition> {
@@ -98,6 +117,24 @@ impl<'a> Office<'a> {
         };
         (Signed::open(&file, &self.keys).is_ok() || is_own())
             .then(|| self.draft.parse_similar(self.path, file).ok())?
+    }
+
+    /// The directories that the `newest` lacks, from this folder and from the relays that gave these `answers`. Only the
+    /// present key counts, since the overruling may have been that of a thief.
+    fn unmerged(&self, newest: &Edition, answers: &Answers) -> Vec<Edition> {
+        let era @ 1.. = eras::of(&newest.file) else { return Vec::new() };
+        let files = in_parallel(answers.votes.iter().collect(), |vote: &Vote| {
+            let client = Client::new(&answers.urls[&vote.relay], None).with_timeout(FILE_TIMEOUT);
+            if vote.held.serial < era { client.newest_directory() } else { client.overruled_directory() }
+        });
+        let files = BTreeSet::from_iter(files.into_iter().flatten().chain([self.draft.file.clone()]));
+        let is_news =
+            |file: &String| eras::lacks(&newest.file, file) && Signed::open(file, &self.keys[..1]).is_ok();
+        files
+            .into_iter()
+            .filter(is_news)
+            .filter_map(|file| self.draft.parse_similar(self.path, file).ok())
+            .collect()
     }
 }
 

@@ -11,6 +11,7 @@ use wire::{CellId, PublicKey};
 
 use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
+use crate::publish::eras;
 use crate::{Config, Problem};
 
 /// What `meshline join` leaves beside the configuration if the fleet has yet to confirm the directory that lists the host.
@@ -55,11 +56,37 @@ pub fn patch_file(path: &Path) -> PathBuf {
     path.with_added_extension("patch")
 }
 
-/// Stores `signed`.
-pub fn write(path: &Path, signed: &Signed) -> Result<(), Problem> {
-    document::write_text(path, &signed.file())?;
+/// Stores `signed`. If that has overruled the present copy unseen, the copy is set aside, since it may be the last with some
+/// confirmed denial.
+pub fn write(config: &Config, signed: &Signed) -> Result<(), Problem> {
+    let (path, file) = (&config.directory, signed.file());
+    if head_of(path).is_some_and(|it| it.version.serial < eras::of(&file))
+        && let Ok(old) = open(path, &config.publishers)
+        && eras::lacks(&file, &old.file())
+    {
+        let folder = overruled_folder(config);
+        fs::create_dir_all(&folder)
+            .and_then(|()| document::sync_name(&folder))
+            .map_err(|error| Problem::io("create", &folder, &error))?;
+        document::write_text(&folder.join(old.version().serial.to_string()), &old.file())?;
+    }
+    document::write_text(path, &file)?;
     fs::remove_file(patch_file(path)).ok();
     Ok(())
+}
+
+/// The newest copy that was set aside, and that the `present` directory has yet to merge.
+pub fn read_overruled(config: &Config, present: &Signed) -> Option<String> {
+    let (entries, present) = (fs::read_dir(overruled_folder(config)).ok()?, present.file());
+    let files = entries.flatten().filter_map(|it| fs::read_to_string(it.path()).ok());
+    let lacking = files.filter(|it| eras::lacks(&present, it));
+    let newest =
+        lacking.filter_map(|it| Signed::open(&it, &config.publishers).ok()).max_by_key(Signed::version);
+    newest.map(|it| it.file())
+}
+
+fn overruled_folder(config: &Config) -> PathBuf {
+    config.directory.with_added_extension("overruled")
 }
 
 /// Whether the `stored` directory has been deleted, damaged, or replaced by an older one. A copy that another publisher

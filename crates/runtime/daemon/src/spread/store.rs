@@ -41,12 +41,13 @@ pub(crate) async fn run(node: Arc<Node>) {
         };
         let outcome = if valid.version() != stored {
             let version = valid.version();
-            let write = move |Config { directory, .. }: &Config| {
-                disk::write(directory, &valid).map(|()| reload::stamp(directory))
+            let write = move |config: &Config| {
+                disk::write(config, &valid)?;
+                Ok((reload::stamp(&config.directory), disk::read_overruled(config, &valid)))
             };
-            on_disk(&node, write).await.map(|written| {
+            on_disk(&node, write).await.map(|(written, overruled)| {
                 let mut state = spread.state();
-                (state.stored, stamp) = (version, written);
+                (state.stored, state.overruled, stamp) = (version, overruled.map(Into::into), written);
                 state.note_kept();
             })
         } else if let Some(promised) = promised {

@@ -10,7 +10,7 @@ use super::message::Application;
 use crate::fleet::applied::{Applied, Line, Word};
 use crate::fleet::hosts::Host;
 use crate::fleet::record::{Defaults, MAKE_A_NEW_KEY, Record};
-use crate::fleet::{Options, at_address, cells, forget_leavers, merge, numbering, with_key};
+use crate::fleet::{Options, at_address, cells, merge, numbering, with_key, without_relay};
 use crate::publish::Edition;
 use crate::{Listing, Problem};
 
@@ -130,17 +130,10 @@ impl Batch<'_> {
         Ok(Outcome { base: fleet.clone(), listing, record, defaults, places, departures })
     }
 
-    /// The `listing` without the relay that has this `key`. Its site stays, with its links' settings, for the next host.
+    /// The `listing` without any relay that has this `key`.
     fn without(&self, listing: &Listing, key: PublicKey) -> Result<Listing, Problem> {
-        let mut next = listing.clone();
-        if let Some(id) = with_key(&listing.directory, key) {
-            next.directory.sites.entry(id.site).and_modify(|site| _ = site.relays.remove(&id.index));
-            forget_leavers(&mut next, listing, self.out)?;
-        }
-        if next.directory.relays().next().is_none() {
-            return Err(Problem::new("this is the fleet's last relay", "just stop it"));
-        }
-        Ok(next)
+        with_key(&listing.directory, key)
+            .map_or(Ok(listing.clone()), |id| without_relay(listing, id, self.out))
     }
 
     /// A cloud gives the address of a host that has died to the next. So an ephemeral relay with other keys is taken out.

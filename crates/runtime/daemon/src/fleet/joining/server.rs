@@ -33,8 +33,8 @@ pub(super) enum Request {
     Join(Bytes, oneshot::Sender<Option<Vec<u8>>>),
     /// The relay is named by its key for handshakes.
     Leave(PublicKey, oneshot::Sender<Result<(), Problem>>),
-    /// Only the choice of voters, which every change makes anew.
-    ChooseVoters,
+    /// Only what every change does: it chooses the voters anew, and merges overruled directories.
+    Republish,
 }
 
 pub(super) struct Desk {
@@ -96,7 +96,7 @@ impl Desk {
                 match request {
                     Request::Join(request, reply) => joins.push((request, reply)),
                     Request::Leave(key, reply) => leaves.push((key, reply)),
-                    Request::ChooseVoters => {}
+                    Request::Republish => {}
                 }
             }
             let (sealed, keys) = (

@@ -9,6 +9,7 @@ use tokio::sync::oneshot;
 use wire::{PublicKey, RelayId};
 
 use super::server::{Desk, Request};
+use crate::Problem;
 use crate::admin::{Client, Console};
 use crate::config::DIRECTORY_FILE;
 use crate::publish::{self, Newest};
@@ -26,13 +27,23 @@ const OBSERVERS: usize = 2;
 pub(super) fn run(desk: &Desk, longest_silence: Duration) {
     let path = desk.registrar.out.join(DIRECTORY_FILE);
     let (mut unsettled_since, mut silent_since) = (None::<Instant>, BTreeMap::new());
+    let mut logged = None;
     loop {
         sleep(ROUND);
-        let Ok(newest) = publish::newest(&path) else { continue };
-        unsettled_since = unsettled_since.or(Some(Instant::now())).filter(|_| newest.has_better_voters);
+        let newest = publish::newest(&path);
+        let problem = newest.as_ref().err().filter(|_| path.exists()).map(Problem::in_full);
+        if let Some(problem) = problem.as_ref().filter(|_| problem != logged) {
+            (desk.registrar.log)(&format!("no voter can be replaced: {problem}"));
+        }
+        logged = problem;
+        let Ok(newest) = newest else { continue };
+        let is_unsettled = newest.has_better_voters || newest.has_unmerged;
+        unsettled_since = unsettled_since.or(Some(Instant::now())).filter(|_| is_unsettled);
         if unsettled_since.take_if(|since| since.elapsed() >= RESEAT_AFTER).is_some() {
-            (desk.registrar.log)("choosing other voters");
-            desk.queue.send(Request::ChooseVoters).ok();
+            let what =
+                if newest.has_unmerged { "merging an overruled directory" } else { "choosing other voters" };
+            (desk.registrar.log)(what);
+            desk.queue.send(Request::Republish).ok();
         }
         for key in dead(&path, &newest, &mut silent_since, longest_silence).unwrap_or_default() {
             desk.queue.send(Request::Leave(key, oneshot::channel().0)).ok();

@@ -1,0 +1,181 @@
+//! A confirmed denial or removal is undone only by a command that names it, also when voters or a directory are overruled.
+
+use std::fs;
+
+use daemon::{Listing, secrets};
+use nix::sys::signal::Signal::SIGKILL;
+use wire::{Identity, Issuer, PublicKey};
+
+use crate::amending::file;
+use crate::confirming::{copy_the_folder, denies, edit_hosts, in_force, start};
+use crate::deployment::{Deployment, eventually};
+use crate::joining::Registrar;
+
+/// Changes every relay's `publishers`, and waits until that is in force.
+pub fn believe(fleet: &Deployment, relays: &[&str], change: impl Fn(&mut Vec<PublicKey>)) {
+    for relay in relays {
+        let reloads = fleet.report(relay).reloads.accepted;
+        fleet.configure(relay, |config| change(&mut config.publishers));
+        eventually("it has reloaded", || fleet.report(relay).reloads.accepted > reloads);
+    }
+}
+
+/// The first step of a rotation. The key is in `next.key`.
+pub fn add_a_publisher(fleet: &Deployment, relays: &[&str]) -> PublicKey {
+    let key = Identity::new(&secrets::create(&fleet.shared("next.key")).unwrap()).signing_key();
+    believe(fleet, relays, |keys| keys.push(key));
+    key
+}
+
+pub fn agree(fleet: &Deployment, relays: &[&str]) {
+    let held = |relay: &&str| fleet.admin(relay).directory(Default::default()).ok();
+    eventually("the relays agree", || {
+        let files = Vec::from_iter(relays.iter().map(held));
+        files.iter().all(|it| it.is_some() && *it == files[0])
+            && relays.iter().all(|it| fleet.admin(it).is_ready())
+    });
+}
+
+fn held(fleet: &Deployment) -> wire::Directory {
+    Listing::parse("directory", in_force(fleet, "london/0")).unwrap().directory
+}
+
+fn refuses(fleet: &Deployment, command: &str, words: &str) {
+    let (before, said) = (in_force(fleet, "london/0"), fleet.attempt(command));
+    assert!(!said.status.success() && String::from_utf8_lossy(&said.stderr).contains(words), "{said:?}");
+    assert_eq!(in_force(fleet, "london/0"), before);
+}
+
+fn remove(fleet: &Deployment, site: &str) {
+    edit_hosts(fleet, |hosts| hosts.split_inclusive('\n').filter(|it| !it.contains(site)).collect());
+    fleet.run("fleet hosts");
+    fleet.run("publish");
+}
+
+/// Returns the key that it has replaced.
+fn replace_the_issuer(fleet: &Deployment) -> PublicKey {
+    let (old, secret) = (fleet.listing().directory.issuers[0], secrets::random());
+    crate::amending::edit(fleet, &String::from(old), &String::from(Issuer::new(&secret).public_key()));
+    fs::write(fleet.shared("issuer.key"), String::from(secret)).unwrap();
+    fleet.run("publish");
+    old
+}
+
+/// Puts the `old` file's contents under the present head and record.
+fn put_back(fleet: &Deployment, old: &str) {
+    let now = file(fleet);
+    let start = now.split_inclusive('\n').take_while(|it| it.starts_with('#'));
+    let rest = old.split_inclusive('\n').skip_while(|it| it.starts_with('#'));
+    fs::write(fleet.shared("directory.toml"), String::from_iter(start.chain(rest))).unwrap();
+}
+
+#[test]
+fn a_file_that_is_ahead_of_a_restored_fleet_keeps_the_denials_of_both() {
+    for command in ["publish", "deny --user trudy", "drain --undo --site london", "publish --sign-only"] {
+        let mut fleet = start(&["london"]);
+        let backup = file(&fleet);
+        copy_the_folder(&fleet, "other");
+        ["eve", "oscar"].iter().for_each(|user| drop(fleet.run(&format!("deny --user {user}"))));
+        fleet.stop("london/0", SIGKILL);
+        fs::write(fleet.file("london/0", "directory.toml"), backup).unwrap();
+        fs::remove_file(fleet.file("london/0", "directory.toml.promise")).ok();
+        fleet.start();
+        fleet.run("deny --user mallory --directory other/directory.toml");
+
+        fleet.run(&format!("{command} --serial 100"));
+        let published =
+            if command.contains("sign-only") { file(&fleet) } else { in_force(&fleet, "london/0") };
+        assert!(denies(published.clone(), "mallory") && denies(published, "eve"), "{command}");
+    }
+}
+
+#[test]
+fn a_new_publishers_key_drops_denials_only_after_a_theft() {
+    for (flag, is_kept) in [("", true), ("--after-theft", false)] {
+        let fleet = start(&["london"]);
+        copy_the_folder(&fleet, "other");
+        let new = add_a_publisher(&fleet, &["london/0"]);
+        fleet.run("deny --user mallory --directory other/directory.toml");
+        fs::rename(fleet.shared("next.key"), fleet.shared("publisher.key")).unwrap();
+        copy_the_folder(&fleet, "hasty");
+        fs::write(fleet.shared("../hasty/publisher.pub"), String::from(new)).unwrap();
+        refuses(&fleet, "publish --serial 100 --directory hasty/directory.toml", "--after-theft");
+
+        fleet.run(&format!("publish --serial 100 {flag}"));
+        fleet.run("deny --user eve");
+        assert_eq!(fleet.admits("london/0", "mallory"), !is_kept);
+    }
+}
+
+#[test]
+fn a_removed_key_is_listed_again_only_by_name() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let old = file(&fleet);
+    copy_the_folder(&fleet, "old");
+    remove(&fleet, "rome");
+    let issuer = replace_the_issuer(&fleet);
+    put_back(&fleet, &old);
+    for options in
+        ["", "--serial 50", "--serial 50 --sign-only", "--serial 50 --directory old/directory.toml"]
+    {
+        refuses(&fleet, &format!("publish {options}"), "lists rome/0 again");
+        refuses(&fleet, &format!("publish --readmit rome/0 {options}"), &String::from(issuer));
+    }
+    fleet.run(&format!("publish --readmit rome/0 --readmit {}", String::from(issuer)));
+    for command in ["publish", "deny --user eve --serial 50", "publish --serial 50"] {
+        fleet.run(command);
+        assert!(held(&fleet).relay_named("rome/0").is_some() && held(&fleet).issuers == [issuer]);
+    }
+}
+
+const RUNNING: [&str; 3] = ["london/0", "paris/0", "rome/0"];
+
+/// Rome misses some changes. A colleague who finds only Rome overrules the rest with the next serial, and they come back.
+fn overrule_unseen_changes() -> (Deployment, PublicKey) {
+    let mut fleet = start(&["london", "paris", "rome", "oslo"]);
+    copy_the_folder(&fleet, "other");
+    fleet.stop("rome/0", SIGKILL);
+    remove(&fleet, "oslo");
+    fleet.stop("oslo/0", SIGKILL);
+    let issuer = replace_the_issuer(&fleet);
+    fleet.run("deny --user eve");
+    RUNNING[..2].iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
+    fleet.spawn("rome/0");
+    eventually("it runs", || fleet.admin("rome/0").status().is_ok());
+    fleet.run("deny --user mallory --serial 2 --directory other/directory.toml");
+    RUNNING.iter().for_each(|relay| fleet.spawn(relay));
+    agree(&fleet, &RUNNING);
+    assert!(denies(in_force(&fleet, "london/0"), "mallory"), "those that return erase no denial");
+    (fleet, issuer)
+}
+
+fn assert_merged(fleet: &Deployment, removed_issuer: PublicKey) {
+    assert_eq!(["eve", "mallory", "ada"].map(|user| fleet.admits("london/0", user)), [false, false, true]);
+    assert!(held(fleet).relay_named("oslo/0").is_none() && !held(fleet).issuers.contains(&removed_issuer));
+}
+
+#[test]
+fn overruled_voters_that_return_erase_nothing_and_the_next_command_takes_what_only_they_had() {
+    let (mut fleet, issuer) = overrule_unseen_changes();
+    eventually("it says so", || {
+        fleet.report("london/0").directory.problem.is_some_and(|it| it.contains("overruled"))
+    });
+    RUNNING.iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
+    fleet.start();
+    fleet.run("publish --directory other/directory.toml");
+    assert_merged(&fleet, issuer);
+    eventually("that is over", || fleet.report("london/0").directory.problem.is_none());
+
+    // It is merged only once, also from the folder that still has it.
+    fleet.run("deny --undo --user eve --directory other/directory.toml");
+    fleet.run("deny --user trudy");
+    assert!(fleet.admits("london/0", "eve"));
+}
+
+#[test]
+fn a_registrar_takes_it_with_no_command() {
+    let (fleet, issuer) = overrule_unseen_changes();
+    let _registrar = Registrar::at(&fleet, "theirs --out other");
+    eventually("it is merged", || denies(in_force(&fleet, "london/0"), "eve"));
+    assert_merged(&fleet, issuer);
+}

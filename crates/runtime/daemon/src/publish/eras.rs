@@ -1,0 +1,52 @@
+//! Eras. Each overruling begins one, since the relays that it did not hear may have directories that it was not made from.
+//!
+//! An era is named by its first serial, and a fleet begins in era 0. The record lists the eras, and the directories of other
+//! eras whose denials and removals have been merged. That is a version vector (Parker et al., 1983). Its entries are only
+//! ever added, so two records can be joined in any order.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use super::edition::version_of;
+use super::preamble;
+
+/// What the record's keys begin with. They are in a table that earlier commands carry over.
+const ERA: &str = "voters.era.";
+const MERGED: &str = "voters.merged.";
+
+/// More changes than a relay can have missed while it was listed as a voter.
+const LEAP: u64 = 1_000_000;
+
+/// The first serial of a new era, which must outrank all that silent relays hold. It is the time in milliseconds, so that it
+/// also outranks an earlier overruling that is not known here. A clock that is behind still leaps over the `known` serial.
+pub(super) fn first_serial(least: u64, known: u64) -> u64 {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    least.max(known.saturating_add(LEAP)).max(now)
+}
+
+/// The record's entry for an era that begins with this `serial`.
+pub(super) fn begun(serial: u64) -> (String, String) {
+    (format!("{ERA}{serial}"), "true".into())
+}
+
+/// The record's entry for having merged this `file`.
+pub(super) fn merged(file: &str) -> (String, String) {
+    let version = version_of(file);
+    let digest = preamble::short_hash(&version.in_full());
+    (format!("{MERGED}{}.{}.{digest}", of(file), version.serial), "true".into())
+}
+
+/// The era of `file`.
+pub(crate) fn of(file: &str) -> u64 {
+    let (keys, serial) = (preamble::record(preamble::split(file).0).into_keys(), version_of(file).serial);
+    keys.filter_map(|key| key.strip_prefix(ERA)?.parse().ok()).filter(|&it| it <= serial).max().unwrap_or(0)
+}
+
+/// Whether `file` has overruled the `other`, and has yet to merge it.
+pub(crate) fn lacks(file: &str, other: &str) -> bool {
+    let (record, prefix) = (preamble::record(preamble::split(file).0), format!("{MERGED}{}.", of(other)));
+    let serial = |key: &String| key.strip_prefix(&prefix)?.split('.').next()?.parse::<u64>().ok();
+    of(other) < of(file)
+        && version_of(other).serial > 0
+        && !record.contains_key(&merged(other).0)
+        && record.keys().filter_map(serial).all(|it| it <= version_of(other).serial)
+}
