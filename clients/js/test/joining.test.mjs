@@ -84,6 +84,7 @@ class Tab {
     }
     this.listen();
     for (const name of ["refused", "error", "ended"]) this.call.on(name, (it) => this.events.push({ name, ...it }));
+    this.call.on("ending", ({ reason }) => (this.ending = reason));
     page.isAway = false;
     page.control = {
       tick: () => {
@@ -277,6 +278,89 @@ test("a page that has lost its call hangs nothing up, not even when it joins aga
   again.call.send("back again");
   await world.run(5000);
   assert.deepEqual([other.bodies, other.ended], [["back again"], undefined]);
+});
+
+const MAILBOXES = { "a cell": {}, "one file": { one_file: true } };
+
+/** Another tab of the party of `page`, which lives on. */
+const beside = (world, page, status, storage, claims = page.claims) =>
+  new Tab(Object.assign(world.copy({ ...page, storage: new Map() }), { claims }), status, storage);
+
+for (const [mailbox, claims] of Object.entries(MAILBOXES)) {
+  for (const [words, sayThem] of Object.entries({ "hang-up": (call) => call.hangUp(), message: (call) => call.send("unheard") })) {
+    /** A's laptop says something offline, and A goes on from a phone. */
+    async function movedToPhone() {
+      const [world, a, b] = empty(claims);
+      const [laptop, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+      await world.run(2000);
+      const { handle } = a.control;
+      [laptop.page, a.control.handle] = [{ send() {} }, () => {}];
+      sayThem(laptop.call);
+      const phone = beside(world, a, ADMITTED);
+      await world.run(3000);
+      return { world, a, laptop, phone, other, mend: () => ([laptop.page, a.control.handle] = [a, handle]) };
+    }
+
+    async function takesBack({ world, a, laptop, phone, other }) {
+      const again = new Tab(a, ADMITTED, laptop.storage);
+      again.call.send("back");
+      await world.run(5000);
+      assert.deepEqual([again.ended, phone.ended?.reason, other.ended, other.bodies], [undefined, "superseded", undefined, ["back"]]);
+    }
+
+    test(`a replaced tab takes the call back, without its ${words} that nobody heard, with ${mailbox}`, async () => {
+      const story = await movedToPhone();
+      story.mend();
+      await story.world.runUntil(() => story.laptop.ended);
+      assert.equal(story.laptop.ended.reason, "superseded");
+      await takesBack(story);
+    });
+
+    test(`old storage with such a ${words} leaves the live tab alone as it gives that up, with ${mailbox}`, async () => {
+      const story = await movedToPhone();
+      const old = new Tab(story.a, ADMITTED, story.laptop.storage);
+      await story.world.run(10_000);
+      assert.deepEqual([old.ended?.reason, story.phone.ended, story.other.ended], ["superseded", undefined, undefined]);
+      await takesBack(story);
+    });
+
+    test(`old storage with such a ${words} leaves it alone though it is out of reach, with ${mailbox}`, async () => {
+      const { world, a, laptop, phone, other } = await movedToPhone();
+      phone.page.isAway = true;
+      await world.run(8000);
+      const old = new Tab(a, ADMITTED, laptop.storage);
+      for (phone.page.isAway of [true, false]) await world.run(5000);
+      assert.deepEqual([old.ended?.reason, phone.ended, other.ended], ["superseded", undefined, undefined]);
+    });
+
+    if (words === "message") {
+      test(`old storage whose own load hangs up ends the call without that message, with ${mailbox}`, async () => {
+        const { world, a, laptop, other } = await movedToPhone();
+        const old = new Tab(a, ADMITTED, laptop.storage);
+        old.call.hangUp();
+        await world.runUntil(() => old.ended && other.ended);
+        assert.deepEqual([old.ended.reason, old.ended.unacknowledged, other.ended.reason, other.bodies], ["hung-up", 1, "peer-hung-up", []]);
+      });
+    }
+
+    test(`and while its ${words} waits for ${mailbox} that is down`, async () => {
+      const { world, a, laptop, phone, other } = await movedToPhone();
+      const old = new Tab(a, ADMITTED, laptop.storage);
+      for (world.isStoreDown of [true, false]) await world.run(10_000);
+      assert.deepEqual([old.ended?.reason, phone.ended, other.ended], ["superseded", undefined, undefined]);
+    });
+  }
+}
+
+test("a reload finishes its hang-up within a second while the mailbox is down, if no other tab has run", async () => {
+  const [world, a, b] = empty();
+  const [first, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  [first.page, world.isStoreDown] = [{ send() {} }, true];
+  first.call.hangUp();
+  new Tab(a, ADMITTED, first.storage);
+  await world.run(1000);
+  assert.equal(other.ending, "peer-hung-up");
 });
 
 test("a page that is refused as expired gives a message no number", async () => {

@@ -4,16 +4,21 @@
 // than any that it finds, and no other load or storage replaces a writer that it has not heard of.
 
 import { timeOf } from "../state.js";
+import { Kind } from "./format.js";
 
 /** How many of the log's writers a storage remembers. Any of the last few may have had the last write. */
 const MOST_KNOWN = 8;
+
+/** Whether the storage holds a goodbye that may have reached nobody, in a call that may go on. @param {import("../state.js").Saved} saved */
+export const hasUnheardGoodbye = ({ pending, ending, hasPeerClosed }) =>
+  pending.at(-1)?.kind === Kind.GOODBYE && ending !== "peer-hung-up" && !hasPeerClosed;
 
 /**
  * What a load does about the writer of its party's last record.
  * - `goes-on`: that is an earlier load.
  * - `yields`: it is a later one.
  * - `is-lost`: it may be, since this load was paused or offline before its first record.
- * - `gives-up`: it may have run after the storage's unacknowledged messages were written.
+ * - `gives-up`: it may have run after the storage's unacknowledged messages, or its goodbye, were written.
  * @typedef {"goes-on" | "yields" | "is-lost" | "gives-up"} Verdict
  */
 
@@ -23,18 +28,33 @@ export class Succession {
   /** The other page has taken this load for the latest, so a greater name from there is a later load's. */
   isAccepted = false;
   #carriesMessages;
+  #carriesGoodbye;
+  /** It carries either, so its log may yet make it give up. It must not have replaced a live tab by then. */
+  mayGiveUp;
   #state;
 
   /** @param {import("../state.js").State} state */
   constructor(state) {
     this.#state = state;
     this.#carriesMessages = state.saved.sent > state.saved.acked;
+    this.#carriesGoodbye = hasUnheardGoodbye(state.saved);
+    this.mayGiveUp = this.#carriesMessages || this.#carriesGoodbye;
     this.#remember(state.saved.writer);
   }
 
-  /** Whether a later load may have begun while this one had no record. */
+  /** Whether this load has no record, and no reason to doubt that it is the latest. */
+  get isFresh() {
+    return this.#standing === "fresh";
+  }
+
+  /** Whether a later load may have begun while this one had no record, or since its storage was written. */
   get isDelayed() {
-    return this.#standing === "delayed";
+    return this.#standing === "delayed" || this.mayGiveUp;
+  }
+
+  /** @param {string} name The latest load of this party that the other page knows. */
+  notePredecessor(name) {
+    if (name && name !== this.#state.id && this.#knows(name)) this.mayGiveUp = false;
   }
 
   /** This load has stood still, or has had no socket. */
@@ -44,7 +64,7 @@ export class Succession {
 
   /** This load has stored a record. */
   noteRecord() {
-    this.#standing = "recorded";
+    [this.#standing, this.mayGiveUp] = ["recorded", false];
   }
 
   /**
@@ -56,12 +76,11 @@ export class Succession {
     return this.#standing === "fresh" && timeOf(name) > Date.now();
   }
 
-  /** @param {string} writer @returns {Verdict} */
-  judge(writer) {
-    const { id, saved } = this.#state;
-    if (writer > id && !this.outranks(writer)) return "yields";
-    const isKnown = ["", id, ...saved.known, ...saved.pending.map(({ from }) => from)].includes(writer) || this.#standing === "recorded";
-    if (!isKnown && this.#carriesMessages) return "gives-up";
+  /** @param {string} writer @param {boolean} isClosed Its record has a hang-up. @returns {Verdict} */
+  judge(writer, isClosed) {
+    if (writer > this.#state.id && !this.outranks(writer)) return "yields";
+    const isKnown = this.#knows(writer) || this.#standing === "recorded";
+    if (!isKnown && (this.#carriesMessages || (this.#carriesGoodbye && !isClosed))) return "gives-up";
     if (!isKnown && this.#standing === "delayed") return "is-lost";
     this.#remember(writer);
     return "goes-on";
@@ -69,7 +88,13 @@ export class Succession {
 
   /** The storage has given up its messages, so it is as new. */
   forgetMessages() {
-    this.#carriesMessages = false;
+    this.#carriesMessages = this.#carriesGoodbye = false;
+  }
+
+  /** @param {string} name */
+  #knows(name) {
+    const { id, saved } = this.#state;
+    return ["", id, ...saved.known, ...saved.pending.map(({ from }) => from)].includes(name);
   }
 
   /** @param {string} writer */
