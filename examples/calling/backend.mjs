@@ -20,6 +20,8 @@ export function createBackend(minter) {
   const streams = new Map();
   /** @type {Map<string, {latitude: number, longitude: number}>} Where each user was last seen. */
   const positions = new Map();
+  /** @type {Map<string, NodeJS.Timeout>} For each device that has no stream, what will take it out of its call. */
+  const absences = new Map();
   const board = new Switchboard((user) => streams.forEach((device, stream) => device.user === user && tell(device, stream)));
 
   /** @param {Device} device @param {Response} stream */
@@ -47,12 +49,15 @@ export function createBackend(minter) {
     const [latitude, longitude] = ["latitude", "longitude"].map((name) => parseFloat(query.get(name) ?? ""));
     if (Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180) positions.set(device.user, { latitude, longitude });
     streams.set(stream.writeHead(200, { "content-type": "text/event-stream", "cache-control": "no-store" }), device);
+    clearTimeout(absences.get(device.id));
+    absences.delete(device.id);
     tell(device, stream);
     stream.on("close", () => {
       streams.delete(stream);
-      const isBack = () => [...streams.values()].some(({ id }) => id === device.id);
+      if ([...streams.values()].some(({ id }) => id === device.id)) return;
       const { call = "" } = board.view(device);
-      setTimeout(() => isBack() || board.hangUp(device, call), AWAY_MS).unref();
+      const leave = () => (absences.delete(device.id), board.hangUp(device, call));
+      absences.set(device.id, setTimeout(leave, AWAY_MS).unref());
     });
   }
 

@@ -12,6 +12,14 @@ const DTX_MS = 400;
 /** Browsers send a packet of audio this often. */
 const PACKET_MS = 20;
 
+/** Two readings of one packet's time differ by less than this. */
+const ROUNDING_MS = 5;
+
+/** @type {Record<string, string>} What counts the other party's packets of media, data and RTCP, by the type of the statistics. */
+const COUNTERS = { "inbound-rtp": "packetsReceived", "data-channel": "messagesReceived", "remote-inbound-rtp": "roundTripTimeMeasurements" };
+
+const isAudio = (/** @type {any} */ it) => it.type === "inbound-rtp" && it.kind === "audio" && it.packetsReceived > 0;
+
 export class Arrivals {
   /** How long it is since audio last came, or 0 if none ever has. */
   silenceMs = 0;
@@ -19,11 +27,17 @@ export class Arrivals {
   gapMs = 0;
   /** The longest gap that is no sign of trouble. */
   usualMs = PACKET_MS;
-  /** @type {{packets: number, at: number} | undefined} */
-  #last;
+  /** A packet of any kind has decrypted since the last reading. */
+  isPeerAlive = false;
+  /** @type {number | undefined} When audio last came, by the clock of the statistics. */
+  #cameAt;
+  /** Packets of audio that have been counted since. A browser may count a packet one reading before it dates it. */
+  #undated = 0;
+  /** @type {Map<string, number>} Each stream's count. A report may leave a stream out while a description is set. */
+  #counts = new Map();
 
   get hasBegun() {
-    return this.#last !== undefined;
+    return this.#cameAt !== undefined;
   }
 
   get hasStopped() {
@@ -32,20 +46,31 @@ export class Arrivals {
 
   /** @param {RTCPeerConnection} peer @param {any[]} stats */
   read(peer, stats) {
-    const audio = stats.filter((it) => it.type === "inbound-rtp" && it.kind === "audio" && it.packetsReceived > 0);
-    const packets = audio.reduce((sum, it) => sum + it.packetsReceived, 0);
-    const [last, now] = [this.#last, stats[0]?.timestamp ?? Date.now()];
+    const [last, now] = [this.#cameAt, stats[0]?.timestamp ?? Date.now()];
+    this.#count(stats);
     // The sender follows what the receiver's description asks for.
     this.usualMs = peer.currentLocalDescription?.sdp.includes("usedtx=1") ? DTX_MS : PACKET_MS;
     this.gapMs = 0;
-    if (packets > 0 && packets !== last?.packets) {
-      this.#last = { packets, at: Math.max(...audio.map((it) => it.lastPacketReceivedTimestamp ?? now)) };
-      // The count starts again when the other page is reloaded.
-      const came = packets > (last?.packets ?? 0) ? packets - (last?.packets ?? 0) : packets;
-      if (last) this.gapMs = Math.max(this.silenceMs, this.#last.at - last.at - PACKET_MS * (came - 1));
+    const at = Math.max(...stats.filter(isAudio).map((it) => it.lastPacketReceivedTimestamp ?? now));
+    if (this.#undated > 0 && at > (last ?? -Infinity) + ROUNDING_MS) {
+      if (last !== undefined) this.gapMs = Math.max(this.silenceMs, at - last - PACKET_MS * (this.#undated - 1));
+      [this.#cameAt, this.#undated] = [at, 0];
     }
-    this.silenceMs = this.#last ? Math.max(now - this.#last.at, 0) : 0;
+    this.silenceMs = Math.max(now - (this.#cameAt ?? now), 0);
     return this;
+  }
+
+  /** @param {any[]} stats */
+  #count(stats) {
+    this.isPeerAlive = false;
+    for (const it of stats) {
+      const [count, before] = [it[COUNTERS[it.type]], this.#counts.get(it.id) ?? 0];
+      if (!count || count === before) continue;
+      this.#counts.set(it.id, count);
+      this.isPeerAlive = true;
+      // The count starts again when the other page is reloaded.
+      if (isAudio(it)) this.#undated += count > before ? count - before : count;
+    }
   }
 }
 

@@ -33,3 +33,25 @@ export function throughEdges(sdp, { ufrag, pwd, candidates }) {
 
 export const ufragOf = (/** @type {RTCSessionDescriptionInit | null} */ description) =>
   description?.sdp?.match(/^a=ice-ufrag:(\S+)/m)?.[1];
+
+/**
+ * Whether a connection has what a new handshake does not restore. Data channels close for good. Simulcast streams have no SSRC in
+ * the description, and libwebrtc stops naming them in their packets once one receiver has reported them.
+ * @param {RTCSessionDescriptionInit | null} local
+ */
+export const isTiedToPeer = (local) => /^(a=sctp-port|a=simulcast:send)/m.test(local?.sdp ?? "");
+
+const STREAM_IDS = /^a=extmap:.*rtp-stream-id\r\n/gm;
+
+const sectionsOf = (sdp = "") => sdp.split(/^(?=m=)/m);
+
+/**
+ * Gives an offer the header extensions that name this page's simulcast streams (RFC 8852). libwebrtc answers with simulcast
+ * even if the other party has declined it, and then refuses its own answer if that lacks them.
+ * @param {string} offer
+ * @param {RTCSessionDescriptionInit | null} local
+ */
+export function withStreamIds(offer, local) {
+  const own = sectionsOf(local?.sdp).map((it) => (it.includes("a=simulcast:send") && it.match(STREAM_IDS)?.join("")) || "");
+  return sectionsOf(offer).map((it, place) => (it.match(STREAM_IDS) ? it : it + (own[place] ?? ""))).join("");
+}

@@ -6,6 +6,7 @@
 import { selectedCandidate } from "./arrivals.js";
 import { candidatesOf, edgeAt } from "./credential.js";
 import { IS_FIREFOX } from "./description.js";
+import { Uplink } from "./uplink.js";
 
 /** @typedef {import("./credential.js").Edge} Edge */
 
@@ -40,16 +41,21 @@ export class Failover {
   isInDoubt = false;
   /** No audio comes that could show a failure, so the edge should be asked often. */
   isBlind = false;
-  /** When the edge last said that it hears the party. */
-  heardAt = -Infinity;
   /** Once its ICE has failed, Firefox sends nothing on a connection, though a restart connects it again. */
   isSpoilt = false;
   #peer;
   #credential;
   #negotiation;
+  #uplink = new Uplink();
+  /** When the edge last said that it hears the party. */
+  #heardAt = -Infinity;
+  /** @type {Set<Edge>} Each has closed its socket or is cut off from the other relays, and has not been well since. */
+  #failed = new Set();
   #restartedAt = -Infinity;
-  /** @type {number | undefined} The local port of the selected pair. Each restart has new ones. */
-  #port;
+  /** @type {Edge[]} Those that the last restart may choose from. */
+  #targets = [];
+  /** The local port of the selected pair, and its edge. Each restart has new ports. */
+  #pair = "";
   /** When that was first seen. */
   #selectedAt = -Infinity;
   #renewedAt = 0;
@@ -104,23 +110,48 @@ export class Failover {
    * @param {number} waitedMs For how long the edge's socket has owed an answer.
    */
   review(arrivals, stats, standbys, waitedMs) {
-    this.edge = this.#edgeOf(selectedCandidate(stats, "remoteCandidateId")) ?? this.edge;
-    if (IS_FIREFOX) this.#noteProgress(arrivals, stats);
+    const before = this.edge;
+    this.edge = this.#edgeOf(selectedCandidate(stats, "remoteCandidateId")) ?? before;
+    this.#noteProgress(arrivals, stats);
+    this.#uplink.read(stats);
+    this.#leaveFailedEdge(standbys);
 
     // A silence that is older than the connection is no fault of its edge.
-    const hasCarried = stats.some((it) => it.type === "inbound-rtp" && it.packetsReceived > 0);
+    const hasCarried = stats.some((it) => it.type === "inbound-rtp" && it.kind === "audio" && it.packetsReceived > 0);
     const overdueMs = arrivals.silenceMs - arrivals.usualMs;
-    const isEdgeWell = performance.now() - this.heardAt < overdueMs - DOUBT_MS;
+    const isEdgeWell = performance.now() - this.#heardAt < overdueMs - DOUBT_MS;
     const patienceMs = !isEdgeWell ? 0 : IS_FIREFOX ? FAR_END_MS : MOVED_WITHIN_MS;
     const isSilent = hasCarried && arrivals.hasStopped && overdueMs > patienceMs;
     this.isInDoubt = overdueMs > DOUBT_MS && overdueMs < FAR_END_MS;
-    this.isBlind = IS_FIREFOX && (!hasCarried || arrivals.hasStopped);
+    this.isBlind = !hasCarried || arrivals.hasStopped;
+    const isUnanswered = IS_FIREFOX && this.edge === before && waitedMs > UNANSWERED_MS;
     const isBroken = ["disconnected", "failed"].includes(this.#peer.iceConnectionState);
     this.#hasTried &&= isSilent;
-    if (isSilent && !this.#hasTried) this.#hasTried = this.leave(standbys);
-    else if (this.isBlind && waitedMs > UNANSWERED_MS) this.leave(standbys);
+    // A silence that is probably the other party's own is no reason to withdraw an offer.
+    if (isSilent && !this.#hasTried && !(isEdgeWell && this.#negotiation.isOffering)) this.#hasTried = this.leave(standbys);
+    else if (this.isBlind && (isUnanswered || this.#uplink.hasFailed)) this.leave(standbys);
     else if (isBroken && !this.#isRestarting) this.restart();
     else if (this.edge && !IS_FIREFOX) this.#renew(stats);
+  }
+
+  /**
+   * An edge has failed, and counts as such until it answers well.
+   * @param {Edge} edge
+   * @param {Edge[]} standbys
+   */
+  noteFailure(edge, standbys) {
+    this.#failed.add(edge);
+    this.#leaveFailedEdge(standbys);
+  }
+
+  /** @param {Edge} edge One that is not cut off. @param {{isAdmitted: boolean, isHeard: boolean}} status */
+  noteAnswer(edge, { isAdmitted, isHeard }) {
+    this.#failed.delete(edge);
+    if (edge !== this.edge) return;
+    if (isAdmitted && !isHeard) this.#uplink.noteMissed();
+    else this.#uplink.clear();
+    // A party that sends nothing can't be heard, and an answer is all that its edge can give.
+    if (isHeard || this.#peer.getSenders().every(({ track }) => !track)) this.#heardAt = performance.now();
   }
 
   /**
@@ -128,9 +159,8 @@ export class Failover {
    * @param {Edge[]} standbys
    */
   leave(standbys) {
-    // While an offer is open no restart is possible, so it must be tried again.
-    if (this.#isRestarting || this.#negotiation.isOffering) return false;
-    const others = standbys.filter((edge) => edge !== this.edge);
+    if (this.#isRestarting) return false;
+    const others = standbys.filter((edge) => edge !== this.edge && !this.#failed.has(edge));
     this.restart(IS_FIREFOX && others.length > 0 ? others : undefined);
     return true;
   }
@@ -150,8 +180,8 @@ export class Failover {
 
   /** @param {Edge[]} edges */
   restart(edges = this.#credential.edges) {
-    this.#restartedAt = performance.now();
-    this.#renewals = 0;
+    this.#restartedAt = this.#renewedAt = performance.now();
+    [this.#renewals, this.#targets] = [0, edges];
     const later = IS_FIREFOX || !this.edge ? [] : edges.filter((edge) => edge !== this.edge);
     const first = edges.filter((edge) => !later.includes(edge));
     this.#negotiation.restartAlone(candidatesOf(this.#credential, first), candidatesOf(this.#credential, later));
@@ -161,15 +191,28 @@ export class Failover {
     return performance.now() - this.#restartedAt < RESTART_MS;
   }
 
+  /** Firefox moves as soon as its edge has failed, or all those that it is moving to, and another has not. @param {Edge[]} standbys */
+  #leaveFailedEdge(standbys) {
+    if (!IS_FIREFOX || !this.edge || !this.#pair) return;
+    const isMoving = this.#isRestarting && this.#selectedAt <= this.#restartedAt;
+    const well = standbys.filter((edge) => !this.#failed.has(edge));
+    if (well.length > 0 && (isMoving ? this.#targets : [this.edge]).every((edge) => this.#failed.has(edge))) this.restart(well);
+  }
+
   /**
-   * A restart is over once audio has come by a new pair. The next failure then need not wait for it.
+   * A restart is over once a new pair has carried media, either way. The next failure then need not wait for it.
    * @param {import("./arrivals.js").Arrivals} arrivals
    * @param {any[]} stats
    */
   #noteProgress({ hasBegun, silenceMs }, stats) {
-    const [port = this.#port, now] = [selectedCandidate(stats, "localCandidateId")?.port, performance.now()];
-    if (port !== this.#port) [this.#port, this.#selectedAt] = [port, now];
-    if (hasBegun && this.#restartedAt < this.#selectedAt && this.#selectedAt < now - silenceMs) this.#restartedAt = -Infinity;
+    const [port, now] = [selectedCandidate(stats, "localCandidateId")?.port, performance.now()];
+    const pair = port === undefined ? this.#pair : `${port} ${this.edge?.name}`;
+    if (pair !== this.#pair) {
+      [this.#pair, this.#selectedAt] = [pair, now];
+      this.#uplink.clear();
+    }
+    const carriedAt = Math.max(hasBegun ? now - silenceMs : -Infinity, this.#heardAt);
+    if (this.#restartedAt < this.#selectedAt && this.#selectedAt < carriedAt) this.#restartedAt = -Infinity;
   }
 
   /** @param {any} candidate Its statistics. */
@@ -179,7 +222,7 @@ export class Failover {
 
   /** Adds the candidates of the edges that the browser does not check. @param {any[]} stats */
   #renew(stats) {
-    if (performance.now() - Math.max(this.#renewedAt, this.#restartedAt) < RENEW_MS) return;
+    if (performance.now() - this.#renewedAt < RENEW_MS) return;
     this.#renewedAt = performance.now();
     if (this.#renewals > MOST_RENEWALS) return this.restart();
     const pairs = stats.filter((it) => it.type === "candidate-pair" && it.state !== "failed");

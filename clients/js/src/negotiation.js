@@ -1,6 +1,6 @@
 // Offers and answers, by the "perfect negotiation" of the W3C's WebRTC, section 10.7. Party B is the polite one.
 
-import { IS_FIREFOX, throughEdges, ufragOf, withoutCandidates } from "./description.js";
+import { IS_FIREFOX, throughEdges, ufragOf, withStreamIds, withoutCandidates } from "./description.js";
 
 /**
  * A description. It is for one incarnation of the other page, and useless to a later one.
@@ -24,6 +24,10 @@ export class Negotiation {
   #candidates;
   /** @type {RTCSessionDescriptionInit | undefined} An offer of party B's that is sent, and is set only once it is answered. */
   #proposal;
+  /** ICE has been restarted under the open offer. The other party does not know that, and will answer. */
+  #isWithdrawn = false;
+  /** Whether a transceiver's direction differs from that of the last description that was sent. */
+  #hasNewDirection = () => false;
   #work = Promise.resolve();
 
   /**
@@ -39,18 +43,19 @@ export class Negotiation {
     this.#send = send;
     this.#report = trouble;
     this.#candidates = candidates;
-    peer.addEventListener("negotiationneeded", () =>
-      this.#queue(async () => {
-        if (!peer.remoteDescription || this.isOffering) return;
-        if (credential.party === "a") return this.#offer();
-        // Chromium keeps the header extensions of an offer that is rolled back, and then rejects Firefox's.
-        this.#sendLocal((this.#proposal = await peer.createOffer()));
-      }),
-    );
+    peer.addEventListener("negotiationneeded", () => this.#queue(() => this.#renegotiate()));
   }
 
   get isOffering() {
-    return this.#proposal !== undefined || this.#peer.signalingState !== "stable";
+    return this.#proposal !== undefined || this.#isWithdrawn || this.#peer.signalingState !== "stable";
+  }
+
+  /**
+   * Offers a change of direction for which the browser does not ask. After a restart it takes the other party's answer for
+   * an offer, and so believes that no wider direction can be had. Call it often.
+   */
+  review() {
+    if (!this.isOffering && this.#hasNewDirection()) this.#queue(async () => (this.#hasNewDirection() ? this.#renegotiate() : undefined));
   }
 
   /**
@@ -61,7 +66,7 @@ export class Negotiation {
   meet(peerIncarnation, { own, peer }) {
     this.#queue(async () => {
       this.#peerIncarnation = peerIncarnation;
-      this.#proposal = undefined;
+      [this.#proposal, this.#isWithdrawn] = [undefined, false];
       if (own) await this.#offer({ iceRestart: IS_FIREFOX });
       else if (!peer && this.#credential.party === "a") await this.#offer();
     });
@@ -72,32 +77,68 @@ export class Negotiation {
     this.hasDescription ||= to === this.#incarnation.id;
     this.#queue(async () => {
       if (to !== this.#incarnation.id) return;
-      const proposal = this.#proposal;
-      this.#proposal = undefined;
-      if (proposal && type === "answer") await this.#peer.setLocalDescription(proposal);
-      const isOffering = this.#peer.signalingState === "have-local-offer";
-      if (type === "answer") return isOffering ? this.#takeAnswer(sdp) : undefined;
-      if (isOffering && this.#credential.party === "a") return;
-      await this.#setRemote(type, sdp);
-      await this.#peer.setLocalDescription();
-      this.#sendLocal();
+      const isOffering = this.#isWithdrawn || this.#peer.signalingState === "have-local-offer";
+      if (type === "offer" && isOffering && this.#credential.party === "a") return;
+      const [proposal, isWithdrawn] = [this.#proposal, this.#isWithdrawn];
+      [this.#proposal, this.#isWithdrawn] = [undefined, false];
+      if (type === "offer") return this.#answer(sdp);
+      if (isWithdrawn) return this.#takeLateAnswer(sdp);
+      if (proposal) await this.#peer.setLocalDescription(proposal);
+      if (proposal || isOffering) await this.#takeAnswer(sdp);
     });
   }
 
   /**
    * Restarts ICE without the other party, which is possible because the far end of ICE is an edge.
-   * It does nothing while an offer is open.
+   * An open offer is withdrawn, since its answer may be long in coming.
    * @param {string[]} candidates
    * @param {string[]} later More, for libwebrtc. It checks all that it has from one interface, before it tries the next.
    */
   restartAlone(candidates, later = []) {
     return this.#queue(async () => {
-      const remote = this.#peer.remoteDescription;
-      if (!remote || this.isOffering) return;
-      if (remote.type === "offer" || !IS_FIREFOX) return this.#restartAsAnswerer(remote.sdp, candidates, later);
-      await this.#peer.setLocalDescription(await this.#peer.createOffer({ iceRestart: true }));
-      await this.#setRemote("answer", remote.sdp, candidates);
+      const remote = this.#peer.currentRemoteDescription;
+      if (!remote) return;
+      // Given the choice, Firefox would now answer as the DTLS client, though it may be the server.
+      const isServer = /^a=setup:passive/m.test(this.#peer.currentLocalDescription?.sdp ?? "");
+      const sdp = IS_FIREFOX && isServer ? remote.sdp.replaceAll("a=setup:actpass", "a=setup:active") : remote.sdp;
+      const isSet = this.#peer.signalingState === "have-local-offer";
+      this.#isWithdrawn ||= isSet || this.#proposal !== undefined;
+      if (isSet) await this.#peer.setLocalDescription({ type: "rollback" });
+      // Firefox still takes itself for the offerer, and would refuse a restart that it had not asked for.
+      if (isSet && IS_FIREFOX) await this.#answerAlone(sdp, []);
+      await this.#restartAsAnswerer(sdp, candidates, later);
     });
+  }
+
+  async #renegotiate() {
+    if (!this.#peer.remoteDescription || this.isOffering) return;
+    if (this.#credential.party === "a") return this.#offer();
+    // Chromium keeps the header extensions of an offer that is rolled back, and then rejects Firefox's.
+    this.#sendLocal((this.#proposal = await this.#createOffer()));
+  }
+
+  /** @param {string} sdp The other party's offer. */
+  async #answer(sdp) {
+    await this.#setRemote("offer", sdp);
+    await this.#peer.setLocalDescription();
+    this.#noteDirections("currentDirection");
+    this.#sendLocal();
+  }
+
+  /** Sets a description as an offer, and answers it without a word to the other party. @param {string} sdp @param {string[]} [candidates] */
+  async #answerAlone(sdp, candidates) {
+    await this.#setRemote("offer", withStreamIds(sdp, this.#peer.currentLocalDescription), candidates);
+    await this.#peer.setLocalDescription();
+  }
+
+  /**
+   * The offer can't be set again, and a new one would have other names for its new media sections. So the answer is set as an
+   * offer, which gives this page the other party's sections. One more exchange then settles the rest.
+   * @param {string} sdp The answer to an offer that was withdrawn.
+   */
+  async #takeLateAnswer(sdp) {
+    await this.#answerAlone(sdp);
+    await this.#renegotiate();
   }
 
   /**
@@ -115,12 +156,8 @@ export class Negotiation {
   /** @param {string} sdp The other party's description. @param {string[]} candidates @param {string[]} later */
   async #restartAsAnswerer(sdp, candidates, later = []) {
     this.#generation++;
-    // Given the choice, Firefox would now answer as the DTLS client, though it may be the server.
-    const isServer = /^a=setup:passive/m.test(this.#peer.currentLocalDescription?.sdp ?? "");
-    if (IS_FIREFOX && isServer) sdp = sdp.replaceAll("a=setup:actpass", "a=setup:active");
     // Until it has answered, libwebrtc would check them from its old sockets, and in its old role.
-    await this.#setRemote("offer", sdp, IS_FIREFOX ? candidates : []);
-    await this.#peer.setLocalDescription();
+    await this.#answerAlone(sdp, IS_FIREFOX ? candidates : []);
     for (const candidate of IS_FIREFOX ? [] : [...candidates, ...later]) {
       if (candidate === later[0]) await new Promise((resolve) => setTimeout(resolve, HEAD_START_MS));
       await this.#peer.addIceCandidate({ candidate, sdpMLineIndex: 0 });
@@ -131,8 +168,20 @@ export class Negotiation {
   async #offer(options) {
     // An offer without a media section makes no connection. A track that is added later takes this one.
     if (this.#peer.getTransceivers().length === 0) this.#peer.addTransceiver("audio", { direction: "recvonly" });
-    await this.#peer.setLocalDescription(await this.#peer.createOffer(options));
+    await this.#peer.setLocalDescription(await this.#createOffer(options));
     this.#sendLocal();
+  }
+
+  /** @param {RTCOfferOptions} [options] */
+  #createOffer(options) {
+    this.#noteDirections("direction");
+    return this.#peer.createOffer(options);
+  }
+
+  /** @param {"direction" | "currentDirection"} field An offer tells the first, and an answer the second. */
+  #noteDirections(field) {
+    const told = this.#peer.getTransceivers().map((it) => ({ it, direction: it[field] }));
+    this.#hasNewDirection = () => told.some(({ it, direction }) => it.direction !== "stopped" && it[field] !== direction);
   }
 
   /** @param {RTCSessionDescriptionInit | null} description */

@@ -31,7 +31,16 @@ const NOT_ITS_EDGE = 1008;
  * @property {() => void} turnedAway No edge is left to try, and one has said that it is not this token's.
  */
 
-/** @typedef {{socket: WebSocket, began: number, asked: number, isAwaited: boolean, hasAnswered: boolean}} Link */
+/**
+ * @typedef {object} Link
+ * @property {WebSocket} socket
+ * @property {number} began
+ * @property {number} asked When the last request for a status left.
+ * @property {boolean} isAwaited Nothing has come since.
+ * @property {boolean} hasAnswered
+ * @property {number[]} requests When those left that have had no status yet.
+ * @property {number} [leastRttMs]
+ */
 
 export class Sockets {
   /** @type {Map<Edge, Link>} */
@@ -65,10 +74,10 @@ export class Sockets {
     return [...new Set([...this.#wanted, ...this.#links.keys()])].filter(isOpen);
   }
 
-  /** For how long an edge has owed an answer. @param {Edge | undefined} edge */
+  /** For how long an edge has owed an answer, beyond the round trip. @param {Edge | undefined} edge */
   waitedMs(edge) {
     const link = edge && this.#links.get(edge);
-    return link?.isAwaited && link.hasAnswered ? performance.now() - link.asked : 0;
+    return link?.isAwaited && link.hasAnswered ? performance.now() - link.asked - (link.leastRttMs ?? 0) : 0;
   }
 
   /** @param {object} message It is lost if no socket is open. */
@@ -116,7 +125,8 @@ export class Sockets {
     const url = /** @type {string} */ (edge.web);
     const query = `${this.#proofs}` && `${url.includes("?") ? "&" : "?"}${this.#proofs}`;
     const [socket, now] = [new WebSocket(url + query), performance.now()];
-    const link = { socket, began: now, asked: now, isAwaited: true, hasAnswered: false };
+    /** @type {Link} */
+    const link = { socket, began: now, asked: now, isAwaited: true, hasAnswered: false, requests: [] };
     this.#links.set(edge, link);
     socket.onopen = () => {
       socket.send(this.#credential.token);
@@ -127,6 +137,8 @@ export class Sockets {
       Object.assign(link, { isAwaited: false, hasAnswered: true });
       this.#failures.delete(edge);
       const message = JSON.parse(data);
+      const askedAt = message.type === "status" ? link.requests.shift() : undefined;
+      if (askedAt !== undefined) link.leastRttMs = Math.min(link.leastRttMs ?? Infinity, performance.now() - askedAt);
       for (const name of ["joined", "admitted"]) if (message[name]) this.#proofs.set(name, message[name]);
       this.#hooks.message(edge, message);
     };
@@ -137,6 +149,7 @@ export class Sockets {
   #ask(edge, link) {
     link.socket.send(JSON.stringify({ type: "status", stand_by: this.#hooks.question(edge).standBy }));
     Object.assign(link, { asked: performance.now(), isAwaited: true });
+    link.requests.push(link.asked);
   }
 
   /** @param {Edge} edge @param {number} [code] */

@@ -1,7 +1,7 @@
 // The backend of examples/calling, with a stand-in for the minting service.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { createServer } from "node:http";
 import { json } from "node:stream/consumers";
 import test from "node:test";
@@ -28,4 +28,25 @@ test("a user whose position is no place on earth is taken to be near the other p
     await ask("hang-up", from, `call=call-${orders.length}`, "POST");
   }
   assert.deepEqual(orders.flatMap(({ a, b }) => [a.position, b.position]), Array(4).fill({ latitude: 51.5, longitude: -0.1 }));
+});
+
+test("a device leaves its call after a minute's absence, and not for two short ones a minute apart", async (context) => {
+  const minter = createServer((_, response) => response.end(JSON.stringify({ call: "call", a: {}, b: {} })));
+  const backend = createBackend({ url: await listen(context, minter), token: "" });
+  const url = await listen(context, backend);
+  await fetch(`${url}/api/ring?user=ada&device=1&to=bob`, { method: "POST" });
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const connect = () => {
+    const stream = Object.assign(new EventEmitter(), { writeHead: () => stream, write: (text) => (stream.view = JSON.parse(text.slice(6))) });
+    backend.emit("request", { url: "/api/views?user=ada&device=1", headers: { host: "localhost" } }, stream);
+    return stream;
+  };
+  let stream = connect();
+  const stateAfter = (presentMs, absentMs) => {
+    context.mock.timers.tick(presentMs);
+    stream.emit("close");
+    context.mock.timers.tick(absentMs);
+    return (stream = connect()).view.state;
+  };
+  assert.deepEqual([stateAfter(0, 1000), stateAfter(58_500, 1000), stateAfter(0, 60_000)], ["calling", "calling", "cancelled"]);
 });

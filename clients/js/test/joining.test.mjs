@@ -23,11 +23,18 @@ class Connection extends EventTarget {
   transceivers = [];
   getTransceivers = () => this.transceivers;
   addTransceiver = (kind) => this.transceivers.push(kind);
-  getStats = () => new Promise(() => {});
+  getStats = () => new Promise((resolve) => (this.answer = resolve));
   createOffer = async () => this.localDescription;
   async setLocalDescription() {}
   async setRemoteDescription() {}
   close = () => (this.signalingState = "closed");
+
+  /** Gives the page one reading. */
+  async report(stats) {
+    while (!this.answer && this.signalingState !== "closed") await new Promise((resolve) => setTimeout(resolve, 10));
+    this.answer = this.answer?.(stats);
+    await settle();
+  }
 }
 
 /** @type {Map<string, {tab: Tab, edge: number}>} By URL. */
@@ -881,5 +888,20 @@ test("`ending` comes once before every `ended`", async () => {
     cause(tab);
     await world.runUntil(() => tab.ended);
     assert.deepEqual(told, [`ending ${expected}`, `ended ${expected}`]);
+  }
+});
+
+test("a call is not lost while the other party's video, data or RTCP comes", async () => {
+  const kinds = [["inbound-rtp", "packetsReceived"], ["data-channel", "messagesReceived"], ["remote-inbound-rtp", "roundTripTimeMeasurements"]];
+  for (const [type, counter] of kinds) {
+    const [world, a] = empty();
+    const [tab, connection] = [new Tab(a, ADMITTED), connections.at(-1)];
+    for (let count = 1; count <= 3; count++) {
+      await world.run(30_000);
+      await connection.report([{ type, kind: "video", id: "it", [counter]: count }]);
+    }
+    assert.equal(tab.ended, undefined);
+    await world.run(70_000);
+    assert.equal(tab.ended.reason, "lost");
   }
 });

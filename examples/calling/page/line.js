@@ -10,6 +10,8 @@ export class Line {
   far = new MediaStream();
   /** @type {RTCPeerConnection | undefined} */
   #peer;
+  /** @type {RTCRtpTransceiver | undefined} The camera's. Each new one would make every later offer longer. */
+  #video;
   #isClosed = false;
   #wantsCamera = false;
   #on;
@@ -52,7 +54,7 @@ export class Line {
     this.#wantsCamera = !!camera;
     if (camera) {
       this.near.addTrack(camera);
-      this.#peer?.addTrack(camera, this.near);
+      this.#send(camera);
     }
     this.#on.change();
   }
@@ -65,7 +67,8 @@ export class Line {
 
   #newConnection() {
     const peer = (this.#peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" }));
-    this.near.getTracks().forEach((track) => peer.addTrack(track, this.near));
+    this.#video = undefined;
+    this.near.getTracks().forEach((track) => this.#send(track));
     peer.onconnectionstatechange = this.#on.change;
     peer.ontrack = ({ streams }) => {
       [this.far] = streams;
@@ -73,6 +76,17 @@ export class Line {
       this.#on.change();
     };
     return peer;
+  }
+
+  /** @param {MediaStreamTrack} track */
+  #send(track) {
+    if (track.kind === "video" && this.#video) {
+      this.#video.sender.replaceTrack(track);
+      this.#video.direction = "sendrecv";
+      return;
+    }
+    const sender = this.#peer?.addTrack(track, this.near);
+    if (track.kind === "video") this.#video = this.#peer?.getTransceivers().find((it) => it.sender === sender);
   }
 
   /** @param {string} what @param {MediaStreamConstraints} constraints */

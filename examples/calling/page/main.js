@@ -25,6 +25,8 @@ const device = await deviceId();
 
 /** @type {View} */
 let view = { state: "idle" };
+/** @type {View} The backend's last, which is not shown during another call. */
+let latest = view;
 /** @type {Line | undefined} */
 let line;
 /** @type {string | undefined} The call that this device has left, which the backend may not know yet. */
@@ -59,7 +61,7 @@ function leave(reason) {
   if (reason === "lost") complain("The other device has gone silent.");
   left = view.call;
   ask("hang-up");
-  show({ state: "hung-up", peer: view.peer });
+  show(latest.state === "ringing" ? latest : { state: "hung-up", peer: view.peer });
 }
 
 /** A device is in a call exactly while its view has a credential. @param {View} next */
@@ -113,11 +115,10 @@ function render() {
 function follow() {
   const [latitude, longitude] = (address.get("at") ?? "51.5,-0.1").split(",");
   new EventSource(`/api/views?${new URLSearchParams({ user, device, latitude, longitude })}`).onmessage = ({ data }) => {
-    /** @type {View} */
-    const next = JSON.parse(data);
+    latest = JSON.parse(data);
     // A call that has been answered needs no backend, so it outlives one that restarts and forgets it.
-    const isForgotten = next.state === "idle" && view.state === "talking";
-    if (!isForgotten && !(next.credential && next.call === left)) show(next);
+    const isForgotten = view.state === "talking" && latest.call !== view.call;
+    if (!isForgotten && !(latest.credential && latest.call === left)) show(latest);
   };
 }
 

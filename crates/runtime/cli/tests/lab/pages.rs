@@ -53,6 +53,11 @@ fn the_last_third_of_its_calls_in_browsers_pass() {
 }
 
 #[test]
+fn calls_in_browsers_outlive_holds_mutes_new_tracks_reloads_and_faults() {
+    passes(node_test().arg("test/changes.mjs"));
+}
+
+#[test]
 fn the_calling_app_rings_two_devices_outlives_an_edge_and_leaves_a_lasting_record() {
     passes(node_test().arg("test/calling.mjs"));
 }

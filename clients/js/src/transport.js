@@ -1,0 +1,135 @@
+// What `join` and `joinServer` share: a connection's way through the edges, and the sockets that tell of it.
+
+import { learn, withEdges } from "./credential.js";
+import { IS_FIREFOX } from "./description.js";
+import { Expiry } from "./expiry.js";
+import { Failover } from "./failover.js";
+import { Negotiation } from "./negotiation.js";
+import { Sockets } from "./sockets.js";
+
+/** @typedef {import("./credential.js").Edge} Edge */
+/** @typedef {import("./call.js").Route} Route */
+/** @typedef {{isAdmitted: boolean, isExpired: boolean, refusal?: import("./call.js").Refusal}} Admission */
+
+/** The pace of receipts, and of every timer. */
+export const TICK_MS = 40;
+
+/** How often a relay is asked for the call's status: while the page waits for news, and otherwise. */
+const [EAGER_MS, STEADY_MS] = [80, 1000];
+
+/**
+ * @typedef {object} Hooks
+ * @property {(signal: import("./negotiation.js").Signal) => void} send Takes a description to the other party.
+ * @property {(admission: Admission) => void} status What an edge says of the call.
+ * @property {(event: "admitted" | "route", route: Route) => void} routed
+ * @property {(message: string) => void} trouble
+ * @property {(message: string) => void} turnedAway
+ * @property {() => void} badToken
+ * @property {(message: any) => void} [message] Any other than a status.
+ * @property {(edges: Edge[]) => void} [learned] All the relays that have been added since the credential was minted.
+ * @property {() => void} [opened] A socket has.
+ * @property {() => void} [lost] One that had answered has gone.
+ */
+
+export class Transport {
+  /** @type {Route | undefined} */
+  route;
+  expiry;
+  sockets;
+  /** @type {Negotiation} */
+  negotiation;
+  /** @type {Failover} */
+  failover;
+  peer;
+  /** The credential as it was given, and with the relays that have been `learned` since. */
+  #minted;
+  #credential;
+  #learned;
+  #incarnation;
+  #hooks;
+
+  /**
+   * @param {import("./credential.js").Credential} credential
+   * @param {RTCPeerConnection} peer
+   * @param {Hooks} hooks
+   * @param {{id: string}} incarnation This load.
+   * @param {Edge[]} learned By earlier loads.
+   */
+  constructor(credential, peer, hooks, incarnation = { id: "" }, learned = []) {
+    this.peer = peer;
+    this.#minted = credential;
+    this.#credential = { ...credential, ...withEdges(credential, learned) };
+    this.#learned = learned;
+    this.#incarnation = incarnation;
+    this.#hooks = hooks;
+    this.expiry = new Expiry(credential);
+    this.sockets = new Sockets(this.#credential, {
+      choose: (edges) => this.failover.choose(edges),
+      question: (edge) => this.#question(edge),
+      message: (edge, message) => (message.type === "status" ? this.#onStatus(edge, message) : hooks.message?.(message)),
+      opened: () => hooks.opened?.(),
+      lost: (edge) => {
+        // The edge has died or is draining, and the socket is the first to say so.
+        this.failover.noteFailure(edge, this.sockets.open);
+        hooks.lost?.();
+      },
+      turnedAway: () => hooks.turnedAway("no edge takes this token's socket; join with a new one"),
+      badToken: hooks.badToken,
+    });
+    [this.negotiation, this.failover] = this.#drive();
+  }
+
+  /** Goes on with another connection, at the same edge. @param {RTCPeerConnection} peer */
+  replace(peer) {
+    const { edge } = this.failover;
+    this.peer = peer;
+    [this.negotiation, this.failover] = this.#drive();
+    this.failover.edge = edge;
+  }
+
+  /** Follows the device to each new network, until the `signal` is aborted. @param {AbortSignal} signal */
+  followNetwork(signal) {
+    globalThis.addEventListener?.("online", () => (this.sockets.close(), this.failover.restart()), { signal });
+  }
+
+  /** @param {import("./arrivals.js").Arrivals} arrivals @param {any[]} stats */
+  review(arrivals, stats) {
+    this.failover.review(arrivals, stats, this.sockets.open, this.sockets.waitedMs(this.failover.edge));
+    this.negotiation.review();
+  }
+
+  /** @returns {[Negotiation, Failover]} */
+  #drive() {
+    const { send, trouble } = this.#hooks;
+    const candidates = () => this.failover.candidates(this.sockets.open);
+    const negotiation = new Negotiation(this.peer, this.#credential, this.#incarnation, { send, candidates, trouble });
+    return [negotiation, new Failover(this.peer, this.#credential, negotiation)];
+  }
+
+  /** @param {Edge} edge */
+  #question(edge) {
+    const { edge: own, isInDoubt, isBlind } = this.failover;
+    const awaitsNews = !this.route || (edge === own && (edge.name !== this.route.edge || isInDoubt || isBlind));
+    return { everyMs: awaitsNews ? EAGER_MS : STEADY_MS, standBy: IS_FIREFOX && edge !== own };
+  }
+
+  /** @param {Edge} edge @param {any} status */
+  #onStatus(edge, { is_admitted: isAdmitted, is_heard: isHeard, is_expired, is_cut_off: isCutOff, refusal, route, new_edges }) {
+    if (new_edges) {
+      this.#learned = learn(this.#learned, new_edges);
+      Object.assign(this.#credential, withEdges(this.#minted, this.#learned));
+      this.#hooks.learned?.(this.#learned);
+    }
+    const isExpired = is_expired && !isAdmitted;
+    this.expiry.note(edge, isExpired);
+    if (isCutOff || (isExpired && !this.expiry.isAgreed)) this.sockets.avoid(edge);
+    const { reason, retry_after_ms: retryAfterMs, age_ms: ageMs } = refusal ?? {};
+    this.#hooks.status({ isAdmitted, isExpired, refusal: reason && { reason, retryAfterMs, ...(ageMs && { ageMs }) } });
+    if (this.peer.signalingState === "closed") return;
+    if (isCutOff) this.failover.noteFailure(edge, this.sockets.open);
+    else this.failover.noteAnswer(edge, { isAdmitted, isHeard });
+    if (!route) return;
+    if (edge !== this.failover.edge) return this.failover.rejoin(edge);
+    if (JSON.stringify(route) !== JSON.stringify(this.route)) this.#hooks.routed(this.route ? "route" : "admitted", (this.route = route));
+  }
+}

@@ -1,0 +1,92 @@
+// Calls in real browsers whose apps change their media, while pages are reloaded and edges fail.
+//
+// SEEDS=1,2,3 and STEPS=40 choose the random calls. On a quiet machine, set LONGEST_GAP_MS=1000.
+
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Apps } from "./app.mjs";
+import { Browser } from "./browser.mjs";
+import { Lab } from "./lab.mjs";
+
+/** By then a page has tried a restart for the silence. */
+const SILENCE_MS = 2500;
+
+/** Each of the `names` is a party's browser. */
+async function connect(t, names, isServerCall) {
+  const started = new Map([...new Set(names)].map((name) => [name, Browser.start(t, name)]));
+  const [lab, ...browsers] = await Promise.all([Lab.start(t, { sites: ["london", "new-york"], relays: 3 }), ...names.map((it) => started.get(it))]);
+  const apps = await Apps.connect(lab, browsers, isServerCall);
+  await apps.recovery();
+  return [apps, ...apps.parties];
+}
+
+test("a call in Chromium resumes after either party's hold", async (t) => {
+  const [apps, a, b] = await connect(t, ["chromium", "chromium"]);
+  for (const [party, direction] of [[a, "sendonly"], [b, "inactive"]]) {
+    await apps.change(party, { direction });
+    await sleep(SILENCE_MS);
+    await apps.settle();
+    await apps.change(party, { direction: "sendrecv" });
+    await apps.settle();
+  }
+});
+
+test("Chromium's simulcast and data channel come back after the other page's reload", async (t) => {
+  const [apps, a, b] = await connect(t, ["chromium", "chromium"]);
+  for (const changes of [{ simulcast: true }, { channel: true }]) {
+    await apps.change(b, changes);
+    await sleep(SILENCE_MS);
+    await apps.settle();
+    await a.reload();
+    await apps.settle();
+  }
+});
+
+test("Firefox leaves its edge while its offer is open, and the offer still takes effect", async (t) => {
+  const [apps, a, b] = await connect(t, ["firefox", "firefox"]);
+  for (const [party, kind] of [[a, "crash"], [b, "pause"]]) {
+    await apps.whileDeaf(apps.other(party), () => apps.change(party, { camera: true }).then(() => apps.strike(party, kind)));
+    await apps.settle();
+    await apps.recovery();
+  }
+});
+
+test("Chromium restarts ICE after the other party has declined its simulcast", async (t) => {
+  const [apps, a] = await connect(t, ["chromium", "firefox"]);
+  await apps.change(a, { simulcast: true });
+  await apps.settle();
+  await apps.changeNetwork(a);
+  await apps.settle();
+});
+
+const PAIRS = [["chromium", "chromium"], ["firefox", "chromium"], ["chromium", "firefox"], ["firefox", "firefox"]];
+
+for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {
+  const [names, isServerCall] = [PAIRS[seed % 4], seed % 8 >= 4];
+  test(`random steps of seed ${seed}: ${names.join(" and ")}, by ${isServerCall ? "joinServer" : "join"}`, async (t) => {
+    const [apps] = await connect(t, names, isServerCall);
+    // On plain connections too, Chromium can't both send simulcast to Firefox and take its offers.
+    if (names[0] !== names[1]) await apps.change(apps.parties[names.indexOf("chromium")], { hasOneLayer: true });
+    let state = Math.imul(seed, 2654435761);
+    const pick = (all) => all[Math.floor(((state = (Math.imul(state, 1664525) + 1013904223) >>> 0) / 2 ** 32) * all.length)];
+    const fault = () => pick(["crash", "pause", "isolate"]);
+    const track = ({ wants }) => pick([{ camera: !wants.camera }, { camera: !wants.camera }, { simulcast: true }, { channel: true }]);
+    const steps = {
+      hold: (it) => apps.change(it, { direction: it.wants.direction === "sendrecv" ? pick(["sendonly", "recvonly", "inactive"]) : "sendrecv" }),
+      mute: (it) => apps.change(it, { isMuted: !it.wants.isMuted }),
+      resume: () => Promise.all(apps.parties.map((it) => apps.change(it, { direction: "sendrecv", isMuted: false }))),
+      track: (it) => apps.change(it, track(it)),
+      "crossed offers": () => Promise.all(apps.parties.map((it) => apps.change(it, track(it)))),
+      fault: (it) => apps.strike(it, fault()).then(() => apps.recovery()),
+      "fault and offer": (it) => apps.strike(it, fault(), () => apps.change(it, track(it))).then(() => apps.recovery()),
+      ...(!isServerCall && { reload: (it) => it.reload() }),
+    };
+    for (let count = 0; count < Number(process.env.STEPS ?? 10); count++) {
+      const [name, party] = [pick(Object.keys(steps)), pick(apps.parties)];
+      t.diagnostic(`${name} at ${party.credential.party}, after ${JSON.stringify(apps.parties.map(({ wants }) => wants))}`);
+      await steps[name](party);
+      await apps.settle();
+      await sleep(pick([0, 0, SILENCE_MS]));
+    }
+  });
+}

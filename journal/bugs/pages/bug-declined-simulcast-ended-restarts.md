@@ -1,0 +1,14 @@
+# Chromium could not restart ICE once its simulcast had been declined
+
+Status: mended
+
+**How it showed.** In the first random call of `clients/js/test/changes.mjs`, Chromium offered simulcast to Firefox, which takes one stream. Chromium's next restart failed with "negotiates simulcast but does not negotiate the RID RTP header extension".
+
+**Cause.** A restart makes the page the answerer. libwebrtc answers with simulcast whatever was offered, and refuses that answer if it lacks the extension.
+
+**Fix** (`clients/js/src/description.js`). The extension is added to the offer of a restart. To take simulcast out of the answer instead stopped the video.
+
+**Chromium's own limit.** On plain connections too, it fails so at a real offer of Firefox's, and at its own offer of simulcast after it has answered one.
+The same edit did not mend that, since Firefox had given the extension's number to another. So in the random calls Chromium sends Firefox one layer.
+
+**Test.** "Chromium restarts ICE after…" in `clients/js/test/changes.mjs`.
