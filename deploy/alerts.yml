@@ -69,6 +69,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "No proxy of cell {{ $labels.cell }} is ready" }
 
+      - alert: MeshlineCellDown
+        expr: min by (cell) (meshline_mailbox_down) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Cell {{ $labels.cell }} answers no caller" }
+
       - alert: MeshlineCellInDoubt
         expr: max by (cell) (meshline_mailbox_in_doubt) == 1
         labels: { severity: page }

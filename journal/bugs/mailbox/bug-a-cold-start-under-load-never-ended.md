@@ -1,8 +1,6 @@
 # A cell that started under load stayed down until the load stopped
 
-Status: open
-
-**The fix below was taken back,** since `a_sound_copy_does_not_give_way_to_a_damaged_ledger` failed in one run of two with it. That was not traced.
+Status: mended
 
 **Found by** [the check at peak load](../../experiments/checking-from-outside-at-peak-load.md), in two of its three whole runs of `2cf4a198`.
 
@@ -15,6 +13,9 @@ No second node could confirm those, so they were tried again and again. etcd's r
 **Smallest case.** Stores and relays share one core, under `meshline load` with 50 calls a second. The stores are down for 14 s, and the guest's gate is stopped for 4 s as it starts etcd.
 The cell was still down 35 s later in three runs of three, and served 5 to 8 s after the load had stopped. With cores of their own, the stores came back in four runs of four.
 
-**Fix.** A proxy sends no batches while it can confirm none, and each of the guest's requests has its own timeout (`f169e02a`).
+**Fix.** After three failed looks in a row, a proxy tries one batch at a time, 100 ms apart, until any answer is confirmed. Each of a gate's requests has its own timeout.
 
-**Test.** `a_cell_that_can_confirm_nothing_is_sent_no_writes_until_it_can`, and the fault `kill all` of `tests/outside/at_peak.py`.
+**What was tried.** `f169e02a` held back all batches. It was taken back because another test failed beside it. That test [fails without it too](bug-a-paused-store-slept-on-its-snapshot.md).
+
+**Tests.** `a_node_that_no_other_confirms_is_sent_one_batch_at_a_time` (mailbox) and `a_cold_start_ends_though_each_request_is_slow` (store) fail without the fix.
+`a_cold_start_under_load_ends_with_nothing_lost` is a small form of the fault, which passes without it too. So there are also `a_cell_that_can_confirm_nothing_is_sent_no_writes_until_it_can`, and the fault `kill all` of `tests/outside/at_peak.py`.

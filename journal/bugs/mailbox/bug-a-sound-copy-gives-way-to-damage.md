@@ -10,8 +10,8 @@ Status: mended
 
 **Fix.** Ledgers have checksums, so they can say. A store that has a sender's keys without an intact ledger, which another store has, is damaged. A copy of the other one then stays, and the damaged store gives way at its next comparison.
 
-**Cost.** In that case the stores read each other's mail once, for up to 100 election timeouts, and the copy serves meanwhile.
+**Cost.** In that case the stores read each other's mail once, and the copy serves meanwhile.
 
-**Since then** [any damage to mail or to the history](bug-a-damaged-ledgers-store-sends-a-snapshot.md) is told in this way, a fragment's key included. If the reading takes too long, the copy still steps out.
+**Since then** [any damage to mail or to the history](bug-a-damaged-ledgers-store-sends-a-snapshot.md) is told in this way, a fragment's key included. A reading that fails [is made again](bug-a-failed-audit-evicted-a-sound-copy.md).
 
 **Tests.** `a_sound_copy_does_not_give_way_to_a_damaged_ledger` (store), and the case `restores/sound_copy_leaves.py`.

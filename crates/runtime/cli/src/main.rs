@@ -105,7 +105,7 @@ enum Command {
     Connect(connect::Args),
     /// Make an unmodified WebRTC server a party of many calls, each with a standby
     Sidecar(sidecar::Args),
-    /// Show the state of every relay; exits with 1 unless all are ready
+    /// Show the state of every relay; exits with 1 unless all are ready, and their cells answer
     Status(status::Args),
     /// Show the path and the backup that a new call between two sites would get
     Route(route::Args),

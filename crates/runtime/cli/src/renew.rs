@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use daemon::admin::{Client, Console, Report};
+use daemon::admin::{Client, Console};
 use daemon::{CellEpoch, Listing, Problem};
 use wire::{CellId, Directory, Renewal};
 
@@ -62,22 +62,30 @@ impl Args {
         let ask = || {
             let proxies = directory.cells.values().flat_map(|cell| cell.proxies.clone()).collect();
             let listed = console.ask_each(proxies, Client::status).into_values();
-            listed.chain(tunnels.iter().map(|url| Client::new(url, None).status())).flatten().collect()
+            let reports = listed.chain(tunnels.iter().map(|url| Client::new(url, None).status()));
+            reports.flatten().flat_map(|report| report.epochs).collect()
         };
         Ok(wait_for_epochs(directory, ask))
     }
 }
 
-/// The latest epoch that a proxy has seen of each cell that takes new calls, and one such cell that none has seen.
-fn wait_for_epochs(directory: &Directory, ask: impl Fn() -> Vec<Report>) -> (Vec<CellEpoch>, Option<CellId>) {
+/// The latest epoch that a proxy has seen of each cell since this began, and one that takes new calls and that none has seen.
+///
+/// An earlier reading may be from before a restore.
+fn wait_for_epochs(
+    directory: &Directory,
+    ask: impl Fn() -> Vec<CellEpoch>,
+) -> (Vec<CellEpoch>, Option<CellId>) {
     let began = Instant::now();
     let is_wanted = |id: &CellId| !directory.one_file.contains(id) && !directory.retiring.contains(id);
     loop {
-        let mut seen: Vec<_> = ask().into_iter().flat_map(|report| report.epochs).collect();
+        let waited_ms = began.elapsed().as_millis() as u64;
+        let (mut seen, earlier): (Vec<_>, Vec<_>) = ask().into_iter().partition(|it| it.age_ms <= waited_ms);
         seen.sort_by_key(|it| (it.epoch.clone(), it.is_in_doubt));
         let latest: BTreeMap<_, _> = seen.into_iter().map(|it| (it.cell, it)).collect();
         let unseen = directory.cells.keys().copied().find(|id| is_wanted(id) && !latest.contains_key(id));
-        if unseen.is_none() || began.elapsed() > PATIENCE {
+        let is_whole = unseen.is_none() && earlier.iter().all(|it| latest.contains_key(&it.cell));
+        if is_whole || began.elapsed() > PATIENCE {
             return (latest.into_values().collect(), unseen);
         }
         sleep(POLL);
@@ -106,6 +114,26 @@ mod tests {
     use wire::{Cell, Numbering, Rate};
 
     use super::*;
+
+    #[test]
+    fn a_reading_from_before_the_command_began_is_not_believed() {
+        let (mut fleet, cell) = (Directory::new(BTreeMap::new(), Rate::ZERO), CellId(3));
+        fleet.cells.insert(cell, Cell { proxies: Vec::new() });
+        for retiring in [None, Some(cell)] {
+            fleet.retiring.extend(retiring);
+            let is_back = std::cell::Cell::new(false);
+            let ask = || {
+                let is_in_doubt = is_back.replace(true);
+                vec![CellEpoch {
+                    cell,
+                    epoch: String::new(),
+                    is_in_doubt,
+                    age_ms: if is_in_doubt { 0 } else { 9_000 },
+                }]
+            };
+            assert!(wait_for_epochs(&fleet, ask).0[0].is_in_doubt);
+        }
+    }
 
     #[test]
     fn each_epoch_gets_one_number_that_no_other_has_had() {

@@ -36,6 +36,7 @@ impl Args {
             .iter()
             .filter(|(_, answer)| answer.as_ref().is_ok_and(|report| report.status.ready))
             .count();
+        let all: Vec<_> = answers.iter().flat_map(|(_, answer)| answer).collect();
         if self.fleet.json {
             let entry = |(name, answer): &(String, Result<Report, Problem>)| match answer {
                 Ok(report) => json!(report),
@@ -47,12 +48,17 @@ impl Args {
                 "{:<20} {:<9} {:>9} {:>9} {:>8} {:>8} {:>8} {:>8}",
                 "RELAY", "STATE", "DIRECTORY", "UP (s)", "CALLERS", "STANDBYS", "TRUNKS", "MBIT/S"
             );
-            let all: Vec<_> = answers.iter().flat_map(|(_, answer)| answer).collect();
             answers.iter().for_each(|(name, answer)| print_relay(name, answer, &all));
             println!("{ready} of {} relays are ready", answers.len());
         }
-        Ok(Exit::passed(is_whole && ready > 0 && ready == answers.len()))
+        Ok(Exit::passed(is_whole && ready > 0 && ready == answers.len() && !is_a_cell_down(&all)))
     }
+}
+
+/// Whether a cell is down at some of `all` these relays, and serves at none.
+fn is_a_cell_down(all: &[&Report]) -> bool {
+    let serves = |cell| all.iter().flat_map(|report| &report.epochs).any(|it| it.cell == cell);
+    all.iter().flat_map(|report| &report.cells_down).any(|&cell| !serves(cell))
 }
 
 fn print_relay(name: &str, answer: &Result<Report, Problem>, all: &[&Report]) {
@@ -79,6 +85,9 @@ fn print_relay(name: &str, answer: &Result<Report, Problem>, all: &[&Report]) {
     }
     for it in report.epochs.iter().filter(|it| it.is_in_doubt) {
         println!("  cell {} may have lost mail, and acknowledges none: run `meshline renew`", it.cell.0);
+    }
+    for cell in &report.cells_down {
+        println!("  cell {} answers no caller: read its stores' logs", cell.0);
     }
     for (cell, count) in report.stores_out.iter().filter(|(_, count)| *count > 0) {
         println!("  stores of cell {} that do not serve: {count}", cell.0);

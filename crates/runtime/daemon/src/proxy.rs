@@ -11,7 +11,7 @@ use crate::config::Proxy;
 use crate::settings::Settings;
 use crate::spread::disk::mark_file;
 
-/// What a proxy has last seen of a cell's losses.
+/// What a proxy sees of a cell's losses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CellEpoch {
     /// The cell, by its first number.
@@ -20,6 +20,9 @@ pub struct CellEpoch {
     pub epoch: String,
     /// Whether it tells even new calls that it may have lost mail, until `meshline renew` is run.
     pub is_in_doubt: bool,
+    /// How long ago the proxy saw that. A relay of 0.2.0 does not say.
+    #[serde(default)]
+    pub age_ms: u64,
 }
 
 pub(crate) fn open_mailboxes(settings: &Settings) -> Result<BTreeMap<CellId, Mailbox>, Problem> {
@@ -40,14 +43,22 @@ pub(crate) fn role(settings: &Settings, cell: CellId) -> Role {
     }
 }
 
+/// The `mailboxes` whose cells are in the directory. A relay's file may still name one that was taken out.
+pub(crate) fn listed<'a>(
+    settings: &Settings,
+    mailboxes: &'a BTreeMap<CellId, Mailbox>,
+) -> impl Iterator<Item = (CellId, &'a Mailbox)> {
+    let cells = settings.listing.directory.cells.keys();
+    cells.filter_map(|cell| Some((*cell, mailboxes.get(cell)?)))
+}
+
 pub(crate) fn epochs(settings: &Settings, mailboxes: &BTreeMap<CellId, Mailbox>) -> Vec<CellEpoch> {
     let directory = &settings.listing.directory;
-    let epoch = |(&cell, mailbox): (&CellId, &Mailbox)| {
-        let history = mailbox.history().filter(|_| directory.cells.contains_key(&cell))?;
-        // A cell that is retiring gets no new calls, and so needs no renewal.
-        let is_in_doubt = history.is_in_doubt(directory.cell_named(directory.present_number(cell)).1)
-            && !directory.retiring.contains(&cell);
-        Some(CellEpoch { cell, epoch: format!("{:016x}", history.epoch.0), is_in_doubt })
+    let epoch = |(cell, mailbox): (CellId, &Mailbox)| {
+        let (history, age) = mailbox.history_and_age()?;
+        let is_in_doubt = history.is_in_doubt(directory.cell_named(directory.present_number(cell)).1);
+        let (epoch, age_ms) = (format!("{:016x}", history.epoch.0), age.as_millis() as u64);
+        Some(CellEpoch { cell, epoch, is_in_doubt, age_ms })
     };
-    mailboxes.iter().filter_map(epoch).collect()
+    listed(settings, mailboxes).filter_map(epoch).collect()
 }

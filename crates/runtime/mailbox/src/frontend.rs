@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -32,7 +33,7 @@ struct Frontend {
 /// What the backend has last seen of its cell.
 struct News {
     terms: watch::Receiver<etcd::Terms>,
-    history: watch::Receiver<Option<History>>,
+    sight: watch::Receiver<etcd::Sight>,
 }
 
 /// A proxy's place among those of its etcd cell. It can change while the proxy runs.
@@ -76,9 +77,9 @@ impl Mailbox {
     pub fn open_as(config: &Config, role: Role) -> Result<Self, Error> {
         config.check()?;
         let (role, roles) = watch::channel(role);
-        let ((send_terms, terms), (send_history, history)) =
-            (watch::channel(Vec::new()), watch::channel(None));
-        let news = News { terms, history };
+        let ((send_terms, terms), (send_sight, sight)) =
+            (watch::channel(Vec::new()), watch::channel(etcd::Sight::default()));
+        let news = News { terms, sight };
         match &config.backend {
             Backend::Redb { path } => {
                 let embedded = Embedded::open(path, config.limits);
@@ -91,7 +92,7 @@ impl Mailbox {
             Backend::Etcd { endpoints, tls } => {
                 let endpoints = etcd::endpoints(endpoints, tls.as_ref())?;
                 Self::start(role, news, |queue| {
-                    etcd::serve(endpoints, config.limits, roles, (send_terms, send_history), queue)
+                    etcd::serve(endpoints, config.limits, roles, (send_terms, send_sight), queue)
                 })
             }
         }
@@ -160,9 +161,19 @@ impl Mailbox {
         self.0.news.terms.borrow().iter().filter(|term| term.is_none()).count()
     }
 
-    /// What the cell had recorded of its losses, when this proxy last saw it. There is nothing for a file, or while the proxies vote.
+    /// Whether the cell answers no caller of this proxy, whatever its stores say of themselves. It is false for a file.
+    pub fn is_down(&self) -> bool {
+        self.0.news.sight.borrow().is_down()
+    }
+
+    /// What the cell has recorded of its losses. There is nothing for a file, a cell that is down, or while the proxies vote.
     pub fn history(&self) -> Option<History> {
-        *self.0.news.history.borrow()
+        self.history_and_age().map(|(history, _)| history)
+    }
+
+    /// The same, and how long ago this proxy saw it.
+    pub fn history_and_age(&self) -> Option<(History, Duration)> {
+        self.0.news.sight.borrow().history()
     }
 
     /// Counters of the requests so far.

@@ -58,3 +58,37 @@ fn after_each_power_cut_of_everything_one_command_has_the_cell_acknowledge_again
     fleet.run("publish --wait");
     assert_eq!(ring(&fleet), (numbers[2], true));
 }
+
+#[test]
+fn a_cell_that_is_down_or_in_doubt_is_shown_while_it_retires_and_not_once_it_is_gone() {
+    let hosts = ["london", "london", "london store=0", "london store=0", "london store=0"];
+    let mut fleet = Deployment::plan(&hosts, ipv4, "");
+    let config = |place| Config::read(&fleet.shared(&format!("store-0-{place}/store.toml"))).unwrap();
+    let mut cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), [0, 1, 2].map(config));
+    // Without this file, a new cell starts in doubt.
+    std::fs::remove_file(cell.config(0).data_dir.join("new")).unwrap();
+    (0..3).for_each(|place| cell.start(place).unwrap());
+    cell.settle(3 * PATIENCE).unwrap();
+    fleet.start();
+    let mut listing = fleet.listing();
+    listing.directory.retiring.insert(wire::CellId(0));
+    fleet.publish(&listing);
+    let metrics = format!("{}/metrics", fleet.url("london/0"));
+    let shows = |series: &str| fetch("GET", &metrics).contains(&format!("\nmeshline_mailbox_{series}"));
+    eventually("the doubt is shown", || shows("in_doubt{cell=\"0\"} 1") && shows("down{cell=\"0\"} 0"));
+    fleet.run("renew --wait");
+    assert!(shows("in_doubt{cell=\"0\"} 0"));
+
+    (0..3).for_each(|place| cell.crash(place));
+    eventually("the outage is shown", || shows("down{cell=\"0\"} 1"));
+    eventually("the status fails", || {
+        let status = fleet.attempt("status");
+        !status.status.success()
+            && String::from_utf8_lossy(&status.stdout).contains("cell 0 answers no caller")
+    });
+
+    let mut listing = fleet.listing();
+    (listing.directory.cells, listing.directory.retiring, listing.directory.renewals) = Default::default();
+    fleet.publish(&listing);
+    eventually("the cell is forgotten", || !shows("down{") && !shows("stores_out{"));
+}

@@ -48,11 +48,15 @@ pub fn flip_its_key_in(database: &Path) {
 }
 
 fn flip_last_bit_of(key: &[u8], database: &Path) {
+    flip_in_last_byte_of(key, 1, database);
+}
+
+pub fn flip_in_last_byte_of(key: &[u8], bit: u8, database: &Path) {
     let bytes = std::fs::read(database).unwrap();
     let places: Vec<_> = (key.len()..bytes.len()).filter(|&end| bytes[..end].ends_with(key)).collect();
     assert!(!places.is_empty());
     let file = std::fs::File::options().write(true).open(database).unwrap();
-    places.into_iter().for_each(|end| file.write_all_at(&[bytes[end - 1] ^ 1], end as u64 - 1).unwrap());
+    places.into_iter().for_each(|end| file.write_all_at(&[bytes[end - 1] ^ bit], end as u64 - 1).unwrap());
 }
 
 #[test]

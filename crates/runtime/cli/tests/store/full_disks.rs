@@ -65,12 +65,16 @@ fn a_file_that_was_first_made_on_a_full_file_system_works_once_there_is_space() 
 
 #[test]
 fn a_store_whose_reserve_is_taken_too_goes_on_serving() {
+    goes_on_serving_without_its_reserve(0);
+}
+
+fn goes_on_serving_without_its_reserve(place: usize) {
     let mut rig = on_small_disks();
     // The store looks at its disk four times a second.
     std::thread::sleep(Duration::from_secs(5));
-    let mut filler = File::create(inside(&rig, 0, "filler")).unwrap();
+    let mut filler = File::create(inside(&rig, place, "filler")).unwrap();
     _ = std::io::copy(&mut std::io::repeat(1), &mut filler);
-    wait_until("the store to notice", || !inside(&rig, 0, "reserve").exists());
+    wait_until("the store to notice", || !inside(&rig, place, "reserve").exists());
     _ = std::io::copy(&mut std::io::repeat(1), &mut filler);
     let (proxy, fragments) = (rig.proxy(0, 3), (1..500).map(|call| (call, 1)).collect());
     store(&proxy, &fragments);
@@ -79,4 +83,10 @@ fn a_store_whose_reserve_is_taken_too_goes_on_serving() {
     let put = || ask_all(&proxy, [(sender(0), Request::put(fragment(0, 1)))]).remove(0);
     wait_until("a put to be refused", || put() == [Reply::Rejected(1, Rejection::DiskFull)]);
     assert_eq!(count_lost(&proxy, &fragments), 0);
+}
+
+/// The third store has joined as a learner, so its gate has written its log, as after any restart.
+#[test]
+fn a_store_that_has_rejoined_hands_out_mail_from_a_disk_that_is_kept_full() {
+    goes_on_serving_without_its_reserve(2);
 }

@@ -1,15 +1,19 @@
 //! `meshline store` under faults, with real etcd processes.
 
 mod calls;
+mod cold_starts;
+mod comparisons;
 mod damage;
 mod forgetful_quorum;
 mod formats;
 mod full_disks;
 mod hung_node;
 mod lifecycle;
+mod links;
 mod live_backups;
 mod logs;
 mod losses;
+mod members;
 mod mid_rejoin;
 mod random_faults;
 mod restores;

@@ -1,7 +1,7 @@
 //! A node catches up over a path on which that takes many election timeouts.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::io::{self, BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::{sleep, spawn};
@@ -22,27 +22,12 @@ struct Paths {
 }
 
 impl Paths {
-    fn lead(self: Arc<Self>, from: TcpListener, to: SocketAddr) {
-        for near in from.incoming().flatten() {
-            let Ok(far) = TcpStream::connect(to) else { continue };
-            for (from, to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
-                let paths = self.clone();
-                spawn(move || _ = (paths.carry(&from, &to), to.shutdown(Shutdown::Both)));
-            }
+    fn hold_up(&self, length: usize) -> bool {
+        if self.are_slow.load(Relaxed) {
+            sleep(TIME_PER_BYTE * length as u32);
+            self.crossed.fetch_add(length, Relaxed);
         }
-    }
-
-    fn carry(&self, mut from: &TcpStream, mut to: &TcpStream) -> io::Result<()> {
-        to.set_nodelay(true)?;
-        let mut buffer = [0; 16_384];
-        while let length @ 1.. = from.read(&mut buffer)? {
-            if self.are_slow.load(Relaxed) {
-                sleep(TIME_PER_BYTE * length as u32);
-                self.crossed.fetch_add(length, Relaxed);
-            }
-            to.write_all(&buffer[..length])?;
-        }
-        Ok(())
+        true
     }
 }
 
@@ -76,12 +61,9 @@ fn lending_no_whole_log(mut config: Config) -> Config {
 
 fn rig(copier: Copier) -> (Rig, Arc<Paths>) {
     let paths = Arc::new(Paths::default());
-    // It moves to another port, and the one that the others know leads there.
     let divert = |address: &mut SocketAddr| {
-        let (known, paths) = (TcpListener::bind(*address).unwrap(), paths.clone());
-        address.set_port(address.port() + 100);
-        let moved = *address;
-        spawn(move || paths.lead(known, moved));
+        let paths = paths.clone();
+        links::divert(address, move |length| paths.hold_up(length));
     };
     let rig = Rig::serving(|mut config| {
         divert(&mut config.listen.peer);

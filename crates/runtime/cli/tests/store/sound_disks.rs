@@ -28,7 +28,7 @@ pub fn log(rig: &Rig, place: usize) -> String {
 }
 
 /// Has the etcd at `address` carry out a `request`.
-fn post(address: SocketAddr, request: &str, json: &str) -> Option<()> {
+pub fn post(address: SocketAddr, request: &str, json: &str) -> Option<()> {
     let (mut etcd, mut answer) = (TcpStream::connect(address).ok()?, String::new());
     let request = format!("POST /v3/kv/{request} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{json}", json.len());
     etcd.write_all(request.as_bytes()).ok()?;
@@ -264,13 +264,18 @@ fn a_snapshot_and_its_sender_do_not_outvote_the_sound_copy() {
 }
 
 /// Pauses the follower so many `places` after the leader, for longer than that keeps its log, and gives it.
-fn leave_behind(rig: &Rig, places: usize) -> usize {
+pub fn leave_behind(rig: &Rig, places: usize) -> usize {
     let away = (rig.settle() + places) % 3;
     rig.cell.pause(away);
+    outrun(rig, away);
+    away
+}
+
+/// Writes so much that the store which is `away` will be sent a snapshot.
+pub fn outrun(rig: &Rig, away: usize) {
     // More than its socket buffers hold.
     store(&rig.proxy((away + 1) % 3, 2), &(2..8_000).map(|call| (call, 1)).collect());
     lengthen_log(rig, (away + 1) % 3, 10_500);
-    away
 }
 
 #[test]

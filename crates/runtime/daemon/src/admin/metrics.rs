@@ -58,6 +58,10 @@ pub(super) fn render(
         let is_in_doubt = report.epochs.iter().any(|it| it.cell == *cell && it.is_in_doubt);
         family.with_label_values(&[cell.0.to_string()]).set(is_in_doubt.into());
     }
+    let family = page.family("mailbox_down", "Whether the cell answers no caller of this proxy.", &["cell"]);
+    for (cell, _) in crate::proxy::listed(settings, mailboxes) {
+        family.with_label_values(&[cell.0.to_string()]).set(report.cells_down.contains(&cell).into());
+    }
     // Every relay names every cell, so that one whose proxies are all down does not vanish with them.
     let family =
         page.family("mailbox_proxy", "Whether this relay is ready, and a proxy of the cell.", &["cell"]);

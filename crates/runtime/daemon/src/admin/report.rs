@@ -33,10 +33,13 @@ pub struct Report {
     /// Its limits for each cell of which it is a proxy.
     #[serde(default)]
     pub limits: Vec<(wire::CellId, mailbox::Limits)>,
-    /// How many stores of each of those cells do not serve it.
+    /// How many stores do not serve it, in each of those cells that the directory lists.
     #[serde(default)]
     pub stores_out: Vec<(wire::CellId, usize)>,
-    /// The epoch of each of those cells, if it has seen one.
+    /// The listed cells that answer none of its callers.
+    #[serde(default)]
+    pub cells_down: Vec<wire::CellId>,
+    /// The epoch of each of the others, if it has seen one.
     #[serde(default)]
     pub epochs: Vec<crate::CellEpoch>,
     /// Which of the fleet's shared secrets it has.

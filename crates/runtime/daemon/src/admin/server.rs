@@ -101,6 +101,7 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
     // The lanes go on serving while the TURN server drains.
     let (mut status, is_stopping) = (report::merge(lanes), node.is_stopping());
     (status.ready, status.draining) = (status.ready && !is_stopping, status.draining || is_stopping);
+    let cells: Vec<_> = crate::proxy::listed(&node.settings(), &node.services.mailboxes).collect();
     Ok(Json(Report {
         version: env!("CARGO_PKG_VERSION").into(),
         lanes: traffic.len() as u8,
@@ -111,7 +112,8 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
         directory_serial: node.settings().signed.version().serial,
         directory: node.spread.report(&node.settings()),
         limits: node.settings().config.mailbox.iter().map(|it| (it.cell, it.store.limits)).collect(),
-        stores_out: node.services.mailboxes.iter().map(|(&cell, it)| (cell, it.stores_out())).collect(),
+        stores_out: cells.iter().map(|(cell, it)| (*cell, it.stores_out())).collect(),
+        cells_down: cells.iter().filter(|(_, it)| it.is_down()).map(|(cell, _)| *cell).collect(),
         epochs: crate::proxy::epochs(&node.settings(), &node.services.mailboxes),
         secrets: Fingerprints::of(&node.settings()),
     }))

@@ -5,13 +5,14 @@
 //! A database that has missed a write of mail is no better.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use tonic::Status;
 use wire::mail::FETCH_LIMIT;
 
 use super::clock::Clock;
 use super::history::Epoch;
-use super::kept::Kept;
+use super::kept::{Kept, Lifetimes};
 use super::proto::{KeyValue, Operation, Range, Txn};
 use super::shelf::Shelf;
 use super::watermark::Stamp;
@@ -20,7 +21,9 @@ use crate::keys;
 use crate::rules::Ledger;
 
 /// Keys that are compared at once.
-const PAGE: usize = 10_000;
+const PAGE: usize = 2_000;
+/// Timeout of one read: enough for a page of fragments at 100 kbit/s. An audit has none, since a database has any size.
+const LONGEST_READ: Duration = Duration::from_secs(200);
 /// Most operations that etcd allows in a transaction.
 const OPERATIONS: usize = 128;
 /// As a range's start, the first key there can be. As its end, beyond the last.
@@ -36,7 +39,8 @@ impl Database for Client {
     async fn read(&self, ranges: Vec<Range>) -> Result<Vec<KeyValue>, Status> {
         let mut found = Vec::new();
         for some in ranges.chunks(OPERATIONS) {
-            let answer = self.transact(Txn::new(None, some.iter().cloned().map(Operation::Range))).await?;
+            let read = Txn::new(None, some.iter().cloned().map(Operation::Range));
+            let answer = self.with_timeout(LONGEST_READ).transact(read).await?;
             found.extend(answer.outcomes.into_iter().filter_map(|it| it.range).flat_map(|it| it.found));
         }
         Ok(found)
@@ -51,14 +55,12 @@ pub async fn worse<D: Database>(nodes: [&D; 2]) -> Result<Option<usize>, Status>
 
 /// Whether each of two `nodes` has lost something which the other has.
 pub async fn losses<D: Database>(nodes: [&D; 2]) -> Result<[bool; 2], Status> {
-    let (mut has_lost, mut from) = ([false; 2], vec![ANY]);
+    let (mut has_lost, mut cursor) = ([false; 2], Cursor { from: vec![ANY], width: u128::MAX });
     loop {
-        let page = Range { end: vec![ANY], limit: PAGE as i64, ..Range::of(from.clone()) };
-        let first = nodes[0].read(vec![page]).await?;
-        let last = first.iter().map(|it| &it.key).max().filter(|_| first.len() == PAGE);
-        let next = last.map(|key| [&key[..], &[0]].concat());
-        let same_keys = Range { end: next.clone().unwrap_or(vec![ANY]), ..Range::of(from) };
-        let pages = [first, nodes[1].read(vec![same_keys]).await?]
+        let first = nodes[0].read(vec![cursor.range()]).await?;
+        let next = cursor.after(&first);
+        let end = next.as_ref().map_or(vec![ANY], |next| next.from.clone());
+        let pages = [first, nodes[1].read(vec![Range { end, ..Range::of(cursor.from) }]).await?]
             .map(|page| page.into_iter().map(|it| (it.key.clone(), it)).collect::<BTreeMap<_, _>>());
         for key in pages.iter().flat_map(BTreeMap::keys).collect::<BTreeSet<_>>() {
             let entries = pages.each_ref().map(|page| page.get(key));
@@ -74,8 +76,49 @@ pub async fn losses<D: Database>(nodes: [&D; 2]) -> Result<[bool; 2], Status> {
             }
         }
         match next {
-            Some(next) => from = next,
+            Some(next) => cursor = next,
             None => return Ok(has_lost),
+        }
+    }
+}
+
+/// A place in the walk through all keys. etcd counts all keys of a range, whatever its limit, and applies no write
+/// meanwhile. So each range is kept near one page.
+struct Cursor {
+    from: Vec<u8>,
+    /// How far the range reaches, in the [`place`]s of keys.
+    width: u128,
+}
+
+/// The start of a key, as a number.
+fn place(key: &[u8]) -> u128 {
+    u128::from_be_bytes(std::array::from_fn(|at| key.get(at).copied().unwrap_or(0)))
+}
+
+impl Cursor {
+    fn end(&self) -> Option<Vec<u8>> {
+        let end = place(&self.from).saturating_add(self.width);
+        (end < u128::MAX).then(|| end.to_be_bytes().into())
+    }
+
+    fn range(&self) -> Range {
+        Range { end: self.end().unwrap_or(vec![ANY]), limit: PAGE as i64, ..Range::of(self.from.clone()) }
+    }
+
+    /// Where to go on after its range has given this `page`.
+    fn after(&self, page: &[KeyValue]) -> Option<Self> {
+        let end = self.end();
+        // etcd gives the key that is on its disk. One that is damaged must not make the walk skip others, or go back.
+        let is_in_range = |key: &&Vec<u8>| **key >= self.from && end.as_ref().is_none_or(|end| *key < end);
+        match page.iter().rev().map(|it| &it.key).filter(is_in_range).take(2).min() {
+            Some(last) if page.len() == PAGE => {
+                let width = (place(last) - place(&self.from)).max(1);
+                Some(Self { from: [&last[..], &[0]].concat(), width })
+            }
+            _ => {
+                let growth = (PAGE / (page.len() + 1)).clamp(1, 16);
+                Some(Self { from: end?, width: self.width.saturating_mul(growth as u128) })
+            }
         }
     }
 }
@@ -100,15 +143,53 @@ async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[bool; 2],
     let are_intact = [is_intact(nodes[0], key).await?, is_intact(nodes[1], key).await?];
     let written =
         [last_write(nodes[0], key, entries[0]).await?, last_write(nodes[1], key, entries[1]).await?];
+    let has_expired = match entries {
+        [Some(entry), None] => may_have_expired(entry, nodes[0], nodes[1]).await?,
+        [None, Some(entry)] => may_have_expired(entry, nodes[1], nodes[0]).await?,
+        _ => false,
+    };
     if both().await? != before {
         return Ok([false; 2]);
     }
     let matters = [keys::DATE, keys::EPOCH].contains(&key)
         || matches!(keys::kind(key), keys::Kind::Mail | keys::Kind::Shelf);
     Ok([0, 1].map(|node| match are_intact {
-        [true, true] => matters && written[node] <= written[1 - node],
+        [true, true] => matters && written[node] <= written[1 - node] && !(has_expired && written[node] == 0),
         _ => !are_intact[node] && are_intact[1 - node],
     }))
+}
+
+/// Whether an `entry` that only its `holder` has may have been owed no longer, by what the `other` node has counted.
+async fn may_have_expired<D: Database>(entry: &KeyValue, holder: &D, other: &D) -> Result<bool, Status> {
+    let clock = get(other, keys::CLOCK).await?.and_then(|it| Clock::decode(&it.value)).unwrap_or_default();
+    if let Some(mut shelf) = Shelf::at(&entry.key, Some(entry)) {
+        shelf.prune(clock.now());
+        return Ok(shelf == Shelf::new(&entry.key));
+    }
+    if let Some(lifetimes) = lifetimes(entry) {
+        // Neither revision has a checksum. A deletion fails on a node where the second is damaged.
+        let written = clock.date(entry.create_revision.min(entry.mod_revision));
+        return Ok(written.is_some_and(|written| clock.now() - written >= lifetimes.ledger_s));
+    }
+    let marks = marks_of(holder, &entry.key).await?;
+    let countdown = |mark: &KeyValue| match keys::kind(&mark.key) {
+        keys::Kind::Mark { group, .. } => Some(Range::of(keys::countdown(group))),
+        _ => None,
+    };
+    Ok(!marks.is_empty() && other.read(marks.iter().filter_map(countdown).collect()).await?.is_empty())
+}
+
+/// Those of an `entry` that is a ledger, and that the sweep expires.
+fn lifetimes(entry: &KeyValue) -> Option<Lifetimes> {
+    Kept::decode(keys::sender_of(&entry.key)?, &entry.value)?.lifetimes
+}
+
+/// The marks of `key` in all groups that have a sound countdown.
+async fn marks_of(node: &impl Database, key: &[u8]) -> Result<Vec<KeyValue>, Status> {
+    let [first, end] = keys::countdowns();
+    let countdowns = node.read(vec![Range { end, ..Range::of(first) }]).await?;
+    let groups = countdowns.iter().filter(|it| expiry::time_left(&it.value).is_some());
+    node.read(groups.map(|it| Range::of(keys::mark(keys::number(&it.key), key))).collect()).await
 }
 
 /// The revision of a node's `entry` at `key`, or that of the shelf to which it has moved that ledger.
@@ -165,14 +246,9 @@ async fn is_intact(node: &impl Database, key: &[u8]) -> Result<bool, Status> {
 }
 
 async fn is_mail_intact(node: &impl Database, key: &[u8]) -> Result<bool, Status> {
-    let (entry, [first, end]) = (get(node, key).await?, keys::countdowns());
-    let countdowns = node.read(vec![Range { end, ..Range::of(first) }]).await?;
-    let groups = countdowns.iter().filter(|it| expiry::time_left(&it.value).is_some());
-    let marks =
-        node.read(groups.map(|it| Range::of(keys::mark(keys::number(&it.key), key))).collect()).await?;
+    let (entry, marks) = (get(node, key).await?, marks_of(node, key).await?);
     let Some(entry) = entry else { return Ok(marks.is_empty() || last_write(node, key, None).await? > 0) };
-    let needs_no_mark =
-        keys::sender_of(key).and_then(|it| Kept::decode(it, &entry.value)?.lifetimes).is_some();
+    let needs_no_mark = lifetimes(&entry).is_some();
     // Mail that `84367a9` stored has a lease instead.
     if entry.lease == 0 && !needs_no_mark && !marks.iter().any(|mark| expiry::vouches_for(mark, &entry)) {
         return Ok(false);
@@ -195,7 +271,6 @@ mod tests {
     use super::*;
     use crate::Limits;
     use crate::etcd::expiry::Groups;
-    use crate::etcd::kept::Lifetimes;
     use crate::etcd::proto::Put;
     use crate::rules::Account;
 
@@ -219,7 +294,13 @@ mod tests {
                 let Operation::Put(put) = operation else { unreachable!() };
                 self.0.insert(
                     put.key.clone(),
-                    KeyValue { key: put.key, mod_revision, value: put.value, lease: 0 },
+                    KeyValue {
+                        key: put.key,
+                        create_revision: mod_revision,
+                        mod_revision,
+                        value: put.value,
+                        lease: 0,
+                    },
                 );
             }
         }
@@ -299,11 +380,50 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_walk_meets_every_key_and_has_etcd_count_each_only_a_few_times() {
+        let mut all = sound();
+        (0..20_000).for_each(|call| all.store(5, wire::mix(call, 1), 1));
+        (1..5_000).for_each(|number| all.store(5, 7, number));
+        let mut cursor = Some(Cursor { from: vec![ANY], width: u128::MAX });
+        let (mut met, mut counted) = (BTreeSet::new(), 0);
+        while let Some(at) = cursor {
+            counted += all.read(vec![Range { limit: 0, ..at.range() }]).await.unwrap().len();
+            let page = all.read(vec![at.range()]).await.unwrap();
+            cursor = at.after(&page);
+            met.extend(page.into_iter().map(|it| it.key));
+        }
+        assert!(met.len() == all.0.len() && counted < 5 * met.len(), "{counted} for {}", met.len());
+    }
+
+    #[tokio::test]
     async fn a_database_that_has_shelved_a_ledger_has_not_lost_it() {
         let behind = sound();
         let mut ahead = behind.clone();
         ahead.shelve(5, 1);
         assert_eq!(verdicts(&behind, &ahead).await, [Some(0), Some(1)]);
+    }
+
+    #[tokio::test]
+    async fn a_database_that_has_deleted_what_expired_has_lost_nothing() {
+        let losses_after = async |seconds, is_deleted: fn(&[u8]) -> bool| {
+            let (mut kept, mut clock) = (sound(), Clock::default());
+            [(0, 4), (seconds, 5)].into_iter().for_each(|(seconds, revision)| clock.tick(seconds, revision));
+            kept.apply(6, [Operation::Put(Put { key: keys::CLOCK.into(), value: clock.encode() })]);
+            let mut swept = kept.clone();
+            swept.0.retain(|key, _| !is_deleted(key));
+            // This is why its deletion has failed.
+            kept.0.get_mut(&keys::ledger(Leg { call: CallId(1), party: Party::A })).unwrap().mod_revision ^=
+                64;
+            losses([&kept, &swept]).await.unwrap()
+        };
+        let is_ledger = |key: &[u8]| keys::sender_of(key).is_some();
+        for is_deleted in [is_ledger, |key: &[u8]| key[0] == b's'] {
+            assert_eq!(losses_after(1_000_000, is_deleted).await, [false, false]);
+            assert_eq!(losses_after(1_000, is_deleted).await, [false, true]);
+        }
+        // A fragment and its mark, with and without their countdown.
+        assert_eq!(losses_after(0, |key| key.len() > 10 || key[0] == b'g').await, [false, false]);
+        assert_eq!(losses_after(0, |key| key.len() > 10).await, [false, true]);
     }
 
     #[tokio::test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use prost::Message;
+use tokio::time::timeout;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{Channel, Endpoint};
@@ -43,13 +44,23 @@ pub fn url(address: &str, tls: Option<&Tls>) -> String {
     format!("{}://{address}", if tls.is_some() { "https" } else { "http" })
 }
 
-/// A gRPC client that connects when first used, and again after any failure. Its requests have no timeout of their own.
+/// A gRPC client that connects when first used, and again after any failure.
 #[derive(Clone)]
-pub struct Client(Channel);
+pub struct Client {
+    channel: Channel,
+    /// Of each request.
+    timeout: Duration,
+}
 
 impl Client {
+    /// One whose requests have no timeout.
     pub fn new(endpoint: &Endpoint) -> Self {
-        Self(endpoint.connect_lazy())
+        Self { channel: endpoint.connect_lazy(), timeout: Duration::MAX }
+    }
+
+    /// One on the same connection, which gives up each request after this `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
     }
 
     async fn call<Q, A>(&self, method: &'static str, question: Q) -> Result<A, Status>
@@ -57,19 +68,25 @@ impl Client {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
-        let mut grpc = Grpc::new(self.0.clone()).max_decoding_message_size(usize::MAX);
-        grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
-        let path = PathAndQuery::from_static(method);
-        Ok(grpc.unary(Request::new(question), path, ProstCodec::default()).await?.into_inner())
+        let mut grpc = Grpc::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
+        let answer = timeout(self.timeout, async {
+            grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+            let path = PathAndQuery::from_static(method);
+            Ok(grpc.unary(Request::new(question), path, ProstCodec::default()).await?.into_inner())
+        });
+        answer.await.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer")))
     }
 
     pub async fn transact(&self, txn: Txn) -> Result<Transacted, Status> {
         self.call("/etcdserverpb.KV/Txn", txn).await
     }
 
-    /// Has every node drop its history before `revision`, and waits until this one has.
-    pub async fn compact(&self, revision: i64) -> Result<Nothing, Status> {
-        self.call("/etcdserverpb.KV/Compact", Compact { revision, physical: true }).await
+    /// Has every node drop its history before `revision`. If `physical`, it waits until this one has.
+    pub async fn compact(&self, revision: i64, physical: bool) -> Result<Nothing, Status> {
+        match self.call("/etcdserverpb.KV/Compact", Compact { revision, physical }).await {
+            Err(status) if status.message().contains("has been compacted") => Ok(Nothing {}),
+            answer => answer,
+        }
     }
 
     /// A hash of this node's keys and values, up to `revision`.

@@ -115,14 +115,34 @@ impl History {
         }
     }
 
-    /// What records a loss, in a cell that is known to have reached an `earlier` epoch too.
-    fn changes_for_loss(self, earlier: Epoch) -> impl Iterator<Item = Operation> {
+    /// What can still be read of a history that may be damaged.
+    fn salvage(ranges @ [date, copy, others]: [&Ranged; 3]) -> Self {
+        if let Recorded::History(history) = Self::parse(ranges) {
+            return history;
+        }
+        let epoch =
+            others.found.iter().find(|it| it.key == keys::EPOCH).and_then(|it| Epoch::parse(&it.value));
+        let has_shelves = date.found.iter().chain(&copy.found).any(has_shelves);
+        Self { epoch: epoch.unwrap_or_default(), has_shelves, ..Self::default() }
+    }
+
+    /// What records a loss, in a cell that is known to have reached an `earlier` epoch too: the epoch, the date, its copy,
+    /// and the end of any check.
+    fn changes_for_loss(self, earlier: Epoch) -> [Operation; 4] {
         let epoch = Epoch::draw(self.epoch.losses().max(earlier.losses()).saturating_add(1));
-        let close_check = Operation::Delete(Delete { key: keys::CHECK.into() });
-        [epoch.put()]
-            .into_iter()
-            .chain(put_date(self.date_after_loss(), self.has_shelves))
-            .chain([close_check])
+        let [date, copy] = put_date(self.date_after_loss(), self.has_shelves);
+        [epoch.put(), date, copy, Operation::Delete(Delete { key: keys::CHECK.into() })]
+    }
+
+    /// The same in one transaction each, which is all that etcd allows while proxies are kept out.
+    ///
+    /// Host and guest do this at once, each with a date of its own. So a copy is written only while its date stands.
+    fn steps_for_loss(self) -> [Txn; 4] {
+        let [epoch, date, copy, close_check] = self.changes_for_loss(self.epoch);
+        let Operation::Put(Put { key, value }) = date.clone() else { unreachable!("a date is put") };
+        let copy = Txn::new(Some(Compare::holds(key, value)), [copy]).or_else([super::level()]);
+        let always = |change| Txn::new(None, [change]);
+        [always(epoch), always(date), copy, always(close_check)]
     }
 
     /// A proxy of `61ee3f41` goes by the date alone. A disk's label needs it to change with each loss.
@@ -195,10 +215,14 @@ fn put_date(date: u64, has_shelves: bool) -> [Operation; 2] {
 
 /// A gate's reading of its own node. It takes one range at a time, which is all that etcd allows while proxies are kept out.
 pub async fn read(client: &Client) -> Result<Recorded, Status> {
+    Ok(History::parse(read_ranges(client).await?.each_ref()))
+}
+
+async fn read_ranges(client: &Client) -> Result<[Ranged; 3], Status> {
     let [date, copy, others] = History::ranges();
     // The copy is written second and read first, so that it never seems to be newer and different.
     let copy = client.range(copy).await?;
-    Ok(History::parse([&client.range(date).await?, &copy, &client.range(others).await?]))
+    Ok([client.range(date).await?, copy, client.range(others).await?])
 }
 
 /// Gives a cell that has no history its first epoch, and this `date`.
@@ -218,10 +242,8 @@ pub async fn found(client: &Client, date: u64) -> Result<(), Status> {
 
 /// Has a gate begin a new epoch, while it keeps proxies out.
 pub async fn record_loss(client: &Client) -> Result<(), Status> {
-    let history =
-        if let Recorded::History(history) = read(client).await? { history } else { History::default() };
-    for change in history.changes_for_loss(history.epoch) {
-        client.transact(Txn::new(None, [change])).await?;
+    for step in History::salvage(read_ranges(client).await?.each_ref()).steps_for_loss() {
+        client.transact(step).await?;
     }
     Ok(())
 }
@@ -267,6 +289,17 @@ mod tests {
     fn a_released_cell_is_in_its_first_epoch_and_keeps_its_latest_date() {
         let history = Recorded::History(History { date: 900, ..History::default() });
         assert_eq!([parse("900", "900", None), parse("500 900", "500 900", None)], [history; 2]);
+    }
+
+    #[test]
+    fn a_damaged_date_costs_neither_the_count_of_losses_nor_the_mark_for_shelves() {
+        let range = |change| {
+            let Operation::Put(Put { key, value }) = change else { unreachable!() };
+            Ranged { found: vec![KeyValue { key, value, ..KeyValue::default() }], ..Ranged::default() }
+        };
+        let (epoch, [date, _], [_, copy]) = (Epoch::draw(2), put_date(901, true), put_date(900, true));
+        let history = History::salvage([date, copy, epoch.put()].map(range).each_ref());
+        assert_eq!(history, History { epoch, has_shelves: true, ..History::default() });
     }
 
     #[test]

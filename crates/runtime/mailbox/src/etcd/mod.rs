@@ -19,6 +19,7 @@ mod memory;
 pub mod proto;
 mod queue;
 pub mod shelf;
+mod sight;
 mod storing;
 pub mod sweep;
 mod task;
@@ -36,12 +37,13 @@ pub use client::{Client, endpoints, url};
 use contact::{Contact, Nodes};
 pub use contact::{Probe, Terms};
 use expiry::Groups;
-use history::{History, Recorded, SKEW_S};
+use history::{Recorded, SKEW_S};
 use memory::{Memory, RecentUses, Uses};
 use proto::{Operation, Put};
 use queue::{Batch, PACE, Queue};
+pub use sight::Sight;
 use task::Task;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tonic::transport::Endpoint;
@@ -56,13 +58,15 @@ use crate::{Limits, Role, keys, unix_time};
 /// Least timeout of an attempt, even if its jobs' deadlines are sooner. Behind a long queue all deadlines are near, and
 /// etcd would otherwise do the work of every batch while none was acknowledged.
 const FAIR_CHANCE: Duration = Duration::from_secs(1);
+/// The rest after a batch that a cell has failed while it is down.
+const AFTER_A_TRIAL: Duration = Duration::from_millis(100);
 
 /// Serves `jobs`, until their sender has gone.
 pub async fn serve(
     endpoints: Vec<Endpoint>,
     limits: Limits,
     role: watch::Receiver<Role>,
-    (terms, history): (watch::Sender<Terms>, watch::Sender<Option<History>>),
+    (terms, sight): (watch::Sender<Terms>, watch::Sender<Sight>),
     jobs: mpsc::Receiver<Job>,
 ) {
     let mark = role.borrow().mark.clone();
@@ -75,7 +79,8 @@ pub async fn serve(
         name: rand::random(),
         limits,
         role,
-        history,
+        sight,
+        trial: Semaphore::new(1),
         open_check: Mutex::default(),
     });
     tokio::spawn(proxy.clone().watch());
@@ -93,8 +98,9 @@ struct Proxy {
     name: u64,
     limits: Limits,
     role: watch::Receiver<Role>,
-    /// Publishes what the cell has recorded.
-    history: watch::Sender<Option<History>>,
+    sight: watch::Sender<Sight>,
+    /// Held by the one batch that is tried while the cell is down.
+    trial: Semaphore,
     /// The last check that it has seen open, and since when.
     open_check: Mutex<Option<(u64, Instant)>>,
 }
@@ -138,10 +144,18 @@ impl Proxy {
     async fn attempt(self: Arc<Self>, mut tasks: Vec<Task>) -> Vec<Task> {
         let due = tasks.iter().map(|task| task.job.due).fold(Instant::now() + FAIR_CHANCE, Instant::max);
         let (copy, are_puts) = (tasks[0].copy(), tasks[0].job.put().is_some());
-        let attempt = self.contact.with_node(copy, async |nodes| match are_puts {
+        let work = self.contact.with_node(copy, async |nodes| match are_puts {
             true => self.store(&nodes, &mut tasks).await,
             false => self.fetch(&nodes, &mut tasks).await,
         });
+        let attempt = async {
+            let trial = self.wait_for_turn().await;
+            let outcome = work.await;
+            if trial.is_some() && matches!(outcome, Some(Err(_))) {
+                sleep(AFTER_A_TRIAL).await;
+            }
+            outcome
+        };
         if let Ok(Some(Err(status))) = timeout_at(due, attempt).await {
             debug!(%status, "etcd refused a batch");
             let is_doubt = status.code() == Code::DataLoss;
@@ -156,6 +170,16 @@ impl Proxy {
             }
         }
         tasks
+    }
+
+    /// A circuit breaker: a cell that is down gets one batch at a time. The retries of them all would keep it from starting.
+    async fn wait_for_turn(&self) -> Option<SemaphorePermit<'_>> {
+        let mut sight = self.sight.subscribe();
+        tokio::select! {
+            biased;
+            _ = sight.wait_for(|sight| !sight.is_down()) => None,
+            trial = self.trial.acquire() => trial.ok(),
+        }
     }
 
     /// The cell's uses of `memory_s`, if any of the `tasks` is of a call that may have outlasted a ledger.
@@ -184,13 +208,13 @@ impl Proxy {
 
 /// What a transaction writes where its condition fails. The nodes' revisions then stay level even if they disagree, so
 /// they judge later conditions alike, and their hashes can be compared.
-fn level() -> Operation {
+pub fn level() -> Operation {
     Operation::Put(Put { key: keys::QUOTA_CHECK.into(), value: Vec::new() })
 }
 
 /// How etcd says that it is at its own quota.
 const NO_SPACE: &str = "database space exceeded";
 
-fn is_full(status: &Status) -> bool {
+pub fn is_full(status: &Status) -> bool {
     status.message().contains(NO_SPACE)
 }

@@ -21,6 +21,8 @@ pub struct Header {
 pub struct KeyValue {
     #[prost(bytes = "vec", tag = "1")]
     pub key: Vec<u8>,
+    #[prost(int64, tag = "2")]
+    pub create_revision: i64,
     #[prost(int64, tag = "3")]
     pub mod_revision: i64,
     #[prost(bytes = "vec", tag = "5")]
@@ -220,6 +222,8 @@ pub struct Hashed {
 pub struct NodeStatus {
     #[prost(message, required, tag = "1")]
     pub header: Header,
+    #[prost(string, tag = "2")]
+    pub version: String,
     #[prost(uint64, tag = "3")]
     pub file_bytes: u64,
     /// The leader's id, or 0 if the node knows of none.

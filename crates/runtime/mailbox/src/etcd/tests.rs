@@ -7,7 +7,7 @@ use super::proto::{Range, Txn};
 use super::*;
 use crate::job::REQUEST_TIMEOUT;
 use crate::rules::Account;
-use crate::{Config, Mailbox, store};
+use crate::{Config, History, Mailbox, store};
 
 /// A cell, a client of its first node, and a proxy.
 fn cell(dir: &tempfile::TempDir) -> (JoinSet<impl Sized + use<>>, Client, Mailbox) {
@@ -260,4 +260,84 @@ async fn a_call_leaves_one_key_for_each_party_and_once_it_is_forgotten_does_not_
     }
     until_gone(&client, keys::ledger(dropped[1])).await;
     until_gone(&client, keys::shelf(dropped[1].call)).await;
+}
+
+#[tokio::test]
+async fn a_cell_that_can_confirm_nothing_is_sent_no_writes_until_it_can() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, proxy) = cell(&dir);
+    let leg = |call| Leg { call: CallId(call), party: Party::A };
+    let message = MessageFragment { number: 1, body: vec![1] };
+    let put = async |call| proxy.answer(leg(call), Request::put(message.clone())).await.pop();
+    assert_eq!(insist(async || put(0).await).await, message.stored());
+
+    // With no voter, the check stays open.
+    proxy.take_role(Role { voters: None, ..Role::ALONE });
+    insist(async || check::open(&client).await.ok()).await;
+    for call in 1.. {
+        assert_eq!(put(call).await, None);
+        let ledger = insist(async || client.range(Range::of(keys::ledger(leg(call)))).await.ok()).await;
+        if ledger.found.is_empty() {
+            break;
+        }
+        assert!(call < 10, "the proxy still writes");
+    }
+
+    proxy.take_role(Role::ALONE);
+    assert_eq!(insist(async || put(100).await).await, message.stored());
+}
+
+/// So it is in a cold start, while only the host has let proxies in.
+#[tokio::test]
+async fn a_node_that_no_other_confirms_is_sent_one_batch_at_a_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = store::Config::local(dir.path());
+    let (node, closed) = (stores[0].listen.client, |port| format!("{}:{port}", stores[0].listen.client.ip()));
+    let addresses = vec![node.to_string(), closed(1), closed(2)];
+    let client = Client::new(&endpoints(&addresses, None).unwrap()[0]);
+    let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+    let proxy = Mailbox::open(&Config::etcd(addresses)).unwrap();
+    let last_batch = async || client.range(Range::of(keys::LAST_WRITER)).await.ok()?.found.pop();
+    let mut calls = 0..;
+    let mut offer = || {
+        let leg = Leg { call: CallId(calls.next().unwrap()), party: Party::A };
+        proxy.ask(
+            leg,
+            Numbering::First,
+            None,
+            Request::put(MessageFragment { number: 1, body: vec![1] }),
+            drop,
+        );
+    };
+    insist(async || client.range(Range::of(keys::DATE_COPY)).await.ok()?.found.pop()).await;
+    insist(async || proxy.is_down().then_some(())).await;
+    let (began, mut batches) = (Instant::now(), std::collections::BTreeSet::new());
+    while batches.len() <= 20 {
+        assert!(began.elapsed() < 20 * REQUEST_TIMEOUT, "the proxy tries no batch");
+        offer();
+        batches.extend(last_batch().await.map(|it| it.mod_revision));
+        sleep(PACE / 4).await;
+    }
+    assert!(began.elapsed() >= 19 * AFTER_A_TRIAL, "20 batches in {:?}", began.elapsed());
+}
+
+#[tokio::test]
+async fn two_gates_that_record_a_loss_at_once_leave_a_sound_history() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, proxy) = cell(&dir);
+    insist(async || proxy.history().filter(|_| proxy.stores_out() == 0)).await;
+    let date = async || client.range(Range::of(keys::DATE)).await.unwrap().found;
+    let (before, mut paused) = (date().await, std::pin::pin!(history::record_loss(&client)));
+    while date().await == before {
+        assert!(poll_once(paused.as_mut()).await.is_pending());
+        sleep(5 * PACE).await;
+    }
+    history::record_loss(&client).await.unwrap();
+    paused.await.unwrap();
+    assert_ne!(history::read(&client).await.unwrap(), Recorded::Damaged);
+}
+
+/// Lets `work` go on until it next has to wait.
+async fn poll_once<F: Future>(mut work: std::pin::Pin<&mut F>) -> std::task::Poll<F::Output> {
+    std::future::poll_fn(|context| std::task::Poll::Ready(work.as_mut().poll(context))).await
 }

@@ -8,12 +8,12 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tonic::Status;
 use tracing::warn;
 
-use super::Proxy;
 use super::check::{self, Voter};
 use super::confirm::{Opinions, Reading, read};
 use super::contact::Nodes;
 use super::history::{History, Recorded};
 use super::watermark::Progress;
+use super::{Proxy, Sight};
 use crate::job::REQUEST_TIMEOUT;
 
 /// How often even an idle proxy sees how far the cell has come.
@@ -48,7 +48,12 @@ impl Proxy {
         loop {
             let look = self.contact.with_node(rank, async |nodes| self.look(&nodes).await);
             let outcome = timeout_at(Instant::now() + REQUEST_TIMEOUT, look).await;
-            rank = if matches!(outcome, Ok(Some(Ok(())))) { 0 } else { (rank + 1) % 3 };
+            if matches!(outcome, Ok(Some(Ok(())))) {
+                rank = 0;
+            } else {
+                rank = (rank + 1) % 3;
+                self.sight.send_modify(Sight::note_failed_look);
+            }
             sleep(WATCH).await;
         }
     }
@@ -78,7 +83,10 @@ impl Proxy {
     ) -> Result<Option<Recorded>, Status> {
         let answers = [first.position, second.position];
         let history = match answers.map(|it| it.recorded) {
-            [Recorded::Nothing, Recorded::Nothing] => return Ok(Some(Recorded::Nothing)),
+            [Recorded::Nothing, Recorded::Nothing] => {
+                self.sight.send_replace(Sight::confirmed(None));
+                return Ok(Some(Recorded::Nothing));
+            }
             [Recorded::History(one), Recorded::History(other)] if one == other => one,
             _ => return Ok(None),
         };
@@ -89,11 +97,12 @@ impl Proxy {
         if !self.watermark.raise(before, history, answers) {
             return Err(Status::aborted("the answer is from an earlier epoch"));
         }
-        self.history.send_replace(history.check.is_none().then_some(history));
         if let Some(id) = history.check {
+            self.sight.send_modify(Sight::withdraw);
             self.vote(nodes, history, id).await?;
             return Err(Status::aborted("the proxies have yet to check the cell"));
         }
+        self.sight.send_replace(Sight::confirmed(Some(history)));
         Ok(Some(Recorded::History(history)))
     }
 
@@ -107,6 +116,7 @@ impl Proxy {
             }
         }
         self.watermark.doubt();
+        self.sight.send_modify(Sight::withdraw);
         warn!("the cell was restored or replaced, so it may have lost mail");
         history.end(&nodes.chosen, before.epoch, None).await
     }

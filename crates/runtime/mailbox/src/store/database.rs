@@ -38,6 +38,14 @@ pub fn applied_index(member_dir: &Path) -> Option<u64> {
     applied
 }
 
+/// The keys and values in its list of members, unless that can't be read.
+pub fn members(member_dir: &Path) -> Option<Vec<(Vec<u8>, Vec<u8>)>> {
+    let mut members = Vec::new();
+    Database::open(member_dir)?
+        .walk_bucket(b"members", &mut |key, value| members.push((key.into(), value.into())))?;
+    Some(members)
+}
+
 /// Its last `count` puts of ledgers and fragments, each as a request has it. It reads all of the file.
 pub fn last_mail(member_dir: &Path, count: usize) -> Option<Vec<Vec<u8>>> {
     let mut puts = VecDeque::new();

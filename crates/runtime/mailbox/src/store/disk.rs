@@ -5,7 +5,7 @@
 //! node, it refuses further mail, as it does at its quota. Whatever has filled the file system may take that reserve too,
 //! so the space that etcd will write next is allocated to its own files beforehand.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -19,7 +19,7 @@ use tonic::Status;
 use tracing::warn;
 
 use super::report::Report;
-use super::{Config, janitor, port};
+use super::{Config, janitor, port, wal};
 use crate::etcd::Client;
 use crate::keys::FULL_FILE_SYSTEMS;
 use crate::reserve::Space;
@@ -28,6 +28,8 @@ use crate::reserve::Space;
 const RESERVE: u64 = 16 << 20;
 /// How far beyond its end etcd's database has space allocated.
 const DATABASE_SLACK: u64 = 4 << 20;
+/// The size at which etcd begins another file of its log.
+const LOG_FILE: u64 = 64_000_000;
 /// Less free space than this, or than a sixteenth of the file system, is too little: etcd's log grows 64 MB at a time.
 const LEAST_FREE: u64 = 256 << 20;
 const LOOK: Duration = Duration::from_millis(250);
@@ -36,12 +38,16 @@ const LONGEST_ROUND: Duration = Duration::from_secs(10);
 /// Keeps the reserve, for ever.
 pub async fn watch(config: Config, report: watch::Sender<Report>) {
     loop {
-        let data_dir = config.data_dir.clone();
+        let (data_dir, is_serving) = (config.data_dir.clone(), report.borrow().store_status.serving);
         let look = tokio::task::spawn_blocking(move || {
             let is_short = is_short_of_space(&data_dir).unwrap_or(false);
             if !is_short {
                 // There may be no database yet, or the file system may be unable to.
                 _ = allocate_database(&data_dir);
+            }
+            // A gate that waits takes any change to its log's file for a restore.
+            if is_serving {
+                _ = allocate_log(&data_dir);
             }
             is_short
         });
@@ -60,13 +66,25 @@ fn is_short_of_space(data_dir: &Path) -> io::Result<bool> {
     space.keep_reserve(&data_dir.join("reserve"), RESERVE, LEAST_FREE.min(space.size / 16))
 }
 
-/// etcd allocates its log in advance, but its database is a sparse file. This changes neither its bytes nor its length.
+/// etcd's database is a sparse file.
 fn allocate_database(data_dir: &Path) -> io::Result<()> {
-    let database = File::options().write(true).open(data_dir.join("member/snap/db"))?;
-    let metadata = database.metadata()?;
-    let wanted = metadata.len() + DATABASE_SLACK;
-    if metadata.blocks() * 512 < wanted {
-        fallocate(database, FallocateFlags::FALLOC_FL_KEEP_SIZE, 0, wanted as i64)?;
+    let database = data_dir.join("member/snap/db");
+    allocate(&database, fs::metadata(&database)?.len() + DATABASE_SLACK)
+}
+
+/// etcd allocates each file of its log only as it makes it. One that the gate has written to ends with its last record.
+fn allocate_log(data_dir: &Path) -> io::Result<()> {
+    wal::files(&data_dir.join("member"))?.last().map_or(Ok(()), |last| allocate(last, LOG_FILE))
+}
+
+/// Allocates the first so many `bytes` of a file, as far as that leaves the reserve's space free. This changes neither its contents
+/// nor its length.
+fn allocate(path: &Path, bytes: u64) -> io::Result<()> {
+    let allocated = fs::metadata(path)?.blocks() * 512;
+    let wanted = bytes.min(allocated + Space::at(path)?.free.saturating_sub(RESERVE));
+    if allocated < wanted {
+        let file = File::options().write(true).open(path)?;
+        fallocate(file, FallocateFlags::FALLOC_FL_KEEP_SIZE, 0, wanted as i64)?;
     }
     Ok(())
 }

@@ -100,7 +100,7 @@ async fn compact(own: &Client, quota: u64) {
             && status.header.revision != compacted
         {
             let began = Instant::now();
-            if let Ok(Ok(_)) = timeout(LONGEST_CHORE, own.compact(status.header.revision)).await {
+            if let Ok(Ok(_)) = timeout(LONGEST_CHORE, own.compact(status.header.revision, true)).await {
                 compacted = status.header.revision;
                 let [least, most] = REST_PER_COMPACTION.map(|times| began.elapsed() * times);
                 _ = tokio::join!(sleep(least), timeout(most, needs_space(own, quota)));

@@ -14,6 +14,7 @@ use nix::unistd::{Pid, getpid, getppid};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep, timeout};
+use tracing::warn;
 
 use super::Config;
 use super::version::{Version, not_installed};
@@ -71,6 +72,8 @@ pub struct Etcd {
     /// The folder's lock. etcd inherits it, so a new gate can't take it while the previous gate's etcd still runs.
     lock: File,
     process: Option<Child>,
+    /// Whether the last start was refused, for damage that etcd would not notice. That counts as a failure of etcd.
+    was_refused: bool,
 }
 
 impl Etcd {
@@ -90,7 +93,7 @@ impl Etcd {
             sleep(Duration::from_millis(20)).await;
         }
         Version::of(config)?;
-        Ok(Self { lock, process: None })
+        Ok(Self { lock, process: None, was_refused: false })
     }
 
     pub fn start(
@@ -102,6 +105,12 @@ impl Etcd {
     ) -> Result<(), Error> {
         // The program may have been replaced since the last start.
         let version = Version::of(config)?;
+        self.was_refused =
+            start == Start::Resume && version.trusts_stored_members && config.has_damaged_members();
+        if self.was_refused {
+            warn!("the list of members in this store's database is damaged, so etcd is not started from it");
+            return Ok(());
+        }
         if start != Start::Resume {
             let emptied = config.set_aside().and_then(|()| {
                 DirBuilder::new().mode(0o700).create(config.member_dir())?;
@@ -136,7 +145,10 @@ impl Etcd {
     pub fn has_failed(&mut self) -> bool {
         let status = self.process.as_mut().and_then(|process| process.try_wait().ok()?);
         let from_outside = [Signal::SIGKILL, Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP];
-        status.is_some_and(|status| from_outside.iter().all(|&signal| status.signal() != Some(signal as i32)))
+        self.was_refused
+            || status.is_some_and(|status| {
+                from_outside.iter().all(|&signal| status.signal() != Some(signal as i32))
+            })
     }
 
     /// Returns once etcd is dead.

@@ -2,6 +2,8 @@
 //!
 //! A database that came as a snapshot is a *copy*: it has any damage that its sender had, and so is no second opinion
 //! until all three have been seen to agree. Only then, too, is a disk that was set aside deleted.
+//!
+//! An [audit] says which of two databases has lost something. One that fails says nothing, and is made again.
 
 use std::fs;
 use std::io;
@@ -19,7 +21,7 @@ use tracing::{info, warn};
 use super::rejoin::step;
 use super::report::Report;
 use super::wal::Wal;
-use super::{Config, copy, port};
+use super::{Config, copy, hashes, port};
 use crate::etcd::history::Recorded;
 use crate::etcd::proto::{Operation, Range, Txn};
 use crate::etcd::{Client, audit, history};
@@ -87,6 +89,7 @@ impl Scrubber {
                         _ = note::update(&self.copy_note(), [received, received]);
                         self.report.send_modify(|report| report.is_copy = false);
                     }
+                    self.mend_history().await;
                     // Until the proxies have checked the cell, a disk may have mail that no log shows to be missing.
                     while !self.config.disks_aside().is_empty() && checked_date(&self.own).await.is_none() {
                         sleep(self.config.election()).await;
@@ -94,53 +97,73 @@ impl Scrubber {
                     self.delete_what_the_cell_has(read(&self.config).await.as_ref()).await;
                     return None;
                 }
-                if std::mem::replace(&mut has_differed, true) {
-                    let reason = self.judge(hashes).await?;
-                    return self.may_give_way(hashes).await.then_some(reason);
+                if !std::mem::replace(&mut has_differed, true) {
+                    sleep(self.config.election()).await;
+                    continue;
+                }
+                match self.verdict(hashes).await {
+                    Ok(verdict) => return verdict,
+                    Err(status) => warn_of_failed_audit(status),
                 }
             }
-            self.rest(began).await;
+            // A pause makes a comparison seem long, and often ends in a snapshot. That must not wait.
+            _ = timeout(self.rest(began), snapshots.changed()).await;
         }
     }
 
-    /// Whether this node is the one to give way, when the three databases are not all the same.
-    async fn judge(&self, [own, one, other]: [u32; 3]) -> Option<&'static str> {
+    /// Begins a new epoch if the history is damaged, as it then is on all three nodes. No proxy could answer from them.
+    async fn mend_history(&self) {
+        if let Ok(Recorded::Damaged) = step(history::read(&self.own)).await {
+            warn!("the cell's history is damaged in all three databases, so the cell may have lost mail");
+            _ = timeout(self.config.election() * FIRST, history::record_loss(&self.own)).await;
+        }
+    }
+
+    /// Why this node must give up its database, if it must, when the three are not all the same.
+    async fn verdict(&self, hashes: [u32; 3]) -> Result<Option<&'static str>, Status> {
+        let Some(reason) = self.judge(hashes).await? else { return Ok(None) };
+        Ok(self.may_give_way(hashes).await?.then_some(reason))
+    }
+
+    /// Whether this node is the one to give way.
+    async fn judge(&self, [own, one, other]: [u32; 3]) -> Result<Option<&'static str>, Status> {
         if one != other {
             if !self.report.borrow().is_copy {
-                return None;
+                return Ok(None);
             }
-            let odd = usize::from(own == one);
-            if [one, other].contains(&own) && self.is_worse(&self.others[odd], &self.own).await {
-                warn!(gate = self.gates[odd], "another store's database is damaged, so this copy stays");
-                return None;
+            for odd in (0..2).filter(|&odd| [one, other][odd] != own) {
+                if let [true, _] = audit::losses([&self.own, &self.others[odd]]).await? {
+                    return Ok(Some("this store's database is a copy of one that may be damaged"));
+                }
             }
-            return Some("this store's database is a copy of one that may be damaged");
+            let gate = &self.gates[usize::from(own == one)];
+            warn!(gate, "another store's database differs, and has nothing more, so this copy stays");
+            return Ok(None);
         }
         for gate in &self.gates {
             let report = port::ask(gate, self.tls.as_ref()).await;
             if !report.is_ok_and(|(report, _)| report.visit().is_none() && !report.is_copy) {
-                if self.is_worse(&self.own, &self.others[0]).await {
-                    return Some("this store's database is damaged");
+                if audit::worse([&self.own, &self.others[0]]).await? == Some(0) {
+                    return Ok(Some("this store's database is damaged"));
                 }
                 warn!("the other two databases are not like this one, but one may be a copy of the other");
-                return None;
+                return Ok(None);
             }
         }
-        Some("this store's database differs from the other two")
+        Ok(Some("this store's database differs from the other two"))
     }
 
     /// Whether this node's database can be spared, whatever the majority. One that is only better than both others stays.
     /// If it may have mail that both lack, though it has lost something too, its disk is marked so that it is never deleted.
-    async fn may_give_way(&self, [own, one, other]: [u32; 3]) -> bool {
+    async fn may_give_way(&self, [own, one, other]: [u32; 3]) -> Result<bool, Status> {
         if [one, other].contains(&own) {
-            return true;
+            return Ok(true);
         }
         let mut is_better = true;
         for node in &self.others[..if one == other { 1 } else { 2 }] {
-            let losses = timeout(self.config.election() * FIRST, audit::losses([&self.own, node])).await;
-            match losses.ok().and_then(Result::ok) {
-                Some([_, false]) => return true,
-                losses => is_better &= losses == Some([false, true]),
+            match audit::losses([&self.own, node]).await? {
+                [_, false] => return Ok(true),
+                [has_lost, true] => is_better &= !has_lost,
             }
         }
         if is_better {
@@ -149,16 +172,7 @@ impl Scrubber {
                  start the cell from this disk alone"
             );
         }
-        !is_better && fs::File::create(self.config.sole_copy_mark()).is_ok()
-    }
-
-    /// Whether `suspect` is shown to have lost something that `witness` has, and not the other way round.
-    async fn is_worse(&self, suspect: &Client, witness: &Client) -> bool {
-        self.worse([suspect, witness]).await == Some(0)
-    }
-
-    async fn worse(&self, nodes: [&Client; 2]) -> Option<usize> {
-        timeout(self.config.election() * FIRST, audit::worse(nodes)).await.ok()?.ok()?
+        Ok(!is_better && fs::File::create(self.config.sole_copy_mark()).is_ok())
     }
 
     /// Returns once a snapshot from the leader, which is where etcd takes one, has no damage that the other node lacks.
@@ -173,14 +187,18 @@ impl Scrubber {
             let began = Instant::now();
             if let Some([one, other]) = self.compare(self.others.each_ref()).await {
                 let is_confirmed = one != other && std::mem::replace(&mut has_differed, true);
-                if one == other || is_confirmed && one_will_do && self.let_the_better_lead().await {
-                    // A node applies no write while it hashes, so an etcd that keeps failing must not keep them at it.
+                let will_do = match is_confirmed && one_will_do {
+                    true => self.let_the_better_lead().await.map_err(warn_of_failed_audit).ok(),
+                    false => Some(one == other),
+                };
+                if will_do == Some(true) {
+                    // Each comparison reads their whole databases, so an etcd that keeps failing must not keep them at it.
                     if self.has_failed {
                         sleep(began.elapsed() * REST_PER_COMPARISON).await;
                     }
                     return;
                 }
-                if is_confirmed {
+                if is_confirmed && will_do.is_some() {
                     warn!(
                         "the databases of the other two stores differ, so this one copies neither: \
                          if you know which is damaged, stop that store, move its data_dir away, and start it"
@@ -188,27 +206,29 @@ impl Scrubber {
                     sleep(self.config.election() * FIRST).await;
                 }
             }
-            self.rest(began).await;
+            sleep(self.rest(began)).await;
         }
     }
 
     /// Returns whether one of the other two nodes is shown to be damaged, and the other leads.
-    async fn let_the_better_lead(&self) -> bool {
-        let Some(worse) = self.worse(self.others.each_ref()).await else { return false };
+    async fn let_the_better_lead(&self) -> Result<bool, Status> {
+        let Some(worse) = audit::worse(self.others.each_ref()).await? else { return Ok(false) };
         warn!(gate = self.gates[worse], "another store's database is damaged, so this one copies the third");
         for _ in 0..HAND_OVERS {
             match step(self.others[1 - worse].status()).await {
-                Ok(better) if better.is_leader() => return true,
+                Ok(better) if better.is_leader() => return Ok(true),
                 Ok(better) => _ = step(self.others[worse].hand_over(better.header.member)).await,
                 Err(_) => {}
             }
             sleep(self.config.election()).await;
         }
-        false
+        Ok(false)
     }
 
-    async fn rest(&self, began: Instant) {
-        sleep((began.elapsed() * REST_PER_COMPARISON).max(self.config.election())).await;
+    /// The time until a comparison that `began` then is repeated.
+    fn rest(&self, began: Instant) -> Duration {
+        let election = self.config.election();
+        (began.elapsed() * REST_PER_COMPARISON).clamp(election, election * FIRST)
     }
 
     /// A number for each of these `nodes`, which is the same where their databases are. Two whose revisions are out of
@@ -234,32 +254,8 @@ impl Scrubber {
         Some(numbers)
     }
 
-    /// The hashes of these `nodes`, if all serve and can be compared just now.
     async fn hashes<const N: usize>(&self, nodes: [&Client; N]) -> Option<[u32; N]> {
-        let compare = async {
-            let mut latest = i64::MAX;
-            for node in nodes {
-                latest = latest.min(node.status().await.ok().filter(|it| it.is_serving())?.header.revision);
-            }
-            // An idle cell has compacted its latest revision. etcd hashes that afresh only as revision 0.
-            for revision in [latest, 0] {
-                let ask = |node: &Client| {
-                    let node = node.clone();
-                    tokio::spawn(async move { node.hash(revision).await })
-                };
-                let mut answers = Vec::new();
-                for answer in nodes.map(ask) {
-                    answers.extend(answer.await.into_iter().flatten());
-                }
-                let is_idle = answers.iter().all(|it| it.header.revision == latest);
-                let is_level = answers.windows(2).all(|two| two[0].compacted == two[1].compacted);
-                if answers.len() == N && is_level && is_idle == (revision == 0) {
-                    return Some(std::array::from_fn(|node| answers[node].hash));
-                }
-            }
-            None
-        };
-        timeout(self.config.election() * EVERY, compare).await.ok()?
+        timeout(self.config.election() * EVERY, hashes::of(nodes)).await.ok()?
     }
 
     /// The index of the last snapshot that the disk has received, and of the last that all three agreed after.
@@ -274,7 +270,13 @@ impl Scrubber {
             let file = fs::metadata(self.config.member_dir().join("snap/db")).ok().map(|file| file.ino());
             if known != Some(file) {
                 let [noted, compared] = note::read(&self.copy_note()).unwrap_or_default();
-                let received = read(&self.config).await.map_or(0, |wal| wal.received).max(noted);
+                // etcd may delete a file of the log while that is read.
+                let Ok(wal) = try_to_read(&self.config).await else {
+                    self.report.send_modify(|report| report.is_copy = true);
+                    sleep(self.config.election()).await;
+                    continue;
+                };
+                let received = wal.map_or(0, |wal| wal.received).max(noted);
                 // The log forgets its oldest files.
                 if received > noted {
                     _ = note::update(&self.copy_note(), [received, compared]);
@@ -336,6 +338,10 @@ impl Scrubber {
     }
 }
 
+fn warn_of_failed_audit(status: Status) {
+    warn!(%status, "the databases differ, and could not be read to the end, so they are compared again");
+}
+
 /// The date of the cell's history, unless a check is open. It changes with each loss.
 async fn checked_date(node: &Client) -> Option<u64> {
     let Recorded::History(history) = step(history::read(node)).await.ok()? else { return None };
@@ -353,6 +359,10 @@ async fn is_out_of_step(one: &Client, other: &Client) -> Result<bool, Status> {
 }
 
 async fn read(disk: &Config) -> Option<Wal> {
+    try_to_read(disk).await.ok()?
+}
+
+async fn try_to_read(disk: &Config) -> io::Result<Option<Wal>> {
     let member_dir = disk.member_dir();
-    spawn_blocking(move || Wal::read(&member_dir)).await.ok()?.ok()?
+    spawn_blocking(move || Wal::read(&member_dir)).await?
 }

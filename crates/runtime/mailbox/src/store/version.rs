@@ -13,11 +13,14 @@ use crate::Error;
 pub struct Version {
     number: &'static str,
     pub flags: &'static [&'static str],
+    /// Whether it takes its members from its database, and not from its log.
+    pub trusts_stored_members: bool,
 }
 
 const TESTED: [Version; 2] = [
     Version {
         number: "3.7.5",
+        trusts_stored_members: true,
         flags: &[
             // Without this, each election starts every lease afresh. Mail that `84367a9` stored has leases.
             "--feature-gates=LeaseCheckpoint=true,LeaseCheckpointPersist=true",
@@ -29,6 +32,7 @@ const TESTED: [Version; 2] = [
     },
     Version {
         number: "3.4.23",
+        trusts_stored_members: false,
         flags: &[
             "--experimental-enable-lease-checkpoint=true",
             "--experimental-compaction-batch-limit=5000",

@@ -13,10 +13,11 @@ use crate::Error;
 use crate::etcd::check;
 use crate::etcd::history::{self, Recorded};
 use crate::etcd::proto::NodeStatus;
+use crate::job::REQUEST_TIMEOUT;
 use crate::store::node::{Access, Start};
 use crate::store::report::{Report, StoreStatus};
 use crate::store::wal::Wal;
-use crate::store::{backlog, janitor, rejoin};
+use crate::store::{backlog, janitor};
 
 /// Most restarts of a stuck etcd. Each gains at least a megabyte, so a node that needs more can't keep up anyway.
 const MOST_FRESH_STARTS: u32 = 30;
@@ -53,7 +54,7 @@ impl StartupGate {
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
-                has_history = rejoin::step(self.record_history()).await.is_ok();
+                has_history = self.record_history().await.is_ok();
             }
             if has_history {
                 self.config.mark_as_used().map_err(Error::file(&self.config.data_dir))?;
@@ -99,7 +100,9 @@ impl StartupGate {
 
     /// Has the cell record its founding if it has yet to, and what its cold start has shown.
     async fn record_history(&self) -> Result<(), Status> {
-        let (own, is_loss) = (&self.clients[self.place], self.report.borrow().is_loss_untold);
+        // It takes a dozen requests, so a timeout for them all would never be met in a cell that is slow.
+        let own = &self.clients[self.place].with_timeout(REQUEST_TIMEOUT);
+        let is_loss = self.report.borrow().is_loss_untold;
         if self.access() == Access::GatesOnly {
             janitor::disarm(own).await?;
         }

@@ -18,6 +18,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use super::database::{applied_index, last_mail};
+use super::members::{Member, Members};
 use super::node::SNAPSHOT_COUNT;
 use super::plan::LAST_INDEX_WITHOUT_FRAGMENTS;
 use crate::keys;
@@ -108,6 +109,8 @@ pub struct Wal {
     pub log: Log,
     /// The index of the last snapshot that came from a leader, or 0.
     pub received: u64,
+    /// The members as of the last entry that the database has applied, if the log covers that.
+    pub applied_members: Option<Members>,
     /// The peer address of each member.
     addresses: BTreeMap<u64, String>,
     state: HardState,
@@ -135,13 +138,10 @@ impl Wal {
     fn read_records(member_dir: &Path) -> io::Result<Option<Self>> {
         // The database is read first, so that a running etcd's does not seem to be ahead.
         let applied = applied_index(member_dir).unwrap_or(0);
-        let folder = match fs::read_dir(member_dir.join("wal")) {
+        let files = match files(member_dir) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            folder => folder?,
+            files => files?,
         };
-        let mut files = folder.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
-        files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
-        files.sort();
         let mut wal = Self { log: Log { applied, ..Log::default() }, ..Self::default() };
         files.into_iter().try_for_each(|file| wal.read_file(file))?;
         Ok(Some(wal))
@@ -329,7 +329,7 @@ impl Wal {
     /// Starts from the snapshot that etcd would start from, and applies the changes since.
     fn find_members(&mut self, member_dir: &Path) -> io::Result<()> {
         let usable = self.snapshots.iter().filter(|mark| (1..=self.state.commit).contains(&mark.index));
-        let log = &mut self.log;
+        let (log, mut start) = (&mut self.log, 1);
         if let Some(&mark @ SnapshotMark { index, term }) = usable.max_by_key(|mark| mark.index) {
             let file = match fs::read(snapshot_file(member_dir, mark)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -344,14 +344,36 @@ impl Wal {
                 (memberships.voters.into_iter().collect(), memberships.learners.into_iter().collect());
             (log.term, log.index) = (log.term, log.index).max((term, index));
             self.changes.retain(|change| change.0 >= term && change.1 > index);
+            start = index;
         }
         for &member in log.voters.iter().chain(&log.learners) {
             let entry = self.roll.split_once(&format!("members/{member:x}/raftAttributes\""));
             self.addresses.extend(entry.and_then(|(_, json)| Some((member, peer_address(json)?))));
         }
+        // Padding stands for entries that may have changed the members.
+        let is_covered = (start..=log.index).contains(&log.applied) && !self.awaits_snapshot();
+        let (mut applied, mut removed) = (std::mem::take(&mut self.changes), BTreeSet::new());
+        let mut later = applied.split_off(applied.partition_point(|change| change.1 <= self.log.applied));
         // etcd checks a change only when it applies it, so the log also has those that it refused.
-        let mut removed = BTreeSet::new();
-        self.changes.retain(|&(term, _, Change { kind, member, ref context })| match kind {
+        applied.retain(|change| self.apply(change, &mut removed));
+        self.applied_members = is_covered.then(|| self.members());
+        later.retain(|change| self.apply(change, &mut removed));
+        self.changes = applied.into_iter().chain(later).collect();
+        Ok(())
+    }
+
+    fn members(&self) -> Members {
+        let member = |id| Member {
+            is_learner: self.log.learners.contains(id),
+            address: self.addresses.get(id).cloned(),
+        };
+        self.log.voters.iter().chain(&self.log.learners).map(|id| (*id, member(id))).collect()
+    }
+
+    /// Makes a change of membership, and returns whether etcd would. Those that it has `removed` never return.
+    fn apply(&mut self, change: &(u64, u64, Change), removed: &mut BTreeSet<u64>) -> bool {
+        let (&(term, _, Change { kind, member, ref context }), log) = (change, &mut self.log);
+        match kind {
             Change::REMOVE => {
                 self.addresses.remove(&member);
                 (log.voters.remove(&member) || log.learners.remove(&member)) && removed.insert(member)
@@ -373,9 +395,17 @@ impl Wal {
                 !is_refused
             }
             _ => false,
-        });
-        Ok(())
+        }
     }
+}
+
+/// The files of the log in `member_dir`, oldest first.
+pub fn files(member_dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let folder = fs::read_dir(member_dir.join("wal"))?;
+    let mut files = folder.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "wal"));
+    files.sort();
+    Ok(files)
 }
 
 fn snapshot_file(member_dir: &Path, SnapshotMark { index, term }: SnapshotMark) -> PathBuf {
