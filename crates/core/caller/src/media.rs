@@ -143,10 +143,7 @@ impl Caller {
             None => self.summary.unreadable_dropped += 1,
             Some(packet) if packet.seen == Seen::Never => {
                 self.heard = now;
-                self.control.heard(now);
-                if incarnation != Some(packet.incarnation) {
-                    self.control.expect(now);
-                }
+                self.control.heard(now, incarnation != Some(packet.incarnation));
             }
             Some(_) => {}
         }

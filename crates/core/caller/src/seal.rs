@@ -118,6 +118,11 @@ impl Seal {
         pass.fetch(&incarnation.knows_us);
     }
 
+    /// Whether more than one incarnation of the other party has been heard.
+    pub fn has_met_several(&self) -> bool {
+        self.incarnations.len() > 1
+    }
+
     /// The salt of the other party's current incarnation.
     pub fn peer_salt(&self) -> Option<u64> {
         self.incarnations.first().map(|incarnation| incarnation.salt)

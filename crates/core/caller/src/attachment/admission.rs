@@ -32,7 +32,7 @@ const SECOND_OPINION: Span = Span::from_secs(2);
 const LOOK_ELSEWHERE: Span = Span::from_secs(5);
 
 /// If it has found none after this long, it asks the same ones again.
-const ASK_AGAIN: Span = Span::from_secs(2);
+pub const ASK_AGAIN: Span = Span::from_secs(2);
 
 /// The retry delay for a refusal that did not come with one from an edge. Capacity is freed about this fast.
 pub const RETRY_AFTER: Span = Span::from_secs(5);
@@ -281,6 +281,7 @@ impl Attachment {
             State::Admitted { ticket, path, backup, video, is_late, is_fallback_site_narrow, round_trip }
                 if !admission.hung_up =>
             {
+                admission.refusal.take_if(|it| it.reason != Reason::Denied);
                 (admission.ticket, admission.round_trip_beyond_edge) = (Some(ticket), round_trip);
                 (admission.is_late, admission.is_fallback_site_narrow) = (is_late, is_fallback_site_narrow);
                 let name = |index: usize| self.candidates[index].hint.name.clone();
@@ -323,6 +324,16 @@ impl Attachment {
         let AdmissionState { ticket, placement, is_expired_here, .. } = &self.admission;
         let refusals = || self.candidates.iter().filter(|edge| edge.refused == Some(Reason::Expired)).count();
         ticket.is_some() && placement.is_none() && (*is_expired_here || refusals() > 1)
+    }
+
+    /// Forgets a refusal, and starts afresh. A relay admits no call in a session in which it has refused it.
+    pub fn ask_again(&mut self, now: Instant) {
+        (self.admission.refusal, self.admission.turned_away, self.review_at) = (None, None, now);
+        for index in 0..self.candidates.len() {
+            if self.active == Some(index) || self.candidates[index].has_rejected() {
+                self.drop_session(now, index, false);
+            }
+        }
     }
 
     /// Refuses the call once enough edges have turned it away.

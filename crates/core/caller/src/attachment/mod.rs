@@ -26,7 +26,7 @@ use wire::prefetch::Pass;
 use wire::reception::Meter;
 use wire::{BaseRtt, Credential, Deadline, Instant, Kind, Span, TrafficClass, mail};
 
-pub use self::admission::{AdmissionState, RETRY_AFTER};
+pub use self::admission::{ASK_AGAIN, AdmissionState, RETRY_AFTER};
 use self::dialling::Need;
 use self::edges::{Edge, Fitness, Session};
 pub use self::hearsay::Hearsay;

@@ -5,7 +5,7 @@ use wire::access::{Refusal, Ticket};
 use wire::reception::Packed;
 use wire::{Credential, Leg};
 
-use super::fragment::{Cursor, MessageFragment, MessageStreamId};
+use super::fragment::{Cursor, MessageFragment, MessageId, MessageStreamId};
 use super::receiver::incoming::Progress;
 use super::slot::{self, Slot};
 use super::store_client::continuity::Versions;
@@ -59,6 +59,12 @@ pub struct Checkpoint {
     /// It grows with each checkpoint that is saved, so that a record shows an earlier copy to be old.
     #[serde(default)]
     pub(crate) generation: u64,
+    /// Its app has hung up, and no edge has let the party in since.
+    #[serde(default)]
+    pub(crate) has_hung_up_outside: bool,
+    /// See [`super::farewell::Farewell::answered`].
+    #[serde(default)]
+    pub(crate) answered: MessageId,
 }
 
 /// A checkpoint of another format does not decode.
@@ -88,6 +94,9 @@ pub struct Sent {
     pub told: u64,
     /// The messages after this one were written after resuming, and may be repeats. None of them has left.
     pub unproven: Option<u64>,
+    /// The last message that was written, even if it was given up since.
+    #[serde(default)]
+    pub last: MessageId,
 }
 
 impl Checkpoint {
@@ -114,6 +123,8 @@ impl Checkpoint {
             seen: Versions::default(),
             reception: Packed::default(),
             generation: 0,
+            has_hung_up_outside: false,
+            answered: MessageId::default(),
         }
     }
 

@@ -1,41 +1,17 @@
 //! Both parties' goodbyes, and how far this incarnation is through its own.
 //!
-//! A party's goodbye is written once. Its [`Cause`] is kept in the state and in the record, and later incarnations only
+//! A party's goodbye is written once. Its [`Farewell`] is kept in the state and in the record, and later incarnations only
 //! copy it. The one amendment is [`Control::handle_denial`].
 
 use wire::Instant;
 use wire::access::{Reason, Refusal};
 
-use super::fragment::Cursor;
+use super::farewell::{Cause, Farewell};
+use super::fragment::{Cursor, MessageId};
 use super::slot::{self, Slot};
 use super::store_client::record::Goodbye;
-use super::{Control, Owed};
+use super::{Checkpoint, Control, Owed};
 use crate::event::Events;
-
-/// Why a party said goodbye.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Cause {
-    HungUp,
-    /// The other party had hung up first.
-    PeerHungUp,
-    /// The call was refused, or one of its parties was denied.
-    Refused(Refusal),
-}
-
-impl Cause {
-    /// From the two fields that hold it in a checkpoint or a record.
-    pub fn of(refusal: Option<Refusal>, is_answer: bool) -> Self {
-        refusal.map_or(if is_answer { Self::PeerHungUp } else { Self::HungUp }, Self::Refused)
-    }
-
-    pub fn refusal(self) -> Option<Refusal> {
-        if let Self::Refused(refusal) = self { Some(refusal) } else { None }
-    }
-
-    pub fn is_denial(self) -> bool {
-        self.refusal().is_some_and(|it| it.reason == Reason::Denied)
-    }
-}
 
 /// How far this incarnation is through its part in the call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,8 +41,12 @@ enum Announcement {
 pub struct Goodbyes {
     /// Present once any incarnation of this party has said goodbye.
     pub cause: Option<Cause>,
+    /// See [`Farewell::answered`].
+    pub answered: MessageId,
     /// An earlier incarnation said it, and may have ended settled. See [`super::fragment::Receipt::is_late`].
     pub is_late: bool,
+    /// It is a refusal that came before the mailbox's first answer.
+    is_hasty: bool,
     /// Edges pass on nothing but this party's goodbye and its fetches.
     is_denied: bool,
     announcement: Announcement,
@@ -75,14 +55,22 @@ pub struct Goodbyes {
 }
 
 impl Goodbyes {
-    /// Goes on with the `cause` that a checkpoint holds.
-    pub fn new(cause: Option<Cause>) -> Self {
-        Self { cause, is_late: cause.is_some(), ..Self::default() }
+    /// Goes on with the goodbye that `checkpoint` holds.
+    pub fn new(checkpoint: &Checkpoint) -> Self {
+        let has_goodbye = checkpoint.sent.closed || checkpoint.has_hung_up_outside;
+        let cause = has_goodbye.then(|| Cause::of(checkpoint.refusal, checkpoint.is_answer));
+        Self { cause, answered: checkpoint.answered, is_late: checkpoint.sent.closed, ..Self::default() }
     }
 
     /// Whether this party can store no fragment, or the other could not use one.
     pub fn is_denied(&self) -> bool {
         self.is_denied || self.cause.is_some_and(Cause::is_denial)
+    }
+
+    /// What counts of the other party's `echo` of our receipt. It does not say who hung up first, so it ends the call only
+    /// if it comes `with_goodbye`.
+    pub fn vet(&self, echo: Cursor, with_goodbye: bool) -> Cursor {
+        Cursor { closed: echo.closed && (with_goodbye || self.cause.is_some()), ..echo }
     }
 
     /// Handles a note of `stream` which says that a goodbye with this `refusal` waits behind its messages.
@@ -126,20 +114,68 @@ impl Control {
         if self.goodbyes.cause.is_none() {
             self.outside.iter_mut().for_each(|it| it.has_hung_up = true);
             self.goodbyes.cause = Some(Cause::of(refusal, self.peer_has_hung_up()));
+            self.goodbyes.answered = self.receiver.incoming.expected;
+            self.goodbyes.is_hasty = refusal.is_some() && !self.store.findings.is_read;
         }
         self.write_goodbye(now, events);
     }
 
+    /// Whether the call may have been admitted in spite of this `refusal`: an earlier incarnation has joined it, and so has
+    /// the other party, which was not refused.
+    pub fn may_outlast(&self, refusal: Refusal) -> bool {
+        matches!(refusal.reason, Reason::Capacity | Reason::Unreachable | Reason::Slow { .. })
+            && self.succession.rival > 0
+            && self.receiver.incoming.latest > 0
+            && self.peer_refusal().is_none()
+    }
+
+    /// Takes back a goodbye that has not been recorded, if the mailbox's first answer shows that the call may outlast its refusal.
+    pub(super) fn review_refusal(&mut self, now: Instant, events: &mut Events) {
+        let is_hasty = std::mem::take(&mut self.goodbyes.is_hasty) && self.sender.outgoing.stream.is_none();
+        if is_hasty && self.goodbyes.cause.and_then(Cause::refusal).is_some_and(|it| self.may_outlast(it)) {
+            (self.goodbyes.cause, self.closing) = (None, Closing::WindingDown);
+            self.restart_outgoing(now, |_| true, events);
+        }
+    }
+
     /// Ends the stream with the party's goodbye, if it has one, and has the stream saved.
     pub(super) fn write_goodbye(&mut self, now: Instant, events: &mut Events) {
-        if let Some(cause) = self.goodbyes.cause {
+        if let Some(farewell) = self.farewell() {
             self.closing = self.closing.max(Closing::Closed);
             self.notes.owe(Owed::Note);
-            self.sender
-                .outgoing
-                .close(&cause.refusal().map(|refusal| wire::encode(&refusal)).unwrap_or_default());
+            self.sender.outgoing.close(&farewell.encode());
         }
         self.wrote(now, events);
+    }
+
+    /// What this party's goodbye says, if it has one.
+    pub(super) fn farewell(&self) -> Option<Farewell> {
+        self.goodbyes.cause.map(|cause| Farewell {
+            cause,
+            last: self.sender.outgoing.last,
+            answered: self.goodbyes.answered,
+        })
+    }
+
+    /// Copies the goodbye that an earlier incarnation said.
+    pub(super) fn adopt_goodbye(&mut self, now: Instant, farewell: Farewell, events: &mut Events) {
+        (self.goodbyes.cause, self.goodbyes.is_hasty) = (Some(farewell.cause), false);
+        (self.sender.outgoing.last, self.goodbyes.answered) = (farewell.last, farewell.answered);
+        self.receiver.incoming.expect_message(farewell.answered);
+        if self.sender.outgoing.stream.is_none() {
+            // No message may follow a goodbye. Those that were carried over came before it.
+            let mark = self.sender.outgoing.mark;
+            self.restart_outgoing(now, |writer| writer != mark, events);
+        }
+    }
+
+    /// If the other party's goodbye is an answer, this party has hung up, though neither its state nor its record may say so.
+    pub(super) fn heed_answer(&mut self, now: Instant, events: &mut Events) {
+        if let Some(answer) = self.receiver.incoming.answer.filter(|_| self.goodbyes.cause.is_none()) {
+            let farewell =
+                Farewell { cause: Cause::HungUp, last: answer.answered, answered: MessageId::default() };
+            self.adopt_goodbye(now, farewell, events);
+        }
     }
 
     /// Why this party said goodbye, if any of its incarnations has.
@@ -180,18 +216,14 @@ impl Control {
         self.store.findings.their_goodbye.into_iter().for_each(|it| self.goodbyes.stop_waiting(it.refusal()));
     }
 
-    /// The refusal in the other party's goodbye.
+    /// The refusal in the other party's goodbye. If an earlier incarnation had that goodbye, only the record shows it.
     pub fn peer_refusal(&self) -> Option<Refusal> {
-        self.receiver.incoming.refusal.or(match self.goodbyes.announcement {
+        let announced = match self.goodbyes.announcement {
             Announcement::Absent => None,
             Announcement::AfterMessages(_, refusal) | Announcement::Final(refusal) => refusal,
-        })
-    }
-
-    /// The denial in it. If an earlier incarnation had that goodbye, only the record shows it.
-    pub fn peer_denial(&self) -> Option<Refusal> {
-        let refusal = self.peer_refusal().or(self.store.findings.their_goodbye.and_then(Cause::refusal));
-        refusal.filter(|it| it.reason == Reason::Denied)
+        };
+        let recorded = self.store.findings.their_goodbye.and_then(Cause::refusal);
+        self.receiver.incoming.refusal.or(announced).or(recorded)
     }
 
     /// The goodbye as the record of `stream` must have it.
@@ -210,6 +242,9 @@ impl Control {
                 .as_ref()
                 .filter(|_| is_late)
                 .and_then(|it| it.timely_receipt()),
+            last: self.sender.outgoing.last,
+            answered: self.goodbyes.answered,
+            earlier_end: self.store.recorder.stored.as_ref().and_then(|it| it.end_before(stream)),
         })
     }
 

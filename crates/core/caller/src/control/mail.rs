@@ -6,7 +6,6 @@
 use wire::Instant;
 use wire::mail::{self, Assurance, Records, Rejection, Reply};
 
-use super::receiver::incoming::Progress;
 use super::sender::storing::{self, Fence};
 use super::slot;
 use super::store_client::continuity::Versions;
@@ -296,21 +295,19 @@ impl Control {
             self.restart_outgoing(now, |_| true, events);
         }
         if let Some(goodbye) = record.goodbye {
-            self.goodbyes.cause = Some(goodbye.cause());
             self.goodbyes.is_late |=
                 goodbye.is_late || !record.is_reading || !self.store.findings.is_replicated();
-            if own.is_none() {
-                // No message may follow a goodbye. Those that were carried over came before it.
-                let mark = self.sender.outgoing.mark;
-                self.restart_outgoing(now, |writer| writer != mark, events);
-            }
+            self.adopt_goodbye(now, goodbye.farewell(), events);
         }
     }
 
     fn handle_snapshot(&mut self, now: Instant, snapshot: Snapshot, events: &mut Events) {
         if let Some(theirs) = &snapshot.theirs {
             self.meet_stream(now, theirs.stream);
-            self.receiver.incoming.adopt(&Progress { cursor: theirs.delivered, earlier: Vec::new() }, events);
+            theirs.goodbye.inspect(|it| self.receiver.incoming.expect(it.farewell()));
+            self.receiver
+                .incoming
+                .adopt(&self.goodbyes.vet(theirs.delivered, theirs.goodbye.is_some()).into(), events);
             self.receiver.incoming.recall(&theirs.passed);
             if let Some(cursor) = theirs.goodbye.and_then(|it| it.ended_at) {
                 self.handle_receipt(now, (theirs.stream, cursor), &[], false, events);
@@ -326,12 +323,17 @@ impl Control {
             self.store.findings.their_goodbye =
                 theirs.goodbye.map(|it| it.cause()).or(self.store.findings.their_goodbye);
         }
+        self.review_refusal(now, events);
+        if snapshot.is_closed {
+            self.store.findings.highest_at_goodbye.get_or_insert(snapshot.highest);
+        }
         if snapshot.is_peer_vacant && self.store.findings.is_replicated() {
             // Nothing can have gone directly, and the answer has shown what was stored.
             self.release(now, events);
         }
         if storing::is_audit(&self.sender.outgoing, snapshot.from) {
-            self.sender.outgoing.close_earlier(!self.store.findings.may_have_lost());
+            let has_gap = snapshot.theirs.as_ref().is_some_and(|it| it.received.open_gap().is_some());
+            self.sender.outgoing.close_earlier(!self.store.findings.may_have_lost() && !has_gap);
         } else if snapshot.is_ours || snapshot.is_vacant {
             let theirs = snapshot.theirs.as_ref().map(|it| it.stream);
             self.sender.check.handle_answer(&mut self.sender.outgoing, snapshot.from, theirs);
@@ -375,7 +377,8 @@ impl Control {
         });
         let goodbye = snapshot.theirs.as_ref().and_then(|theirs| theirs.goodbye);
         // Beyond the last message there is only the goodbye's own fragment, and the record says as much as that.
-        let is_finished = reading == recorded && goodbye.is_some_and(|it| it.after < wanted);
+        let is_finished = reading == recorded && goodbye.is_some_and(|it| it.after < wanted)
+            || self.receiver.incoming.is_beyond_goodbye(wanted);
         let is_exhausted = is_finished || highest < wanted || snapshot.highest < slot::stored(wanted);
         let is_about_wanted = !is_exhausted && snapshot.from == slot::stored(wanted);
         let is_beyond = next > 0 && slot::stream_of(next) > reading;
@@ -384,14 +387,19 @@ impl Control {
         if lacks_base && self.former.awaits_base(reading) {
             return;
         }
-        if lacks_base || is_about_wanted && next == wanted && snapshot.expired {
+        let (is_former, is_expired) =
+            (former::contains(wanted), is_about_wanted && next == wanted && snapshot.expired);
+        let mut is_gone = is_former && (snapshot.expired || self.is_former_mail_useless());
+        if is_expired && !is_former && reading < recorded {
+            let is_goodbye =
+                goodbye.and_then(|it| it.earlier_end).is_some_and(|end| end < slot::stored(wanted));
+            is_gone = is_goodbye || self.record_gap(events);
+        } else if lacks_base || is_expired {
             let will_resend = !former::contains(wanted)
                 && now < self.peer.present_until
                 && reading == self.receiver.incoming.latest;
             self.receiver.collecting.handle_expiry(will_resend, &self.receiver.incoming, events);
         }
-        let is_former = former::contains(wanted);
-        let is_gone = is_former && (snapshot.expired || self.is_former_mail_useless());
         let mut is_empty = is_exhausted || is_about_wanted && (next != wanted || is_gone);
         let last_range = former::range_of(snapshot.highest);
         if is_empty && is_former && recorded == 0 && reading < last_range {
@@ -419,9 +427,23 @@ impl Control {
                 self.goodbyes.stop_waiting(goodbye.refusal);
             }
             // Edges pass on no fragment of a party that is denied, so its messages end with what is stored.
-            let after = if goodbye.cause().is_denial() && is_empty { 0 } else { goodbye.after };
-            self.receiver.incoming.close(after, goodbye.refusal, events);
+            let after = if goodbye.cause().is_denial() && is_empty {
+                self.receiver.incoming.stream()
+            } else {
+                goodbye.after
+            };
+            self.receiver.incoming.close(after, goodbye.farewell(), events);
         }
+    }
+
+    /// Prepares to leave a stream at a fragment that has expired, and returns whether it may. The record must have the gap
+    /// first, or a receipt from beyond it would pass for one of all before it.
+    fn record_gap(&mut self, events: &mut Events) -> bool {
+        self.receiver.collecting.resume();
+        self.receiver.incoming.note_gap(events);
+        events.extend(self.durable.then_some(Event::Save));
+        let recorded = self.own_record().and_then(|it| it.received.open_gap());
+        recorded == self.receiver.incoming.open_gap() || !self.store.keeps_record()
     }
 
     /// Whether no more messages can come from the mailbox, because the next is gone.

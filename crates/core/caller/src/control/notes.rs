@@ -2,10 +2,11 @@
 
 use wire::{Instant, Span};
 
+use super::farewell::{Details, Farewell};
 use super::fragment::{self, Note, Receipt};
 use super::sender::outgoing::Outgoing;
 use super::slot::{self, Slot};
-use super::{Cause, Control, HEARTBEAT, Mailbox, Post};
+use super::{AWAY, Cause, Control, HEARTBEAT, Mailbox, Post};
 use crate::backoff::Backoff;
 use crate::event::Events;
 use crate::seal::Seal;
@@ -29,6 +30,8 @@ pub struct Peer {
     pub present_until: Instant,
     /// See [`super::WAIT_FOR_ANSWER`].
     pub awaits_answer_until: Instant,
+    /// Since when one of its incarnations has been heard without a break, and no other.
+    pub alone_since: Instant,
     /// The latest of its streams that a note has come in, and the salt of that note.
     writer: Option<(Slot, u64)>,
     /// How far it had read, by its last note.
@@ -124,7 +127,15 @@ impl Control {
         if Some(note.receipt.latest) == self.sender.outgoing.stream && stream > self.receiver.accepted_at {
             self.receiver.accepted_at = note.written;
         }
-        self.receiver.incoming.adopt_echo(note.delivered, events);
+        let goodbye = note.fragments.last().filter(|it| it.role == fragment::Role::Goodbye);
+        let details = || wire::decode::<(Note, Details)>(plain).map(|it| it.1).unwrap_or_default();
+        let leaving = note.leaving.map(|refusal| Farewell::of(refusal, details()));
+        let leaving = leaving.or(goodbye.map(|it| Farewell::decode(&it.text)));
+        let speaks_for_party = self.speaks_for_party(now, stream, seal);
+        if let Some(farewell) = leaving.filter(|_| speaks_for_party || note.delivered.closed) {
+            self.receiver.incoming.expect(farewell);
+        }
+        self.receiver.incoming.adopt_echo(self.goodbyes.vet(note.delivered, leaving.is_some()), events);
         self.receiver.peer_stored = self.receiver.peer_stored.max(note.stored);
         if stream == self.receiver.incoming.latest {
             // An incarnation that has not taken over does not know what is stored.
@@ -136,8 +147,6 @@ impl Control {
                 .for_each(|it| it.handle_echo(note.delivered.slot, stored));
         }
         self.begin_latest(events);
-        let goodbye = note.fragments.last().filter(|it| it.role == fragment::Role::Goodbye);
-        let leaving = note.leaving.or(goodbye.map(|it| wire::decode(&it.text).ok()));
         if leaving.is_none() && note.fragments.is_empty() {
             self.goodbyes.handle_open_stream(stream);
         }
@@ -155,13 +164,22 @@ impl Control {
         }
 
         let is_held_up = self.review_hold_up(now, handled);
-        let is_told = stream == 0 || stream == self.receiver.incoming.latest && is_held_up;
-        if let Some(refusal) = leaving.filter(|_| is_told) {
-            self.goodbyes.announce(stream, refusal);
+        if let Some(farewell) = leaving.filter(|_| speaks_for_party && (stream == 0 || is_held_up)) {
+            self.goodbyes.announce(stream, farewell.cause.refusal());
         }
 
         self.handle_noted_receipt(now, (stream, note.receipt), note.wants_echo, events);
         self.deliver(now, handled, events);
+    }
+
+    /// Whether the writer of `stream`, whose note has just come, may end the call. One that has no stream may have been
+    /// replaced without knowing, so any other that is known must be away.
+    fn speaks_for_party(&self, now: Instant, stream: Slot, seal: &Seal) -> bool {
+        let latest = self.receiver.incoming.latest;
+        match stream {
+            0 => latest == 0 && !seal.has_met_several() || now >= self.peer.alone_since + AWAY,
+            _ => stream == latest,
+        }
     }
 
     /// Handles the receipt in a note of the other party's `stream`.
@@ -291,7 +309,7 @@ impl Control {
             origin: self.succession.lineage[0] ^ self.sender.outgoing.mark,
         };
         let is_shortened = note.shorten();
-        post.note(now, &note);
+        post.note(now, &note, note.leaving.and(self.farewell()).map(Farewell::details));
         if !post.seal.is_known() {
             self.notes
                 .greeting

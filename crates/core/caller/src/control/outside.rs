@@ -24,7 +24,7 @@ pub struct Outside {
     writers: Vec<MessageStreamId>,
     /// Its state has a goodbye, which was said in time.
     was_closed: bool,
-    /// The party's goodbye is this incarnation's.
+    /// The party's goodbye was said from outside.
     pub has_hung_up: bool,
     /// The record's version, and when it was last read.
     last: Option<(Option<u64>, Instant)>,
@@ -35,12 +35,11 @@ pub struct Outside {
 }
 
 impl Outside {
-    pub fn new(mut writers: Vec<MessageStreamId>, mark: MessageStreamId, was_closed: bool) -> Self {
-        writers.push(mark);
+    pub fn new(checkpoint: &Checkpoint, mark: MessageStreamId) -> Self {
         Self {
-            writers,
-            was_closed,
-            has_hung_up: false,
+            writers: [&checkpoint.outsiders[..], &[mark]].concat(),
+            was_closed: checkpoint.sent.closed,
+            has_hung_up: checkpoint.has_hung_up_outside,
             last: None,
             watched: Span::ZERO,
             has_seen_reader: false,
@@ -53,6 +52,7 @@ impl Outside {
             |&mark: &MessageStreamId| checkpoint.sent.fragments.iter().any(|it| it.mark == mark);
         checkpoint.outsiders = self.writers.iter().copied().filter(has_written).collect();
         if self.has_hung_up {
+            checkpoint.has_hung_up_outside = checkpoint.sent.closed && checkpoint.refusal.is_none();
             (checkpoint.sent.closed, checkpoint.refusal) = (false, None);
         }
     }

@@ -5,6 +5,7 @@ use wire::mail::{Reply, Request};
 use wire::{Bucket, Instant, Kind, MAX_SEALED, Rate, Span};
 
 use super::MAIL_RETRY;
+use super::farewell::Details;
 use super::fragment::{Envelopes, Note};
 use super::uplink::UplinkWindow;
 use crate::attachment::Attachment;
@@ -114,9 +115,11 @@ impl Post<'_> {
         self.paces_until(now).max(now + poll)
     }
 
-    pub fn note(&mut self, now: Instant, note: &Note) {
+    /// Sends a note, with the `details` of the goodbye that it announces.
+    pub fn note(&mut self, now: Instant, note: &Note, details: Option<Details>) {
+        let plain = details.map_or_else(|| wire::encode(note), |details| wire::encode(&(note, details)));
         let mut buffer = [0; MAX_SEALED];
-        let sealed = self.seal.seal(Kind::Control, Form::Full, &[&wire::encode(note)], &mut buffer);
+        let sealed = self.seal.seal(Kind::Control, Form::Full, &[&plain], &mut buffer);
         self.send(now, Kind::Control, sealed);
     }
 

@@ -94,12 +94,14 @@ impl Control {
             && (goodbye.is_some()
                 || is_ending && self.receiver.was_held_up
                 || record.received.cursor.slot < stored);
-        let said = |it: Goodbye| (it.after, it.cause(), it.is_late);
+        let said = |it: Goodbye| (it.after, it.farewell(), it.is_late);
         record.goodbye.map(said) != goodbye.map(said)
             || record.is_reading != self.is_reading()
             || passes_stored
             || passes_end
             || took_stored
+            || record.received.gap != self.receiver.incoming.saved.gap
+                && self.receiver.incoming.latest_saved(Some(&record.received)).gap != record.received.gap
             || self.former.owes_verdict
                 && record.received.cursor.slot < self.receiver.incoming.saved.cursor.slot
             || self.has_receipt_to_record()

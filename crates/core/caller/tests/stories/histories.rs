@@ -68,6 +68,8 @@ struct Life {
     is_first_join: bool,
     /// The messages that it was told may be repeats.
     doubtful: Vec<Vec<u8>>,
+    /// When its app first hung up.
+    hung_up: Option<Instant>,
 }
 
 impl Life {
@@ -139,6 +141,8 @@ struct History {
     /// An incarnation that is replaced runs on, each may reach only the store or only the other party, and the store may fill.
     is_split: bool,
     is_denied: bool,
+    /// The edges have refused calls at some time.
+    has_refused: bool,
     /// The parties that are denied, or whose tokens have expired.
     is_shut_out: [bool; 2],
     is_loud: bool,
@@ -195,6 +199,7 @@ impl History {
             calms,
             is_split,
             is_denied: false,
+            has_refused: false,
             is_shut_out: [false; 2],
             is_loud,
         };
@@ -267,6 +272,7 @@ impl History {
             window: self.world.options.window,
             is_first_join: self.world.options.is_first_join,
             doubtful: Vec::new(),
+            hung_up: None,
         });
     }
 
@@ -317,6 +323,7 @@ impl History {
     fn hang_up(&mut self, party: usize) {
         self.say(format_args!("{party} hangs up"));
         self.world.hang_up(party);
+        self.lives[self.running[party]].hung_up.get_or_insert(self.world.now);
     }
 
     fn deny_silently(&mut self, party: usize) {
@@ -411,6 +418,7 @@ impl History {
             }
             180..182 => {
                 self.say(format_args!("edges refuse calls: {is_on}"));
+                self.has_refused |= is_on;
                 let mood = if is_on { Mood::Refusing(Reason::Capacity) } else { Mood::Willing };
                 self.world.edges.values_mut().for_each(|edge| edge.mood = mood);
             }
@@ -602,6 +610,7 @@ impl History {
 
         for life in of(party) {
             self.judge_skips(life, &got);
+            self.judge_ending(life, &got);
         }
 
         let has_by = |id: &Id, time: Instant| got.get(id).is_some_and(|&(_, at)| at <= time);
@@ -716,6 +725,38 @@ impl History {
             }
             let is_alone = of(party).count() == 1 && !self.is_in_doubt();
             assert!(!is_alone || life.doubtful.is_empty(), "a party that never restarted was warned");
+        }
+    }
+
+    /// A reason names a party that did hang up, and `PeerHungUp` stands after that party's last message.
+    fn judge_ending(&self, life: &Life, got: &BTreeMap<Id, (usize, Instant)>) {
+        let leavers = |party, at| {
+            self.lives.iter().filter(move |it| it.party == party && it.hung_up.is_some_and(|it| it <= at))
+        };
+        let is_refused = self.is_denied || self.has_refused;
+        let (party, peer) = (life.party, 1 - life.party);
+        for (place, &(at, ref event)) in life.events.iter().enumerate() {
+            match event {
+                Event::Ended(end) if matches!(end.reason, EndReason::HungUp | EndReason::PeerHungUp) => {
+                    let named = if end.reason == EndReason::HungUp { party } else { peer };
+                    assert!(
+                        leavers(named, at).count() > 0,
+                        "party {party} ended as {:?}, untruly",
+                        end.reason
+                    );
+                }
+                Event::PeerHungUp => {
+                    let is_answer = leavers(party, at).count() > 0;
+                    let has_come = |id| got.get(id).is_some_and(|it| it.1 <= at);
+                    let is_whole = leavers(peer, at).any(|it| it.sent.last().is_none_or(has_come));
+                    assert!(is_whole || is_answer || is_refused, "party {party} had `PeerHungUp` too early");
+                    // A cell may acknowledge the message of a run that knows of no goodbye, and then it must come.
+                    let may_follow = self.is_forgetful[peer] && self.stores != Stores::OneCopy;
+                    let follows = life.events[place..].iter().any(|it| matches!(it.1, Event::Control { .. }));
+                    assert!(!follows || may_follow, "party {party} had a message after `PeerHungUp`");
+                }
+                _ => {}
+            }
         }
     }
 
@@ -1215,7 +1256,7 @@ fn play_bursts(seed: u64) {
 fn histories_that_once_broke_it_hold() {
     for seed in [
         4_008, 12_931, 18_095, 36_950, 88_291, 202_525, 228_324, 229_562, 648_402, 683_245, 56_123,
-        1_065_587, 1_208_406, 1_357_999, 1_453_723, 9_102_593,
+        1_065_587, 1_208_406, 1_357_999, 1_453_723, 9_102_593, 20_003_190,
     ] {
         play(seed, true, false);
     }

@@ -315,10 +315,12 @@ fn a_party_that_was_refused_collects_the_rest_after_its_token_has_expired() {
 fn what_an_expired_token_says_is_not_sent_however_often_it_is_run() {
     for (is_durable, hangs_up) in [(true, false), (true, true), (false, true)] {
         let mut world = with_mail_for_an_expired_token(is_durable, false);
-        for is_killed in [true, false, false] {
+        for (run, is_killed) in [true, false, false, false].into_iter().enumerate() {
             (world.apps[B].offline, world.store.down) = (is_killed, is_killed);
             world.join(B);
-            world.send(B, b"unwelcome");
+            // The state keeps the first run's hang-up, until an edge says that the token has expired.
+            let (now, has_hung_up) = (world.now, is_durable && hangs_up && run == 1);
+            assert_eq!(world.caller(B).send_control(now, b"unwelcome").is_err(), has_hung_up);
             if hangs_up {
                 world.hang_up(B);
             }

@@ -62,6 +62,8 @@ pub struct Collecting {
     /// The slot that was last found to hold nothing, and the highest number at that time.
     empty_at: (Slot, u64),
     expiry: Expiry,
+    /// The number of the last fragment that the owner was told has expired.
+    reported: u64,
     /// When a fetch last showed this incarnation to be the live one.
     checked: Option<Instant>,
     /// Messages wait for a fetch to show that: they have come from the mailbox, or after a pause.
@@ -188,8 +190,21 @@ impl Collecting {
         self.expiry = Expiry::Found(incoming.wanted());
         if !will_resend {
             self.expiry = Expiry::Reported(incoming.wanted());
-            events.push_back(Event::ControlFailed(ControlError::Expired { seq: incoming.next_seq() }));
+            self.report_expiry(incoming.wanted(), incoming.next_seq(), events);
         }
+    }
+
+    /// Tells the owner, once, that the message `seq` has lost its fragment in the slot `at`.
+    pub fn report_expiry(&mut self, at: Slot, seq: u64, events: &mut Events) {
+        if slot::stored(at) > self.reported {
+            self.reported = slot::stored(at);
+            events.push_back(Event::ControlFailed(ControlError::Expired { seq }));
+        }
+    }
+
+    /// Goes on after an expiry, since a later stream has begun.
+    pub fn resume(&mut self) {
+        self.expiry = Expiry::Absent;
     }
 
     /// Whether the owner has been told that the next fragment is gone.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::access::Refusal;
 
 use super::window::Window;
+use crate::control::farewell::{Cause, Farewell};
 use crate::control::former;
 use crate::control::fragment::{Cursor, MessageFragment, MessageId, MessageStreamId, Receipt, Role};
 use crate::control::sender::outgoing::WINDOW_FRAGMENTS;
@@ -26,9 +27,42 @@ pub struct Progress {
     pub cursor: Cursor,
     /// The last message of each incarnation before that of `cursor.last`, the latest last.
     pub earlier: Vec<MessageId>,
+    /// The first gap that is not filled, or else the last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap: Option<Gap>,
+}
+
+/// A fragment that had expired, and at which the receiver left a stream for a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    #[serde(with = "slot")]
+    pub at: Slot,
+    /// The last message before it.
+    pub after: MessageId,
+    /// A later stream has brought its message again, and so holds all that followed it too.
+    pub is_filled: bool,
+}
+
+impl From<Cursor> for Progress {
+    fn from(cursor: Cursor) -> Self {
+        Self { cursor, ..Self::default() }
+    }
 }
 
 impl Progress {
+    /// The gap in which messages were lost, if there is one.
+    pub fn open_gap(&self) -> Option<Gap> {
+        self.gap.filter(|it| !it.is_filled)
+    }
+
+    /// Closes the gap, if the message `id` that comes next is sure to be the first that was missing.
+    fn fill_gap(&mut self, MessageId(mark, seq): MessageId) {
+        let (is_next, last) = (seq == self.last_by(mark) + 1, self.cursor.last);
+        if let Some(gap) = self.gap.as_mut().filter(|it| is_next && it.after == last) {
+            gap.is_filled |= mark == last.0 || slot::is_mark(slot::writer(gap.at), mark);
+        }
+    }
+
     fn marks(&self) -> impl Iterator<Item = MessageId> {
         self.earlier.iter().copied().chain([self.cursor.last]).filter(|id| id.1 > 0)
     }
@@ -76,6 +110,7 @@ impl Progress {
         }
         self.cursor.slot = self.cursor.slot.max(other.cursor.slot);
         self.cursor.closed |= other.cursor.closed;
+        self.gap = self.gap.into_iter().chain(other.gap).max_by_key(|it| (slot::stored(it.at), it.is_filled));
     }
 }
 
@@ -116,6 +151,14 @@ pub struct Incoming {
     has_skipped: bool,
     /// What the goodbye gave as the reason.
     pub refusal: Option<Refusal>,
+    /// The goodbye, if it answers this party's own.
+    pub answer: Option<Farewell>,
+    /// The message that it has named as the last.
+    pub expected: MessageId,
+    /// Its turn has come. The cursor is closed only once the owner is told, which it is not while messages are missing.
+    has_read_goodbye: bool,
+    /// The highest number that the mailbox may have acknowledged. No other message follows [`Event::PeerHungUp`].
+    pub acknowledged_through: u64,
 }
 
 impl Incoming {
@@ -135,6 +178,10 @@ impl Incoming {
             unhandled_fragments: 0,
             has_skipped: false,
             refusal: None,
+            answer: None,
+            expected: MessageId::default(),
+            has_read_goodbye: false,
+            acknowledged_through: 0,
         }
     }
 
@@ -171,7 +218,7 @@ impl Incoming {
 
     /// Skips what another incarnation of this party has dealt with.
     pub fn adopt(&mut self, progress: &Progress, events: &mut Events) {
-        let before = self.read.cursor;
+        let (before, gap) = (self.read.cursor, self.read.gap);
         self.read.merge(progress);
         let Cursor { closed, last, .. } = self.read.cursor;
         // Two incarnations may each have gone on from the same message, and then nothing says which did so first.
@@ -181,7 +228,7 @@ impl Incoming {
         if last != before.last && (!std::mem::replace(&mut self.has_skipped, true) || is_later) {
             events.push_back(Event::ControlFailed(ControlError::AlreadyDelivered { seq: last.1 }));
         }
-        if self.read.cursor != before {
+        if self.read.cursor != before || self.read.gap != gap {
             self.moved((closed && !before.closed).then_some(Event::PeerHungUp), 0, events);
         }
     }
@@ -189,7 +236,7 @@ impl Incoming {
     /// The same, by the sender's word alone, which a later incarnation may not get.
     pub fn adopt_echo(&mut self, cursor: Cursor, events: &mut Events) {
         let before = self.read.cursor.last;
-        self.adopt(&Progress { cursor, earlier: Vec::new() }, events);
+        self.adopt(&cursor.into(), events);
         if let Some(window) = self.window.as_mut().filter(|_| self.read.cursor.last != before) {
             window.adopt(cursor.slot);
         }
@@ -201,7 +248,7 @@ impl Incoming {
         self.recalled.extend(passed);
         self.recalled.drain(..self.recalled.len().saturating_sub(2 * MARKS_KEPT));
         for &id in passed.iter().rev() {
-            let Progress { cursor, earlier } = &mut self.read;
+            let Progress { cursor, earlier, .. } = &mut self.read;
             if let Some(known) = earlier.iter_mut().find(|it| it.0 == id.0) {
                 known.1 = known.1.max(id.1);
             } else if id.0 != cursor.last.0 && earlier.len() < MARKS_KEPT {
@@ -218,12 +265,50 @@ impl Incoming {
         }
     }
 
-    /// Handles a goodbye that comes `after` this slot, if all up to there has been read.
-    pub fn close(&mut self, after: Slot, refusal: Option<Refusal>, events: &mut Events) {
-        if self.read.cursor.slot >= after && !std::mem::replace(&mut self.read.cursor.closed, true) {
-            self.refusal = refusal;
-            self.moved(Some(Event::PeerHungUp), 0, events);
+    /// Notes that the next fragment has expired, and that its stream is to be left.
+    pub fn note_gap(&mut self, events: &mut Events) {
+        if self.open_gap().is_none() {
+            self.read.gap = Some(Gap { at: self.wanted(), after: self.read.cursor.last, is_filled: false });
+            self.moved(None, 0, events);
         }
+    }
+
+    /// See [`Progress::open_gap`].
+    pub fn open_gap(&self) -> Option<Gap> {
+        self.read.open_gap()
+    }
+
+    /// Notes what the other party's goodbye says, though its turn may not have come.
+    pub fn expect(&mut self, farewell: Farewell) {
+        self.refusal = self.refusal.or(farewell.cause.refusal());
+        self.answer = self.answer.or((farewell.cause == Cause::PeerHungUp).then_some(farewell));
+        self.expect_message(farewell.last);
+    }
+
+    /// Notes a message that comes before the goodbye. An incarnation without state may hang up again, and not know of it.
+    pub fn expect_message(&mut self, last: MessageId) {
+        if self.has_had(self.expected) {
+            self.expected = last;
+        }
+    }
+
+    /// Handles a recorded goodbye that comes `after` this slot, if all up to there has been read.
+    pub fn close(&mut self, after: Slot, farewell: Farewell, events: &mut Events) {
+        // A mailbox that has gone back gives out turns again, so a later stream can have the lower slots.
+        let is_due = self.stream() == slot::stream_of(after) && self.read.cursor.slot >= after;
+        if is_due && let Some(event) = self.read_goodbye(farewell) {
+            self.moved(Some(event), 0, events);
+        }
+    }
+
+    /// Takes the goodbye that ends the stream that is being read. Returns the event, if every message has come before it.
+    fn read_goodbye(&mut self, farewell: Farewell) -> Option<Event> {
+        self.expect(farewell);
+        self.has_read_goodbye = true;
+        // The writer of a later stream may not have known of this goodbye.
+        let is_whole =
+            self.stream() == self.latest && self.has_had(self.expected) && self.open_gap().is_none();
+        (is_whole && !std::mem::replace(&mut self.read.cursor.closed, true)).then_some(Event::PeerHungUp)
     }
 
     /// Handles a fragment of `stream` from a note or the mailbox, and returns whether it was the next in order.
@@ -317,18 +402,26 @@ impl Incoming {
         while let Some((&end, last)) = self.next_whole() {
             let (id, role) = (MessageId(last.mark, last.seq), last.role);
             let is_new = role == Role::Completes && !self.has_had(id);
+            if is_new && self.is_beyond_goodbye(end) {
+                // It gets no receipt either.
+                self.held.split_off(&end);
+                self.arrived = end - 1;
+                return;
+            }
             let may_be_repeat = match self.window.as_mut().filter(|_| is_new) {
                 Some(window) if window.waits_for().is_some() => return,
                 Some(window) => window.add(end, id.0),
                 None => false,
             };
+            if is_new {
+                self.read.fill_gap(id);
+            }
             let body: Vec<_> = self.held.range(..=end).flat_map(|(_, it)| &it.text).copied().collect();
             let fragments = (end - std::mem::replace(&mut self.read.cursor.slot, end)) as u64;
             let event = if role == Role::Completes {
                 (is_new && self.read.add(id)).then_some(Event::Control { seq: id.1, body })
             } else {
-                self.refusal = self.refusal.or(wire::decode(&body).ok());
-                (!std::mem::replace(&mut self.read.cursor.closed, true)).then_some(Event::PeerHungUp)
+                self.read_goodbye(Farewell::decode(&body))
             };
             self.moved(event, fragments, events);
             if let Some(last) = self.unhandled.as_mut().and_then(VecDeque::back_mut) {
@@ -409,7 +502,12 @@ impl Incoming {
 
     /// Whether the goodbye was read.
     pub fn is_closed(&self) -> bool {
-        self.read.cursor.closed
+        self.read.cursor.closed || self.has_read_goodbye
+    }
+
+    /// Whether a message that ends `at` this slot is too late to be handed over.
+    pub fn is_beyond_goodbye(&self, at: Slot) -> bool {
+        self.read.cursor.closed && slot::stored(at) > self.acknowledged_through
     }
 
     /// Prefetches what a packet of media reads.
@@ -417,6 +515,7 @@ impl Incoming {
         pass.fetch(&self.latest);
         pass.fetch(&self.refusal);
         pass.fetch(&self.read.cursor.closed);
+        pass.fetch(&self.has_read_goodbye);
     }
 
     /// Whether all that was read has been dealt with and saved.
@@ -436,8 +535,8 @@ mod tests {
         let cursor = Cursor { slot: slot::stream(3, 7) + 5, closed: false, last: MessageId(7, 5) };
         let (mut incoming, mut events) =
             (Incoming::new(Progress::default(), false, false), Events::default());
-        incoming.adopt(&Progress { cursor, earlier: Vec::new() }, &mut events);
-        incoming.adopt(&Progress { cursor, earlier: vec![MessageId(6, 3)] }, &mut events);
+        incoming.adopt(&cursor.into(), &mut events);
+        incoming.adopt(&Progress { earlier: vec![MessageId(6, 3)], ..cursor.into() }, &mut events);
         assert_eq!(events, [Event::ControlFailed(ControlError::AlreadyDelivered { seq: 5 })]);
         assert_eq!((incoming.read.cursor, incoming.read.last_by(6)), (cursor, 3));
     }
@@ -451,7 +550,7 @@ mod tests {
         for (slot, last) in [(slot::stream(3, 4) + 1, MessageId(4, 2)), (slot::stream(5, 7), MessageId(1, 1))]
         {
             let cursor = Cursor { slot, closed: false, last };
-            incoming.adopt(&Progress { cursor, earlier: Vec::new() }, &mut events);
+            incoming.adopt(&cursor.into(), &mut events);
         }
         assert_eq!(events.len(), 1, "`AlreadyDelivered` does not go back");
     }
@@ -480,7 +579,7 @@ mod tests {
             let earlier = (0..remembered).map(|mark| MessageId(100 + mark, 1)).collect();
             let cursor = Cursor { slot: record.stream, ..record.delivered };
             let (mut incoming, mut events) =
-                (Incoming::new(Progress { cursor, earlier }, false, false), Events::default());
+                (Incoming::new(Progress { earlier, ..cursor.into() }, false, false), Events::default());
             incoming.recall(&record.passed);
             for mark in writers.clone().chain([writers.end]) {
                 let (number, role, text) = (mark.into(), Role::Completes, Vec::new());

@@ -67,6 +67,8 @@ pub struct Outgoing {
     /// No fragment leaves until this incarnation has a stream.
     pub stream: Option<Slot>,
     pub written: Place,
+    /// See [`Sent::last`].
+    pub last: MessageId,
     /// A fragment may leave only once it is saved, so that a checkpoint tells which messages never did.
     pub saved: u64,
     pub acked: Place,
@@ -109,6 +111,7 @@ impl Outgoing {
             mark,
             stream: None,
             written: acked,
+            last: saved.last,
             saved: 0,
             acked,
             delivered: Place { seq: saved.delivered, ..Place::default() },
@@ -139,6 +142,7 @@ impl Outgoing {
         let fragments = self.after(self.acked.number).map(|pending| &pending.fragment);
         Sent {
             written: self.written.seq,
+            last: self.last,
             acked: self.acked.seq,
             delivered: self.told[1],
             told: self.told[0],
@@ -286,6 +290,7 @@ impl Outgoing {
             rest = &rest[MAX_TEXT..];
         }
         self.append(seq, Role::Completes, rest);
+        self.last = MessageId(self.mark, seq);
         Ok(seq)
     }
 

@@ -64,6 +64,8 @@ pub struct Findings {
     pub saw_empty_mailbox: bool,
     /// A fetch came back empty after our goodbye was recorded.
     pub saw_empty_after_goodbye: bool,
+    /// The other party's highest number, when a fetch first showed our goodbye.
+    pub highest_at_goodbye: Option<u64>,
     /// The other party's stream, if its record has a goodbye.
     pub closed_stream: Slot,
     /// The other party's streams that it has shown a fragment of, by their numbers there.
@@ -95,6 +97,15 @@ impl Findings {
     /// Whether it may have lost mail that it had acknowledged. One file acknowledges none.
     pub fn may_have_lost(&self) -> bool {
         self.assurance == Assurance::Unknown
+    }
+
+    /// It acknowledges none of the other party's numbers beyond this one.
+    pub fn last_to_acknowledge(&self) -> u64 {
+        match self.assurance {
+            Assurance::OneCopy => 0,
+            Assurance::Replicated => self.highest_at_goodbye.unwrap_or(u64::MAX),
+            Assurance::Unknown => u64::MAX,
+        }
     }
 
     /// Whether it is sure to hold nothing more that was, or ever will be, acknowledged.

@@ -12,7 +12,7 @@ use wire::mail::{Claim, MAX_RECORD, Request};
 use super::continuity::{Continuity, Versions};
 use crate::backoff::Backoff;
 use crate::control::Post;
-use crate::control::closing::Cause;
+use crate::control::farewell::{Cause, Farewell};
 use crate::control::fragment::{Cursor, MessageId};
 use crate::control::receiver::incoming::{MARKS_KEPT, Progress};
 use crate::control::sender::storing::AFTER_REJECTION;
@@ -107,14 +107,33 @@ pub struct Goodbye {
     #[serde(default)]
     pub is_answer: bool,
     /// If it is late: the last receipt that was not, with which its party first ended.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub ended_at: Option<Cursor>,
+    /// See [`Farewell::last`].
+    #[serde(default)]
+    pub last: MessageId,
+    /// See [`Farewell::answered`].
+    #[serde(default)]
+    pub answered: MessageId,
+    /// If it was copied from an earlier stream: the number in the mailbox beyond which no earlier stream has a message.
+    #[serde(default)]
+    pub earlier_end: Option<u64>,
 }
 
 impl Record {
     /// The last receipt here that acknowledges messages.
     pub fn timely_receipt(&self) -> Option<Cursor> {
         self.goodbye.filter(|it| it.is_late).map_or(Some(self.received.cursor), |it| it.ended_at)
+    }
+
+    /// What the next version has as [`Goodbye::earlier_end`], if it names `stream`.
+    pub fn end_before(&self, stream: Slot) -> Option<u64> {
+        let Goodbye { after, earlier_end, .. } = self.goodbye?;
+        if stream == self.stream {
+            earlier_end
+        } else {
+            earlier_end.filter(|_| after == self.stream).or(Some(slot::stored(after)))
+        }
     }
 
     /// What the next version has as `replaced`, if it is of the lineage `origin`.
@@ -131,8 +150,8 @@ impl Record {
         all[all.len().saturating_sub(PASSED_KEPT)..].into()
     }
 
-    /// Leaves out [`Goodbye::ended_at`], and then the [`Writer`], if the record would not fit the mailbox. That takes dozens
-    /// of restarts and billions of messages.
+    /// Leaves out [`Goodbye::ended_at`], the [`Writer`], and then the oldest of `passed`, if the record would not fit the
+    /// mailbox. That takes dozens of restarts and billions of messages.
     pub fn shorten(&mut self) {
         let is_too_long = |record: &Self| record.encode().len() + SEAL_BYTES > MAX_RECORD;
         if is_too_long(self) {
@@ -140,6 +159,9 @@ impl Record {
         }
         if is_too_long(self) {
             self.writer = Writer::default();
+        }
+        while is_too_long(self) && !self.passed.is_empty() {
+            self.passed.remove(0);
         }
     }
 
@@ -189,6 +211,10 @@ impl Record {
 impl Goodbye {
     pub fn cause(&self) -> Cause {
         Cause::of(self.refusal, self.is_answer)
+    }
+
+    pub fn farewell(&self) -> Farewell {
+        Farewell { cause: self.cause(), last: self.last, answered: self.answered }
     }
 }
 

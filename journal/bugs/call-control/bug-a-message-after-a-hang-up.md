@@ -1,0 +1,17 @@
+# A message came after `peer_hung_up`
+
+Status: partly mended
+
+**Found by** a tester.
+
+**How it showed.** A hung up while the cell was down, and was killed. It joined again without state and sent a message, which B printed after `peer_hung_up`, and acknowledged.
+
+**Cause.** Only the sender's own record kept a message from following a goodbye.
+
+**Fix.** After that event a receiver hands over nothing new, and gives no receipt, unless a cell may have acknowledged the message. A goodbye in an earlier stream gives no event until the later streams are read, so a receiver that is behind has such a message first.
+The other party's goodbye says that it is an answer, so a run that hears or reads it knows that its party has hung up, and sends nothing.
+
+**What is left.** The later run may reach the cell before any word from B has reached either. The cell then acknowledges its message, and B delivers it after the event, since it must not be lost.
+That run sees just what it would after a plain kill with B offline, where the cell must acknowledge. So the only cure is that B holds back the event until a record has a goodbye. That would hide every hang-up during an outage of the cell, which is promised not to happen.
+
+**Tests.** `no_message_follows_a_goodbye_…` (the caller's stories), and `restarts/hang_ups.py after` among [the findings' cases](../../../tests/outside/findings/README.md). Expected to fail: `known_issue_one_does_if_a_cell_has_acknowledged_it_while_its_receiver_was_away`.
