@@ -83,7 +83,8 @@ typedef enum MeshlineEndReason {
   MESHLINE_END_REASON_PEER_HUNG_UP,
   // It was never admitted.
   MESHLINE_END_REASON_REFUSED,
-  // No edge, or no other party, could be reached for too long.
+  // No edge, or no other party, could be reached for too long. Or this party was held up as it joined, and can't tell
+  // whether it has joined elsewhere since. Either way it may join again.
   MESHLINE_END_REASON_LOST,
   // This party has joined again elsewhere, and the call goes on there.
   MESHLINE_END_REASON_SUPERSEDED,
@@ -207,7 +208,7 @@ enum MeshlineStatus meshline_request_video(const struct MeshlineCall *call,
 struct MeshlineQuality meshline_quality(const struct MeshlineCall *call);
 
 // Sends a control message of up to 16 KiB, and writes its number to `seq` unless that is NULL.
-// It never blocks: after `MESHLINE_STATUS_FULL`, try again at the next acknowledgement.
+// It never blocks: after `MESHLINE_STATUS_FULL`, try again a little later. Room can come without any event.
 //
 // # Safety
 // `data` points to `len` bytes.

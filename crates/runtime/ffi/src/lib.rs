@@ -3,7 +3,7 @@
 mod types;
 
 use std::cell::RefCell;
-use std::ffi::{CStr, CString, c_char};
+use std::ffi::{CStr, c_char};
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -20,14 +20,28 @@ pub struct Call {
     lent: Mutex<Lent>,
 }
 
+/// The room for the text of an error, with its NUL. A longer one is cut short.
+const ERROR_BYTES: usize = 2_048;
+
 thread_local! {
-    static LAST_ERROR: RefCell<CString> = RefCell::default();
+    /// It has no destructor, so an exit handler can still use it.
+    static LAST_ERROR: RefCell<[u8; ERROR_BYTES]> = const { RefCell::new([0; ERROR_BYTES]) };
+}
+
+fn set_last_error(error: &impl ToString) {
+    let text = types::c_string(error);
+    let text = text.to_string_lossy();
+    let len = text.floor_char_boundary(ERROR_BYTES - 1);
+    LAST_ERROR.with_borrow_mut(|buffer| {
+        buffer[..len].copy_from_slice(&text.as_bytes()[..len]);
+        buffer[len] = 0;
+    });
 }
 
 /// Why this thread's last `meshline_join` failed, and what to do. It is valid until the thread's next.
 #[unsafe(no_mangle)]
 pub extern "C" fn meshline_last_error() -> *const c_char {
-    LAST_ERROR.with_borrow(|error| error.as_ptr())
+    LAST_ERROR.with_borrow(|error| error.as_ptr().cast())
 }
 
 /// Starts to join a call, and returns at once; NULL on failure. With a `state_file`, joining again after a
@@ -71,8 +85,7 @@ pub unsafe extern "C" fn meshline_join_with_window(
     window: u32,
 ) -> Option<Box<Call>> {
     let Ok(window @ 1..=sdk::MAX_WINDOW) = window.try_into() else {
-        LAST_ERROR
-            .set(types::c_string(&format!("the window must be from 1 to {} messages", sdk::MAX_WINDOW)));
+        set_last_error(&format!("the window must be from 1 to {} messages", sdk::MAX_WINDOW));
         return None;
     };
     // SAFETY: each is NULL or a C string, as the caller promised.
@@ -82,7 +95,7 @@ pub unsafe extern "C" fn meshline_join_with_window(
         sdk::Config { state_file, video: Some(sdk::VideoRate(video_kbps)), window, ..sdk::Config::default() };
     let credential = sdk::parse_credential(&text(credential).unwrap_or_default().to_string_lossy());
     let joined = credential.and_then(|credential| sdk::Call::join(&credential, config));
-    let call = joined.map_err(|error| LAST_ERROR.set(types::c_string(&error))).ok()?;
+    let call = joined.map_err(|error| set_last_error(&error)).ok()?;
     Some(Box::new(Call { call, payload: Mutex::default(), lent: Mutex::default() }))
 }
 
@@ -139,7 +152,7 @@ pub extern "C" fn meshline_quality(call: Option<&Call>) -> Quality {
 }
 
 /// Sends a control message of up to 16 KiB, and writes its number to `seq` unless that is NULL.
-/// It never blocks: after `MESHLINE_STATUS_FULL`, try again at the next acknowledgement.
+/// It never blocks: after `MESHLINE_STATUS_FULL`, try again a little later. Room can come without any event.
 ///
 /// # Safety
 /// `data` points to `len` bytes.

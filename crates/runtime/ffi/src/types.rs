@@ -206,7 +206,8 @@ pub enum EndReason {
     PeerHungUp,
     /// It was never admitted.
     Refused,
-    /// No edge, or no other party, could be reached for too long.
+    /// No edge, or no other party, could be reached for too long. Or this party was held up as it joined, and can't tell
+    /// whether it has joined elsewhere since. Either way it may join again.
     Lost,
     /// This party has joined again elsewhere, and the call goes on there.
     Superseded,

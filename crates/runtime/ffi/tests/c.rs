@@ -44,6 +44,15 @@ fn a_null_pointer_or_an_unknown_stream_is_an_error() {
 }
 
 #[test]
+fn an_exit_handler_can_ask_why_a_join_failed() {
+    let folder = tempfile::tempdir().unwrap();
+    let output = Command::new(compile("tests/at_exit.c", folder.path())).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{printed}");
+    assert!(printed.starts_with("credential:1: ") && printed.contains("\nthe window must be"), "{printed}");
+}
+
+#[test]
 fn two_copies_of_the_c_example_hold_a_call() {
     let folder = tempfile::tempdir().unwrap();
     let program = compile("examples/hello.c", folder.path());

@@ -336,6 +336,12 @@ impl Attachment {
         }
     }
 
+    /// Starts afresh without its ticket, so that the edges judge its token.
+    pub fn give_up_ticket(&mut self, now: Instant) {
+        (self.admission.ticket, self.admission.placement, self.admission.was_let_in) = (None, None, false);
+        self.ask_again(now);
+    }
+
     /// Refuses the call once enough edges have turned it away.
     pub(super) fn judge_rejections(&mut self, now: Instant) {
         let Some(index) = self.active else { return };

@@ -112,7 +112,7 @@ impl Control {
     /// Says goodbye, after all that was sent. The `refusal` counts only if the party has not said it before.
     pub fn close(&mut self, now: Instant, refusal: Option<Refusal>, events: &mut Events) {
         if self.goodbyes.cause.is_none() {
-            self.outside.iter_mut().for_each(|it| it.has_hung_up = true);
+            self.outside.iter_mut().chain(&mut self.on_trial).for_each(|it| it.has_hung_up = true);
             self.goodbyes.cause = Some(Cause::of(refusal, self.peer_has_hung_up()));
             self.goodbyes.answered = self.receiver.incoming.expected;
             self.goodbyes.is_hasty = refusal.is_some() && !self.store.findings.is_read;

@@ -257,6 +257,7 @@ impl Control {
             self.goodbyes.is_late = false;
         }
         let Some(record) = self.store.recorder.stored.clone() else { return };
+        self.end_trial(&record);
         if record.mark == self.sender.outgoing.mark {
             self.succession.handle_own_record(now);
             self.store.findings.recorded_at = now;

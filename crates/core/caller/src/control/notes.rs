@@ -164,7 +164,11 @@ impl Control {
         }
 
         let is_held_up = self.review_hold_up(now, handled);
-        if let Some(farewell) = leaving.filter(|_| speaks_for_party && (stream == 0 || is_held_up)) {
+        // All that is offered has come without the goodbye, which its writer can't save.
+        let is_unsaved = !self.receiver.incoming.has_unread() && !self.receiver.incoming.is_closed();
+        if let Some(farewell) =
+            leaving.filter(|_| speaks_for_party && (stream == 0 || is_held_up || is_unsaved))
+        {
             self.goodbyes.announce(stream, farewell.cause.refusal());
         }
 
@@ -284,12 +288,13 @@ impl Control {
 
     fn send_note(&mut self, now: Instant, fragments: Vec<fragment::MessageFragment>, post: &mut Post) {
         let Outgoing { written, saved, .. } = self.sender.outgoing;
+        let is_lasting = saved == written.number || self.own_record().is_some_and(|it| it.goodbye.is_some());
         let mut note = Note {
             leaving: self
                 .goodbyes
                 .cause
                 .map(Cause::refusal)
-                .filter(|_| fragments.is_empty() && written.closed && saved == written.number),
+                .filter(|_| fragments.is_empty() && written.closed && is_lasting),
             echo: post.seal.peer_salt(),
             wants_echo: self.notes.owed == Owed::Challenge
                 || !post.seal.is_known()

@@ -8,6 +8,7 @@
 
 use wire::{Instant, Span};
 
+use super::store_client::record::Record;
 use super::{Checkpoint, Closing, Control, Mailbox, MessageStreamId, Post, slot};
 use crate::ending::LOST_AFTER;
 use crate::event::{Event, Events};
@@ -76,9 +77,10 @@ impl Control {
         self.outside.as_ref().is_some_and(|it| it.was_closed)
     }
 
-    /// Begins to take part, since an edge has accepted the token.
-    pub fn let_in(&mut self, now: Instant, events: &mut Events) {
-        if self.outside.take().is_some() {
+    /// Begins to take part, since an edge has accepted the token, or else `only_by_ticket`.
+    pub fn let_in(&mut self, now: Instant, only_by_ticket: bool, events: &mut Events) {
+        if let Some(outside) = self.outside.take() {
+            self.on_trial = only_by_ticket.then_some(outside);
             let is_news = !std::mem::replace(&mut self.was_let_in, true);
             events.extend(
                 (self.durable && (is_news || self.sender.outgoing.written.number > 0)).then_some(Event::Save),
@@ -86,6 +88,15 @@ impl Control {
             self.deadline = now;
             self.receiver.collecting.owe();
         }
+    }
+
+    /// Puts an incarnation that is on trial outside again, if the first `record` shows that the call goes on from a later
+    /// state. It could send no message, and its party could not join again without that state.
+    pub(super) fn end_trial(&mut self, record: &Record) {
+        let is_old = record.goodbye.is_none()
+            && !self.succession.lineage.contains(&record.mark)
+            && self.succession.is_outdated_by(record, false);
+        self.outside = self.outside.take().or(self.on_trial.take().filter(|_| is_old));
     }
 
     /// Reads the mailbox, and returns when to do so again.

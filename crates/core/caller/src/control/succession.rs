@@ -167,8 +167,8 @@ impl Succession {
             self.standing = match (self.standing, self.order_by_clocks(now, record)) {
                 // If the clocks are wrong, there is no message to come out of order.
                 (Standing::Delayed { .. }, Some(Ordering::Less)) if !holds_messages => self.standing,
-                (Standing::Delayed { known, or_else }, _) if record.stream > known => {
-                    Standing::Yielded(or_else)
+                (Standing::Delayed { known, or_else }, order) if record.stream > known => {
+                    Standing::Yielded(if order == Some(Ordering::Less) { EndReason::Lost } else { or_else })
                 }
                 (Standing::Recorded | Standing::Yielded(_), _) => self.standing,
                 (_, Some(Ordering::Greater)) => Standing::Yielded(EndReason::Superseded),

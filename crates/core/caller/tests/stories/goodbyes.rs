@@ -255,3 +255,24 @@ fn an_admitted_call_that_resumes_offline_is_lost_and_not_refused() {
     world.run(ms(70_000));
     assert_eq!(reasons(&world), [Some(EndReason::Lost); 2]);
 }
+
+#[test]
+fn a_state_that_can_not_be_saved_does_not_hide_a_hang_up() {
+    for has_message in [false, true] {
+        let mut world = World::new(2, true, 1);
+        world.apps[A].durable = true;
+        let mut world = world.joined();
+        world.apps[A].is_disk_full = true;
+        if has_message {
+            world.send(A, b"bye");
+        }
+        world.hang_up(A);
+        world.run(ms(2_000));
+        assert_eq!(world.caller(B).summary().reason, EndReason::PeerHungUp);
+        assert_eq!(world.apps[B].saw(&Event::PeerHungUp), !has_message);
+        world.apps[A].is_disk_full = false;
+        world.run(ms(5_000));
+        assert_eq!(deliveries(&world.apps[B]), ["bye", "."][usize::from(!has_message)..]);
+        assert_eq!(reasons(&world), A_HUNG_UP);
+    }
+}

@@ -424,3 +424,23 @@ fn collect_without_a_record(is_durable: bool) {
     world.run(ms(10_000));
     assert_eq!(world.apps[B].messages(), [b"ring"], "acknowledged mail is collected");
 }
+
+#[test]
+fn a_first_join_that_no_edge_let_in_collects_nothing_however_often_it_is_run() {
+    let mut world = World::new(2, true, 1);
+    world.join(A);
+    world.send(A, b"ring");
+    world.set_expired(B, true);
+    (world.apps[B].durable, world.options.is_first_join) = (true, true);
+    for _ in 0..3 {
+        world.run(ms(5_000));
+        world.join(B);
+    }
+    world.run(ms(5_000));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages().len()), (1, 0));
+    world.set_expired(B, false);
+    world.join(B);
+    world.send(B, b"answer");
+    world.run(ms(5_000));
+    assert_eq!((world.apps[B].messages().len(), world.apps[B].acked()), (1, 1));
+}

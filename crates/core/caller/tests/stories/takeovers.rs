@@ -1,6 +1,6 @@
 //! Which of a party's incarnations may take over: only one that has just started.
 
-use meshline_caller::EndReason;
+use meshline_caller::{Checkpoint, EndReason};
 use wire::Span;
 
 use crate::app::App;
@@ -173,4 +173,64 @@ fn a_successor_ends_settled_no_sooner_than_half_a_second_after_it_has_taken_over
     assert_eq!(world.apps[B].ended(), None);
     world.run(ms(200));
     assert!(world.apps[B].ended().is_some_and(|it| it.settled));
+}
+
+#[test]
+fn one_that_yields_to_an_earlier_incarnation_is_not_called_superseded() {
+    let mut world = World::talking(2);
+    world.store.down = true;
+    let mut world = world.joined();
+    world.send(A, b"hello");
+    world.apps[A].offline = true;
+    world.run(ms(2_000));
+    (world.apps[A].offline, world.apps[B].lacks_store) = (false, true);
+    world.run(ms(1_000));
+    world.store.down = false;
+    world.run(ms(5_000));
+    assert_eq!(world.apps[A].ended().map(|it| it.reason), Some(EndReason::Lost));
+}
+
+/// A has moved to a second device, and its token has expired. Returns the first device's state, which has a ticket.
+fn moved_and_expired() -> (World, Option<Checkpoint>) {
+    let mut world = World::new(2, true, 1);
+    world.apps[A].durable = true;
+    let mut world = world.joined();
+    let old = world.apps[A].disk.take();
+    world.join(A);
+    world.run(ms(2_000));
+    world.set_expired(A, true);
+    (world, old)
+}
+
+#[test]
+fn an_old_state_with_an_expired_token_does_not_replace_the_live_incarnation() {
+    for hangs_up in [false, true] {
+        let (mut world, old) = moved_and_expired();
+        let mut live = world.apps[A].pause();
+        live.talks = false;
+        world.replaced.push(live);
+        world.apps[A].address.set_port(6_000);
+        (world.apps[A].durable, world.apps[A].disk) = (true, old);
+        world.join(A);
+        if hangs_up {
+            world.hang_up(A);
+        }
+        world.run(ms(15_000));
+        assert_eq!(world.apps[A].ended().map(|it| it.reason), Some(EndReason::Refused));
+        world.apps[A] = world.replaced.remove(0);
+        world.send(A, b"still here");
+        world.run(ms(3_000));
+        assert_eq!((world.apps[A].acked(), world.apps[B].ended()), (1, None));
+    }
+}
+
+#[test]
+fn but_it_collects_the_mail_if_that_one_is_gone() {
+    let (mut world, old) = moved_and_expired();
+    (world.apps[A].caller, world.apps[A].disk) = (None, old);
+    world.send(B, b"hello");
+    world.run(ms(5_000));
+    world.join(A);
+    world.run(ms(80_000));
+    assert_eq!(world.apps[A].messages(), [b"hello"]);
 }
