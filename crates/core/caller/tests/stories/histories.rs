@@ -608,10 +608,8 @@ impl History {
         }
         self.judge_repeats(party, &got, |place| all[place].1);
 
-        for life in of(party) {
-            self.judge_skips(life, &got);
-            self.judge_ending(life, &got);
-        }
+        of(party).for_each(|life| self.judge_skips(life, &got));
+        of(party).for_each(|life| self.judge_ending(life, &got));
 
         let has_by = |id: &Id, time: Instant| got.get(id).is_some_and(|&(_, at)| at <= time);
         for settled in of(party).filter_map(Life::settled_at) {
