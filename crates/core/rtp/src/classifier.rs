@@ -42,10 +42,10 @@ pub const VIDEO_MEMORY: Span = Span::from_secs(15);
 /// A step of the timestamps by so many ticks is a packet of audio: from 10 ms at 8 kHz to 25 ms at 48. So is any multiple
 /// of 20 ms at 48 kHz. A frame of video takes 1,500 or more.
 pub(crate) const AUDIO_TICKS: RangeInclusive<u64> = 80..=1_200;
-const OPUS_TICKS: u64 = 960;
+pub(crate) const OPUS_TICKS: u64 = 960;
 
 /// The most SSRCs tracked: those that an SFU sends of twenty speakers.
-const MOST_STREAMS: usize = 64;
+pub(crate) const MOST_STREAMS: usize = 64;
 
 /// The most that are named to another relay: audio, three video layers and their retransmissions, and a few more.
 const MOST_NAMED: usize = 10;

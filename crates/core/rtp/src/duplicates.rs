@@ -16,6 +16,9 @@ use crate::Header;
 /// The most streams whose ranges are kept. The packets of any more are always searched for.
 const MOST_RANGES: usize = 3;
 
+/// The most streams that are remembered to be RTP. A client that has so many is taken to send nothing else like it.
+const MOST_COUNTING: usize = MOST_RANGES;
+
 /// A list of so many digests is moved to a set, which bounds a search. In a lifetime that is 10,000 packets a second.
 const LONGEST_LIST: usize = 4_096;
 
@@ -26,6 +29,10 @@ pub struct RecentPackets {
     turned: Instant,
     /// Those since `turned`, and those of the period before.
     periods: [Period; 2],
+    /// The streams whose numbers have gone up by one. They are remembered however long they are silent.
+    counting: ArrayVec<u32, MOST_COUNTING>,
+    /// A handshake of DTLS has passed, so whatever looks like RTP is that (RFC 7983).
+    is_webrtc: bool,
 }
 
 #[derive(Default)]
@@ -41,8 +48,6 @@ struct Range {
     ssrc: u32,
     first: u16,
     more: u16,
-    /// One of them was the next after the highest.
-    counts_up: bool,
 }
 
 impl Default for RecentPackets {
@@ -55,7 +60,13 @@ impl Default for RecentPackets {
 impl RecentPackets {
     /// One that has at least so long a `memory`.
     pub fn new(memory: Span) -> Self {
-        Self { memory, turned: Instant(0), periods: Default::default() }
+        Self {
+            memory,
+            turned: Instant(0),
+            periods: Default::default(),
+            counting: ArrayVec::new(),
+            is_webrtc: false,
+        }
     }
 
     /// Makes its `memory` at least so long.
@@ -85,7 +96,12 @@ impl RecentPackets {
                 current.earlier.extend(current.digests.drain(..));
             }
             current.digests.push(digest(packet));
-            Header::of(packet).into_iter().for_each(|header| current.extend(header, before));
+            if let Some(header) = Header::of(packet)
+                && current.extend(header, before)
+                && !self.counting.contains(&header.ssrc)
+            {
+                self.counting.try_push(header.ssrc).ok();
+            }
         }
         is_new
     }
@@ -99,11 +115,25 @@ impl RecentPackets {
         }
     }
 
+    /// Whether a `packet` of any format is a copy. If not, it is remembered.
+    ///
+    /// Only RTP and DTLS number every packet, and other data may be repeated on purpose. A packet that is sent again
+    /// after a NACK looks like a copy too. Browsers resend video on a stream of its own (RFC 4588), which passes.
+    pub fn is_copy(&mut self, now: Instant, packet: &[u8]) -> bool {
+        self.is_webrtc |= crate::is_handshake(packet) && crate::record_number(packet).is_some();
+        match Header::of(packet) {
+            Some(header) => !self.insert(now, packet) && self.counts_up(header.ssrc),
+            None => crate::is_dtls_data(packet) && !self.insert(now, packet),
+        }
+    }
+
     /// Whether the numbers of this stream have gone up by one, as RTP's do (RFC 3550, A.1). Other data may look like RTP.
-    pub fn counts_up(&self, ssrc: u32) -> bool {
-        self.periods
-            .iter()
-            .any(|period| period.range(ssrc).map_or_else(|| period.is_crowded(), |it| it.counts_up))
+    fn counts_up(&self, ssrc: u32) -> bool {
+        let is_crowded_out = |period: &Period| period.ranges.is_full() && period.range(ssrc).is_none();
+        self.is_webrtc
+            || self.counting.contains(&ssrc)
+            || self.counting.is_full()
+            || (!self.counting.is_empty() && self.periods.iter().any(is_crowded_out))
     }
 
     /// Whether it need remember none any longer.
@@ -126,11 +156,6 @@ impl Period {
         self.ranges.iter().find(|it| it.ssrc == ssrc)
     }
 
-    /// Whether it has no room for more streams, and one of those that it has counts up.
-    fn is_crowded(&self) -> bool {
-        self.ranges.is_full() && self.ranges.iter().any(|it| it.counts_up)
-    }
-
     fn may_have(&self, header: Option<Header>) -> bool {
         let Some(Header { ssrc, sequence, .. }) = header else {
             return !(self.digests.is_empty() && self.earlier.is_empty());
@@ -138,19 +163,18 @@ impl Period {
         self.range(ssrc).map_or(self.ranges.is_full(), |it| sequence.wrapping_sub(it.first) <= it.more)
     }
 
-    /// Makes a stream's range take in one more number, by whichever end is nearer.
-    fn extend(&mut self, Header { ssrc, sequence, .. }: Header, before: &Self) {
+    /// Makes a stream's range take in one more number, by whichever end is nearer. Says whether that was the very next.
+    fn extend(&mut self, Header { ssrc, sequence, .. }: Header, before: &Self) -> bool {
         let Some(range) = self.ranges.iter_mut().find(|it| it.ssrc == ssrc) else {
-            let counts_up = before.range(ssrc).is_some_and(|it| it.ahead(sequence) == 1);
-            self.ranges.try_push(Range { ssrc, first: sequence, more: 0, counts_up }).ok();
-            return;
+            self.ranges.try_push(Range { ssrc, first: sequence, more: 0 }).ok();
+            return before.range(ssrc).is_some_and(|it| it.ahead(sequence) == 1);
         };
         let (ahead, behind) = (range.ahead(sequence), range.first.wrapping_sub(sequence));
         if sequence.wrapping_sub(range.first) > range.more {
-            range.counts_up |= ahead == 1;
             range.more += ahead.min(behind);
             range.first = if behind < ahead { sequence } else { range.first };
         }
+        ahead == 1
     }
 }
 

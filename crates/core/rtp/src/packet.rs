@@ -104,16 +104,21 @@ pub fn is_handshake(packet: &[u8]) -> bool {
     packet.first() == Some(&22)
 }
 
-/// Whether `packet` is one whole record of application data, in DTLS 1.0 or 1.2, or one encrypted record of 1.3.
+/// Whether `packet` is whole records of application data, in DTLS 1.0 or 1.2, or encrypted records of 1.3.
 pub fn is_dtls_data(packet: &[u8]) -> bool {
+    std::iter::successors(after_record(packet), |rest| after_record(rest)).any(<[u8]>::is_empty)
+}
+
+/// What follows the first such record in `bytes`.
+fn after_record(bytes: &[u8]) -> Option<&[u8]> {
     // That of 1.3 has one or two bytes of its number, and then its length (RFC 9147, section 4).
-    if let [0x24..=0x27, _, high, low, body @ ..] | [0x2c..=0x2f, _, _, high, low, body @ ..] = packet {
-        return body.len() == usize::from(u16::from_be_bytes([*high, *low]));
-    }
-    let Some((&[23, 0xfe, 0xfd | 0xff, .., high, low], body)) = packet.split_first_chunk::<13>() else {
-        return false;
+    let ([0x24..=0x27, _, high, low, rest @ ..]
+    | [0x2c..=0x2f, _, _, high, low, rest @ ..]
+    | [23, 0xfe, 0xfd | 0xff, _, _, _, _, _, _, _, _, high, low, rest @ ..]) = bytes
+    else {
+        return None;
     };
-    body.len() == usize::from(u16::from_be_bytes([high, low]))
+    rest.get(usize::from(u16::from_be_bytes([*high, *low]))..)
 }
 
 /// The epoch and the sequence number of the first record in `packet`, in DTLS 1.0 or 1.2. Those of 1.3 are encrypted.

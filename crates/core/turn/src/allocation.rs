@@ -30,10 +30,6 @@ const CHANNEL_REST: Span = Span::from_secs(300);
 /// useless a day after it expires.
 const LONGEST_LIFETIME: Span = Span::from_secs(24 * 3_600);
 
-/// The longest RTT that a nonce makes count for a client of ICE, whose last mile is measured again during its call.
-/// A longer deadline adds its extra time.
-const LONGEST_LAST_MILE: Span = Span::from_millis(100);
-
 /// A longer RTT of a nonce may include a retransmission.
 const DOUBTFUL: Span = Span::from_millis(200);
 
@@ -51,10 +47,8 @@ pub struct Allocation {
     pub presence: Presence,
     /// Distinguishes it from other allocations that have had the same port.
     incarnation: u64,
-    /// The RTT to its client. All of it counts in a packet's age, since one direction may be much the slower.
-    pub last_mile: Span,
-    /// The same as its nonce has shown it, however long, and whether it has answered a second nonce.
-    pub by_nonce: Span,
+    /// The least RTT that a nonce has shown, and whether its client has answered a second one.
+    pub round_trip: Span,
     is_timed_again: bool,
     pub expires: Instant,
     /// When it was made.
@@ -101,8 +95,7 @@ impl Allocation {
             is_in_doubt: false,
             presence: Presence::default(),
             incarnation,
-            last_mile: Span::ZERO,
-            by_nonce: Span::ZERO,
+            round_trip: Span::ZERO,
             is_timed_again: false,
             expires: now,
             made_at: now,
@@ -122,14 +115,12 @@ impl Allocation {
 
     /// Notes the `round_trip` of the nonce in the request that made it.
     pub fn time_first(&mut self, round_trip: Span) {
-        self.by_nonce = round_trip;
-        self.last_mile = round_trip.min(LONGEST_LAST_MILE + self.login.deadline.extra());
+        self.round_trip = round_trip;
     }
 
     /// Notes a request whose nonce was issued this `round_trip` ago, to the millisecond.
     pub fn time(&mut self, now: Instant, round_trip: Span) {
-        self.by_nonce = self.by_nonce.min(round_trip);
-        self.last_mile = self.last_mile.min(round_trip.max(LONGEST_LAST_MILE));
+        self.round_trip = self.round_trip.min(round_trip);
         self.is_timed_again |= round_trip <= now - self.made_at + Span::from_millis(1);
     }
 
@@ -147,7 +138,7 @@ impl Allocation {
 
     /// Whether the RTT to its client is known well enough to admit a call by.
     pub fn is_timed(&self) -> bool {
-        self.by_nonce <= DOUBTFUL || self.is_timed_again
+        self.round_trip <= DOUBTFUL || self.is_timed_again
     }
 
     /// Its identity in the overlay.
@@ -156,8 +147,7 @@ impl Allocation {
             port: self.grant.port,
             incarnation: self.incarnation,
             made_at: self.made_at,
-            last_mile: self.last_mile,
-            by_nonce: self.by_nonce,
+            round_trip: self.round_trip,
             deadline: self.login.deadline,
             user: self.login.user_id,
         }

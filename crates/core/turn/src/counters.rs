@@ -49,6 +49,9 @@ pub struct Counters {
     /// Packets dropped because the listening socket, or a queue to or from a lane, was full.
     #[serde(default)]
     pub overflows: u64,
+    /// Allocations ended because all their packets seemed late, and their clients answered nothing.
+    #[serde(default)]
+    pub silenced: u64,
 }
 
 /// What a server holds at one moment.

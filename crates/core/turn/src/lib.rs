@@ -245,6 +245,11 @@ impl Server {
         while let Some((port, news)) = self.overlay.poll_news() {
             match news {
                 News::Verdict => self.attend(now, port, sockets),
+                News::Silenced if self.allocations.at(port).is_some() => {
+                    self.counters.silenced += 1;
+                    self.release(now, port, sockets);
+                }
+                News::Silenced => {}
                 News::Hello(peer, hello) => self.hello(now, port, peer, &hello, sockets),
                 News::Challenge(peer, ref payload) => {
                     self.deliver(now, port, peer, overlay::Packet { sent_at: now, payload }, sockets)

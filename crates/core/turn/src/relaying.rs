@@ -73,7 +73,6 @@ impl Server {
             allocation.presence.on_echo();
         }
         let near @ Near { port, .. } = allocation.near();
-        let packet = Packet { sent_at: packet.sent_at - near.last_mile, ..packet };
         let (way, payload) = (self.peers.way_to(peer), packet.payload);
         if !self.police(now, port, way, payload) {
             return;
@@ -161,7 +160,7 @@ impl Server {
         };
         let is_due = allocation
             .presence
-            .is_challenge_due(now, allocation.by_nonce.min(allocation.login.deadline.max_age()));
+            .is_challenge_due(now, allocation.round_trip.min(allocation.login.deadline.max_age()));
         let is_absent = allocation.presence.is_absent();
         if is_due {
             let payload = &last_mile.challenge(now);
@@ -186,8 +185,7 @@ impl Server {
             self.counters.unpermitted += 1;
             return;
         };
-        let (client, expires) =
-            (allocation.client, sent_at + allocation.login.deadline.max_age() - allocation.last_mile);
+        let (client, expires) = (allocation.client, sent_at + allocation.login.deadline.max_age());
         self.counters.delivered += 1;
         if let Some(channel) = allocation.channel_of(now, peer) {
             let (head, padding) =

@@ -2,17 +2,16 @@
 //!
 //! | what delays it | estimated by | from |
 //! |---|---|---|
-//! | a queue on the uplink | [`Uplink`] | RTP timestamps, confirmed by echoes of challenges |
-//! | the same, if the client answers no challenge | [`Unconfirmed`] | RTP timestamps alone |
+//! | a queue on the uplink | [`Uplink`] | RTP timestamps, limited by echoes |
 //! | a stall of the client's host | [`Stalls`] | the silences in what it sends |
 //! | a slow way through the client's former edge | [`Overtaking`] | newer packets of its stream |
 
+mod clock_rate;
 mod overtaking;
 mod stalls;
-mod unconfirmed;
+mod stream;
 mod uplink;
 
 pub use self::overtaking::Overtaking;
 pub use self::stalls::Stalls;
-pub use self::unconfirmed::Unconfirmed;
 pub use self::uplink::{DRAINING, NOTABLE, Uplink};

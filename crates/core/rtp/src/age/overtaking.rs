@@ -8,8 +8,10 @@
 use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
-use super::uplink::{MOST_OVERTAKING, MOST_STREAMS, RESTART};
+use super::clock_rate::ClockRate;
+use super::stream::{MOST_OVERTAKING, RESTART};
 use crate::Header;
+use crate::classifier::MOST_STREAMS;
 
 /// The newest packet of a stream.
 struct Newest {
@@ -17,6 +19,22 @@ struct Newest {
     sequence: u16,
     timestamp: u32,
     sent: Instant,
+    arrived: Instant,
+    rate: ClockRate,
+}
+
+impl Newest {
+    fn advance(&mut self, now: Instant, sent: Instant, header: Header) {
+        let interval = now - self.arrived;
+        if let Ok(ticks @ 1..) = u64::try_from(header.timestamp.wrapping_sub(self.timestamp).cast_signed()) {
+            if header.sequence == self.sequence.wrapping_add(1) {
+                self.rate.on_step(header, ticks, interval);
+            }
+            self.rate.on_packet(ticks, interval, Span::ZERO, false);
+        }
+        (self.sequence, self.timestamp, self.sent, self.arrived) =
+            (header.sequence, header.timestamp, sent, now);
+    }
 }
 
 /// The streams of audio that one party is sent.
@@ -36,17 +54,21 @@ impl Overtaking {
         let Some(header @ Header { ssrc, sequence, timestamp, .. }) = Header::of(packet) else { return sent };
         // A stream may begin again with lower numbers.
         self.streams.retain(|it| now < it.sent + RESTART);
-        let (own, has_room) = (Newest { ssrc, sequence, timestamp, sent }, self.streams.len() < MOST_STREAMS);
+        let has_room = self.streams.len() < MOST_STREAMS;
         match self.streams.iter_mut().find(|it| it.ssrc == ssrc) {
             Some(newest)
                 if (0..MOST_OVERTAKING).contains(&newest.sequence.wrapping_sub(sequence).cast_signed()) =>
             {
                 let ticks = u64::try_from(newest.timestamp.wrapping_sub(timestamp).cast_signed());
-                let lag = |ticks| Span(ticks * 1_000 / header.usual_khz());
+                let lag = |ticks| newest.rate.likeliest().time_of(ticks);
                 return ticks.map_or(sent, |ticks| sent.min(newest.sent - lag(ticks)));
             }
-            Some(newest) => *newest = own,
-            None => self.streams.extend(has_room.then_some(own)),
+            Some(newest) => newest.advance(now, sent, header),
+            None if has_room => {
+                let rate = ClockRate::new(header, false);
+                self.streams.push(Newest { ssrc, sequence, timestamp, sent, arrived: now, rate });
+            }
+            None => {}
         }
         sent
     }

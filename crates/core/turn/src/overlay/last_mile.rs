@@ -1,156 +1,275 @@
-//! Measures a client's last mile during its call, with challenges to its ICE agent.
+//! A client's last mile: how long it takes in each direction. Admission and every packet's age both ask here.
 //!
-//! TURN has no exchange that the server can begin. But an ICE agent must reject an unsigned Binding request from its peer,
-//! and that error comes back through this server. Only a client that has sent checks and data is challenged.
+//! TURN has no exchange that the server can begin, so the RTT is known from the best of these that the client gives:
 //!
-//! pion, libdatachannel and werift ignore such a request. But they answer their peers' checks, which pass here too.
+//! | evidence | from | |
+//! |---|---|---|
+//! | echoes of challenges | browsers, libwebrtc, libnice, aiortc | An ICE agent must reject an unsigned Binding request from its peer, and that error comes back through this server |
+//! | [answers to its peer's checks](super::peer_checks) | any other client of ICE | |
+//! | its allocation's nonce | any client | |
 //!
 //! A client with a format of its own shows no sending times. But a packet that follows an echo was sent after that
 //! echo's challenge. So such a client is challenged all the time.
 
-use rtp::Challenge;
-use rtp::age::{NOTABLE, Unconfirmed, Uplink};
+use std::ops::RangeInclusive;
+
+use rtp::age::{NOTABLE, Uplink};
+use rtp::{Challenge, Protocol};
 use wire::prefetch::Pass;
 use wire::{Instant, Kind, Span};
+
+use super::peer_checks::{PeerChecks, is_check};
 
 /// The interval between challenges while there seems to be a queue or samples are lacking, and otherwise.
 const INTERVALS: (Span, Span) = (Span::from_millis(80), Span::from_secs(2));
 
-/// A client that has answered none of so many is left alone.
+/// A client that has answered none of so many is challenged only at the longer interval. It may have lost them all.
 const MOST_UNANSWERED: u8 = 12;
 
+/// A client is silenced once all its packets have been late for this long, with no answer and no sign of catching up.
+const LONGEST_UNHEARD: Span = Span::from_secs(10);
+
 pub struct LastMile {
-    /// The RTT that is counted in every age anyway.
-    counted: Span,
-    /// The RTT that its nonce has shown, for a client that answers no challenge.
+    /// The RTT that its allocation's nonce has shown.
     pub by_nonce: Span,
+    /// The age at which a packet is late.
+    max_age: Span,
     /// How each challenge's identifier begins. It ends in when it was sent, in ms.
     prefix: [u8; 8],
     is_ice: bool,
+    has_sent_data: bool,
     /// How many challenges it has been sent, and when the last was.
     challenges: (u8, Instant),
-    /// The latest RTTs, newest first, and the least of all.
-    round_trips: [Option<Span>; 3],
-    shortest: Option<Span>,
+    measured: Measured,
     /// The latest RTTs without their waits on the uplink.
     ways_down: [Option<Span>; 3],
-    /// When the latest challenge that has been answered was sent.
-    echoed: Option<Instant>,
     /// This call has had a packet that is neither STUN, DTLS nor RTP.
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
     answered: Option<Instant>,
-    /// The identifier of its peer's latest check, and when that was first handed to it.
-    peers_check: Option<([u8; 12], Instant)>,
-    confirmed: Uplink,
-    unconfirmed: Box<Unconfirmed>,
+    peer_checks: PeerChecks,
+    /// Until then it is asked with those though no packet comes, since its frames seem to have waited.
+    polled_until: Instant,
+    /// The earliest arrival that the shell gave for the last packet, and when it first gave that.
+    stamp: (Instant, Instant),
+    unheard: Option<Unheard>,
 }
 
-/// The latest RTTs, the least, the last answered challenge and the streams' waits, as one pair hands them to another.
-pub struct Measured([Option<Span>; 3], Option<Span>, Option<Instant>, Uplink);
+/// What is known of a client's uplink, as one pair hands it to another.
+#[derive(Clone, Default)]
+pub struct Measured {
+    /// The latest RTTs, newest first, and the least of all.
+    round_trips: [Option<Span>; 3],
+    shortest: Option<Span>,
+    /// When the latest request that has been answered was sent.
+    asked: Instant,
+    /// The client has echoed a challenge.
+    echoes: bool,
+    uplink: Uplink,
+}
+
+/// A run of packets that were all late.
+struct Unheard {
+    /// When the last came, and how long the client has been sending them since their age last reached a new low.
+    last: Instant,
+    length: Span,
+    least_age: Span,
+}
 
 impl LastMile {
-    pub fn new(counted: Span, prefix: [u8; 8]) -> Self {
-        let (is_ice, challenges, round_trips, shortest, confirmed, unconfirmed) = Default::default();
+    pub fn new(by_nonce: Span, max_age: Span, prefix: [u8; 8]) -> Self {
         Self {
-            counted,
-            by_nonce: counted,
+            by_nonce,
+            max_age,
             prefix,
-            is_ice,
-            challenges,
-            round_trips,
-            shortest,
-            ways_down: round_trips,
-            echoed: None,
+            is_ice: false,
+            has_sent_data: false,
+            challenges: Default::default(),
+            measured: Measured::default(),
+            ways_down: Default::default(),
             has_own_format: false,
             answered: None,
-            peers_check: None,
-            confirmed,
-            unconfirmed,
+            peer_checks: PeerChecks::default(),
+            polled_until: Instant(0),
+            stamp: Default::default(),
+            unheard: None,
         }
     }
 
-    /// Says whether a `packet`, whose date counts the usual RTT, is the echo of a challenge.
-    pub fn on_echo(&mut self, dated: Instant, packet: &[u8]) -> bool {
-        let Some((head, &[a, b, c, d, ..])) = packet.split_at_checked(16) else { return false };
-        self.is_ice |= head[..2] == [0, 1] && rtp::is_stun(head);
-        if let Some((_, sent)) =
-            self.peers_check.filter(|(id, _)| head[0] == 1 && packet[8..].starts_with(id))
-        {
-            self.unconfirmed.on_answer(dated - sent);
+    /// The RTT with no queue. All of it counts in a packet's age, since one direction may be much the slower.
+    pub fn least(&self) -> Span {
+        self.measured.shortest.unwrap_or(self.by_nonce)
+    }
+
+    /// The present RTT. It is the least of three, so that one stall is not taken for it.
+    fn round_trip(&self) -> Span {
+        self.measured.round_trips.into_iter().min().flatten().unwrap_or(self.least().min(self.by_nonce))
+    }
+
+    /// Takes any `packet` from the client. Says whether it answers this server, and so goes no further.
+    pub fn on_echo(&mut self, now: Instant, packet: &[u8]) -> bool {
+        self.is_ice |= is_check(packet);
+        let Some((head @ [1, ..], &[a, b, c, d, ..])) = packet.split_at_checked(16) else { return false };
+        if head[8..] != self.prefix {
+            let Some(answer) = self.peer_checks.on_response(now, packet) else { return false };
+            // An agent that is still connecting may put off its answers.
+            if self.has_sent_data && !self.measured.echoes {
+                self.measured.shortest.get_or_insert(self.by_nonce);
+                self.on_round_trip(now, answer.asked);
+            }
+            return !answer.is_for_peer;
         }
-        if head[0] != 1 || head[8..] != self.prefix {
-            return false;
-        }
-        let ms = millis(dated + self.counted).wrapping_sub(u32::from_be_bytes([a, b, c, d]));
-        let round_trip = Span::from_millis(ms.cast_signed().try_into().unwrap_or(0));
-        self.round_trips.rotate_right(1);
-        self.round_trips[0] = Some(round_trip);
-        let least = self.shortest.unwrap_or(round_trip);
-        self.shortest = Some(least.min(round_trip));
-        self.confirmed.on_echo(round_trip, least, Span::ZERO);
-        self.ways_down.rotate_right(1);
-        self.ways_down[0] = Some(round_trip - self.confirmed.wait_of_echo(dated).min(round_trip - least));
-        let sent = Some(dated + self.counted - round_trip);
-        self.echoed = self.echoed.max(sent);
-        self.answered = self.answered.max(sent.filter(|_| self.has_own_format));
+        let ms = millis(now).wrapping_sub(u32::from_be_bytes([a, b, c, d]));
+        let sent = now - Span::from_millis(ms.cast_signed().try_into().unwrap_or(0));
+        (self.measured.echoes, self.peer_checks) = (true, PeerChecks::default());
+        self.on_round_trip(now, sent..=sent);
+        self.answered = self.answered.max(self.has_own_format.then_some(sent));
         true
     }
 
-    /// Notes a `packet` that the client is handed.
-    pub fn on_delivery(&mut self, now: Instant, packet: &[u8]) {
-        if let Some(&[0, 1, _, _, _, _, _, _, ref id @ ..]) = packet.first_chunk::<20>()
-            && rtp::is_stun(packet)
-            && self.peers_check.is_none_or(|(latest, _)| latest != *id)
-        {
-            self.peers_check = Some((*id, now));
-        }
+    /// Takes an answer to what the client was `asked` at some time in this range. The RTT changes as little as that allows.
+    fn on_round_trip(&mut self, now: Instant, asked: RangeInclusive<Instant>) {
+        let (Measured { round_trips, shortest, uplink, .. }, (asked, last)) =
+            (&mut self.measured, asked.into_inner());
+        let round_trip = round_trips[0].unwrap_or(self.by_nonce).clamp(now - last, now - asked);
+        round_trips.rotate_right(1);
+        round_trips[0] = Some(round_trip);
+        let least = shortest.unwrap_or(round_trip);
+        *shortest = Some(least.min(round_trip));
+        uplink.on_echo(now - asked, least, Span::ZERO);
+        self.ways_down.rotate_right(1);
+        self.ways_down[0] = Some(round_trip - uplink.wait_of_echo(now).min(round_trip - least));
+        (self.measured.asked, self.unheard) = (self.measured.asked.max(asked), None);
     }
 
-    /// How much older than its date a `packet` is, and the challenge that the client is due, if any.
+    /// When a `packet` from the client can first have been due at this host, unless that makes it late.
+    ///
+    /// The shell says that it was not before `earliest`. That stands still for a connection that may have a backlog, until
+    /// it is seen to have none. An echo shows as much, and so do timestamps that have kept time.
+    pub fn arrival(&mut self, now: Instant, earliest: Instant, packet: &[u8]) -> Option<Instant> {
+        if self.stamp.0 != earliest {
+            self.stamp = (earliest, now);
+        }
+        let is_dated = now >= self.stamp.1 + self.max_age && self.measured.uplink.keeps_time(packet);
+        let arrived = if is_dated { now } else { earliest.max(self.measured.asked) };
+        if now - arrived < self.max_age {
+            return Some(arrived);
+        }
+        self.note_age(now, now - arrived, packet);
+        None
+    }
+
+    /// The earliest that a `packet` which `arrived` then was sent, and the request that the client is due, if any.
     pub fn on_packet(
         &mut self,
         now: Instant,
-        dated: Instant,
+        arrived: Instant,
         packet: &[u8],
         kind: Kind,
-    ) -> (Span, Option<Challenge>) {
-        let unconfirmed = match self.shortest {
-            Some(_) => Span::ZERO,
-            None => self.unconfirmed.wait(dated, packet, kind == Kind::Audio),
-        };
-        let lag = self.confirmed.lag(dated, packet);
-        let longest = self.echoed.zip(self.shortest).map(|(sent, least)| dated + self.counted - sent - least);
-        let wait = self.confirmed.wait(dated, packet, kind == Kind::Video, longest);
-        let is_urgent = wait >= NOTABLE || self.has_queue() || self.round_trips.contains(&None);
-        let is_due = now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 };
+    ) -> (Instant, Option<Vec<u8>>) {
+        let least = self.least();
+        let Measured { uplink, asked, echoes, round_trips, .. } = &mut self.measured;
+        // Timestamps are compared with the present. An arrival that is too early would make later packets seem to wait.
+        let lag = uplink.lag(now, packet);
+        let mut wait = uplink.wait(now, packet, kind == Kind::Video, echoes.then(|| now - *asked - least));
+        let seems_to_wait = wait >= NOTABLE;
+        // An app may give each frame a fixed duration, and send one a second. Only an answer just before it can date that.
+        if !*echoes && kind == Kind::Video && wait >= self.max_age / 2 {
+            self.polled_until = now + LONGEST_UNHEARD;
+            // The latest answer may have overtaken packets that are as slow as the one before it.
+            wait = round_trips[1].map_or(wait, |before| wait.min(now - *asked - least + (before - least)));
+        }
+        let sent = (arrived - self.round_trip()).min(now - wait - least) - lag;
+        let sent = self.answered.map_or(sent, |answered| sent.min(answered));
+        if lag == Span::ZERO {
+            self.note_age(now, now - sent, packet);
+        }
         self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
-        let challenge = (is_due && self.is_willing() && is_data(packet)).then(|| self.challenge(now));
-        let measured = |shortest: Span| self.excess().max(shortest + wait - self.counted);
-        let since_echo = self.answered.map_or(Span::ZERO, |sent| dated - sent);
-        ((self.shortest.map_or(unconfirmed + self.excess(), measured) + lag).max(since_echo), challenge)
+        self.has_sent_data |= is_data(packet);
+        (sent, self.has_sent_data.then(|| self.request(now, seems_to_wait || self.has_queue())).flatten())
+    }
+
+    /// A challenge, or a check of its peer's, if one is due.
+    fn request(&mut self, now: Instant, seems_to_wait: bool) -> Option<Vec<u8>> {
+        let Measured { echoes, round_trips, .. } = self.measured;
+        let is_urgent = match echoes {
+            true => seems_to_wait || round_trips.contains(&None),
+            false => self.challenges.0 < MOST_UNANSWERED,
+        };
+        if self.is_ice && now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 } {
+            return Some(self.challenge(now).into());
+        }
+        let is_due = seems_to_wait && !echoes && now >= self.peer_checks.next_repeat(INTERVALS.0);
+        is_due.then(|| self.peer_checks.repeat(now))?
+    }
+
+    /// Takes a `packet` for the client that was `sent` then. Unless it would be late, returns that time less the way down.
+    pub fn on_delivery(&mut self, now: Instant, sent: Instant, packet: &[u8]) -> Option<Instant> {
+        let needs_checks = !self.measured.echoes;
+        // A queue on the uplink does not delay it. And only the answer to a check can show such a client's queue to be gone.
+        let way_down = match needs_checks && is_check(packet) {
+            true => self.least(),
+            false => self.ways_down.into_iter().min().flatten().unwrap_or(self.round_trip()),
+        };
+        let is_in_time = now - sent + way_down <= self.max_age;
+        self.peer_checks.on_peer_heard(now);
+        if is_in_time && needs_checks {
+            self.peer_checks.on_delivery(now, packet);
+        }
+        is_in_time.then(|| sent - way_down)
+    }
+
+    /// Notes the `age` that a `packet` from the client may have.
+    fn note_age(&mut self, now: Instant, age: Span, packet: &[u8]) {
+        if matches!(Protocol::of(packet), Protocol::Stun | Protocol::Rtcp) {
+            return;
+        }
+        let run = self.unheard.take().filter(|it| age + NOTABLE > it.least_age);
+        let run = run.map_or(Unheard { last: now, length: Span::ZERO, least_age: age }, |it| Unheard {
+            last: now,
+            length: it.length + (now - it.last).min(INTERVALS.1),
+            ..it
+        });
+        self.unheard = (age >= self.max_age).then_some(run);
+    }
+
+    /// Whether the client's packets are all dropped as late, and nothing is left that could show them not to be.
+    pub fn is_silenced(&self) -> bool {
+        self.unheard.as_ref().is_some_and(|it| it.length >= LONGEST_UNHEARD)
     }
 
     /// Whether `packet` is the first data on a pair that a client of ICE has so far only checked.
     pub fn begins_with(&self, packet: &[u8]) -> bool {
-        self.is_ice && self.challenges.0 == 0 && is_data(packet)
+        self.is_ice && !self.has_sent_data && is_data(packet)
     }
 
     /// What the latest measured of a client's `pairs` knows. They all share one uplink.
     pub fn latest<'a>(pairs: impl Iterator<Item = &'a Self>) -> Option<Measured> {
-        let Self { round_trips, shortest, echoed, confirmed, .. } =
-            pairs.filter(|it| it.shortest.is_some()).max_by_key(|it| it.challenges.1)?;
-        Some(Measured(*round_trips, *shortest, *echoed, confirmed.clone()))
+        pairs.map(|it| &it.measured).filter(|it| it.shortest.is_some()).max_by_key(|it| it.asked).cloned()
     }
 
-    pub fn inherit(&mut self, Measured(round_trips, shortest, echoed, confirmed): Measured) {
-        (self.round_trips, self.shortest, self.echoed, self.confirmed) =
-            (round_trips, shortest, echoed, confirmed);
+    pub fn inherit(&mut self, measured: Measured) {
+        self.measured = measured;
     }
 
-    /// When a challenge is next due though no packet comes.
+    /// When a request is next due though no packet comes.
     pub fn deadline(&self) -> Instant {
-        self.answered.map_or(Instant::NEVER, |_| self.challenges.1 + INTERVALS.0)
+        let repeat = Some(self.peer_checks.next_repeat(INTERVALS.0)).filter(|&it| it < self.polled_until);
+        self.answered.map(|_| self.challenges.1 + INTERVALS.0).or(repeat).unwrap_or(Instant::NEVER)
+    }
+
+    /// That request, if it is due.
+    pub fn poll_request(&mut self, now: Instant) -> Option<Vec<u8>> {
+        if now < self.deadline() {
+            return None;
+        } else if self.answered.is_some() {
+            return Some(self.challenge(now).into());
+        }
+        let check = self.peer_checks.repeat(now);
+        if check.is_none() {
+            self.polled_until = Instant(0);
+        }
+        check
     }
 
     pub fn challenge(&mut self, now: Instant) -> Challenge {
@@ -160,41 +279,21 @@ impl LastMile {
 
     /// The call has ended, and with it the challenges that need no packet.
     pub fn end_call(&mut self) {
-        (self.has_own_format, self.answered) = (false, None);
-    }
-
-    /// By how much the RTT is above what is counted anyway. It is the least of three, so that one stall is not taken for it.
-    fn excess(&self) -> Span {
-        if self.shortest.is_none() && !self.is_willing() {
-            return self.by_nonce - self.counted;
-        }
-        self.round_trips.into_iter().min().flatten().unwrap_or_default() - self.counted
-    }
-
-    /// The same for a packet to the client, which a queue on the uplink does not delay.
-    pub fn downlink_excess(&self) -> Span {
-        let way_down = self.ways_down.into_iter().min().flatten();
-        way_down.map_or(self.excess(), |it| self.excess().min(it - self.counted))
+        (self.has_own_format, self.answered, self.polled_until) = (false, None, Instant(0));
     }
 
     pub fn prefetch(&self, pass: Pass) {
-        self.confirmed.prefetch(pass);
-        if self.shortest.is_none() {
-            pass.fetch(&*self.unconfirmed);
-        }
+        self.measured.uplink.prefetch(pass);
     }
 
+    /// Whether the client has echoed a challenge.
     pub fn has_answered(&self) -> bool {
-        self.shortest.is_some()
+        self.measured.echoes
     }
 
-    /// Whether the latest echo met a queue. Packets may be dropped for it until one shows that it has drained.
+    /// Whether the latest answer met a queue. Packets may be dropped for it until one shows that it has drained.
     fn has_queue(&self) -> bool {
-        self.round_trips[0].zip(self.shortest).is_some_and(|(latest, least)| latest >= least + NOTABLE)
-    }
-
-    fn is_willing(&self) -> bool {
-        self.is_ice && (self.shortest.is_some() || self.challenges.0 < MOST_UNANSWERED)
+        self.measured.round_trips[0].is_some_and(|latest| latest >= self.least() + NOTABLE)
     }
 }
 

@@ -4,6 +4,7 @@
 //! - `pair`: the call between two allocations: when to open it, and when to hang up
 //! - `hello`: telling the far server to join
 //! - `last_mile`: how long a client's packets were held up on their way here
+//! - `peer_checks`: timing a client that ignores challenges
 //! - `video`: reserving video while it is sent
 //! - `framing`: delivering each packet whole, and at most once
 
@@ -11,6 +12,7 @@ mod framing;
 mod hello;
 mod last_mile;
 mod pair;
+mod peer_checks;
 mod video;
 
 use std::borrow::Cow;
@@ -52,10 +54,8 @@ pub struct Near {
     /// Distinguishes it from other allocations that have had the same port.
     pub incarnation: u64,
     pub made_at: Instant,
-    /// The RTT to its client.
-    pub last_mile: Span,
-    /// What counts instead for admission, and if that client answers no challenge.
-    pub by_nonce: Span,
+    /// The RTT that its nonce has shown.
+    pub round_trip: Span,
     pub deadline: Deadline,
     pub user: Option<UserId>,
 }
@@ -93,7 +93,9 @@ pub enum News {
     /// A datagram to send from the relayed port to this far one.
     Hello(SocketAddr, Vec<u8>),
     /// A challenge for its client, which must seem to come from this far one.
-    Challenge(SocketAddr, rtp::Challenge),
+    Challenge(SocketAddr, Vec<u8>),
+    /// Its client would never be heard again. The allocation must end, so that the client makes another.
+    Silenced,
 }
 
 /// A packet from a client to a peer.
@@ -206,7 +208,7 @@ impl Overlay {
         Some(&mut pair.last_mile).filter(|it| it.has_answered())
     }
 
-    /// Returns a challenge for the client, which must seem to come from `far`, if one is due.
+    /// Returns a request for the client, which must seem to come from `far`, if one is due.
     pub fn send(
         &mut self,
         now: Instant,
@@ -215,7 +217,7 @@ impl Overlay {
         packet: Packet,
         quotas: CallQuotas,
         counters: &mut Counters,
-    ) -> Option<rtp::Challenge> {
+    ) -> Option<Vec<u8>> {
         let id = self.find_or_make(now, near, far, MOST_PAIRS);
         let pairs = self.pairs.entry(near.port);
         if let Some(index) = index_of(pairs, far.address) {
@@ -229,9 +231,13 @@ impl Overlay {
                 pairs.swap(index, last);
             }
         }
-        let challenge = self.with(now, id, counters, |pair, cx| pair.send(cx, packet, quotas));
-        counters.unadmitted += u64::from(challenge.is_none());
-        challenge?
+        let request = self.with(now, id, counters, |pair, cx| {
+            let request = pair.send(cx, packet, quotas);
+            cx.shared.news.extend(pair.last_mile.is_silenced().then_some((near.port, News::Silenced)));
+            request
+        });
+        counters.unadmitted += u64::from(request.is_none());
+        request?
     }
 
     /// Joins the call that `far` has opened, if `datagram` is a valid hello for this allocation.
@@ -348,7 +354,7 @@ impl Overlay {
         }
         index_of(pairs, far.address)
             .into_iter()
-            .for_each(|index| pairs[index].last_mile.by_nonce = near.by_nonce);
+            .for_each(|index| pairs[index].last_mile.by_nonce = near.round_trip);
         (near.port, far.address)
     }
 }

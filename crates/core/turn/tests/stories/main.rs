@@ -1,5 +1,6 @@
 //! TURN servers and real relays on a network in virtual time, as their clients find them.
 
+mod ages;
 mod authenticator;
 mod client;
 mod load;

@@ -497,7 +497,7 @@ fn packets_that_wait_for_a_call_expire_whatever_the_order_of_their_stamps() {
 }
 
 /// An allocation whose client answers the server's challenge after this RTT.
-fn far_user(world: &mut World, server: RelayId, number: u8, last_mile_ms: u64) -> User {
+pub fn far_user(world: &mut World, server: RelayId, number: u8, last_mile_ms: u64) -> User {
     allocate_from_afar(world, User::new(server, number), last_mile_ms)
 }
 
@@ -625,11 +625,38 @@ fn heard_of<const N: usize>(ticks: u32, runs: [(u16, u64); N]) -> [usize; N] {
 
 /// The same for any payload type.
 fn heard_of_type<const N: usize>(kind: u8, ticks: u32, runs: [(u16, u64); N]) -> [usize; N] {
+    heard_from(without_ice, kind, ticks, runs)
+}
+
+/// What A's agent does before a packet, in a call with B.
+type Agent = fn(&mut World, &User, &User, u16);
+
+fn without_ice(_: &mut World, _: &User, _: &User, _: u16) {}
+
+/// It ignores challenges, and answers its peer's checks. Its peer checks it twice at the start, and reports ever after.
+fn as_pion(world: &mut World, a: &User, b: &User, sequence: u16) {
+    let check = [&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[sequence as u8; 12]].concat();
+    b.send_on_channel(world, if sequence < 3 { &check } else { &[0x81, 201, 0, 1, 0, 0, 0, 2] });
+    for (_, message) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
+        message.get(8..24).into_iter().for_each(|id| a.send_on_channel(world, &[&[1, 1, 0, 0], id].concat()));
+    }
+}
+
+/// Waits for a packet. No answer overtakes those that a stop of the uplink has held.
+fn pass_time(world: &mut World, agent: Agent, [a, b]: [&User; 2], sequence: u16, interval_ms: u64) {
+    world.run(Span::from_millis(interval_ms));
+    if (1..1_000).contains(&interval_ms) {
+        agent(world, a, b, sequence);
+    }
+}
+
+/// As [`heard_of_type`], for any `agent`.
+fn heard_from<const N: usize>(agent: Agent, kind: u8, ticks: u32, runs: [(u16, u64); N]) -> [usize; N] {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
     let mut sequence = 0_u16;
     for (run, (packets, interval_ms)) in runs.into_iter().enumerate() {
         for _ in 0..packets {
-            world.run(Span::from_millis(interval_ms));
+            pass_time(&mut world, agent, [&a, &b], sequence, interval_ms);
             sequence += 1;
             let timestamp = (u32::from(sequence) * ticks).to_be_bytes();
             let parts = [&[0x80, kind][..], &sequence.to_be_bytes(), &timestamp, &[1; 60], &[run as u8]];
@@ -637,7 +664,8 @@ fn heard_of_type<const N: usize>(kind: u8, ticks: u32, runs: [(u16, u64); N]) ->
         }
     }
     world.run(Span::from_millis(100));
-    let heard = b.collect(&mut world);
+    let mut heard = b.collect(&mut world);
+    heard.retain(|it| it.payload[0] == 0x80);
     std::array::from_fn(|run| heard.iter().filter(|it| it.payload.last() == Some(&(run as u8))).count())
 }
 
@@ -657,7 +685,8 @@ fn nor_is_it_if_the_client_sends_g711() {
         heard_of_type(0, 160, [(19, 20), (1, 1_020), (31, 0), (3, 0), (16, 0), (50, 20)]);
     assert_eq!([before, first, late, timely, after], [19, 0, 0, 16, 50]);
     assert_eq!(heard_of_type(8, 160, [(19, 20), (200, 22), (10, 22)])[2], 0);
-    assert_eq!(heard_of_type(0, 160, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 50);
+    assert_eq!(heard_of_type(0, 160, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 0);
+    assert_eq!(heard_from(as_pion, 0, 160, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 50);
 }
 
 #[test]
@@ -820,8 +849,13 @@ fn every_key_of_a_number_that_is_dialled_evenly_is_heard() {
 #[test]
 fn a_client_without_ice_that_is_held_up_before_its_rate_is_known_is_not_delivered_late() {
     for (ticks, pace, held) in [(160, 20, 20), (320, 20, 20), (640, 20, 20), (960, 30, 15), (960, 60, 7)] {
-        let [before, first, late, _, after] =
-            heard_of(ticks, [(5, pace), (1, 1_000 + pace), (held, 0), (20, pace), (100, pace)]);
+        let rest = 1_000 / pace as u16 - held;
+        let [before, first, late, _, _, after] = heard_of(
+            ticks,
+            [(5, pace), (1, 1_000 + pace), (held, 0), (rest, 0), (900 / pace as u16, pace), (100, pace)],
+        );
+        let stays_behind = [(5, pace), (1, 1_000 + pace), (held, 0), (120, pace)];
+        assert_eq!(heard_of(ticks, stays_behind), [5, 0, 0, 0], "{ticks} in {pace} ms");
         assert_eq!([before, first, late, after], [5, 0, 0, 100], "{ticks} in {pace} ms");
     }
 }
@@ -830,8 +864,9 @@ fn a_client_without_ice_that_is_held_up_before_its_rate_is_known_is_not_delivere
 #[test]
 fn a_client_without_ice_that_is_held_up_before_it_has_kept_any_pace_is_not_delivered_late() {
     for ticks in [160, 320, 441, 640, 882, 960, 1_024] {
-        let [before, first, late, _, after] =
-            heard_of(ticks, [(1, 20), (1, 1_020), (20, 0), (20, 20), (100, 20)]);
+        let [before, first, late, _, _, after] =
+            heard_of(ticks, [(1, 20), (1, 1_020), (20, 0), (30, 0), (45, 20), (100, 20)]);
+        assert_eq!(heard_of(ticks, [(1, 20), (1, 1_020), (20, 0), (120, 20)]), [1, 0, 0, 0], "{ticks}");
         assert_eq!([before, first, late, after], [1, 0, 0, 100], "{ticks}");
     }
 }
@@ -841,7 +876,8 @@ fn a_client_without_ice_that_is_held_up_before_it_has_kept_any_pace_is_not_deliv
 fn nor_is_one_whose_rate_is_none_of_the_usual() {
     for ticks in [200, 280, 400, 560, 760] {
         let [before, first, late, _, after] =
-            heard_of(ticks, [(100, 20), (1, 1_020), (31, 0), (20, 20), (100, 20)]);
+            heard_of(ticks, [(100, 20), (1, 1_020), (31, 0), (19, 0), (100, 20)]);
+        assert_eq!(heard_of(ticks, [(100, 20), (1, 1_020), (31, 0), (120, 20)]), [100, 0, 0, 0], "{ticks}");
         assert_eq!([before, first, late, after], [100, 0, 0, 100], "{ticks}");
     }
 }
@@ -873,17 +909,22 @@ fn known_issue_a_client_without_ice_has_a_rare_codec_and_a_queue_from_the_start(
 
 /// The same for video with no audio, of 25 frames a second with `pieces` packets in each. A run counts packets.
 fn seen_of<const N: usize>(pieces: u16, runs: [(u16, u64); N]) -> [usize; N] {
+    seen_from(without_ice, pieces, runs)
+}
+
+fn seen_from<const N: usize>(agent: Agent, pieces: u16, runs: [(u16, u64); N]) -> [usize; N] {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
     let mut sequences = 0_u16..;
     for (run, (packets, interval_ms)) in (0..).zip(runs) {
         for sequence in sequences.by_ref().take(packets.into()) {
-            world.run(Span::from_millis(interval_ms));
+            pass_time(&mut world, agent, [&a, &b], sequence, interval_ms);
             let timestamp = (u32::from(sequence / pieces) * 3_600).to_be_bytes();
             let parts = [&[0x80, 96][..], &sequence.to_be_bytes(), &timestamp, &[1; 720], &[run]];
             a.send_on_channel(&mut world, &parts.concat());
         }
     }
-    let heard = b.collect(&mut world);
+    let mut heard = b.collect(&mut world);
+    heard.retain(|it| it.payload[0] == 0x80);
     std::array::from_fn(|run| heard.iter().filter(|it| it.payload.last() == Some(&(run as u8))).count())
 }
 
@@ -924,7 +965,7 @@ fn nor_is_video_with_b_frames() {
 #[test]
 fn video_of_such_a_client_is_not_dropped_for_its_own_pace() {
     assert_eq!(seen_of(30, [(150, 20)]), [150]);
-    assert_eq!(seen_of(2, [(100, 20), (1, 1_020), (6, 20), (50, 20)])[3], 50);
+    assert_eq!(seen_from(as_pion, 2, [(100, 20), (1, 1_020), (6, 20), (50, 20)])[3], 50);
 }
 
 /// The uplink stops for a second. Its packets are as small as those of speech, and count 90 kHz.
@@ -1031,6 +1072,30 @@ fn a_copy_of_a_data_channels_packet_is_dropped() {
 }
 
 #[test]
+fn so_is_one_that_has_two_records() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    let record = |number| [&[23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, number, 0, 40][..], &[7; 40]].concat();
+    (0..2).for_each(|_| a.send_on_channel(&mut world, &[record(1), record(2)].concat()));
+    assert_eq!(b.collect(&mut world).len(), 1);
+}
+
+/// It has a packet every 2.5 s. Only after a handshake of DTLS is even its first known to be RTP.
+#[test]
+fn so_is_one_of_a_sparse_stream() {
+    let heard = [&[22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0][..], b"hello"].map(|first| {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        a.send_on_channel(&mut world, first);
+        for (n, sequence) in (0..).zip([1, 2, 4, 6, 8]) {
+            world.run(Span::from_millis(2_500));
+            let packet = [&numbered(sequence)[..4], &numbered(n * 125)[4..]].concat();
+            (0..2).for_each(|_| a.send_on_channel(&mut world, &packet));
+        }
+        b.collect(&mut world).len() - 1
+    });
+    assert_eq!(heard, [5, 6]);
+}
+
+#[test]
 fn what_is_not_rtp_may_be_repeated() {
     let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
     let check = [&[0, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
@@ -1072,11 +1137,11 @@ fn a_packet_that_thousands_have_overtaken_is_not_taken_for_new() {
 }
 
 #[test]
-fn timestamps_that_stand_still_cost_a_client_a_tenth_of_a_second_at_most() {
-    assert_eq!(heard_of(960, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 50);
-    let [before, _, _, after] = heard_of(160, [(100, 20), (1, 1_020), (4, 20), (50, 20)]);
+fn timestamps_that_stand_still_cost_a_client_of_ice_a_tenth_of_a_second_at_most() {
+    assert_eq!(heard_from(as_pion, 111, 960, [(19, 20), (1, 1_020), (4, 20), (50, 20)])[3], 50);
+    let [before, _, _, after] = heard_from(as_pion, 111, 160, [(100, 20), (1, 1_020), (4, 20), (50, 20)]);
     assert_eq!([before, after], [100, 50]);
-    let [before, _, _, after] = heard_of(1_800, [(100, 20), (1, 1_020), (4, 20), (50, 20)]);
+    let [before, _, _, after] = heard_from(as_pion, 111, 1_800, [(100, 20), (1, 1_020), (4, 20), (50, 20)]);
     assert_eq!([before, after], [100, 50]);
 }
 
@@ -1088,17 +1153,17 @@ fn known_issue_thin_video_whose_timestamps_stood_still_loses_packets() {
     assert!(heard == [100, 1, 50], "a packet that was in time was dropped");
 }
 
-/// A shared screen counts each frame as 40 ms, but comes to send only one a second. Or it always has.
+/// A shared screen counts each frame as 40 ms, but has always sent only one a second.
 #[test]
 fn video_whose_timestamps_always_lag_is_not_dropped_for_good() {
-    assert_eq!(seen_of(1, [(100, 40), (6, 1_000), (20, 1_000)])[2], 20);
     assert_eq!(seen_of(1, [(7, 1_000), (20, 1_000)])[1], 20);
 }
 
 /// The timestamps stand still for half a minute, and then keep their pace. Or the uplink stops for 8 s, or twice running.
 #[test]
 fn a_stop_still_counts_in_video_that_has_lagged() {
-    let [_, _, heard, first, late] = seen_of(1, [(50, 40), (1, 30_000), (500, 40), (1, 1_040), (14, 0)]);
+    let [_, _, heard, first, late] =
+        seen_from(as_pion, 1, [(50, 40), (1, 30_000), (500, 40), (1, 1_040), (14, 0)]);
     assert_eq!([heard > 490, first + late == 0], [true; 2]);
     assert_eq!(seen_of(1, [(50, 40), (1, 8_040), (185, 0)]), [50, 0, 0]);
     assert_eq!(seen_of(1, [(50, 40), (1, 1_040), (1, 1_040), (14, 0)]), [50, 0, 0, 0]);
@@ -1358,23 +1423,19 @@ fn known_issue_a_data_channel_meets_a_sudden_queue() {
 
 /// The queue grows to 400 ms. A pacer that falls behind its encoder would send the very same.
 #[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_a_queue_stands_in_the_video_of_a_client_without_ice() {
+fn a_queue_counts_that_stands_in_the_video_of_a_client_without_ice() {
     assert!(seen_of(2, [(50, 20), (200, 22), (10, 20)])[2] == 0, "a packet was delivered late");
 }
 
 /// These are the very packets of a client whose timestamps stood still, but here they have all waited for a second.
 #[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_a_client_without_ice_stays_behind_after_a_stop() {
+fn a_client_without_ice_that_stays_behind_after_a_stop_is_not_heard() {
     assert!(heard_of(960, [(19, 20), (1, 1_020), (50, 20)])[2] == 0, "a packet was delivered late");
 }
 
-/// The uplink passes a frame a second, and so falls ever further behind. These are the very packets of
-/// `video_whose_timestamps_always_lag_is_not_dropped_for_good`.
+/// The uplink passes a frame a second, and so falls ever further behind.
 #[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_an_uplink_is_over_five_seconds_behind() {
+fn an_uplink_that_is_over_five_seconds_behind_is_not_heard() {
     let [before, _, late] = seen_of(1, [(100, 40), (6, 1_000), (20, 1_000)]);
     assert_eq!(before, 100);
     assert!(late == 0, "a packet was delivered late");
@@ -1384,7 +1445,7 @@ fn known_issue_an_uplink_is_over_five_seconds_behind() {
 #[test]
 fn one_long_pause_does_not_hide_the_next_stop_of_an_uplink() {
     let [before, _, resumed, first, late] =
-        seen_of(1, [(50, 40), (1, 30_000), (25, 40), (1, 1_040), (14, 0)]);
+        seen_from(as_pion, 1, [(50, 40), (1, 30_000), (25, 40), (1, 1_040), (14, 0)]);
     assert!(before == 50 && resumed > 20);
     assert!(first + late == 0, "a packet was delivered late");
 }

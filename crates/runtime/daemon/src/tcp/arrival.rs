@@ -22,9 +22,6 @@ const SEGMENT: usize = 1_100;
 /// silences show that it has none.
 const SILENCES: u8 = 3;
 
-/// A client that shows neither is taken to have caught up after this long.
-const LONGEST_BACKLOG: Duration = Duration::from_secs(2);
-
 /// A time that the connections of one thread share.
 type Shared = Mutex<Duration>;
 
@@ -70,8 +67,8 @@ pub(super) struct Dating {
     arrival: Arrival,
     /// The bytes read since the socket was last empty.
     run: usize,
-    /// The client may have a backlog until then.
-    behind_until: Duration,
+    /// The client may have a backlog, and has not shown that it is through it.
+    is_behind: bool,
     /// When the last run ended, and the long silences since it fell behind.
     emptied: Duration,
     silences: u8,
@@ -83,7 +80,7 @@ impl Dating {
             polled: heartbeat.hold(),
             arrival,
             run: 0,
-            behind_until: Duration::ZERO,
+            is_behind: false,
             emptied: Duration::ZERO,
             silences: 0,
         }
@@ -92,12 +89,12 @@ impl Dating {
     /// Notes that so many `bytes` were read, from a connection with this `round_trip`.
     pub fn on_read(&mut self, bytes: usize, round_trip: impl FnOnce() -> Duration) {
         let polled = *self.polled.lock().expect("one thread uses it");
-        if self.run == 0 && polled < self.behind_until {
+        if self.run == 0 && self.is_behind {
             self.silences += u8::from(polled.saturating_sub(self.emptied) > round_trip() + HEARTBEAT);
         }
-        if self.run == 0 && (polled >= self.behind_until || self.silences >= SILENCES) {
+        if self.run == 0 && (!self.is_behind || self.silences >= SILENCES) {
             *self.arrival.0.lock().expect("one thread uses it") = polled;
-            (self.behind_until, self.silences) = (Duration::ZERO, 0);
+            (self.is_behind, self.silences) = (false, 0);
         }
         self.run += bytes;
     }
@@ -109,9 +106,9 @@ impl Dating {
             self.emptied = now;
         }
         if (1..SEGMENT).contains(&run) {
-            self.behind_until = Duration::ZERO;
-        } else if run >= BACKLOG.0 && self.behind_until.is_zero() && now > self.arrival.get() + BACKLOG.1 {
-            self.behind_until = now + LONGEST_BACKLOG;
+            self.is_behind = false;
+        } else if run >= BACKLOG.0 && now > self.arrival.get() + BACKLOG.1 {
+            self.is_behind = true;
         }
     }
 }
@@ -128,7 +125,7 @@ mod tests {
             polled: polled.clone(),
             arrival: Arrival::default(),
             run: 0,
-            behind_until: Duration::ZERO,
+            is_behind: false,
             emptied: Duration::ZERO,
             silences: 0,
         };
@@ -139,6 +136,19 @@ mod tests {
             dating.arrival.get() == paused
         });
         assert_eq!(is_old, [true, true, true, true, false, false]);
+    }
+
+    #[test]
+    fn time_alone_does_not_end_a_backlog() {
+        let paused = since_boot() - Duration::from_secs(1);
+        let polled = Arc::new(Mutex::new(paused));
+        let mut dating = Dating::new(&mut Heartbeat(Arc::downgrade(&polled)), Arrival::default());
+        for bytes in [60_000, 1_448, 1_448] {
+            dating.on_read(bytes, || Duration::from_secs(600));
+            dating.on_empty();
+            *polled.lock().unwrap() = since_boot() + Duration::from_secs(60);
+        }
+        assert_eq!(dating.arrival.get(), paused);
     }
 
     /// After a pause, a client with this round trip sends a frame every 33 ms. Which is the first that counts as fresh?

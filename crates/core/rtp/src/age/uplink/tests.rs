@@ -46,18 +46,40 @@ fn other_audio_has_waited_even_before_its_rate_is_known() {
     }
 }
 
-#[test]
-fn a_stream_that_begins_again_is_taken_for_overtaken_for_a_second() {
+/// The lags, in ms, of a stream that has so many `packets`, and then has the same numbers and timestamps again.
+fn lags_of_two_rounds(packets: u16) -> Vec<u64> {
     let mut uplink = Uplink::default();
-    let lags: Vec<_> = (0..200_u16)
+    (0..2 * packets)
         .map(|n| {
-            let (arrived, sequence) = (Instant(u64::from(n) * 20_000), n % 100);
+            let (arrived, sequence) = (Instant(u64::from(n) * 20_000), n % packets);
             let timestamp = (u32::from(sequence) * 960).to_be_bytes();
             let packet = [&[0x80, 96][..], &sequence.to_be_bytes(), &timestamp, &[0; 4]].concat();
             (uplink.lag(arrived, &packet).0 / 1_000, uplink.wait(arrived, &packet, false, None)).0
         })
-        .collect();
-    assert_eq!([lags[99], lags[100], lags[150], lags[152], lags[199]], [0, 2_000, 2_000, 0, 0]);
+        .collect()
+}
+
+#[test]
+fn a_stream_that_begins_again_is_taken_for_overtaken_for_a_second() {
+    let lags = lags_of_two_rounds(500);
+    assert_eq!([lags[499], lags[500], lags[550], lags[552], lags[999]], [0, 10_000, 10_000, 0, 0]);
+}
+
+/// The uplink repeats every packet two seconds later, and the stream has stopped.
+#[test]
+fn copies_that_come_in_order_are_not_a_stream_that_begins_again() {
+    assert_eq!(lags_of_two_rounds(100)[100..], [2_000; 100]);
+}
+
+/// Its clock is 5% slow, as echoes show for 4 s. Then they take a second, on their way down.
+#[test]
+fn a_slow_clock_shows_no_wait_on_the_uplink() {
+    let mut uplink = Uplink::default();
+    for n in 0..1_000_u16 {
+        wait_ms(&mut uplink, u64::from(n) * 21, n, u32::from(n) * 960, false);
+        uplink.on_echo(Span::from_secs((n >= 200).into()), Span::ZERO, Span::ZERO);
+    }
+    assert!(uplink.wait_of_echo(Instant(21_000_000)) < NOTABLE);
 }
 
 #[test]

@@ -1,0 +1,210 @@
+//! The rate of a stream's RTP timestamps. It is in the SDP, which relays never see, so it is measured.
+//!
+//! A queue that grows makes the rate seem low, and one that drains makes it seem high. So there are two answers, and each
+//! user takes the one whose error makes a packet older:
+//!
+//! | | for | too high a rate | too low a rate |
+//! |---|---|---|---|
+//! | [`ClockRate::highest`] | a wait that an echo can refute | costs challenges | hides a queue |
+//! | [`ClockRate::likeliest`] | how far one packet is behind another | hides its age | costs that packet |
+
+use wire::Span;
+
+use super::NOTABLE;
+use crate::classifier::{AUDIO_TICKS, OPUS_TICKS};
+use crate::packet::{Header, OPUS_KHZ, TELEPHONE_KHZ, VIDEO_KHZ};
+
+/// Ticks in a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Hertz(u64);
+
+const TELEPHONE: Hertz = Hertz(TELEPHONE_KHZ * 1_000);
+const OPUS: Hertz = Hertz(OPUS_KHZ * 1_000);
+const VIDEO: Hertz = Hertz(VIDEO_KHZ * 1_000);
+
+/// The rates that codecs have (RFC 3551, section 4.1, and the payload formats since).
+const USUAL: [u64; 10] = [8_000, 11_025, 12_000, 16_000, 22_050, 24_000, 32_000, 44_100, 48_000, 90_000];
+
+/// The pace of the timestamps is measured over periods of at least this length.
+const PERIOD: Span = Span::from_millis(300);
+
+/// A usual rate that has been kept in so many periods is settled: a slower pace is then a growing queue.
+const SETTLED: u8 = 3;
+
+impl Hertz {
+    /// How long so many `ticks` take.
+    pub fn time_of(self, ticks: u64) -> Span {
+        Span(ticks.saturating_mul(1_000_000) / self.0)
+    }
+
+    fn is_usual(self) -> bool {
+        USUAL.contains(&self.0)
+    }
+
+    /// Whether it is within one part in so many `parts` of `other`.
+    fn is_near(self, other: Self, parts: u64) -> bool {
+        self.0.abs_diff(other.0) <= other.0 / parts
+    }
+}
+
+/// What one stream has shown of its rate.
+#[derive(Clone, Default)]
+pub struct ClockRate {
+    /// The payload type that is measured.
+    payload_type: u8,
+    is_telephone: bool,
+    is_video: bool,
+    /// The latest step of the timestamps from one packet to the very next, or zero.
+    step: u64,
+    /// It has had a step that is too short for a frame of video.
+    has_short_steps: bool,
+    /// How many of its first steps in a row have kept the pace of Opus. None once one has not.
+    steps_of_opus: Option<u8>,
+    /// The ticks and the time of this period so far, and whether a queue may have drained in it.
+    period: (u64, Span, bool),
+    /// The pace of the latest period, and how many in a row have had it.
+    latest: Option<(Hertz, u8)>,
+    /// The rate that counts, and how many periods have kept it.
+    measured: Option<Hertz>,
+    kept: u8,
+    /// An echo has shown that it keeps that rate with no queue.
+    is_confirmed: bool,
+}
+
+impl ClockRate {
+    /// That of a stream which begins with this `header`.
+    pub fn new(header: Header, is_video: bool) -> Self {
+        let (payload_type, is_telephone) = (header.payload_type, header.is_telephone());
+        Self { payload_type, is_telephone, is_video, steps_of_opus: Some(0), ..Self::default() }
+    }
+
+    /// Notes that the stream's very next packet is so many `ticks` on. Says whether that begins another codec, whose rate
+    /// is measured anew.
+    pub fn on_step(&mut self, header: Header, ticks: u64, interval: Span) -> bool {
+        let is_new = header.payload_type != self.payload_type && ticks != self.step && !self.is_video;
+        if is_new {
+            // A telephone's keys (RFC 4733) have the clock of the audio before them.
+            *self = Self { measured: self.measured, ..Self::new(header, false) };
+        }
+        self.step = ticks;
+        self.has_short_steps |= ticks <= *AUDIO_TICKS.end();
+        let sending = OPUS.time_of(ticks);
+        let is_on_pace = self.is_like_opus() && interval.0.abs_diff(sending.0) < sending.0 / 8;
+        self.steps_of_opus = self.steps_of_opus.filter(|&count| is_on_pace && count < 2).map(|it| it + 1);
+        if header.is_telephone() && matches!(ticks, 80 | 160 | 240 | 320) {
+            (self.measured, self.kept, self.is_confirmed) = (Some(TELEPHONE), SETTLED, true);
+        } else if self.steps_of_opus == Some(2) {
+            (self.measured, self.kept) = (Some(OPUS), SETTLED);
+        }
+        is_new
+    }
+
+    /// Notes a packet that is so many `ticks` after one that had this `wait`. Says whether a rate has just been adopted.
+    pub fn on_packet(&mut self, ticks: u64, interval: Span, wait: Span, is_video: bool) -> bool {
+        self.is_video = is_video;
+        self.period = (self.period.0 + ticks, self.period.1 + interval, self.period.2 || wait >= NOTABLE * 2);
+        if self.period.1 < PERIOD || ticks == 0 {
+            return false;
+        }
+        let (ticks, time, may_have_drained) = std::mem::take(&mut self.period);
+        let pace = self.round(Hertz((ticks.saturating_mul(1_000_000) / time.0).max(1)));
+        let is_same = |it: Hertz| it == pace || (!it.is_usual() && !pace.is_usual() && it.is_near(pace, 10));
+        let run = self.latest.filter(|it| is_same(it.0)).map_or(1, |it| it.1.saturating_add(1));
+        self.latest = Some((pace, run));
+        if self.measured.is_some_and(is_same) {
+            self.kept = self.kept.saturating_add(1);
+            return self.kept == 1;
+        }
+        self.is_confirmed &= self.is_settled();
+        // One period may have had a stop in it, or the rush that follows one.
+        let is_adopted = match self.is_settled() {
+            false => run > 1 || (self.kept == 0 && pace.is_usual() && interval < PERIOD / 2),
+            true if Some(pace) > self.measured => run > 1 && pace.is_usual() && !may_have_drained,
+            true => false,
+        };
+        if is_adopted {
+            (self.measured, self.kept, self.is_confirmed) = (Some(pace), run.min(SETTLED - 1), false);
+        }
+        is_adopted
+    }
+
+    /// Notes an echo that has met no queue. If none has just drained either, the stream's present pace is its rate.
+    pub fn on_prompt_echo(&mut self) {
+        let (ticks, time, _) = self.period;
+        match self.latest.filter(|(pace, _)| pace.is_usual() && pace.time_of(ticks) < time + NOTABLE) {
+            Some((pace, _)) if self.measured == Some(pace) => self.is_confirmed = true,
+            Some((pace, run @ SETTLED..)) => {
+                (self.measured, self.kept, self.is_confirmed) = (Some(pace), run, true)
+            }
+            _ => {}
+        }
+    }
+
+    /// The rate that it has kept, or else a guess.
+    pub fn likeliest(&self) -> Hertz {
+        let guess = if self.is_telephone && self.step == 0 { TELEPHONE } else { self.guess() };
+        self.measured.unwrap_or(guess)
+    }
+
+    /// The highest rate that it may have.
+    pub fn highest(&self) -> Hertz {
+        match self.measured {
+            Some(rate) if self.is_confirmed || rate == VIDEO => rate,
+            _ => self.guess(),
+        }
+    }
+
+    /// Whether its timestamps move as those of media do. Other data may look like RTP.
+    pub fn has_clock(&self) -> bool {
+        self.step >= *AUDIO_TICKS.start() || self.is_usual()
+    }
+
+    /// Whether it has kept any rate.
+    pub fn is_measured(&self) -> bool {
+        self.kept > 0
+    }
+
+    /// Whether it has kept the rate of a codec.
+    pub fn is_usual(&self) -> bool {
+        self.measured.is_some_and(Hertz::is_usual)
+    }
+
+    /// Whether it has done so for long enough to be believed.
+    pub fn is_settled(&self) -> bool {
+        self.kept >= SETTLED && self.is_usual()
+    }
+
+    /// Whether the classifier took its latest packet for video.
+    pub fn is_video(&self) -> bool {
+        self.is_video
+    }
+
+    /// Whether it is audio, which is sent as soon as it is made.
+    pub fn is_audio(&self) -> bool {
+        self.measured != Some(VIDEO) && (self.is_settled() || (self.is_like_opus() && !self.is_video))
+    }
+
+    fn is_like_opus(&self) -> bool {
+        self.step > 0 && self.step.is_multiple_of(OPUS_TICKS)
+    }
+
+    /// The highest rate of any codec that sends such packets.
+    fn guess(&self) -> Hertz {
+        let may_be_audio = self.step == 0 || self.has_short_steps || self.is_like_opus();
+        if may_be_audio && !self.is_video { OPUS } else { VIDEO }
+    }
+
+    /// The usual rate that a `pace` stands for, if any. One at which packets have a usual length may be further off.
+    fn round(&self, pace: Hertz) -> Hertz {
+        let may_be_video = self.is_video || self.step > *AUDIO_TICKS.end();
+        let fits = |rate: Hertz| match rate {
+            VIDEO => true,
+            // Packets of Opus are multiples of 2.5 ms, and those of other audio of 10.
+            OPUS => (self.step * 400).is_multiple_of(rate.0),
+            _ => (self.step * 100).is_multiple_of(rate.0),
+        };
+        let rates = USUAL.into_iter().map(Hertz).filter(|&it| it != VIDEO || may_be_video);
+        let near = rates.filter(|&it| pace.is_near(it, if fits(it) { 5 } else { 25 }));
+        near.min_by_key(|&it| (!fits(it), it.0.abs_diff(pace.0))).unwrap_or(pace)
+    }
+}

@@ -1,0 +1,270 @@
+//! One stream of RTP on a client's uplink: how long its packets have waited, and how far one is behind the newest.
+
+use wire::{Instant, Span};
+
+use super::NOTABLE;
+use super::clock_rate::ClockRate;
+use crate::packet::Header;
+
+/// A longer silence is a stop: of the sender, or of its uplink.
+pub const PAUSE: Span = Span::from_millis(150);
+
+/// A stream that has been silent for this long says nothing of the present queue. Muted Opus sends a packet every 400 ms.
+pub const STOPPED: Span = Span::from_millis(500);
+
+/// A packet may have been overtaken by so many others. It may have been by more if its stream has had its timestamp.
+pub const MOST_OVERTAKING: i16 = 4_096;
+
+/// No sender resends a packet after this long, so one that is older has been overtaken, even if the numbers have wrapped.
+const OLDEST_RESENT: Span = Span::from_secs(10);
+
+/// But a stream has begun again if such a packet's number is ahead by at most this, too soon for them to have wrapped.
+const JUST_AHEAD: i16 = 100;
+
+/// A stream has also begun again if it has had only such old packets for this long, in order and at their pace.
+pub const RESTART: Span = Span::from_secs(1);
+
+/// A sender's clock may be slow by so much in so long. Where no echo can tell, that much of a short wait is put down to it.
+const DRIFT: (Span, Span) = (Span::from_millis(1), Span::from_secs(1));
+
+/// What is known of a client's uplink besides its timestamps.
+#[derive(Clone, Copy)]
+pub struct Evidence {
+    /// The client has answered, so it can be asked whether a wait is real.
+    pub has_echoes: bool,
+    /// The most that a packet can have waited, by the latest echo.
+    pub longest: Option<Span>,
+}
+
+#[derive(Clone, Default)]
+pub struct Stream {
+    pub ssrc: u32,
+    pub rate: ClockRate,
+    /// Those of the newest packet that its timestamp has dated.
+    payload_type: u8,
+    sequence: u16,
+    timestamp: u32,
+    pub arrived: Instant,
+    pub wait: Span,
+    /// The part of that wait which its own timestamps have shown, without what was assumed when it began.
+    pub shown: Span,
+    /// The highest number, dated or not, and when it arrived.
+    highest: (u16, Instant),
+    /// The longest stop since the newest packet that was dated.
+    stop: Span,
+    /// How far its timestamps, and its numbers, have gone since its first packet.
+    ticks: u64,
+    numbers: u64,
+    /// When the packet from which its rate is measured was sent, and its `ticks`.
+    origin: (Instant, u64),
+    /// The same for a packet that an echo has shown not to have waited, and by how many thousandths its clock is slow.
+    prompt: Option<(Instant, u64)>,
+    slowness: u64,
+    /// What the next packet's wait is counted from: `wait` before echoes limited it, and the shortest queue that they met.
+    unlimited: Span,
+    echoed: Option<Span>,
+    /// The packets that have come in order since the newest, though it has overtaken them.
+    behind: Option<Behind>,
+}
+
+#[derive(Clone, Copy)]
+struct Behind {
+    /// When the first came, and its lag.
+    since: Instant,
+    lag: Span,
+    /// The number of the last.
+    sequence: u16,
+}
+
+/// How far the sequence number `a` is ahead of `b`.
+fn ahead(a: u16, b: u16) -> i16 {
+    a.wrapping_sub(b).cast_signed()
+}
+
+impl Stream {
+    /// One whose first packet has had this `wait`.
+    pub fn new(arrived: Instant, header: Header, is_video: bool, wait: Span) -> Self {
+        let mut stream =
+            Self { ssrc: header.ssrc, rate: ClockRate::new(header, is_video), ..Self::default() };
+        stream.count_from(arrived, header, wait);
+        stream
+    }
+
+    /// Times the stream from this packet on, whatever its counts were before.
+    pub fn count_from(&mut self, arrived: Instant, header: Header, wait: Span) {
+        self.advance(arrived, header);
+        (self.wait, self.unlimited, self.shown) = (wait, wait, self.shown.min(wait));
+        (self.ticks, self.numbers, self.origin) = (0, 0, (arrived - wait, 0));
+        (self.echoed, self.behind, self.prompt) = (None, None, None);
+    }
+
+    fn advance(&mut self, arrived: Instant, Header { payload_type, sequence, timestamp, .. }: Header) {
+        (self.payload_type, self.sequence, self.timestamp) = (payload_type, sequence, timestamp);
+        (self.arrived, self.highest, self.stop) = (arrived, (sequence, arrived), Span::ZERO);
+    }
+
+    /// How far a packet is ahead of the newest, in numbers and in ticks.
+    fn lead_of(&self, header: Header) -> (i16, i32) {
+        (ahead(header.sequence, self.sequence), header.timestamp.wrapping_sub(self.timestamp).cast_signed())
+    }
+
+    /// How much longer a packet has waited than the newest, if that has overtaken it, or is the same.
+    pub fn lag(&mut self, arrived: Instant, header: Header) -> Span {
+        let (behind, rate) = (ahead(self.sequence, header.sequence), self.rate.likeliest());
+        let is_behind = |&ticks: &u64| {
+            (0..MOST_OVERTAKING).contains(&behind)
+                || (ticks <= self.ticks && (behind > 0 || rate.time_of(ticks) >= OLDEST_RESENT))
+        };
+        // Until it has shown a clock it may be other data that looks like RTP, unless its numbers and timestamps agree.
+        let is_rtp = self.rate.has_clock() || (self.rate.is_video() && self.numbers > 0);
+        let is_timed = |&ticks: &u64| {
+            is_rtp || (ticks > 0 && rate.time_of(ticks) <= PAUSE * u64::try_from(behind).unwrap_or(0))
+        };
+        let ticks = u64::try_from(self.timestamp.wrapping_sub(header.timestamp).cast_signed()).ok();
+        let Some(ticks) = ticks.filter(is_behind).filter(is_timed) else {
+            self.behind = None;
+            // The packets that have overtaken it may be such as no timestamp dates.
+            let is_overtaken = is_rtp && behind < 0 && ahead(self.highest.0, header.sequence) >= 0;
+            return if is_overtaken { arrived - self.highest.1 } else { Span::ZERO };
+        };
+        let lag = arrived - self.arrived + rate.time_of(ticks);
+        let may_have_wrapped = ticks.saturating_mul(self.numbers) >> 15 >= self.ticks;
+        let goes_on = (-JUST_AHEAD..0).contains(&behind) && !may_have_wrapped;
+        // Packets that are resent after a NACK repeat their numbers, and grow ever older.
+        let run = self.behind.filter(|it| ahead(header.sequence, it.sequence) > 0 && lag < it.lag + STOPPED);
+        let first = Behind { since: arrived, lag, sequence: header.sequence };
+        self.behind = Some(Behind { sequence: header.sequence, ..run.unwrap_or(first) });
+        if goes_on || run.is_some_and(|it| arrived > it.since + RESTART && it.lag >= OLDEST_RESENT) {
+            let wait = if goes_on { self.undated(arrived, header) } else { self.wait };
+            self.count_from(arrived, header, wait);
+        }
+        if goes_on { Span::ZERO } else { lag }
+    }
+
+    /// Whether a packet's timestamp does not say when it was sent. So it is if the packet is ahead by one count and behind
+    /// by the other: a B-frame, a retransmission under a new number, or one after a step back.
+    ///
+    /// All packets of a telephone's key have the timestamp of its first (RFC 4733). Only an echo could refute that wait.
+    pub fn is_undated(&self, header: Header, evidence: Evidence) -> bool {
+        let (step, ticks) = self.lead_of(header);
+        let is_key = ticks == 0 && !evidence.has_echoes && !self.rate.is_video();
+        (step > 0 && (ticks < 0 || is_key)) || (step < 0 && ticks > 0)
+    }
+
+    /// Notes such a packet. Returns the wait of the newest that was dated, and all of any stop since.
+    pub fn undated(&mut self, arrived: Instant, header: Header) -> Span {
+        let silence = arrived - self.highest.1;
+        self.stop = self.stop.max(if silence >= PAUSE { silence } else { Span::ZERO });
+        if !(0..MOST_OVERTAKING).contains(&ahead(self.highest.0, header.sequence)) {
+            self.highest = (header.sequence, arrived);
+        }
+        self.wait + self.stop
+    }
+
+    /// Whether it must be timed anew from such a packet, since none would be dated. Its numbers may have wrapped while it
+    /// was elsewhere, or its timestamps have stepped back.
+    pub fn is_out_of_step(&self, arrived: Instant, header: Header, evidence: Evidence) -> bool {
+        let (step, ticks) = self.lead_of(header);
+        // Video that is not sent in the order of its frames goes back too, but not by as much.
+        let far = if self.rate.is_audio() || evidence.longest.is_none() { RESTART } else { OLDEST_RESENT };
+        let is_far = self.rate.likeliest().time_of(ticks.unsigned_abs().into()) >= far;
+        let is_audio_set_back =
+            step > 0 && ticks < 0 && self.rate.is_audio() && header.payload_type == self.payload_type;
+        (is_far && self.behind.is_none() && arrived >= self.arrived + PAUSE)
+            || (is_audio_set_back && evidence.longest.is_none())
+    }
+
+    /// Takes any other packet, and returns its wait. Other streams put a `ceiling` on that.
+    pub fn step(
+        &mut self,
+        arrived: Instant,
+        header: Header,
+        is_video: bool,
+        evidence: Evidence,
+        ceiling: Option<Span>,
+    ) -> Span {
+        // An overtaken packet is dated by its lag.
+        let (step @ 1.., ticks @ 0..) = self.lead_of(header) else { return self.wait };
+        let (ticks, interval) = (u64::from(ticks.unsigned_abs()), arrived - self.arrived);
+        let periods = (arrived.0 / DRIFT.1.0).saturating_sub(self.arrived.0 / DRIFT.1.0);
+        let drift = if self.wait < PAUSE { DRIFT.0 * periods } else { Span::ZERO };
+        let is_next = ahead(header.sequence, self.highest.0) == 1;
+        let with_stops = self.undated(arrived, header);
+        if is_next && ticks > 0 && self.rate.on_step(header, ticks, interval) {
+            self.origin = (self.arrived - self.wait, self.ticks);
+        }
+        self.advance(arrived, header);
+        self.ticks += ticks;
+        self.numbers += u64::from(step.unsigned_abs());
+        let has_new_rate = self.rate.on_packet(ticks, interval, self.wait, is_video);
+        let [longest, shortest] = [self.rate.likeliest(), self.rate.highest()].map(|it| it.time_of(ticks));
+        let at_most = |wait: Span, most: Option<Span>| most.map_or(wait, |most| wait.min(most));
+        let wait = if !self.is_timed(evidence) {
+            // It keeps its wait until an echo comes, and begins anew after a gap.
+            let has_gap = step > 1 && ticks > 0 && interval >= PAUSE;
+            evidence.longest.filter(|_| has_gap).unwrap_or(self.wait)
+        } else if evidence.has_echoes {
+            // An echo's queue counts, with what it has grown by, only if no other packets came between. Otherwise the stream
+            // may have been elsewhere, while one queue drained and the next began.
+            let most = self
+                .echoed
+                .and_then(|it| if is_next { Some(it + (interval - shortest)) } else { evidence.longest });
+            at_most(self.unlimited + interval - shortest, most)
+        } else if has_new_rate {
+            self.wait_at_new_rate(interval)
+        } else {
+            // A rate that is not exact would make up a wait that nothing could refute. So there a wait begins only with a stop.
+            let is_exact = if self.rate.is_measured() { self.rate.is_usual() } else { self.wait >= PAUSE };
+            at_most(self.wait - drift + interval - longest, (!is_exact).then_some(with_stops))
+        };
+        self.wait = at_most(wait, ceiling.filter(|_| interval >= PAUSE || !self.rate.is_audio()));
+        let sending = longest + interval * self.slowness / 1_000;
+        self.shown = if has_new_rate { Span::ZERO } else { (self.shown + interval - sending).min(self.wait) };
+        (self.unlimited, self.echoed) = (self.wait, None);
+        // One packet of audio may have been overtaken by the other streams. It takes a second to show that it was not.
+        if self.rate.is_audio() { wait } else { self.wait }
+    }
+
+    /// The wait of its newest packet, which came after this `interval`, at a rate that has just been adopted.
+    fn wait_at_new_rate(&self, interval: Span) -> Span {
+        let wait = self.slip_since(self.origin);
+        match self.rate.is_usual() {
+            true => wait,
+            // What always comes seldom, such as text, has not been held up.
+            false if interval >= PAUSE => Span::ZERO,
+            false => wait.min(self.wait),
+        }
+    }
+
+    /// How far its timestamps have fallen behind since a time at which it had so many ticks.
+    fn slip_since(&self, (time, ticks): (Instant, u64)) -> Span {
+        self.arrived - time - self.rate.likeliest().time_of(self.ticks - ticks)
+    }
+
+    /// Whether its timestamps date its packets.
+    pub fn is_timed(&self, evidence: Evidence) -> bool {
+        self.rate.has_clock() || (evidence.has_echoes && self.rate.is_video() && self.numbers > 0)
+    }
+
+    /// Takes the `queue` that an echo has met, and the `fall` of the least RTT.
+    pub fn on_echo(&mut self, queue: Span, fall: Span) {
+        self.unlimited += fall;
+        (self.wait, self.shown) = (self.wait.min(queue), self.shown.min(queue));
+        self.echoed = Some(self.echoed.map_or(queue, |before| (before + fall).min(queue)));
+        if queue < NOTABLE {
+            self.rate.on_prompt_echo();
+            self.measure_slowness();
+        }
+    }
+
+    /// Whatever its timestamps lose between two echoes that met no queue is its clock's doing, and shows no wait.
+    fn measure_slowness(&mut self) {
+        let since = *self.prompt.get_or_insert((self.arrived, self.ticks));
+        let (slip, time) = (self.slip_since(since), (self.arrived - since.0).0.max(1));
+        if slip >= NOTABLE * 2 {
+            (self.slowness, self.prompt) = (slip.0 * 1_000 / time, Some((self.arrived, self.ticks)));
+        } else {
+            self.slowness = self.slowness.min((slip + NOTABLE).0 * 1_000 / time);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Times a client by its answers to its peer's ICE checks, which pass through this server.
+//!
+//! pion, libdatachannel and werift ignore a challenge, since it is unsigned. But an agent answers a signed check however
+//! often it comes, as it may be a retransmission (RFC 8489, section 6.3.1). So the server can ask by repeating one.
+//!
+//! All answers to one check are alike. The n-th that comes was sent after the n-th time that the check was handed over,
+//! so a loss can only make a round trip seem longer.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use wire::{Instant, LIFETIME, Span};
+
+/// So many checks are kept, so that one whose answer was lost need not be used again.
+const MOST_CHECKS: usize = 4;
+
+/// No check is longer, with the longest user name (RFC 8445, section 7.2.2).
+const LONGEST_CHECK: usize = 640;
+
+/// A check is repeated only while it is owed fewer answers than STUN makes attempts (RFC 8489, section 6.2.1).
+const MOST_OWED: usize = 7;
+
+/// A peer that has been silent for this long may have gone, and its checks must not make it seem alive.
+const PEER_SILENCE: Span = Span::from_secs(10);
+
+struct Check {
+    bytes: Vec<u8>,
+    /// When it was handed over, for each answer that is owed.
+    owed: VecDeque<Instant>,
+    /// The peer itself still waits for an answer.
+    is_awaited: bool,
+}
+
+/// An answer to a check.
+pub struct Answer {
+    /// The check that it answers was handed over in this time.
+    pub asked: RangeInclusive<Instant>,
+    pub is_for_peer: bool,
+}
+
+#[derive(Default)]
+pub struct PeerChecks {
+    /// The newest first.
+    checks: VecDeque<Check>,
+    peer_heard: Instant,
+    /// When a check was last repeated or answered, and whether an answer is awaited.
+    repeated: (Instant, bool),
+}
+
+impl PeerChecks {
+    /// Notes a `packet` from the peer that the client is handed.
+    pub fn on_delivery(&mut self, now: Instant, packet: &[u8]) {
+        if !is_check(packet) || packet.len() > LONGEST_CHECK {
+            return;
+        }
+        let Some(check) = self.find(packet) else {
+            self.checks.truncate(MOST_CHECKS - 1);
+            return self.checks.push_front(Check {
+                bytes: packet.into(),
+                owed: [now].into(),
+                is_awaited: true,
+            });
+        };
+        check.is_awaited = true;
+        check.owed.extend((check.owed.len() < 2 * MOST_OWED).then_some(now));
+    }
+
+    /// Notes that the peer has sent something, in time or not.
+    pub fn on_peer_heard(&mut self, now: Instant) {
+        self.peer_heard = now;
+    }
+
+    /// Takes a response of STUN from the client, if it is owed.
+    pub fn on_response(&mut self, now: Instant, packet: &[u8]) -> Option<Answer> {
+        let check = self.find(packet)?;
+        let last = *check.owed.back()?;
+        let answer = Answer {
+            asked: check.owed.pop_front()?..=last,
+            is_for_peer: std::mem::take(&mut check.is_awaited),
+        };
+        self.repeated = (now, false);
+        Some(answer)
+    }
+
+    /// When a check may next be repeated. That is an `interval` after the last answer, so that a copy which the uplink
+    /// makes of one answer is not taken for the next.
+    pub fn next_repeat(&self, interval: Span) -> Instant {
+        let (last, is_unanswered) = self.repeated;
+        last + if is_unanswered { LIFETIME } else { interval }
+    }
+
+    /// A check to hand over again, if there is one.
+    pub fn repeat(&mut self, now: Instant) -> Option<Vec<u8>> {
+        if now >= self.peer_heard + PEER_SILENCE {
+            return None;
+        }
+        // While no answer comes the same one is used up, so that another is left whose answer will be exact.
+        let usable = self.checks.iter_mut().filter(|it| it.owed.len() < MOST_OWED);
+        let check = match self.repeated.1 {
+            true => usable.max_by_key(|it| it.owed.len()),
+            false => usable.min_by_key(|it| it.owed.len()),
+        }?;
+        check.owed.push_back(now);
+        self.repeated = (now, true);
+        Some(check.bytes.clone())
+    }
+
+    /// The check that has the transaction of this `message`.
+    fn find(&mut self, message: &[u8]) -> Option<&mut Check> {
+        self.checks.iter_mut().find(|it| it.bytes.get(8..20) == message.get(8..20))
+    }
+}
+
+/// Whether `packet` is a Binding request.
+pub fn is_check(packet: &[u8]) -> bool {
+    packet.len() >= 20 && packet.starts_with(&[0, 1]) && rtp::is_stun(packet)
+}
