@@ -487,3 +487,13 @@ fn a_file_that_overrules_the_fleet_keeps_its_denials() {
     fleet.run("publish --directory old/directory.toml --serial 9");
     assert!(denies(in_force(&fleet, "london/0"), "eve"));
 }
+
+#[test]
+fn a_wait_for_a_denial_names_the_relays_that_may_lack_it_and_fails_unless_they_have_stopped() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    fleet.signal("rome/0", SIGSTOP);
+    let said = fleet.attempt("deny --user eve --wait");
+    assert!(said.status.code() == Some(1) && said.stdout.ends_with(b"until they do: rome/0\n"), "{said:?}");
+    fleet.stop("rome/0", SIGKILL);
+    assert!(fleet.run("deny --user eve --wait").ends_with("before they serve: rome/0\n"));
+}

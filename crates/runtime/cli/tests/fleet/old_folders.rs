@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use daemon::admin::Client;
 use daemon::secrets;
-use nix::sys::signal::Signal::SIGKILL;
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 
 use crate::confirming::{copy_the_folder, edit_hosts, in_force, start};
 use crate::deployment::{Deployment, eventually, ipv4};
@@ -239,4 +239,57 @@ fn an_old_folder_writes_no_former_secret_for_a_new_host() {
     edit_hosts(&fleet, |hosts| format!("{hosts}{} oslo\n", ipv4()));
     let said = String::from_utf8(fleet.attempt("fleet hosts").stderr).unwrap();
     assert!(said.contains("not the secret") && !fleet.shared("oslo-0").exists(), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "no token goes to a former address")]
+fn known_issue_a_folder_whose_relays_have_all_moved_sends_tokens_to_their_former_addresses() {
+    let fleet = Deployment::plan(&["london"], ipv4, "--open-admin");
+    let tokens = count_tokens(fleet.url("london/0").trim_start_matches("http://"));
+    fleet.attempt("status");
+    assert_eq!(tokens.load(SeqCst), 0, "no token goes to a former address");
+}
+
+/// An ephemeral relay has neither a folder nor a line by which to know its name.
+#[test]
+fn a_relay_that_is_taken_out_by_hand_leaves_its_name_to_no_new_host() {
+    for can_ask in [true, false] {
+        let fleet = start(&["london"]);
+        let registrar = Registrar::with(&fleet, "");
+        fleet.run(&format!("{} --ephemeral --out new {} london", registrar.1, ipv4()));
+        drop(registrar);
+        let mut listing = fleet.listing();
+        let id = listing.relay("london/1").unwrap();
+        listing.directory.sites.get_mut(&id.site).unwrap().relays.remove(&id.index);
+        listing.write(&fleet.shared("directory.toml")).unwrap();
+        edit_hosts(&fleet, |hosts| format!("{hosts}{} london\n", ipv4()));
+        fleet.signal("london/0", if can_ask { SIGCONT } else { SIGSTOP });
+        fleet.run("fleet hosts");
+        fleet.signal("london/0", SIGCONT);
+        let said = fleet.attempt("publish");
+        assert_eq!(fleet.names()[1], if can_ask { "london/2" } else { "london/1" });
+        assert_eq!(
+            (said.status.success(), String::from_utf8_lossy(&said.stderr).contains("admin token")),
+            (can_ask, !can_ask)
+        );
+    }
+}
+
+/// Rome's number goes to a host that does not run yet, and the former one runs on. Paris is down, so London is alone.
+#[test]
+fn a_former_host_casts_no_vote_for_the_relay_that_has_its_number() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    copy_the_folder(&fleet, "old");
+    let (mut listing, address, keys) = (fleet.listing(), ipv4(), wire::Identity::new(&secrets::random()));
+    let id = listing.relay("rome/0").unwrap();
+    let rome = listing.directory.sites.get_mut(&id.site).unwrap().relays.get_mut(&0).unwrap();
+    *rome = wire::Member { generation: 1, ..wire::Member::new(address, &keys, rome.rate) };
+    listing.admin.insert(id, format!("http://{}:9400", address.ip()));
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    let next = daemon::publish::sign(&fleet.shared("directory.toml"), None).unwrap().file();
+    fleet.admin("london/0").publish(&next).unwrap().unwrap();
+    eventually("it is in force", || in_force(&fleet, "paris/0") == next);
+    fleet.stop("paris/0", SIGKILL);
+    let said = fleet.attempt("deny --user eve --directory old/directory.toml");
+    assert!(String::from_utf8_lossy(&said.stderr).contains("1 of 3 voters answer"), "{said:?}");
 }

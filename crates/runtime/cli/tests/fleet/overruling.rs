@@ -179,3 +179,27 @@ fn a_registrar_takes_it_with_no_command() {
     eventually("it is merged", || denies(in_force(&fleet, "london/0"), "eve"));
     assert_merged(&fleet, issuer);
 }
+
+#[test]
+fn two_histories_that_have_each_removed_the_others_issuer_stop_no_denial() {
+    let mut fleet = start(&["london"]);
+    let mut listing = fleet.listing();
+    listing.directory.issuers.push(Issuer::new(&secrets::random()).public_key());
+    fleet.publish(&listing);
+    let backup = file(&fleet);
+    copy_the_folder(&fleet, "other");
+    for (folder, &issuer) in ["other", "fleet"].iter().zip(&listing.directory.issuers.clone()) {
+        fleet.stop("london/0", SIGKILL);
+        fs::write(fleet.file("london/0", "directory.toml"), &backup).unwrap();
+        fs::remove_file(fleet.file("london/0", "directory.toml.promise")).ok();
+        fleet.start();
+        listing.directory.issuers = vec![issuer];
+        listing.write(&fleet.shared(&format!("../{folder}/directory.toml"))).unwrap();
+        fleet.run(&format!("publish --directory {folder}/directory.toml"));
+    }
+    let said = fleet.attempt("deny --user eve --serial 9 --directory other/directory.toml");
+    assert!(
+        said.status.success() && String::from_utf8_lossy(&said.stderr).contains("STILL listed"),
+        "{said:?}"
+    );
+}

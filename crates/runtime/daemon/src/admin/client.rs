@@ -1,5 +1,6 @@
 //! HTTP client of the admin API, used by the command line, the lab and the dashboard.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use directory::{Ballot, Version, Vote};
@@ -46,6 +47,11 @@ impl Client {
     /// Whether the relay answers, and can place calls.
     pub fn is_ready(&self) -> bool {
         self.accepted(self.get("/readyz").call()).is_ok()
+    }
+
+    /// Whether its host refuses the connection, as it does while the relay is not running.
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.get("/healthz").call(), Err(ureq::Error::Io(it)) if it.kind() == ErrorKind::ConnectionRefused)
     }
 
     /// The relay's status report.

@@ -42,6 +42,16 @@ impl Edition {
         self.listing.directory.member(relay).map(|it| it.exchange_key)
     }
 
+    /// The relays whose admin URLs here are those of former hosts, if the `other` edition is newer.
+    pub(super) fn former_hosts(&self, other: &Self) -> impl Iterator<Item = wire::RelayId> {
+        let host = |it: &Self, id| it.listing.directory.member(id).map(|it| (it.address, it.exchange_key));
+        let has_another = move |&id: &wire::RelayId| {
+            host(other, id).is_some_and(|it| host(self, id) != Some(it))
+                && self.listing.admin.get(&id) != other.listing.admin.get(&id)
+        };
+        self.listing.admin.keys().copied().filter(|_| other.version > self.version).filter(has_another)
+    }
+
     /// This, with any amendment that `change` makes in the `fleet`'s directory.
     pub(crate) fn amended(&self, change: &Change, fleet: &Self) -> Result<Self, Problem> {
         let mut listing = self.listing.clone();
@@ -55,7 +65,7 @@ impl Edition {
     }
 
     /// Whether its text is the one that its head names, whoever signed that.
-    pub(super) fn is_unedited(&self) -> bool {
+    pub(crate) fn is_unedited(&self) -> bool {
         digest(&SHA256, Head::split(&self.file).1.as_bytes()).as_ref() == self.version.digest
     }
 

@@ -85,9 +85,12 @@ impl<'a> Exclusions<'a> {
         let denials = "The fleet keeps denials that the file lacked. `meshline deny --undo` takes them away.";
         let removals = if kept == base.listing { Vec::new() } else { kept.changes_from(&base.listing) };
         let removals = removals.into_iter().map(|it| format!("Kept from another directory: {it}"));
-        let left = self.others.iter().flat_map(|other| self.removed_relays(&kept, other));
-        let left = left.map(|id| {
-            let name = kept.directory.relay_name(id);
+        let left = self.others.iter().flat_map(|other| {
+            let relays =
+                self.removed_relays(&kept, other).into_iter().map(|id| kept.directory.relay_name(id));
+            relays.chain(self.removed_issuers(&kept, other).into_iter().map(String::from))
+        });
+        let left = left.map(|name| {
             format!("Another directory has removed {name}. It is STILL listed, since the fleet needs it: take it out")
         });
         (denied != kept.directory.denied)
@@ -123,16 +126,24 @@ impl<'a> Exclusions<'a> {
     }
 
     /// Replaces the issuers that the `other` directory has removed by those that it lists, unless the `edition` has removed
-    /// those in turn.
+    /// those in turn. A directory can't be left with none.
     fn take_out_issuers(&self, listing: &mut Listing, edition: &Edition, other: &Edition) {
-        let [ours, theirs] = [edition, other].map(|it| preamble::former_issuers(&it.file));
-        let issuers = &mut listing.directory.issuers;
-        let is_out = |key: &mut PublicKey| theirs.contains(key) && !self.readmitted.contains(&(*key).into());
-        if issuers.extract_if(.., is_out).count() > 0 {
-            let mut successors = other.listing.directory.issuers.clone();
-            successors.retain(|key| !ours.contains(key) && !issuers.contains(key));
-            issuers.extend(successors);
+        let (gone, former) = (self.removed_issuers(listing, other), preamble::former_issuers(&edition.file));
+        let own = &listing.directory.issuers;
+        let successors =
+            other.listing.directory.issuers.iter().filter(|key| !former.contains(key) && !own.contains(key));
+        let next = Vec::from_iter(own.iter().filter(|key| !gone.contains(key)).chain(successors).copied());
+        if !gone.is_empty() && !next.is_empty() {
+            listing.directory.issuers = next;
         }
+    }
+
+    /// The issuers of `listing` that the `other` directory has removed.
+    fn removed_issuers(&self, listing: &Listing, other: &Edition) -> Vec<PublicKey> {
+        let is_out = |key: &PublicKey| {
+            listing.directory.issuers.contains(key) && !self.readmitted.contains(&(*key).into())
+        };
+        preamble::former_issuers(&other.file).into_iter().filter(is_out).collect()
     }
 }
 

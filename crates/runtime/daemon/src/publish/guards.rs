@@ -11,6 +11,7 @@ pub(super) fn check(old: &Edition, next: &Edition, votes: &Votes) -> Result<(), 
     keeps_cells(&old.listing.directory, &next.listing.directory)?;
     keeps_trunks(&old.listing.directory, &next.listing.directory, votes)?;
     keeps_quorum(old, next, votes)?;
+    keeps_names(&old.listing.directory, &next.listing.directory)?;
     let outdated = votes.iter().find(|vote| vote.incarnation == 0 && next.key(vote.relay).is_some());
     match outdated.filter(|_| next.listing.needs_upgraded_relays() && !old.listing.needs_upgraded_relays()) {
         None => Ok(()),
@@ -22,6 +23,23 @@ pub(super) fn check(old: &Edition, next: &Edition, votes: &Votes) -> Result<(), 
             "upgrade every relay first",
         )),
     }
+}
+
+/// Refuses to give a relay's name to a host with another key and another address. The admin token goes by the name.
+fn keeps_names(old: &Directory, next: &Directory) -> Result<(), Problem> {
+    let is_another = |&id: &wire::RelayId| {
+        old.member(id).zip(next.member(id)).is_some_and(|(was, is)| {
+            was.generation == is.generation
+                && was.address != is.address
+                && was.exchange_key != is.exchange_key
+        })
+    };
+    old.relays().find(is_another).map_or(Ok(()), |id| {
+        Err(Problem::new(
+            format!("nothing was published: another host would get the name and the admin token of {}", old.relay_name(id)),
+            "publish its removal before you add that host; if it is the same host, change its key and its address in turn",
+        ))
+    })
 }
 
 /// Refuses new addresses for so many running voters that the rest are no quorum. They vote at their old admin URLs, which

@@ -81,6 +81,11 @@ impl<'a> Office<'a> {
                 unmerged: Vec::new(),
             };
         };
+        // A vote names its relay only by number, so a former host that still runs would be counted for the present one.
+        for id in self.draft.former_hosts(&newest).filter(|_| !is_to_replace) {
+            urls.listed.remove(&id);
+            answers.remove(id);
+        }
         // The fleet may have other voters, and relays that the operator's file lacks or has moved.
         let mut more = Urls { listed: Default::default(), named: Vec::new() };
         for id in sample(&newest, salt).into_iter().filter(|&id| !answers.votes.has(id)) {
@@ -119,8 +124,8 @@ impl<'a> Office<'a> {
             .then(|| self.draft.parse_similar(self.path, file).ok())?
     }
 
-    /// The directories that the `newest` lacks, from this folder and from the relays that gave these `answers`. Only the
-    /// present key counts, since the overruling may have been that of a thief.
+    /// The directories that the `newest` lacks, from this folder and from the relays that gave these `answers`. A former
+    /// key counts only while it signs the newest, since what was overruled may be a thief's.
     fn unmerged(&self, newest: &Edition, answers: &Answers) -> Vec<Edition> {
         let era @ 1.. = eras::of(&newest.file) else { return Vec::new() };
         let files = in_parallel(answers.votes.iter().collect(), |vote: &Vote| {
@@ -128,8 +133,9 @@ impl<'a> Office<'a> {
             if vote.held.serial < era { client.newest_directory() } else { client.overruled_directory() }
         });
         let files = BTreeSet::from_iter(files.into_iter().flatten().chain([self.draft.file.clone()]));
-        let is_news =
-            |file: &String| eras::lacks(&newest.file, file) && Signed::open(file, &self.keys[..1]).is_ok();
+        let keys =
+            if Signed::open(&newest.file, &self.keys[..1]).is_ok() { &self.keys[..1] } else { &self.keys };
+        let is_news = |file: &String| eras::lacks(&newest.file, file) && Signed::open(file, keys).is_ok();
         files
             .into_iter()
             .filter(is_news)

@@ -90,6 +90,12 @@ impl Urls {
 }
 
 impl Answers {
+    /// Drops that of `relay`.
+    pub fn remove(&mut self, relay: RelayId) {
+        self.votes = self.votes.iter().filter(|vote| vote.relay != relay).cloned().collect();
+        self.urls.remove(&relay);
+    }
+
     /// Adds `more`.
     pub fn extend(&mut self, more: Self) {
         more.votes.iter().for_each(|vote| self.votes.insert(vote.clone()));
