@@ -20,3 +20,5 @@ Refusing every list that was applied before was tried. It stops this case, but a
 `operators.rs` has two operators act at random against a model. It found that a `meshline fleet` which was killed between its two writes took its change for published (`a_run_that_stopped_halfway_…`).
 
 **Since `61ee3f41`.** [`hosts` names its serial](../../decisions/operations/an-old-folder-is-not-trusted.md#the-list-of-hosts) (`an_old_list_of_hosts_undoes_no_confirmed_change`). One with no serial and a new date is an edit, whose changes are printed.
+
+**Since 0.2.0.** No old file [lists a removed key again](bug-publish-listed-a-removed-key-again.md). A list with no serial is still an edit: a program that writes the list afresh gives none, and would need an option at every run, which would then guard nothing.

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** `publish` keeps the fleet's denials, puts them back in the file, and says so. It also prints each change that it makes.
 
-**What is left.** Old contents still list again a relay or an issuer that was removed since, as undoing that removal must. It is printed, and the runbook warns of it.
+**Since 0.2.0.** Old contents that list a removed relay or issuer [are refused](bug-publish-listed-a-removed-key-again.md).
 
 **Tests.** In `cli/tests/fleet/procedures.rs`: `undoing_a_change_undoes_no_denial_and_says_what_it_does`.

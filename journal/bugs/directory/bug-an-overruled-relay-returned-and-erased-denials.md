@@ -1,0 +1,20 @@
+# A relay that returned after `--serial` erased later denials
+
+Status: mended
+
+**Found by** a tester.
+
+**How it showed.** Two voters of five were overruled into a fleet, with one more than their serial, and a denial was confirmed. Another relay returned with a higher serial. The denial was gone everywhere, and in one case no relay was ready.
+
+**Cause.** Relays take the greatest serial, and the command signed under any that it was given.
+
+**Fix.** An overruling leaps: its serial is at least the time in milliseconds, and a million more than any that is known. The time orders two overrulings that know nothing of each other. Relays of every version follow that.
+The leap alone would lose what only the returning relays had. So each overruling begins an *era* (`publish/eras.rs`), and the record says which directories of earlier eras have been merged.
+A relay sets aside one that has not, and reports it. The next command, or a running registrar, fetches it and merges its denials and removals.
+Refusing a low serial instead would have left the operator to guess a safe one.
+
+**What it cost.** Serials have 13 digits after an overruling. From then on each command makes one more request of each relay that it asks. A merge can bring back a denial that was undone meanwhile.
+
+**What is left.** Relays can't sign, so what only a returning relay had is not in force until a command reaches its admin port. A relay of 0.2.0 sets nothing aside, and nothing that a replaced publisher's key signed is merged.
+
+**Tests.** `overruled_voters_that_return_erase_nothing_and_the_next_command_takes_what_only_they_had` and `a_registrar_takes_it_with_no_command` (fleet). The case is `directory/overruled_voters_return.py`.
