@@ -2,6 +2,8 @@
 
 #[path = "../../sdk/tests/fleet/mod.rs"]
 mod fleet;
+#[path = "../../sdk/tests/ports/mod.rs"]
+mod ports;
 
 use std::net::UdpSocket;
 use std::os::fd::AsFd;
@@ -21,7 +23,7 @@ fn next_message(call: &Call) -> (u64, Vec<u8>) {
 #[test]
 fn a_bridge_carries_media_for_an_app_that_takes_no_events() {
     let fleet = Fleet::start();
-    let input = UdpSocket::bind("127.0.0.1:0").and_then(|free| free.local_addr()).unwrap();
+    let input = std::net::SocketAddr::from(([127, 0, 0, 1], ports::reserve()));
     let bridge = Bridge::bind([Ports { stream: Stream::Audio, input: input.port(), output: 9 }]).unwrap();
     let [a, b] = fleet.call("call").map(|credential| Call::join(&credential, Config::default()).unwrap());
     let microphone = UdpSocket::bind("127.0.0.1:0").unwrap();

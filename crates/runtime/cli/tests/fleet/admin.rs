@@ -178,10 +178,6 @@ fn a_relay_that_cannot_start_says_where_and_what_to_do() {
     assert!(said.contains("relay.toml:1") && said.contains("help: "), "{said}");
 }
 
-fn free_port() -> u16 {
-    std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
-}
-
 fn metrics(fleet: &Deployment, relay: &str) -> String {
     fetch("GET", &format!("{}/metrics", fleet.url(relay)))
 }
@@ -218,7 +214,7 @@ fn a_relay_that_stops_logs_the_legs_that_it_still_has() {
     let mut fleet = Deployment::plan(&["london"], ipv4, "");
     fleet.start();
     let [a, _] = fleet.mint("london", "london");
-    let connect = format!("connect b.json --audio-in {} --audio-out 9", free_port());
+    let connect = format!("connect b.json --audio-in {} --audio-out 9", crate::ports::reserve());
     let mut b = fleet.command(&connect).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
     let a = sdk::Call::join(&a, sdk::Config::default()).unwrap();
     while !matches!(a.next_event(Some(Duration::from_secs(30))).unwrap(), sdk::Event::Admitted(_)) {}

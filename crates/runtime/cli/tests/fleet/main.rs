@@ -26,6 +26,8 @@ mod old_folders;
 mod operators;
 mod overruling;
 mod pages;
+#[path = "../../../sdk/tests/ports/mod.rs"]
+mod ports;
 mod procedures;
 mod publishing;
 mod renewing;

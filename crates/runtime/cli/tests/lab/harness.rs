@@ -182,14 +182,12 @@ impl Party {
     }
 
     pub fn printing_to(credential: &Path, flags: &[&str], output: Stdio) -> Self {
-        let bind = || UdpSocket::bind("127.0.0.1:0").unwrap();
-        let port = |socket: &UdpSocket| socket.local_addr().unwrap().port();
-        let socket = bind();
+        let [audio_in, audio_out] = [(); 2].map(|()| crate::ports::reserve());
+        let socket = UdpSocket::bind(("127.0.0.1", audio_out)).unwrap();
         socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
-        let audio_in = port(&bind());
         let mut command = meshline();
         command.arg("connect").arg(credential).args(flags).stdin(Stdio::piped()).stdout(output);
-        command.args(["--audio-in", &audio_in.to_string(), "--audio-out", &port(&socket).to_string()]);
+        command.args(["--audio-in", &audio_in.to_string(), "--audio-out", &audio_out.to_string()]);
         Self { process: Running(command.spawn().unwrap()), events: channel().1, socket, audio_in }
     }
 

@@ -10,6 +10,8 @@ mod connect;
 mod dashboard;
 mod harness;
 mod pages;
+#[path = "../../../sdk/tests/ports/mod.rs"]
+mod ports;
 mod readers;
 mod records;
 mod run;

@@ -1,5 +1,8 @@
 //! Fleets written into a temporary folder, and written again as their hosts change.
 
+#[path = "../../../sdk/tests/ports/mod.rs"]
+mod ports;
+
 use std::time::Instant;
 
 use mailbox::{Backend, Mailbox, store};
@@ -151,8 +154,7 @@ async fn a_cell_beyond_loopback_serves_its_proxies_and_no_stranger() {
 
     // The cell runs with the certificates that were written, but on loopback, for which they are good too.
     let (mut cell, mut endpoints) = (tokio::task::JoinSet::new(), Vec::new());
-    let sockets = [(); 9].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let addresses = sockets.map(|socket| socket.local_addr().unwrap());
+    let addresses = [(); 9].map(|()| std::net::SocketAddr::from(([127, 0, 0, 1], ports::reserve())));
     for (place, &[peer, client, gate]) in addresses.as_chunks().0.iter().enumerate() {
         let mut store =
             store::Config::read(&folder.path().join(format!("out/store-0-{place}/store.toml"))).unwrap();
