@@ -93,6 +93,12 @@ impl Edges {
         alive.or_else(|| self.answering(now).next()).or(edge).map(|it| it.address)
     }
 
+    /// The [target](Self::target), unless it has left a check and its repeat unanswered.
+    pub fn prompt_target(&self, now: Instant) -> Option<SocketAddr> {
+        let mut prompt = self.answering(now).filter(|it| it.waited() <= Some(RETRANSMISSION));
+        self.target(now).filter(|&target| prompt.any(|it| it.address == target))
+    }
+
     pub fn answering(&self, now: Instant) -> impl Iterator<Item = &Probe> {
         self.candidates.iter().filter(move |it| it.is_answering(now))
     }

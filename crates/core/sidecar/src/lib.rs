@@ -180,6 +180,8 @@ impl Sidecar {
     }
 
     /// How a request with this `credential` has ended. There is no verdict while relays are being asked, for 2 s at most.
+    ///
+    /// Ask before the next request for that party, which may change the answer.
     pub fn verdict(&self, name: &str, credential: &IceCredential) -> Option<Result<(), Error>> {
         let party = self.by_name.get(name).and_then(|&slot| self.slots[slot].party.as_ref());
         party.map_or(Some(Err(Error::NoCredential)), |party| party.verdict(credential))

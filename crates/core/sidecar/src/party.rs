@@ -20,8 +20,8 @@ use crate::{Context, Error, Request, Side, State, Status};
 /// A party whose server has not answered for this long is removed. It is as long as a call may ring.
 const ABANDONED: Span = Span::from_secs(600);
 
-/// DTLS has no deadline, but a packet that is older than this may be of an earlier handshake.
-const DTLS_WAIT: Span = Span::from_secs(1);
+/// A DTLS handshake has no deadline, but a packet that is older than this may be of an earlier one.
+const HANDSHAKE_WAIT: Span = Span::from_secs(1);
 
 pub struct Party {
     server: Server,
@@ -85,8 +85,7 @@ impl Party {
     /// Takes a `request` that has been checked. A credential that works is not given up for one that may not.
     pub fn update(&mut self, cx: &mut Context, request: Request) -> Result<(), Error> {
         let (old, has_edge) = (&self.given.credential, self.edges.answering(cx.now).next().is_some());
-        let is_working = self.is_present(cx.now)
-            && (self.edges.is_admitted || (has_edge && self.edges.refusal().is_none()));
+        let is_working = self.edges.is_admitted || (has_edge && self.edges.refusal().is_none());
         match &request.credential {
             Some(_) if self.renewal.is_some() => return Err(Error::Renewing),
             Some(new) if is_working && (&new.ufrag, &new.pwd) != (&old.ufrag, &old.pwd) => {
@@ -106,6 +105,7 @@ impl Party {
 
     fn carry_out(&mut self, cx: &mut Context, request: Request) {
         (self.wanted, cx.has_changed) = (cx.now, true);
+        self.renewal.iter_mut().for_each(|earlier| earlier.give_way_to(&request));
         if let Some(credential) = request.credential {
             self.given.credential = credential;
             let (claims, signer, addresses) =
@@ -240,7 +240,8 @@ impl Party {
     /// Does what is due, and returns when to come again.
     pub fn advance(&mut self, cx: &mut Context) -> Instant {
         self.server.advance(cx);
-        let edge = self.edges.answering(cx.now).next().and(self.edges.target(cx.now));
+        // No edge is checked while the server is away, so any may have died.
+        let edge = self.edges.prompt_target(cx.now).filter(|_| self.is_present(cx.now));
         self.renewal.take_if(|it| !it.advance(cx, edge));
         if self.is_present(cx.now) {
             self.edges.advance(cx);
@@ -262,7 +263,7 @@ impl Party {
     }
 
     fn is_present(&self, now: Instant) -> bool {
-        self.server.target(now).is_some()
+        self.server.address(now).is_some()
     }
 
     pub fn is_abandoned(&self, now: Instant) -> bool {
@@ -293,7 +294,7 @@ impl Party {
             state,
             why: state.why(),
             refusal: self.edges.refusal().filter(|_| state == State::Refused).map(String::from),
-            server: self.server.target(now),
+            server: self.server.address(now),
             edge,
             standbys: self.edges.answering(now).filter(|it| Some(it.address) != edge).count(),
             to_server: self.passed[0],
@@ -318,7 +319,7 @@ fn read_credential(
 /// The sidecar can't tell a packet's age. But edges allow for a stall of a party's host, and within that no packet is late.
 fn longest_wait(side: Side, packet: &[u8]) -> Span {
     match side {
-        _ if Protocol::of(packet) == Protocol::Dtls => DTLS_WAIT,
+        _ if rtp::is_handshake(packet) => HANDSHAKE_WAIT,
         Side::Server => Stalls::default().margin(),
         Side::Overlay => Stalls::WORST[1],
     }

@@ -63,6 +63,11 @@ impl Probe {
         self.answered.is_some_and(|answered| now < answered + CONSENT)
     }
 
+    /// For how long the open check has been repeated, if one is open.
+    pub fn waited(&self) -> Option<Span> {
+        self.open.map(|_| self.waited)
+    }
+
     pub fn is_answering(&self, now: Instant) -> bool {
         self.has_consent(now) && self.waited < PATIENCE
     }

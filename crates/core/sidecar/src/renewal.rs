@@ -41,6 +41,12 @@ impl Renewal {
         true
     }
 
+    /// Drops what a `later` request has set, which is carried out first.
+    pub fn give_way_to(&mut self, later: &Request) {
+        self.request.server.take_if(|_| later.server.is_some());
+        self.request.generation.take_if(|_| later.generation.is_some());
+    }
+
     /// A refusal for lack of capacity is signed too, and so shows that the credential is good.
     pub fn is_taken_by(&self, message: &Binding) -> bool {
         message.id() == self.id && self.signer.read(message).is_some()

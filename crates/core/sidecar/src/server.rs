@@ -15,6 +15,11 @@ use crate::{Context, Side};
 /// The first wait for an answer. The server is near, but ignores checks until it has the other party's description.
 const RETRANSMISSION: Span = Span::from_millis(20);
 
+/// A server's port can pass to another call's connection as soon as it is closed. So a server that has been silent for
+/// this long is checked, and gets no media once that check is [`OVERDUE`]. Together they are what an edge allows its party.
+const SILENCE: Span = Span::from_millis(500);
+const OVERDUE: Span = Span::from_millis(200);
+
 /// The listed candidates, and a few addresses from which checks have come.
 const MOST_PAIRS: usize = MOST_CANDIDATES + 8;
 
@@ -61,6 +66,8 @@ pub struct Server {
     pub is_controlling: bool,
     /// The pair that media goes to. It has answered a check.
     selected: Option<usize>,
+    /// When data or an answer last came from that pair.
+    heard: Instant,
     /// The address that a controlling server has nominated, until that has answered too.
     nominated: Option<SocketAddr>,
 }
@@ -74,6 +81,7 @@ impl Server {
             signer: None,
             is_controlling: true,
             selected: None,
+            heard: Instant(0),
             nominated: None,
         }
     }
@@ -93,9 +101,27 @@ impl Server {
         self.selected.map(|index| &self.pairs[index].probe)
     }
 
-    /// Where media goes.
-    pub fn target(&self, now: Instant) -> Option<SocketAddr> {
+    /// Where the server is, until its consent ends.
+    pub fn address(&self, now: Instant) -> Option<SocketAddr> {
         self.selected().filter(|it| it.has_consent(now)).map(|it| it.address)
+    }
+
+    /// Where media goes: to that address, while it is still this connection's.
+    pub fn target(&self, now: Instant) -> Option<SocketAddr> {
+        let probe = self.selected().filter(|it| it.is_answering(now))?;
+        (now < self.heard + SILENCE || probe.waited() < Some(OVERDUE)).then_some(probe.address)
+    }
+
+    /// When the server's silence calls for a check, unless one is open.
+    fn silence_due(&self) -> Instant {
+        let is_unasked = self.selected().is_some_and(|it| it.answered.is_some() && it.waited().is_none());
+        if is_unasked { self.heard + SILENCE } else { Instant::NEVER }
+    }
+
+    fn hear(&mut self, now: Instant, index: usize) {
+        if self.selected == Some(index) {
+            self.heard = now;
+        }
     }
 
     /// Whether `address` may turn out to be the server's, while no other has.
@@ -112,6 +138,7 @@ impl Server {
         } else if !self.is_controlling {
             self.select(cx, index);
         }
+        self.hear(cx.now, index);
         has_consent
     }
 
@@ -128,7 +155,7 @@ impl Server {
             let index = self.find_or_add(cx.now, from)?;
             self.earn(cx.now, index, bytes);
             self.pairs[index].answer(cx, message.answer(from, &self.own_key), bytes);
-            if self.pairs[index].probe.has_consent(cx.now) || self.target(cx.now).is_none() {
+            if self.pairs[index].probe.has_consent(cx.now) || self.address(cx.now).is_none() {
                 self.set_role(cx, Span::ZERO, role == Role::Controlled);
             }
             if role == Role::Nominating {
@@ -143,6 +170,7 @@ impl Server {
                     self.pairs[index].send_owed(cx);
                 }
             }
+            self.hear(cx.now, index);
         }
         self.review_selection(cx);
         Some(())
@@ -150,6 +178,9 @@ impl Server {
 
     pub fn advance(&mut self, cx: &mut Context) {
         let Some(signer) = &self.signer else { return };
+        if let Some(index) = self.selected.filter(|_| cx.now >= self.silence_due()) {
+            self.pairs[index].probe.begin_at(cx.now);
+        }
         for (index, pair) in self.pairs.iter_mut().enumerate() {
             let Some(id) = pair.probe.poll(cx, RETRANSMISSION) else { continue };
             let role = match self.is_controlling {
@@ -159,12 +190,15 @@ impl Server {
             };
             if !pair.send(cx, &signer.check(id, role)) {
                 pair.probe.due = Instant::NEVER;
+            } else if self.selected == Some(index) && pair.probe.has_consent(cx.now) {
+                // Its media waits for the answer.
+                pair.probe.due = pair.probe.due.min(cx.now + OVERDUE);
             }
         }
     }
 
     pub fn deadline(&self) -> Instant {
-        let next = self.pairs.iter().map(|it| it.probe.due).min();
+        let next = self.pairs.iter().map(|it| it.probe.due).chain([self.silence_due()]).min();
         next.filter(|_| self.signer.is_some()).unwrap_or(Instant::NEVER)
     }
 
@@ -198,7 +232,7 @@ impl Server {
 
     fn select(&mut self, cx: &mut Context, index: usize) {
         if self.selected.replace(index) != Some(index) {
-            cx.has_changed = true;
+            (self.heard, cx.has_changed) = (cx.now, true);
             if self.is_controlling {
                 self.pairs[index].probe.begin_at(cx.now);
             }

@@ -1,7 +1,7 @@
 //! The local API. `docs/use/sidecar.md` describes it.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use axum::body::Bytes;
 use axum::extract::rejection::BytesRejection;
@@ -24,9 +24,6 @@ const MOST_BYTES: usize = 1 << 20;
 
 /// No new party is taken while the media thread uses more of its core than this, so that the others lose nothing.
 const MOST_BUSY: f64 = 0.9;
-
-/// How often a renewal that waits for a relay's answer is looked at.
-const VERDICT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// All of the API.
 pub(crate) fn for_apps(media: &Handle) -> Router {
@@ -132,28 +129,19 @@ async fn put(
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Json<Status>, Failure> {
     let request = parse(body)?;
-    let (credential, party) = (request.credential.clone(), name.clone());
-    let outcome = move |media: &mut Media, now| {
-        let verdict = credential.as_ref().map_or(Some(Ok(())), |it| media.sidecar.verdict(&party, it));
-        let status = |()| media.sidecar.status(now, unix_time(), &party).ok_or_else(Failure::no_party);
+    let (credential, mut request) = (request.credential.clone(), Some(request));
+    let mut outcome = move |media: &mut Media, now| {
+        if let Some(request) = request.take() {
+            if media.busy > MOST_BUSY && media.sidecar.status(now, 0, &name).is_none() {
+                return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "the sidecar's core is full"));
+            }
+            media.sidecar.put(now, &name, request, &mut media.ports)?;
+        }
+        let verdict = credential.as_ref().map_or(Some(Ok(())), |it| media.sidecar.verdict(&name, it));
+        let status = |()| media.sidecar.status(now, unix_time(), &name).ok_or_else(Failure::no_party);
         verdict.transpose()?.map(status).transpose()
     };
-    let first_outcome = outcome.clone();
-    let put = move |media: &mut Media, now| {
-        if media.busy > MOST_BUSY && media.sidecar.status(now, 0, &name).is_none() {
-            return Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, "the sidecar's core is full"));
-        }
-        media.sidecar.put(now, &name, request, &mut media.ports)?;
-        first_outcome(media, now)
-    };
-    let mut status = media.ask(put).await?;
-    loop {
-        if let Some(status) = status {
-            return Ok(Json(status));
-        }
-        tokio::time::sleep(VERDICT_INTERVAL).await;
-        status = media.ask(outcome.clone()).await?;
-    }
+    media.ask_until(move |media, now| outcome(media, now).transpose()).await.map(Json)
 }
 
 async fn inspect(State(media): State<Handle>, Path(name): Path<String>) -> Result<Json<Status>, Failure> {

@@ -9,7 +9,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use daemon::Problem;
-use sidecar::Saved;
+use sidecar::{Error, Saved};
 use tracing::warn;
 
 /// An empty file, which a folder has once it has been in use for [`sidecar::QUIET_TIME`], while it lacks no party.
@@ -62,18 +62,24 @@ impl Folder {
 
     /// Gives each saved pair of ports to `restore`, which returns its slot.
     ///
-    /// The ports of a file that can't be used go into quarantine, since its server still sends there.
-    pub fn load(
-        &mut self,
-        mut restore: impl FnMut(Saved) -> Result<usize, sidecar::Error>,
-    ) -> Result<(), Problem> {
+    /// The ports of a damaged file go into quarantine, since its server still sends there. If only this process's
+    /// settings or limits keep a party out, it fails, so that a proper start still finds the party.
+    pub fn load(&mut self, mut restore: impl FnMut(Saved) -> Result<usize, Error>) -> Result<(), Problem> {
         let files =
             fs::read_dir(self.path.join("parties")).map_err(|it| Problem::io("read", &self.path, &it))?;
         for path in files.flatten().map(|it| it.path()).filter(|it| it.extension() == Some("json".as_ref())) {
-            let restored = fs::read(&path).and_then(|bytes| {
-                let saved: Saved = serde_json::from_slice(&bytes)?;
-                Ok((saved.ports, restore(saved).map_err(io::Error::other)?))
-            });
+            let saved = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice::<Saved>(&bytes)?));
+            let restored = match saved.map(|saved| (saved.ports, restore(saved))) {
+                Ok((_, Err(error @ (Error::NoCandidate(..) | Error::NoPort(_))))) => {
+                    let what = format!("cannot take up the party in {}: {error}", path.display());
+                    return Err(Problem::new(
+                        what,
+                        "start it as before, or remove that file to end its call",
+                    ));
+                }
+                Ok((ports, slot)) => slot.map(|slot| (ports, slot)).map_err(io::Error::other),
+                Err(error) => Err(error),
+            };
             let restored =
                 restored.inspect_err(|error| warn!("the party in {} is lost: {error}", path.display()));
             let quarantine = || {
@@ -156,6 +162,19 @@ mod tests {
         let mut folder = Folder::open(path.path()).unwrap();
         fs::write(folder.file([1, 2]), "").unwrap();
         assert_eq!(load(&mut folder), [Saved::in_quarantine([1, 2])]);
+    }
+
+    #[test]
+    fn a_start_that_cannot_serve_a_party_fails_and_leaves_it_to_the_next() {
+        let path = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(path.path()).unwrap();
+        folder.save(0, Some(&party([1, 2], 0))).unwrap();
+        for error in
+            [Error::NoPort("too many files".into()), Error::NoCandidate("credential", [0_u8; 16].into())]
+        {
+            assert!(folder.load(|_| Err(error.clone())).is_err());
+            assert_eq!(load(&mut folder), [party([1, 2], 0)]);
+        }
     }
 
     #[test]

@@ -37,8 +37,8 @@ const RETRY_INTERVAL: Span = Span::from_secs(1);
 /// What the bell is registered with.
 const BELL: u64 = u64::MAX;
 
-/// Work for the media thread. What it returns is done once its changes are saved.
-type Order = Box<dyn FnOnce(&mut Media, Instant) -> Chore + Send>;
+/// Work for the media thread, which is run until it returns something. That is done once its changes are saved.
+type Order = Box<dyn FnMut(&mut Media, Instant) -> Option<Chore> + Send>;
 
 /// Work for the thread that has the folder.
 type Chore = Box<dyn FnOnce(&mut Folder) + Send>;
@@ -53,6 +53,8 @@ pub(crate) struct Media {
     /// When `busy` was measured, and how long the thread has worked since.
     window: (Instant, Span),
     chores: mpsc::Sender<Chore>,
+    /// Orders that have no answer yet.
+    open: Vec<Order>,
     /// Answers that wait for the changes before them.
     answers: Vec<Chore>,
 }
@@ -70,10 +72,21 @@ impl Handle {
         &self,
         question: impl FnOnce(&mut Media, Instant) -> T + Send + 'static,
     ) -> T {
+        let mut question = Some(question);
+        self.ask_until(move |media, now| question.take().map(|ask| ask(media, now))).await
+    }
+
+    /// The same, but it is asked at each turn until it has an answer, and before each later question. So that can't
+    /// change an answer that was due.
+    pub async fn ask_until<T: Send + 'static>(
+        &self,
+        mut question: impl FnMut(&mut Media, Instant) -> Option<T> + Send + 'static,
+    ) -> T {
         let (reply, answer) = oneshot::channel();
-        let order: Order = Box::new(|media, now| {
-            let outcome = question(media, now);
-            Box::new(|_| drop(reply.send(outcome)))
+        let mut reply = Some(reply);
+        let order: Order = Box::new(move |media, now| {
+            let (outcome, reply) = (question(media, now)?, reply.take()?);
+            Some(Box::new(|_| drop(reply.send(outcome))))
         });
         self.orders.send(order).await.ok();
         self.bell.ring();
@@ -99,8 +112,8 @@ pub(crate) fn start(settings: Settings, mut folder: Folder) -> Result<Handle, Pr
 
     let (chores, mut waiting) = mpsc::channel::<Chore>(WAITING_CHORES);
     spawn("folder", move || std::iter::from_fn(|| waiting.blocking_recv()).for_each(|it| it(&mut folder)))?;
-    let (busy, unsaved, answers) = Default::default();
-    let media = Media { sidecar, ports, busy, unsaved, window: (now(), Span::ZERO), chores, answers };
+    let (busy, unsaved, open, answers) = Default::default();
+    let media = Media { sidecar, ports, busy, unsaved, window: (now(), Span::ZERO), chores, open, answers };
     let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
     let handle = Handle { orders, bell: bell.clone() };
     spawn("media", move || media.run(&bell, waiting)).map(|()| handle)
@@ -125,6 +138,7 @@ impl Media {
                 }
             }
             self.sidecar.advance(now(), &mut self.ports);
+            self.review_orders();
             is_saved = self.save();
             if began >= retry_at {
                 self.chores.try_send(Box::new(Folder::retry)).ok();
@@ -152,11 +166,21 @@ impl Media {
     fn obey(&mut self, bell: &Bell, orders: &mut mpsc::Receiver<Order>) {
         bell.hush();
         for order in std::iter::from_fn(|| orders.try_recv().ok()).take(ORDERS_IN_A_TURN) {
-            let answer = order(self, now());
-            self.answers.push(answer);
+            self.open.push(order);
+            self.review_orders();
         }
         if !orders.is_empty() {
             bell.ring();
+        }
+    }
+
+    /// Runs the open orders, the oldest first.
+    fn review_orders(&mut self) {
+        for mut order in std::mem::take(&mut self.open) {
+            match order(self, now()) {
+                Some(answer) => self.answers.push(answer),
+                None => self.open.push(order),
+            }
         }
     }
 

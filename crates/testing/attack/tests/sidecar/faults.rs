@@ -129,6 +129,58 @@ fn a_sidecar_that_stalls_passes_on_nothing_late() {
 }
 
 #[test]
+fn nor_does_it_pass_on_a_data_channels_record() {
+    let mut stage = Stage::new();
+    let call = stage.call(Lite);
+    let ([_, port], edge) = (stage.ports(&call), address(stage.edge(&call)));
+    for (number, stall_ms) in [(1, 10), (2, 900)] {
+        let record = [23, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, number, 0, 1, 0];
+        stage.world.deafen(call.server);
+        stage.world.sidecar(stage.sidecar).stalled_until = stage.world.now + ms(stall_ms);
+        stage.world.inject(edge, port, &record);
+        let is_passed =
+            stage.capture(ms(stall_ms + 40)).iter().any(|it| it.1 == call.server && it.2 == record);
+        assert_eq!(is_passed, stall_ms < 30);
+    }
+}
+
+/// Another call's connection may have that port next.
+#[test]
+fn the_port_of_a_server_that_has_died_is_sent_its_call_for_under_a_second() {
+    for (kind, is_muted) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let mut stage = Stage::new();
+        let call = stage.call(kind);
+        stage.world.browser(call.server).is_muted = is_muted;
+        stage.world.run(ms(4_000));
+        assert!(stage.world.browser(call.server).longest_gap < ms(40));
+        stage.world.kill(call.server);
+        stage.world.run(ms(750));
+        let sent = stage.status(&call).to_server;
+        stage.world.run(ms(30_000));
+        assert_eq!(stage.status(&call).to_server, sent, "{kind:?}");
+    }
+}
+
+#[test]
+fn a_server_that_was_cut_off_hears_as_soon_as_it_is_back() {
+    for (kind, is_muted) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let mut stage = Stage::new();
+        let call = stage.call(kind);
+        let [port, _] = stage.ports(&call);
+        stage.world.browser(call.server).is_muted = is_muted;
+        for cut_ms in [900, 2_000, 4_000, 12_000] {
+            stage.world.sever(port, call.server, true);
+            stage.world.run(ms(cut_ms));
+            stage.world.sever(port, call.server, false);
+            stage.world.run(ms(250));
+            let heard = stage.world.browser(call.server).heard[0];
+            stage.world.run(ms(5_000));
+            assert!(stage.world.browser(call.server).heard[0] >= heard + 249, "{kind:?} after {cut_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn a_packet_that_the_network_copies_is_passed_on_once() {
     let mut stage = Stage::new();
     let call = stage.call(Lite);

@@ -3,6 +3,7 @@
 mod calls;
 mod faults;
 mod forgery;
+mod renewals;
 mod requests;
 mod streams;
 
