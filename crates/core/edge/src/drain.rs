@@ -52,9 +52,9 @@ impl Edge {
 }
 
 impl ClientSession {
-    /// Sends away a caller that has just connected.
+    /// Sends away a caller that has just connected. A TURN allocation can't move, and its server takes no new ones.
     pub(super) fn turn_away_if_drained(&mut self, cx: &mut Context) {
-        if cx.view.is_drained() && self.call_leg.is_none() {
+        if cx.view.is_drained() && self.call_leg.is_none() && !cx.flows.has_access(self.id, Access::Turn) {
             self.send_away(cx);
         }
     }

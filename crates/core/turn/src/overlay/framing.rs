@@ -7,7 +7,7 @@
 //! Each kind of packet is numbered by itself. A sender that starts from zero again does so in a new, random series.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 
 use wire::replay_window::{Seen, Window};
 use wire::{Kind, MAX_SEALED};
@@ -62,8 +62,8 @@ impl Framer {
 pub struct Deframer {
     series: u16,
     windows: [Window; 3],
-    /// Pieces, by their number and kind.
-    held: BTreeMap<(u32, usize), Vec<u8>>,
+    /// Pieces with their number and kind, the oldest first.
+    held: VecDeque<((u32, usize), Vec<u8>)>,
 }
 
 /// What a body turned out to be.
@@ -93,15 +93,20 @@ impl Deframer {
             return Deframed::Payload(body.into());
         }
         if self.held.len() == MOST_HELD {
-            self.held.pop_first();
+            self.held.pop_front();
         }
-        self.held.insert((number, stream), body.into());
+        self.held.push_back(((number, stream), body.into()));
         let first = number.wrapping_sub(u32::from(pieces >> 4));
         let keys = (0..=u32::from(pieces & 15)).map(|index| (first.wrapping_add(index), stream));
-        if !keys.clone().all(|key| self.held.contains_key(&key)) {
+        if !keys.clone().all(|key| self.place_of(key).is_some()) {
             return Deframed::Piece;
         }
-        Deframed::Payload(keys.filter_map(|key| self.held.remove(&key)).flatten().collect())
+        let pieces = keys.filter_map(|key| self.held.remove(self.place_of(key)?));
+        Deframed::Payload(pieces.flat_map(|(_, piece)| piece).collect())
+    }
+
+    fn place_of(&self, key: (u32, usize)) -> Option<usize> {
+        self.held.iter().rposition(|(held, _)| *held == key)
     }
 }
 
@@ -122,6 +127,19 @@ mod tests {
             results.retain(|result| matches!(result, Deframed::Payload(_)));
             assert_eq!(results, [Deframed::Payload(payload.into())]);
         }
+    }
+
+    #[test]
+    fn pieces_of_video_that_lost_their_fellows_keep_out_no_other_kind() {
+        let (mut framer, mut deframer) = (Framer::new(7), Deframer::default());
+        let mut pass = |kind, bytes, pieces| {
+            let payload = vec![1; bytes];
+            let mut bodies =
+                framer.frame(kind, &payload).take(pieces).map(|(head, piece)| [&head, piece].concat());
+            bodies.any(|body| deframer.deframe(kind, &body) == Deframed::Payload((&payload).into()))
+        };
+        assert!(!(0..2 * MOST_HELD).any(|_| pass(Kind::Video, 1_400, 1)));
+        assert!(pass(Kind::Audio, 3_000, 3));
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Two allocations of the fleet, and the call between them.
 
+mod readmission;
+
 use std::net::SocketAddr;
 
 use meshline_turn::{Rules, password};
