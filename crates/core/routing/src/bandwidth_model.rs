@@ -69,12 +69,14 @@ impl SiteBandwidthModel {
             if Gateways::are_whole_site(directory, site) { (1, FILL) } else { (2, ROUGH_FILL) };
         let per_packet = packets.map_or(Rate::ZERO, |packets| least / packets.max(1));
         let each = least.scaled(fill).min(least - RELAY_HEADROOM.min(least / 3));
+        let site = BandwidthModel { sends, per_packet, ..BandwidthModel::default() };
+        Self { site, each, relays }.with_relays(relays)
+    }
+
+    fn with_relays(self, relays: u64) -> Self {
+        let Self { site, each, .. } = self;
         let (capacity, loan) = if relays > 1 { (each * (relays - 1), each) } else { (each, Rate::ZERO) };
-        Self {
-            site: BandwidthModel { capacity, loan, sends, per_packet, ..BandwidthModel::default() },
-            each,
-            relays,
-        }
+        Self { site: BandwidthModel { capacity, loan, ..site }, each, relays }
     }
 
     /// The model as one of a relay's `lanes` sees it: its own part of each relay.
@@ -91,6 +93,19 @@ impl SiteBandwidthModel {
 impl BandwidthModel {
     pub(crate) fn of(resource: Resource, directory: &Directory, table: &Table) -> Self {
         Self::measured(resource, directory, |from, to| table.said(from, to))
+    }
+
+    /// The model for new bandwidth, in which a drained relay is no room. Admitted calls keep theirs.
+    ///
+    /// A site whose relays are all drained begins no call. It counts whole for those that have yet to leave it.
+    pub(crate) fn for_new(resource: Resource, directory: &Directory, table: &Table) -> Self {
+        if let Resource::Site(site) = resource
+            && let in_use @ 1.. =
+                directory.relays_at(site).filter(|&it| !directory.drained.has_relay(it)).count()
+        {
+            return SiteBandwidthModel::of(directory, site).with_relays(in_use as u64).site;
+        }
+        Self::of(resource, directory, table)
     }
 
     /// The model of all that `resource` may ever hold: without loss, and with a site's loan.

@@ -36,16 +36,19 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let directory = Listing::read(&self.whereabouts.directory())?.directory;
-        let calls = ::plan::read_table(&daemon::read_text(&self.calls)?, &directory).map_err(|error| {
+        let table = ::plan::read_table(&daemon::read_text(&self.calls)?, &directory).map_err(|error| {
             Problem::new(
                 format!("{}:{}: {}", self.calls.display(), error.line, error.what),
                 "begin with the line from,to,calls,video_share, and write each row like london,paris,1000,0.25",
             )
         })?;
+        for heading in &table.passed_over {
+            eprintln!("The column \"{heading}\" is passed over.");
+        }
         let delays = if self.measured { measure(&self.whereabouts.console()?)? } else { guess(&directory)? };
         let delay = |from, to| delays.get(&(from, to)).copied();
         let last_mile = Span::from_millis(self.last_mile_ms);
-        let plan = ::plan::plan(Arc::new(directory), delay, last_mile, &calls);
+        let plan = ::plan::plan(Arc::new(directory), delay, last_mile, &table.calls);
         if self.json {
             println!("{}", serde_json::to_string_pretty(&plan)?);
         } else {
@@ -70,15 +73,17 @@ fn guess(directory: &Directory) -> Result<Delays, Problem> {
     directory.linked_pairs().flat_map(|(a, b)| [(a, b), (b, a)]).map(guess).collect()
 }
 
-/// The links that work, by the first site that answers. Every relay knows them all.
+/// The links that work, by the first relay that is in touch with the fleet. Such a relay knows them all.
 fn measure(console: &Console) -> Result<Delays, Problem> {
-    let (directory, mut hops) = (&console.listing.directory, Ok(Vec::new()));
-    for &site in directory.sites.keys() {
-        hops = console.ask_one(site, |relay| relay.links(None));
-        if hops.is_ok() {
-            break;
-        }
-    }
+    let directory = &console.listing.directory;
+    let ask = |id: wire::RelayId| {
+        let relay = console.client(id)?;
+        relay.route(directory.site_name(id.site)).ok().filter(|it| !it.is_cut_off)?;
+        relay.links(None).ok()
+    };
+    let hops = directory.relays().find_map(ask).ok_or_else(|| {
+        Problem::new("no relay that answers is in touch with most of the fleet", "`meshline status` says why")
+    });
     let works = |hop: &relay::Hop| matches!(hop.link_status, LinkStatus::Up | LinkStatus::Unsettled);
     let delay = |hop: relay::Hop| {
         let ends = directory.site_named(&hop.from).zip(directory.site_named(&hop.to))?;

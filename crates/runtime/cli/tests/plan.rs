@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use scenario::{Atlas, Scenario};
 use serde_json::Value;
@@ -21,10 +21,22 @@ fn scenario(world: &str, rows: Rows) -> Scenario {
 
 /// Whether all fits, and what the command prints.
 fn plan(scenario: &Scenario, rows: Rows, flags: &[&str]) -> (bool, String) {
+    let output = plan_edited(scenario, rows, flags, |same| same);
+    assert!(output.stderr.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
+    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
+/// Runs the command after an `edit` of the directory.
+fn plan_edited(
+    scenario: &Scenario,
+    rows: Rows,
+    flags: &[&str],
+    edit: impl Fn(wire::Directory) -> wire::Directory,
+) -> Output {
     let folder = tempfile::tempdir().unwrap();
     let address = |id: wire::RelayId| ([127, 0, id.site.0, id.index + 1], 7400).into();
     let fleet = emulation::Fleet::new(scenario, wire::Secret([1; 32]), |_| 1, address);
-    let listing = daemon::Listing { directory: (*fleet.directory).clone(), admin: Default::default() };
+    let listing = daemon::Listing { directory: edit((*fleet.directory).clone()), admin: Default::default() };
     listing.write(&folder.path().join("directory.toml")).unwrap();
     let lines: Vec<_> = rows.iter().map(|(from, to, count)| format!("{from},{to},{count},100%")).collect();
     std::fs::write(
@@ -33,10 +45,7 @@ fn plan(scenario: &Scenario, rows: Rows, flags: &[&str]) -> (bool, String) {
     )
     .unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_meshline"));
-    let output =
-        command.args(["plan", "calls.csv", "--dir", "."]).args(flags).current_dir(&folder).output().unwrap();
-    assert!(output.stderr.is_empty(), "{}", String::from_utf8_lossy(&output.stderr));
-    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+    command.args(["plan", "calls.csv", "--dir", "."]).args(flags).current_dir(&folder).output().unwrap()
 }
 
 #[test]
@@ -79,4 +88,26 @@ fn calls_fit_only_if_they_would_outlive_any_single_failure() {
         // Twenty streams of 1.74 Mbit/s, for an hour.
         assert!(printed.contains("15.7 GB to callers, and 15.7 GB between sites"), "{printed}");
     }
+}
+
+#[test]
+fn a_drained_relay_is_no_standby_and_a_shared_cable_no_backup() {
+    let rows = [("london", "paris", 10)];
+    let sites = "sites = ['london', 'paris', 'madrid']\nrelays_per_site = 2";
+    let scenario = scenario(&format!("{sites}\nrelay_mbps = 1000\nlink_mbps = 1000"), &rows);
+    let says = |words: &str, edit: &dyn Fn(&mut wire::Directory)| {
+        let output = plan_edited(&scenario, &rows, &[], |mut directory| {
+            edit(&mut directory);
+            directory
+        });
+        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!output.status.success() && printed.contains(words), "{printed}");
+    };
+    let site = wire::SiteId(0);
+    for (drained, words) in [(1, "only relay at: london."), (2, "london is drained")] {
+        says(words, &|it| it.drained.relays.extend((0..drained).map(|index| wire::RelayId { site, index })));
+    }
+    says("10 have no backup path", &|it| {
+        it.risks.insert("cable".into(), [1, 2].map(|far| (site, wire::SiteId(far))).into());
+    });
 }

@@ -122,7 +122,7 @@ async fn call(State(fleet): Shared, Path(call): Path<String>, Query(given): Quer
 }
 
 async fn record(State(fleet): Shared, Path(call): Path<String>) -> Answer {
-    answer(move || Ok(json!(fleet.console.record(&[], &call)))).await
+    answer(move || Ok(json!(fleet.console.record(&call)))).await
 }
 
 async fn fault(State(fleet): Shared, line: String) -> Answer {

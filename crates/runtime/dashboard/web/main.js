@@ -84,7 +84,7 @@ async function askCall(chosen) {
   chosen.legs = legs.sort((a, b) => a.party.localeCompare(b.party) || a.seconds - b.seconds);
   chosen.leg = chosen.legs[0];
   // A search for a record asks every relay, so it is repeated only while the last report may be on its way.
-  if (legs.some((leg) => leg.stage !== "hung-up")) chosen.searches = 0;
+  if (legs.some((leg) => leg.stage !== "hung-up")) Object.assign(chosen, { searches: 0, record: null });
   else if (!chosen.record?.is_complete && (chosen.searches = (chosen.searches ?? 0) + 1) <= SEARCHES)
     chosen.record = await get(`records/${encodeURIComponent(chosen.call)}`);
 }
@@ -113,7 +113,9 @@ document.onkeydown = ({ key }) => {
 $("#search").onsubmit = (event) => {
   event.preventDefault();
   const query = event.target.elements.query.value.trim();
+  const before = location.hash;
   location.hash = address(fleet.sites.has(query) ? "site" : "call", query);
+  if (location.hash === before) choose();
   event.target.reset();
 };
 window.onhashchange = choose;

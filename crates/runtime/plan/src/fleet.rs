@@ -98,6 +98,11 @@ impl Fleet {
         Err(Refusal::Full(full[0].0))
     }
 
+    /// Whether no single failure takes both paths. The planner settles for a backup that shares a cable, if it must.
+    pub fn is_protected(&self, route: Route, calls: Calls) -> bool {
+        route.backup.is_some_and(|backup| self.planner(calls).are_disjoint(&route.primary, &backup))
+    }
+
     fn planner(&self, calls: Calls) -> Planner<'_> {
         let Policy { long_hop_cost_ms, price_ms, .. } = Policy::default();
         let [long_hop_cost, price_weight] = [long_hop_cost_ms, price_ms].map(Span::from_millis_f64);

@@ -15,7 +15,7 @@ use wire::{Directory, SiteId, Span, mix};
 
 use crate::fleet::{Fleet, Refusal};
 pub use crate::report::{Ledger, Limit, Pair, Plan, Traffic};
-pub use crate::table::{Calls, MOST_CALLS, TableError, read_table};
+pub use crate::table::{Calls, MOST_CALLS, Table, TableError, read_table};
 
 /// Calls are offered in about this many bundles, so that millions take no longer than thousands.
 const BUNDLES: u64 = 4_000;
@@ -56,6 +56,11 @@ pub fn plan(
     plan
 }
 
+/// The relays at `site` that are not drained.
+fn relays_in_use(directory: &Directory, site: SiteId) -> usize {
+    directory.relays_at(site).filter(|&it| !directory.drained.has_relay(it)).count()
+}
+
 /// One row of the table, and what has become of its calls.
 struct Row {
     calls: Calls,
@@ -93,7 +98,7 @@ impl Filling {
                 Ok(route) => {
                     row.admitted += bundle;
                     self.admitted += bundle;
-                    if route.backup.is_none() && row.calls.from != row.calls.to {
+                    if !self.fleet.is_protected(route, row.calls) && row.calls.from != row.calls.to {
                         row.without_backup += bundle;
                     }
                 }

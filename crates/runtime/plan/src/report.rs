@@ -19,9 +19,9 @@ pub struct Plan {
     pub expected: u64,
     /// Those that are admitted.
     pub admitted: u64,
-    /// Those of them that have no second path, and so would not outlive a cut.
+    /// Those of them that have no second path, or one that fails with the first, and so would not outlive a cut.
     pub without_backup: u64,
-    /// The sites that have callers and only one relay. Nothing is reserved for its failure.
+    /// The sites that have callers and only one relay that is not drained. Nothing is reserved for its failure.
     pub lone_relays: Vec<String>,
     /// The rows that do not fit, the worst first.
     pub refused: Vec<Pair>,
@@ -119,7 +119,10 @@ impl Plan {
         refused.sort_by_key(|pair| std::cmp::Reverse(pair.calls));
 
         let has_callers = |id| rows.iter().any(|row| row.calls.from == id || row.calls.to == id);
-        let lone = directory.sites.iter().filter(|&(&id, site)| site.relays.len() == 1 && has_callers(id));
+        let lone = directory
+            .sites
+            .iter()
+            .filter(|&(&id, _)| crate::relays_in_use(directory, id) == 1 && has_callers(id));
         Self {
             expected: rows.iter().map(|row| row.calls.count).sum(),
             admitted: rows.iter().map(|row| row.admitted).sum(),

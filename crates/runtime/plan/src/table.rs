@@ -21,6 +21,15 @@ pub struct Calls {
     pub count: u64,
 }
 
+/// What a table says.
+#[derive(Debug)]
+pub struct Table {
+    /// Its rows, with audio and video apart.
+    pub calls: Vec<Calls>,
+    /// The headings of the columns that were taken for remarks.
+    pub passed_over: Vec<String>,
+}
+
 /// What is wrong with a table.
 #[derive(Debug, PartialEq, Eq)]
 pub struct TableError {
@@ -32,7 +41,7 @@ pub struct TableError {
 
 /// Reads values under a line of headings, separated by commas, semicolons or tabs. A title and columns of remarks are
 /// passed over.
-pub fn read_table(text: &str, directory: &Directory) -> Result<Vec<Calls>, TableError> {
+pub fn read_table(text: &str, directory: &Directory) -> Result<Table, TableError> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let is_heading = |word: &str| word.trim().trim_matches('"').eq_ignore_ascii_case(COLUMNS[0]);
     let line = text.lines().find(|line| line.split([',', ';', '\t']).any(is_heading));
@@ -56,6 +65,17 @@ pub fn read_table(text: &str, directory: &Directory) -> Result<Vec<Calls>, Table
     };
     let mut rows = rows.into_iter().skip_while(is_title);
     let (headings, rows) = (rows.next().unwrap_or_default(), Vec::from_iter(rows));
+    let holds_row = |cell: &str| {
+        let is_site = |word: &&str| find_site(word.trim(), directory).is_some();
+        cell.lines().any(|line| {
+            let words = Vec::from_iter(line.split(char::from(delimiter)));
+            words.iter().copied().filter(is_site).count() >= 2
+                && words.iter().any(|it| it.trim().parse::<f64>().is_ok())
+        })
+    };
+    if let Some(row) = rows.iter().find(|row| row.iter().any(holds_row)) {
+        return Err(error(row, "a quotation mark here makes a remark of the next row".into()));
+    }
     let columns = find_columns(&headings, &rows).map_err(|what| error(&headings, what))?;
     let (mut table, mut total) = (Vec::new(), 0);
     for row in rows {
@@ -77,7 +97,16 @@ pub fn read_table(text: &str, directory: &Directory) -> Result<Vec<Calls>, Table
         }
         table.extend(calls.into_iter().filter(|it| it.count > 0));
     }
-    if table.is_empty() { Err(error(&headings, "the table has no calls".into())) } else { Ok(table) }
+    if table.is_empty() {
+        return Err(error(&headings, "the table has no calls".into()));
+    }
+    let others =
+        headings.iter().enumerate().filter(|&(at, it)| !it.is_empty() && !columns.contains(&Some(at)));
+    Ok(Table { calls: table, passed_over: others.map(|(_, heading)| heading.into()).collect() })
+}
+
+fn find_site(name: &str, directory: &Directory) -> Option<SiteId> {
+    directory.site_named(name).or_else(|| directory.site_named(&name.to_lowercase()))
 }
 
 fn find_columns(
@@ -87,9 +116,10 @@ fn find_columns(
     let mut columns = [None; 5];
     for (at, heading) in headings.iter().enumerate().filter(|(_, it)| !it.is_empty()) {
         let known = COLUMNS.iter().position(|it| it.eq_ignore_ascii_case(&heading.replace(' ', "_")));
-        // One with a number may be a known column whose heading is misspelt.
+        // One with a number, or about video, may be a known column whose heading is misspelt.
         let mut cells = rows.iter().filter_map(|row| row.get(at)).filter(|it| !it.is_empty()).peekable();
-        if known.is_none() && cells.peek().is_some() && cells.all(|it| it.starts_with(char::is_alphabetic)) {
+        let has_words = cells.peek().is_some() && cells.all(|it| it.starts_with(char::is_alphabetic));
+        if known.is_none() && has_words && !heading.to_lowercase().contains("video") {
             continue;
         }
         let known = known.ok_or_else(|| format!("\"{heading}\" is no known heading"))?;
@@ -105,10 +135,8 @@ fn find_columns(
 
 /// One row's calls without video, and those with it.
 fn read_row([from, to, count, share, kbps]: [&str; 5], directory: &Directory) -> Result<[Calls; 2], String> {
-    let site = |name: &str| {
-        let found = directory.site_named(name).or_else(|| directory.site_named(&name.to_lowercase()));
-        found.ok_or_else(|| format!("the directory has no site \"{name}\""))
-    };
+    let site =
+        |name| find_site(name, directory).ok_or_else(|| format!("the directory has no site \"{name}\""));
     let whole = |cell: &str, least: u64, most: u64| {
         let number =
             cell.strip_suffix(".0").unwrap_or(cell).parse().ok().filter(|it| (least..=most).contains(it));
@@ -117,7 +145,11 @@ fn read_row([from, to, count, share, kbps]: [&str; 5], directory: &Directory) ->
         })
     };
     let (from, to, count) = (site(from)?, site(to)?, whole(count, 0, MOST_CALLS)?);
-    if let Some(site) = [from, to].into_iter().find(|&it| count > 0 && directory.drained.has_site(it)) {
+    let is_drained = |site| {
+        directory.drained.has_site(site)
+            || directory.relays_at(site).count() > 0 && crate::relays_in_use(directory, site) == 0
+    };
+    if let Some(site) = [from, to].into_iter().find(|&it| count > 0 && is_drained(it)) {
         return Err(format!(
             "{} is drained, so list its callers at the sites that take them",
             directory.site_name(site)
@@ -157,7 +189,7 @@ mod tests {
             .zip(["london", "paris", "oslo"].map(|name| Site::new(name, Default::default())));
         let mut directory = Directory::new(sites.collect(), Rate::ZERO);
         directory.drained.sites.insert(SiteId(2));
-        read_table(text, &directory)
+        read_table(text, &directory).map(|table| table.calls)
     }
 
     #[test]
@@ -189,6 +221,12 @@ mod tests {
             ("from,to,calls,vidoe_share\nlondon,paris,1,none\nparis,paris,1,.5\n", 1, "vidoe_share"),
             ("london,paris,1\nfrom,to,calls\nparis,paris,1\n", 1, "no known heading"),
             ("from,to,calls,video_share,video_kbps\nlondon,paris,1,,800\n", 2, "video_share is empty"),
+            ("from,to,calls,video\nlondon,paris,1,yes\n", 1, "\"video\" is no known heading"),
+            (
+                "from,to,calls,remarks\nlondon,paris,1,peak\nparis,paris,1,\"\nlondon,london,9,\"\n",
+                3,
+                "quotation mark",
+            ),
             ("from,to,calls,to\n", 1, "two columns"),
             ("from,to,calls\nlondon,paris,0\n", 1, "no calls"),
             ("from,to,calls\r\n\r\nlondon,rome,1\r\n", 3, "rome"),

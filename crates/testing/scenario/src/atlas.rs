@@ -83,6 +83,13 @@ impl Sheet<'_> {
             };
             let (a, b) = (find(&a)?, find(&b)?);
             let rtt = Some(Span::from_millis_f64(self.number(at, &rtt, 0.0, 1e6)?));
+            if rtts[a * cities.len() + b].is_some_and(|earlier| Some(earlier) != rtt) {
+                return Err(self.error(
+                    at,
+                    "this pair is listed twice, with different times".into(),
+                    "keep one row",
+                ));
+            }
             rtts[a * cities.len() + b] = rtt;
             rtts[b * cities.len() + a] = rtt;
         }
@@ -136,6 +143,16 @@ mod tests {
     fn cities(text: &str) -> Result<Vec<(String, f64)>, Error> {
         let cities = Sheet { path: Path::new("sites.csv"), text }.cities()?;
         Ok(cities.into_iter().map(|city| (city.name, city.lat)).collect())
+    }
+
+    #[test]
+    fn a_pair_may_be_listed_twice_only_with_one_time() {
+        let sheet = |text| Sheet { path: Path::new("any.csv"), text };
+        let cities = sheet("site,continent,label,lat,lon,weight\na,europe,A,1,1,1\nb,europe,B,2,2,1")
+            .cities()
+            .unwrap();
+        assert!(sheet("a,b,rtt_ms\na,b,10\nb,a,10").rtts(&cities).is_ok());
+        assert_eq!(sheet("a,b,rtt_ms\na,b,10\nb,a,200").rtts(&cities).unwrap_err().line.unwrap().0, 3);
     }
 
     #[test]

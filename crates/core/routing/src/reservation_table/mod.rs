@@ -124,7 +124,10 @@ impl ReservationTable {
                 }
                 total.adjust(&net, 1);
                 let limit = self.gateway_limits.get(&resource).copied();
-                let bandwidth_model = BandwidthModel::of(resource, directory, table).within(limit);
+                let bandwidth_model = match request.requester {
+                    Requester::New => BandwidthModel::for_new(resource, directory, table).within(limit),
+                    _ => BandwidthModel::of(resource, directory, table).within(limit),
+                };
                 if !self.tight.contains(&resource) && bandwidth_model.is_tight(total) {
                     self.tight.insert(resource);
                 }
@@ -242,7 +245,7 @@ impl ReservationTable {
     /// The ledgers that are not empty.
     pub fn balances(&self, directory: &Directory, table: &Table) -> Vec<Balance> {
         let balance = |(&resource, total): (&Resource, &Demand)| {
-            let bandwidth_model = BandwidthModel::of(resource, directory, table);
+            let bandwidth_model = BandwidthModel::for_new(resource, directory, table);
             let (primary, peak) = (
                 bandwidth_model.price(total.primary),
                 bandwidth_model.peak(total.primary, total.triggered()),

@@ -238,3 +238,17 @@ fn a_claim_keeps_out_only_new_calls_however_many_risks_its_edge_names() {
     };
     assert_eq!([grants(Requester::New, 0..9), grants(Requester::Stranded, 10..19)], [1, 9]);
 }
+
+#[test]
+fn a_drained_relay_is_no_room_for_new_calls() {
+    let admitted = |relays: u8, drained: u8| {
+        let member =
+            Member::new(([127, 0, 0, 1], 1).into(), &Identity::new(&Secret([0; 32])), Rate::from_mbps(10.0));
+        let site = Site::new("", (0..relays).map(|index| (index, member.clone())).collect());
+        let mut directory = Directory::new([(HERE, site)].into(), Rate::from_mbps(1e4));
+        directory.drained.relays.extend((0..drained).map(|index| RelayId { site: HERE, index }));
+        Leader(ReservationTable::default(), directory).admits(0..100, route(&[0, 1], &[0, 2, 1]))
+    };
+    assert_eq!(admitted(4, 2), admitted(2, 0));
+    assert!((1..admitted(4, 0)).contains(&admitted(2, 0)));
+}

@@ -10,7 +10,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use daemon::Problem;
 use daemon::admin::Console;
 use daemon::records::Query;
-use relay::{CallReport, CallStatus, Line, TroubleStatus};
+use relay::{CallReport, CallStatus, TroubleStatus};
 use serde_json::json;
 use wire::{SiteId, UserId};
 
@@ -107,20 +107,12 @@ impl Args {
 
     fn trace_call(&self, source: &Source, call: &str, query: &Query) -> Outcome {
         let in_words = self.explain || !self.fleet.json && io::stdout().is_terminal();
-        let mut remembered = None;
-        if let (Source::Relays(console, sites), None) = (source, self.until) {
-            if self.print_live(console, sites, call)? {
-                return Ok(Exit::OK);
-            }
-            // Memory is quicker than files, but has no refusals.
-            remembered =
-                console.record(sites, call).filter(|it| it.is_complete && !in_words && self.since.is_none());
+        if let (Source::Relays(console, sites), None) = (source, self.until)
+            && Self::print_live(console, sites, call, in_words && !self.fleet.json)?
+        {
+            return Ok(Exit::OK);
         }
-        let report = match remembered {
-            Some(record) => relay::reports([Line::Record(record.into())]).pop(),
-            None => source.calls(query)?.pop(),
-        };
-        let Some(report) = report else {
+        let Some(report) = source.calls(query)?.pop() else {
             eprintln!(
                 "No record of this call was found. If it is old, try `trace --log` on all relays' logs."
             );
@@ -140,7 +132,12 @@ impl Args {
     }
 
     /// Prints a call's present troubles and legs, and says whether it has any legs.
-    fn print_live(&self, console: &Console, sites: &[SiteId], call: &str) -> serde_json::Result<bool> {
+    fn print_live(
+        console: &Console,
+        sites: &[SiteId],
+        call: &str,
+        in_words: bool,
+    ) -> serde_json::Result<bool> {
         let (mut legs, mut troubles) = (Vec::new(), Vec::new());
         // A relay of `61ee3f41` does not know the second question.
         let answers = console
@@ -158,7 +155,7 @@ impl Args {
         }
         print_troubles(troubles);
         legs.sort_by_key(|leg| leg.party);
-        if self.fleet.json && !legs.is_empty() {
+        if !in_words && !legs.is_empty() {
             println!("{}", serde_json::to_string_pretty(&legs)?);
         } else {
             legs.iter().for_each(print_leg);

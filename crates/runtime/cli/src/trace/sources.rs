@@ -77,6 +77,11 @@ impl Source {
         let mut lines = Vec::new();
         match self {
             Self::Relays(console, sites) => {
+                let daemon::Listing { directory, admin } = &console.listing;
+                let wanted = directory.relays().filter(|it| sites.is_empty() || sites.contains(&it.site));
+                for relay in wanted.filter(|it| !admin.contains_key(it)).map(|it| directory.relay_name(it)) {
+                    warnings.give(format!("Calls at {relay} may be missing: it has no `admin` URL"));
+                }
                 for (relay, answer) in console.ask_all(sites, |it| it.history(query)) {
                     let problem = answer.map_or_else(
                         |problem| Some(problem.to_string()),

@@ -42,7 +42,8 @@ fn a_call_can_be_followed_while_it_lasts_and_leaves_a_record() {
 
     let call = Conversation::start(fleet.mint("london", "paris"));
     let id = CallId::named(&call.call);
-    assert!(fleet.run(&format!("trace {}", call.call)).contains("edge paris/0"));
+    assert!(fleet.run(&format!("trace {} --explain", call.call)).contains("edge paris/0"));
+    assert_eq!(json(&fleet.run(&format!("trace {}", call.call)))[0]["stage"], "admitted");
     let legs = json(&fleet.run(&format!("trace {id} --json --dir fleet")));
     assert_eq!([&legs[0]["edge"], &legs[1]["edge"]], ["london/0", "paris/0"]);
 
@@ -207,6 +208,9 @@ fn a_relay_that_is_cut_off_vouches_for_no_link_and_has_rejected_no_files() {
     });
     assert!(metrics(&fleet, "london/0").contains("\nmeshline_reload_rejected 0\n"));
     assert_eq!(fleet.attempt("route london paris").status.code(), Some(1));
+    fs::write(fleet.shared("calls.csv"), "from,to,calls\nparis,rome,10\n").unwrap();
+    let said = String::from_utf8(fleet.attempt("plan fleet/calls.csv --measured").stderr).unwrap();
+    assert!(said.contains("no relay that answers is in touch"), "{said}");
 }
 
 #[test]

@@ -142,3 +142,32 @@ fn set_up_times_and_gaps_have_histograms_and_every_metric_explains_itself() {
         );
     }
 }
+
+#[test]
+fn a_relay_that_cannot_be_asked_is_named() {
+    let fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    let mut listing = fleet.listing();
+    listing.admin.pop_last();
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    let said = String::from_utf8(fleet.attempt("trace --user ada").stderr).unwrap();
+    assert!(said.contains("Calls at paris/0 may be missing: it has no `admin` URL"), "{said}");
+}
+
+/// The first edge has its stretch only in its files, and what the others remember looks complete.
+#[test]
+fn a_record_has_the_stretch_of_an_edge_that_has_restarted() {
+    let mut fleet = Deployment::plan(&["paris", "london", "london"], ipv4, "");
+    fleet.start();
+    fleet.run("mint --from london --to paris --call one --users ada bob a.json b.json");
+    let conversation = Conversation::start(fleet.credentials());
+    let trace = |fleet: &Deployment, more| {
+        serde_json::from_str::<Value>(&fleet.run(&format!("trace one --json {more}"))).unwrap()
+    };
+    let first = trace(&fleet, "")[0]["edge"].as_str().unwrap().to_owned();
+    fleet.stop(&first, SIGTERM);
+    fleet.start();
+    conversation.finish();
+    wait_for(&fleet, "ada", 1);
+    eventually("its legs are gone", || trace(&fleet, "").is_object());
+    assert_eq!(trace(&fleet, ""), trace(&fleet, "--since 1h"));
+}

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use serde_json::json;
 
 use crate::chromium::Browser;
-use crate::harness::{Lab, Running, eventually, meshline, read_json, take_turn};
+use crate::harness::{Lab, Party, Running, eventually, meshline, read_json, take_turn};
 
 fn open(lab: &Lab) -> Browser {
     let mut page = Browser::open(lab.cluster()["dashboard"].as_str().unwrap(), &[]);
@@ -117,4 +117,29 @@ fn the_command_only_watches_and_another_origin_can_do_no_harm() {
     page.await_text("#totals", "relays ready");
     assert_eq!(kill(&mut page, &playground, header), 200);
     eventually("the kill", || (lab.relay(&json!("paris/0"))["running"] == false).then_some(()));
+}
+
+#[test]
+fn a_call_that_was_sought_too_early_is_found_and_a_link_between_dark_sites_is_not_up() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let (files, mut page) = (lab.credentials("london", "new-york"), open(&lab));
+    let name = read_json(&files[0]).unwrap()["call"].as_str().unwrap().to_owned();
+    let mut search = |words| {
+        page.click("#search input");
+        page.type_in(&format!("{name}\r"));
+        page.await_text("#inspector", words);
+    };
+    search("No relay has this call");
+    let parties = files.map(|file| Party::connect(&file, &[]));
+    parties.iter().for_each(|party| drop(party.event("admitted")));
+    search("london ⇄ new-york");
+
+    let counted = page.evaluate(
+        r#"import("./panels/overview.js").then(({ totals }) => {
+            const links = ["up", "down", "unknown"].map((link_status) => ({ link_status }));
+            return totals({ fleet: { total: () => 0, sites: new Map(), links } })[2].textContent;
+        })"#,
+    );
+    assert_eq!(counted, "1/3 links up");
 }

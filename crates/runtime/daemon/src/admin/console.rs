@@ -174,10 +174,11 @@ impl Console {
             .collect()
     }
 
-    /// The record of a call, from the stretches that the relays at `sites` remember, or all relays if `sites` is empty.
-    pub fn record(&self, sites: &[SiteId], call: &str) -> Option<CallRecord> {
-        let answers = self.ask_all(sites, |relay| relay.stretches(call));
-        relay::merge(answers.values().flatten().flatten()).pop()
+    /// The record of a call, from every relay's memory and files. One that has restarted has its stretch only there.
+    pub fn record(&self, call: &str) -> Option<CallRecord> {
+        let query = crate::records::Query::of_call(call);
+        let answers = self.ask_all(&[], |relay| relay.history(&query)).into_values().flatten();
+        relay::reports(answers.flat_map(|found| found.lines)).into_iter().rev().find_map(|it| it.record)
     }
 
     /// Queries the relays at `site` one by one, and returns the first successful answer.

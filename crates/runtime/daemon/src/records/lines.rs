@@ -15,6 +15,9 @@ use super::Query;
 /// Every line about a call has one of these pairs of words, however often its quotes were escaped.
 const MARKS: [[&str; 2]; 3] = [["kind", "stretch"], ["kind", "refusal"], ["began", "parties"]];
 
+/// How files of bzip2, zip and 7z begin. The other compressed formats don't begin with text.
+const ARCHIVES: [&[u8]; 3] = [b"BZh", b"PK\x03\x04", b"7z\xbc\xaf"];
+
 /// Logs a `line`, and returns its object.
 pub(super) fn log(line: &Line) -> String {
     let (call, json) = (line.ids().0, serde_json::to_string(line).expect("a line is plain data"));
@@ -28,15 +31,20 @@ pub(super) fn log(line: &Line) -> String {
 /// Gives `take` each line of a `log` that a `query` asks for. Returns how many more seem to be cut short or damaged.
 pub fn read_log(mut log: impl BufRead, query: &Query, mut take: impl FnMut(Line)) -> io::Result<usize> {
     let start = log.fill_buf()?;
-    if str::from_utf8(&start[..start.len().min(2)]).is_err_and(|it| it.error_len().is_some()) {
+    let is_binary = str::from_utf8(&start[..start.len().min(2)]).is_err_and(|it| it.error_len().is_some());
+    if is_binary || ARCHIVES.iter().any(|it| start.starts_with(it)) {
         return Err(io::Error::other("it is compressed, or is not UTF-8"));
     }
     let (mut damaged, mut bytes) = (0, Vec::new());
     while log.read_until(b'\n', &mut bytes)? > 0 {
+        // It may be part of a compressed file that was joined to the log.
+        let is_text = str::from_utf8(&bytes).is_ok();
         if query.may_match(&bytes) {
             let (lines, is_damaged) = find(&String::from_utf8_lossy(&bytes));
             lines.into_iter().filter(|it| query.matches(it)).for_each(&mut take);
-            damaged += usize::from(is_damaged);
+            damaged += usize::from(is_damaged || !is_text);
+        } else {
+            damaged += usize::from(!is_text);
         }
         bytes.clear();
     }
@@ -114,7 +122,8 @@ mod tests {
     #[test]
     fn a_line_that_is_cut_short_is_counted_and_a_compressed_log_is_refused() {
         assert_eq!(read(format!("{}\n{SAMPLE}", &SAMPLE[..200]).as_bytes()), (1, 1));
-        for start in [&b"\x1f\x8b\x08"[..], b"\x28\xb5\x2f\xfd", b"\xff\xfe{\0"] {
+        assert_eq!(read(&[SAMPLE.as_bytes(), b"\x1f\x8b\x08"].concat()), (1, 1));
+        for start in [&b"\x1f\x8b\x08"[..], b"\x28\xb5\x2f\xfd", b"\xff\xfe{\0", b"BZh91AY", b"PK\x03\x04"] {
             assert!(read_log(start, &Query::default(), drop).is_err());
         }
     }

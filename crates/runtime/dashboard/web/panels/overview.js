@@ -1,7 +1,7 @@
 // The whole fleet: its totals, news and calls, and the inspector while nothing is chosen.
 
 import { h } from "../dom.js";
-import { delayOf } from "../fleet.js";
+import { delayOf, works } from "../fleet.js";
 import { GRADIENT, METRICS, count, rate } from "../metrics.js";
 import { FAULT_S, address, callRow, harm, linkRow, section } from "./parts.js";
 
@@ -25,7 +25,7 @@ export function totals({ fleet }) {
       total("seen"),
       unseen ? `relays ready, ${count(unseen)} not yet asked` : "relays ready",
     ),
-    part(fleet.links.filter((link) => link.link_status !== "down").length, fleet.links.length, "links up"),
+    part(fleet.links.filter(works).length, fleet.links.length, "links up"),
     figure(count(calls), calls === 1 ? "call" : "calls"),
     figure(rate(total("mbps")), "between relays"),
   ];

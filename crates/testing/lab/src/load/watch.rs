@@ -1,7 +1,6 @@
 //! Polls the relays for what the lab would otherwise observe itself: which calls each carries, and at what cost.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::sync::Arc;
 
 use check::{Cargo, Network, Run, WINDOW};
@@ -100,7 +99,7 @@ impl Watch {
                 run.invalid.push(format!("the admin API of {name} never answered"));
                 continue;
             }
-            writeln!(table, "{name},{}", summary(&watcher.stints)).expect("a string takes any text");
+            table += &row(&name, &watcher.stints);
             watcher.stints.iter().for_each(|stint| stint.meter(watcher.relay, &mut run.network));
             run.cargoes.extend(watcher.cargoes);
         }
@@ -186,6 +185,14 @@ impl Stint {
     }
 }
 
+/// One line of the table. A site's name may have a comma.
+fn row(name: &str, stints: &[Stint]) -> String {
+    let (mut line, summary) = (Vec::new(), summary(stints));
+    let cells = [name].into_iter().chain(summary.split(','));
+    csv::Writer::from_writer(&mut line).write_record(cells).expect("memory takes any text");
+    String::from_utf8_lossy(&line).into()
+}
+
 /// All the columns of the table but the first.
 fn summary(stints: &[Stint]) -> String {
     let sum = |count: fn(&Stint) -> u64| stints.iter().map(count).sum::<u64>();
@@ -206,4 +213,9 @@ fn summary(stints: &[Stint]) -> String {
         sum(|stint| stint.stalls),
         sum(|stint| stint.overflows),
     )
+}
+
+#[test]
+fn a_comma_in_a_name_shifts_no_column() {
+    assert!(row("Washington, DC/0", &[]).starts_with("\"Washington, DC/0\",0.0,"));
 }
