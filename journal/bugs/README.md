@@ -4,31 +4,37 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 4 | 10 | 1 | 33 |
-| [Call control](call-control/README.md) | 5 | 4 | 3 | 85 |
+| [Admission](admission/README.md) | 7 | 10 | 1 | 34 |
+| [Call control](call-control/README.md) | 8 | 6 | 3 | 98 |
 | [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 0 | 0 | 0 | 95 |
-| [Failover](failover/README.md) | 1 | 11 | 0 | 26 |
-| [Mailbox](mailbox/README.md) | 1 | 2 | 2 | 90 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 103 |
+| [Failover](failover/README.md) | 2 | 11 | 0 | 26 |
+| [Mailbox](mailbox/README.md) | 0 | 2 | 2 | 100 |
 | [Packet age](packet-age/README.md) | 1 | 5 | 4 | 20 |
-| [Pages](pages/README.md) | 2 | 5 | 0 | 70 |
-| [Records](records/README.md) | 0 | 2 | 0 | 31 |
-| [Security](security/README.md) | 0 | 6 | 3 | 26 |
-| [Tests](tests/README.md) | 4 | 2 | 1 | 18 |
-| [TURN](turn/README.md) | 2 | 3 | 0 | 23 |
-| [WebRTC](webrtc/README.md) | 6 | 13 | 3 | 31 |
+| [Pages](pages/README.md) | 2 | 5 | 0 | 85 |
+| [Records](records/README.md) | 4 | 2 | 0 | 38 |
+| [Security](security/README.md) | 0 | 6 | 3 | 28 |
+| [Tests](tests/README.md) | 4 | 2 | 1 | 20 |
+| [TURN](turn/README.md) | 3 | 3 | 0 | 25 |
+| [WebRTC](webrtc/README.md) | 9 | 14 | 3 | 36 |
 
 ## Open
 
 - [A fallback site admits calls to a link that is full from their home](admission/bug-a-fallback-site-admits-to-a-full-link.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](admission/bug-a-lossy-leader-overfills-a-link.md)
 - [An idle relay on a busy host refuses calls](admission/bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
+- [Idle lanes keep bandwidth that a dead sibling's calls need](admission/bug-idle-lanes-keep-bandwidth.md)
+- [With very long names of sites, parties are never told of their admission](admission/bug-long-names-hide-an-admission.md)
+- [Calls that join with their cameras off overfill a lane](admission/bug-quiet-calls-overfill-a-lane.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [A refused party that joins again is told `admitted`, and then `refused`](call-control/bug-a-refused-party-that-joins-again-is-admitted.md)
+- [A party that rejoins without state can be refused, even for its own call's capacity](call-control/bug-a-rejoin-is-refused-for-its-own-capacity.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](call-control/bug-a-superseded-process-deafens-its-successor.md)
+- [In a deep overload, a suspended call's messages wait up to 15 s](call-control/bug-a-suspended-calls-messages-wait.md)
+- [While the cell is down, messages stop after a cut or one slow receipt](call-control/bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
 - [After a loss of disks, two incarnations can't be put in order](call-control/bug-what-a-loss-of-disks-leaves-in-doubt.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
 - [Callers away from home keep a narrow link's queue full](congestion/bug-away-behind-a-narrow-link.md)
@@ -36,18 +42,26 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
+- [An overloaded transit relay silences calls whose backup is idle](failover/bug-an-overloaded-transit-relay-silences-calls.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
-- [A cell that started under load stayed down until the load stopped](mailbox/bug-a-cold-start-under-load-never-ended.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)
+- [A muted WebRTC sender can be recorded as a gap](records/bug-a-mute-is-recorded-as-a-gap.md)
+- [A call that lost most of its video is recorded as usable](records/bug-a-record-misses-lost-video.md)
+- [A party's restart is recorded as up to 3,000 lost packets](records/bug-a-restart-is-recorded-as-loss.md)
+- [`route` shows a path for a site that is full](records/bug-route-shows-a-path-for-a-full-site.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [A TURN call asks as a new one for what it has released by disuse](turn/bug-a-turn-call-asks-anew-for-what-it-released.md)
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
+- [A user who has closed her tab can't rejoin an SFU with one port](webrtc/bug-a-closed-tab-can-not-rejoin-an-sfu.md)
+- [A browser on TCP waits 3 to 4 s for a standby that has restarted](webrtc/bug-a-restarted-standby-is-waited-for-on-tcp.md)
+- [With `joinServer`, a second tab silences both](webrtc/bug-a-second-tab-silences-a-servers-call.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](webrtc/bug-a-young-browser-has-no-other-site.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md)

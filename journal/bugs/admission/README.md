@@ -5,6 +5,9 @@
 - [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](bug-a-lossy-leader-overfills-a-link.md)
 - [An idle relay on a busy host refuses calls](bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
+- [Idle lanes keep bandwidth that a dead sibling's calls need](bug-idle-lanes-keep-bandwidth.md)
+- [With very long names of sites, parties are never told of their admission](bug-long-names-hide-an-admission.md)
+- [Calls that join with their cameras off overfill a lane](bug-quiet-calls-overfill-a-lane.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 
 ## Partly mended
@@ -29,6 +32,7 @@
 - [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
+- [A drained relay counted as room](bug-a-drained-relay-counted-as-room.md)
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
 - [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
 - [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)

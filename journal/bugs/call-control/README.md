@@ -4,14 +4,19 @@
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [A refused party that joins again is told `admitted`, and then `refused`](bug-a-refused-party-that-joins-again-is-admitted.md)
+- [A party that rejoins without state can be refused, even for its own call's capacity](bug-a-rejoin-is-refused-for-its-own-capacity.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
+- [In a deep overload, a suspended call's messages wait up to 15 s](bug-a-suspended-calls-messages-wait.md)
+- [While the cell is down, messages stop after a cut or one slow receipt](bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
 - [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 
 ## Partly mended
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
+- [A message came after `peer_hung_up`](bug-a-message-after-a-hang-up.md)
+- [A party's own hang-up came back as the other's, or is forgotten](bug-a-partys-own-hang-up-came-back.md)
 - [A message can come again without its mark](bug-repeats-without-a-mark.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
 
@@ -26,17 +31,23 @@
 - [A party that resumed to a backlog was told `lost`](bug-a-backlog-ended-as-lost.md)
 - [A receiver with a backlog never caught up](bug-a-backlog-fed-itself.md)
 - [A sender took an earlier stream than the one it had asked for](bug-a-bid-for-a-stream-went-back.md)
+- [An admitted call that resumed offline ended as `refused`](bug-a-call-that-resumed-offline-was-refused.md)
 - [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
 - [After a long power cut, stored messages were skipped](bug-a-cell-in-doubt-skipped-stored-mail.md)
+- [A flipped bit in a state file's key held up a join for 100 s](bug-a-damaged-key-held-up-a-join.md)
 - [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
 - [The library reported the other party's denial as its hang-up](bug-a-denial-was-reported-as-a-hang-up.md)
 - [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
 - [A former state file was given up too early](bug-a-former-state-was-given-up-too-early.md)
+- [A state file that could not be written hid a hang-up for a minute](bug-a-full-disk-hid-a-hang-up.md)
+- [A goodbye overtook its stream's messages, after one file had gone back](bug-a-goodbye-overtook-its-stream.md)
 - [A denied party's goodbye waited behind another write](bug-a-goodbye-waited-behind-a-write.md)
+- [`peer_hung_up` came without the party's last message](bug-a-hang-up-came-without-the-last-message.md)
 - [A call that was hung up ended as `lost`, and settled](bug-a-hang-up-ended-as-lost.md)
 - [A page had a message acknowledged after the other had hung up and settled](bug-a-hang-up-on-a-piece-was-missed.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
 - [A call that had been hung up was reported as denied](bug-a-hang-up-was-reported-as-a-denial.md)
+- [A hang-up while offline was forgotten, and the next run rang](bug-a-hang-up-while-offline-was-forgotten.md)
 - [A restarted sender's messages overtook its earlier ones](bug-a-later-stream-overtook.md)
 - [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
 - [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
@@ -51,7 +62,9 @@
 - [A receiver that could not write its record was handed every message at once](bug-a-receiver-without-a-record-took-no-turns.md)
 - [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
 - [A record that named the middle of a stream kept its reader fetching](bug-a-record-named-the-middle-of-a-stream.md)
+- [A refused rejoin ended an admitted call, and passed for a hang-up](bug-a-refused-rejoin-passed-for-a-hang-up.md)
 - [A message came again after its receiver had ended settled](bug-a-repeat-after-a-settled-end.md)
+- [A device that had never joined hung up its successor's call](bug-a-replaced-device-hung-up-the-call.md)
 - [After a restart, the wrong party was said to have hung up](bug-a-restart-forgot-who-hung-up.md)
 - [A sender that had resumed waited without end for a note that was lost](bug-a-resumed-sender-waited-for-a-lost-note.md)
 - [More than one message came again when the sender was replaced too](bug-a-second-repeat-when-both-restart.md)
@@ -75,8 +88,11 @@
 - [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
 - [The echo of another sender let a second message come again](bug-an-echo-from-another-sender.md)
 - [An echo went back, and two messages came again](bug-an-echo-went-back.md)
+- [An expired token that had never joined collected mail](bug-an-expired-first-join-collected-mail.md)
+- [One expired fragment stopped the messages of every later run](bug-an-expired-fragment-stopped-later-runs.md)
 - [A goodbye that had expired passed for a lost message](bug-an-expired-goodbye-passed-for-a-message.md)
 - [A party with an expired token can't settle if its hang-up was not recorded](bug-an-expired-party-can-not-settle.md)
+- [An expired run with an old state ended the live device](bug-an-expired-run-with-an-old-state-took-over.md)
 - [Acknowledged mail could not be collected once the token had expired](bug-an-expired-token-could-not-collect.md)
 - [An expired token sends and hangs up, if it is run twice with its state](bug-an-expired-token-sends-in-its-second-run.md)
 - [After a loss of disks, an old copy sent lost messages behind later ones](bug-an-old-copy-outranked-a-later-state.md)
@@ -88,6 +104,7 @@
 - [Messages were dropped, and the summary counted none](bug-dropped-messages-were-not-counted.md)
 - [Former mail behind much of another call's was lost](bug-former-mail-behind-another-calls-was-lost.md)
 - [Jitter on a last mile made long messages slow](bug-jitter-slowed-long-messages.md)
+- [`meshline_last_error` aborted the process in an exit handler](bug-last-error-aborted-in-an-exit-handler.md)
 - [The messages before a hang-up were given up after a short silence](bug-last-words-were-given-up.md)
 - [Messages that a cell had lost were called delivered](bug-lost-messages-were-called-delivered.md)
 - [Acknowledged mail expired while its token was good](bug-mail-expired-before-its-token.md)
@@ -101,6 +118,7 @@
 - [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [Several messages came again whose receipts no record had](bug-repeats-around-a-hang-up.md)
 - [A message can be acknowledged after its receiver has ended settled](bug-settled-is-not-final.md)
+- [A run ended `superseded` with no later process](bug-superseded-with-no-later-process.md)
 - [A receiver asked for the one damaged copy again and again](bug-the-damaged-copy-was-asked-for-again.md)
 - [A party that joins again and its earlier process fight over the call](bug-two-incarnations-fight-over-the-media.md)
 - [Two incarnations with one tag wrote the same stream](bug-two-incarnations-with-one-tag.md)

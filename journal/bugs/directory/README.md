@@ -17,6 +17,7 @@
 - [A `--serial` that failed overruled later changes](bug-a-failed-serial-overruled-later-changes.md)
 - [A folder that was dated in the future passed for a backup](bug-a-folder-from-the-future-passed-for-a-backup.md)
 - [A host was given another host's configuration](bug-a-host-got-anothers-configuration.md)
+- [A host that joined during a rotation of the publisher's key started no calls](bug-a-host-that-joined-in-a-rotation-lacked-the-next-key.md)
 - [A host was given secrets that had been rotated](bug-a-join-gave-out-rotated-secrets.md)
 - [A join made a site anew, without its position and links](bug-a-join-made-a-site-anew.md)
 - [An unrelated join undid confirmed changes](bug-a-join-undid-confirmed-changes.md)
@@ -38,17 +39,21 @@
 - [A relay without a lease raised `MeshlineReloadRejected`](bug-a-relay-without-a-lease-had-rejected-its-files.md)
 - [A reload took a new place for the directory, and wrote nothing there](bug-a-reload-moved-the-directory-and-wrote-nothing.md)
 - [A removed relay's key, and its name, came back](bug-a-removed-key-and-name-came-back.md)
+- [`renew` in the middle of an upgrade stopped every later denial](bug-a-renewal-in-an-upgrade-stopped-denials.md)
 - [A publisher's key that had been replaced signed again](bug-a-replaced-publishers-key-signed-again.md)
 - [A second directory cut a removed relay's grace short](bug-a-second-directory-cut-a-removals-grace-short.md)
 - [A setting that did not fit, or a hung disk, stopped denials](bug-a-setting-or-a-disk-stopped-denials.md)
 - [A setting that was taken off its line beat `--lanes` and `--relay-mbps`](bug-a-setting-taken-off-its-line-beat-the-options.md)
 - [A setting that was taken off its line was made again](bug-a-setting-taken-off-its-line-came-back.md)
+- [One silent relay delayed the minter's keys and denials](bug-a-silent-relay-slowed-the-minter.md)
 - [Running relays that are paused or cut off miss denials](bug-a-site-that-is-cut-off-misses-denials.md)
 - [A site that was put back lost its place as a neighbour](bug-a-site-that-was-put-back-lost-neighbours.md)
 - [The id of a removed site was used again at once](bug-a-sites-id-was-used-again.md)
 - [A space in a site's name made voters of relays that had never run](bug-a-space-in-a-sites-name-made-voters.md)
 - [A split site loses its leases if most voters are at sites that it has no link to](bug-a-split-site-in-a-ring-loses-its-leases.md)
+- [A minter or a store whose log could not be written hung or crashed](bug-a-stalled-log-stopped-the-minter.md)
 - [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
+- [A denial that was confirmed on disk could not be read at a restart](bug-a-stored-patch-could-not-be-read.md)
 - [A TURN secret of any text stopped every join](bug-a-turn-secret-of-any-text-stopped-joins.md)
 - [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
 - [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)
@@ -57,7 +62,9 @@
 - [An old folder asks a relay that has moved at its old address](bug-an-old-folder-asks-a-moved-relay-at-its-old-address.md)
 - [An old folder undid a colleague's change of a cell's limits](bug-an-old-folder-lowered-a-cells-limits.md)
 - [A relay of `61ee3f41` that was cut off admitted a denied user](bug-an-old-relay-missed-a-denial-in-an-upgrade.md)
+- [A relay that returned after `--serial` erased later denials](bug-an-overruled-relay-returned-and-erased-denials.md)
 - [`publish --serial` dropped denials that the relays showed](bug-an-overruling-dropped-denials.md)
+- [`--serial` still dropped confirmed denials](bug-an-overruling-took-the-fleet-for-an-ancestor.md)
 - [A change that was not confirmed could not be undone](bug-an-unconfirmed-change-could-not-be-undone.md)
 - [An unpublished `--relay-mbps` was dropped after a fetch](bug-an-unpublished-option-was-dropped.md)
 - [After an upgrade, new calls still waited for the one-file mailbox](bug-an-upgraded-file-was-waited-for.md)
@@ -81,6 +88,7 @@
 - [Paced announcements outlasted the wait of `deny`](bug-paced-announcements-outlasted-deny.md)
 - [Part of a large site kept its lease when it was cut off](bug-part-of-a-large-site-kept-its-lease.md)
 - [`publish` counted the old hosts of relays that it moved](bug-publish-counted-the-old-hosts-of-moved-relays.md)
+- [`publish` listed a removed key again](bug-publish-listed-a-removed-key-again.md)
 - [`publish` refused lanes that the relays already ran](bug-publish-refused-to-undo-lanes.md)
 - [`publish --to` was refused by a relay whose directory was never confirmed](bug-publish-to-was-refused.md)
 - [Published admin URLs replaced the operator's own](bug-published-urls-replaced-the-operators.md)

@@ -2,6 +2,7 @@
 
 ## Open
 
+- [An overloaded transit relay silences calls whose backup is idle](bug-an-overloaded-transit-relay-silences-calls.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 
 ## Partly mended

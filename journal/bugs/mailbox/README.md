@@ -1,9 +1,5 @@
 # Bugs: Mailbox
 
-## Open
-
-- [A cell that started under load stayed down until the load stopped](bug-a-cold-start-under-load-never-ended.md)
-
 ## Partly mended
 
 - [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
@@ -18,20 +14,24 @@
 
 - [After a restore from `tar` backups of running stores, new acknowledged mail was lost](bug-a-backup-of-running-stores-lost-later-mail.md)
 - [A cell that is far beyond its quota hands out no mail](bug-a-cell-far-beyond-its-quota-hands-out-no-mail.md)
+- [A cell that answered nobody looked well, and `renew` believed an old reading](bug-a-cell-that-was-down-looked-well.md)
 - [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
 - [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)
 - [A cell whose lines had been taken out was published](bug-a-cell-without-lines-was-published.md)
+- [A cell that started under load stayed down until the load stopped](bug-a-cold-start-under-load-never-ended.md)
 - [A copy of a damaged store stays, and the sound store freezes](bug-a-copy-of-a-damaged-store-stays.md)
 - [A crash amid the rewriting of a log made its disk pass for an empty one](bug-a-crash-amid-a-logs-rewriting-emptied-its-disk.md)
 - [A damaged mailbox file crashed its relay at every start](bug-a-damaged-file-crashed-its-relay.md)
 - [A key that was damaged under a running store hid a ledger](bug-a-damaged-key-under-a-running-store.md)
 - [A damaged lease on the leader expired mail on all three nodes](bug-a-damaged-lease.md)
 - [A damaged ledger is not replaced if its store sent a snapshot](bug-a-damaged-ledgers-store-sends-a-snapshot.md)
+- [One flipped bit in a database's list of members kept the cell down](bug-a-damaged-list-of-members-kept-a-cell-down.md)
 - [One flipped bit in a stamp's key freezes a store, unseen](bug-a-damaged-stamp-freezes-a-store.md)
 - [A store whose etcd could not start took the last write with it](bug-a-damaged-stores-last-write-was-dropped.md)
 - [A disk from before a restore was deleted with the last copy of its mail](bug-a-disk-from-before-a-restore-was-deleted.md)
 - [A disk of another store kept a cell down, and nothing said why](bug-a-disk-of-another-store-kept-a-cell-down.md)
 - [A disk of unknown age passed for a fresh one](bug-a-disk-of-unknown-age-passed-for-fresh.md)
+- [An audit that failed evicted the sound copy](bug-a-failed-audit-evicted-a-sound-copy.md)
 - [After a failed run, a new cell "was retired"](bug-a-failed-run-retired-a-new-cell.md)
 - [A state could be confirmed as saved after its write had failed](bug-a-failed-sync-was-told-to-another.md)
 - [A mailbox file that was first made on a full disk never worked](bug-a-file-made-on-a-full-disk.md)
@@ -59,6 +59,7 @@
 - [A new cell got the address that a store's name once had](bug-a-new-cell-got-a-names-old-address.md)
 - [A cell that was never published was taken for retired](bug-a-new-cell-was-taken-for-retired.md)
 - [A new proxy forgot its cell's limits](bug-a-new-proxy-forgot-its-cells-limits.md)
+- [A store that was paused amid a comparison left its snapshot unjudged](bug-a-paused-store-slept-on-its-snapshot.md)
 - [A relay that was added again was a proxy without a mailbox](bug-a-proxy-that-was-added-again-had-no-mailbox.md)
 - [A proxy's wrong clock misdated the last use of a `memory_s`](bug-a-proxys-clock-misdated-the-memory.md)
 - [Rolling a proxy back made acknowledged mail undeliverable](bug-a-proxys-rollback-dropped-records.md)
@@ -66,6 +67,7 @@
 - [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [A loss that was recorded was declared again](bug-a-recorded-loss-was-declared-again.md)
 - [A rejoin that etcd refused, and one lost disk, kept a cell down](bug-a-refused-learner-kept-a-cell-down.md)
+- [After a rejoin, a store's log had no space allocated](bug-a-rejoined-log-had-no-space.md)
 - [A restore in the middle of an upgrade goes untold](bug-a-restore-amid-an-upgrade-goes-untold.md)
 - [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
 - [A short power cut of young stores was reported as a loss](bug-a-short-power-cut-passed-for-a-restore.md)
@@ -80,6 +82,7 @@
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
 - [Files that were copied back within ten minutes passed for a power cut](bug-a-young-backup-passed-for-a-power-cut.md)
 - [One disk of a younger cell wiped the two sound ones](bug-a-younger-cells-disk-won.md)
+- [The alerts were wrong about a cell that was being retired](bug-alerts-were-wrong-about-a-retired-cell.md)
 - [A store of the last version reports a loss that did not happen](bug-an-earlier-host-reports-a-false-loss.md)
 - [A cell went on answering `DiskFull` after its mail had expired](bug-an-emptied-cell-stayed-full.md)
 - [A proxy with an empty certificate authority passed `--check`, and started](bug-an-empty-authority-passed-the-check.md)
@@ -87,7 +90,9 @@
 - [Publishing old contents drops a renewed number, and its mail](bug-an-undo-drops-a-renewed-number.md)
 - [An upgrade from `84367a9` invented a loss](bug-an-upgrade-invented-a-loss.md)
 - [Adding or removing a site, a cell or a proxy stranded mail](bug-changing-the-fleet-stranded-mail.md)
+- [Comparing databases stalled a large cell, and kept an emptied store out](bug-comparisons-stalled-a-large-cell.md)
 - [The default limits counted as not set](bug-default-limits-counted-as-unset.md)
+- [A damaged database told the operator to throw both sound ones away](bug-expired-mail-passed-for-a-loss.md)
 - [Four remedies for a cell that stays down did nothing as they were written](bug-four-remedies-did-nothing.md)
 - [A cell on full file systems gave no error, and no mail](bug-full-file-systems-gave-no-error.md)
 - [Later writes hid a restore from the proxies that remembered the cell](bug-later-writes-hid-a-restore.md)
@@ -105,6 +110,7 @@
 - [After a long power cut the gate wiped both sound disks](bug-the-gate-wiped-sound-disks.md)
 - [The default mailbox acknowledged from one disk](bug-the-one-file-mailbox-acknowledged.md)
 - [Two usable disks are set aside for a host that can't start](bug-two-disks-give-way-to-one-that-can-not-start.md)
+- [After a restore, two gates damaged the history of their cell](bug-two-gates-wrote-two-dates.md)
 - [Half-way through an upgrade, one damaged database keeps the cell down](bug-two-versions-wait-for-an-unfit-host.md)
 
 <!-- Written by scripts/journal_index.py. -->

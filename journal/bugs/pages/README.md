@@ -16,17 +16,22 @@
 ## Mended
 
 - [In the calling example, a bad position made a user uncallable](bug-a-bad-position-made-a-user-uncallable.md)
+- [A call ended as `lost` while its video played](bug-a-call-was-lost-while-its-video-played.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A dialog that was open for a minute ended a healthy call](bug-a-dialog-ended-a-call.md)
 - [In Firefox, a listener's dialog repeated one message and lost the next](bug-a-dialog-lost-a-message.md)
 - [A page whose storage was nearly full was handed a message twice](bug-a-full-storage-repeated-a-message.md)
 - [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
+- [In Chromium, a call that was put on hold never resumed](bug-a-held-call-never-resumed.md)
 - [A listener whose answer found no room held up a page's messages](bug-a-listener-without-room-held-up-messages.md)
+- [A page that was alone stored no message in its first 5 s](bug-a-lone-pages-first-message-waited.md)
 - [Without its issuer, a call that was lost could not come back](bug-a-lost-call-was-taken-for-a-hang-up.md)
 - [A page that had been offline hung up a call that went on elsewhere](bug-a-lost-page-hung-up-a-live-call.md)
 - [A lost page never ended while the other sent messages](bug-a-lost-page-never-ended.md)
 - [A page that was lost gave a dropped message's number to a later one](bug-a-lost-page-reused-numbers.md)
+- [While the other party was muted, a page missed failures](bug-a-mute-hid-a-failed-edge.md)
 - [A new tab can name the wrong party as having hung up](bug-a-new-tab-names-the-wrong-party.md)
+- [An app that dropped repeats by their `seq` lost acknowledged messages](bug-a-new-tab-numbered-messages-from-one.md)
 - [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
 - [A page was told `acked` for a message that was on no disk](bug-a-page-acknowledged-a-message-that-was-gone.md)
 - [An upgraded web app does not collect the mail of its earlier pages](bug-a-page-can-not-read-its-former-mail.md)
@@ -38,6 +43,7 @@
 - [A page ran out of records for its receipts](bug-a-page-ran-out-of-records.md)
 - [The messages of many loads of a page came again](bug-a-page-repeated-the-messages-of-many-loads.md)
 - [A page repeated messages that a reload had carried over](bug-a-page-repeated-what-a-reload-carried-over.md)
+- [A page reported gaps that had not happened, and others twice](bug-a-page-reported-gaps-that-were-none.md)
 - [A page with old storage sent its messages again to a new tab](bug-a-page-resent-to-a-new-tab.md)
 - [A page's `send` altered anything but a string](bug-a-page-sent-what-was-no-string.md)
 - [A page stayed on a relay that was cut off from the others](bug-a-page-stayed-on-a-relay-that-was-cut-off.md)
@@ -49,6 +55,11 @@
 - [A page with an expired token sends, and can end a page that rings](bug-a-page-with-an-expired-token-sends.md)
 - [A party that moved to a device whose clock was behind was not heard for 8 s](bug-a-page-with-another-clock-was-not-heard.md)
 - [A page's socket was read at 800 Mbit/s](bug-a-pages-socket-was-not-paced.md)
+- [No `ending` came for a token that was expired or forged](bug-a-refused-page-had-no-ending.md)
+- [The other page's reload ended Chromium's simulcast and data channels](bug-a-reload-ended-simulcast-and-data.md)
+- [A replaced tab that joined again ended both itself and the live tab](bug-a-replaced-tab-ended-both-tabs.md)
+- [A replaced tab's hang-up ended the live call when that tab joined again](bug-a-replaced-tabs-hang-up-ended-a-live-call.md)
+- [`joinServer` ignored `online`](bug-a-server-call-ignored-a-new-network.md)
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
 - [A standby renews a page's voucher after its call has ended](bug-a-standby-renews-a-voucher-after-the-call.md)
@@ -60,7 +71,10 @@
 - [A tab with an expired token ended `superseded` at every load](bug-an-expired-tab-never-collected.md)
 - [A call of pages that had outlasted its token did not survive a restart of the whole fleet](bug-an-old-call-of-pages-died-with-the-fleet.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
+- [Firefox did not leave a failed edge while its offer was open](bug-an-open-offer-held-up-failover.md)
 - [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)
+- [Chromium could not restart ICE once its simulcast had been declined](bug-declined-simulcast-ended-restarts.md)
+- [Ended calls filled `localStorage`, and then no message was delivered](bug-ended-calls-filled-the-storage.md)
 - [After Firefox had restarted ICE, a Chromium page could add no track](bug-firefox-changed-its-dtls-role.md)
 - [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)
 - [Firefox stayed with a dead edge for up to 2 s after any restart of ICE](bug-firefox-waited-for-a-restart-that-was-over.md)
@@ -81,6 +95,7 @@
 - [A page that was party A, and had no track, never connected](bug-party-a-without-a-track.md)
 - [One call's tokens piled up WebSockets](bug-replaced-sockets-pile-up.md)
 - [Replacing hosts, or changing their addresses, ends the calls that are under way](bug-replacing-hosts-ends-their-calls.md)
+- [The calling example ended answered calls](bug-the-calling-example-ended-answered-calls.md)
 - [The other party could fill a page's storage, and crash its tab](bug-the-other-party-filled-a-pages-storage.md)
 - [The spare connection went on sending a microphone that was muted](bug-the-spare-sent-a-muted-microphone.md)
 - [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)

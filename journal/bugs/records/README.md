@@ -1,5 +1,12 @@
 # Bugs: Records
 
+## Open
+
+- [A muted WebRTC sender can be recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)
+- [A call that lost most of its video is recorded as usable](bug-a-record-misses-lost-video.md)
+- [A party's restart is recorded as up to 3,000 lost packets](bug-a-restart-is-recorded-as-loss.md)
+- [`route` shows a path for a site that is full](bug-route-shows-a-path-for-a-full-site.md)
+
 ## Partly mended
 
 - [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)
@@ -8,6 +15,7 @@
 ## Mended
 
 - [A restart while a party was closing logged its call twice](bug-a-closing-party-was-logged-again.md)
+- [`trace --log` read bzip2 and zip as an empty log](bug-a-compressed-log-read-as-empty.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
 - [A TURN call that outlived a long cut was logged as short and usable](bug-a-cut-turn-call-was-logged-as-usable.md)
 - [A denial is blamed on its user's last mile](bug-a-denial-was-blamed-on-a-last-mile.md)
@@ -28,15 +36,21 @@
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
 - [With all of a cell's proxies down, nothing pages](bug-no-alert-when-all-proxies-are-down.md)
 - [No alert, and no line of `status`, showed a store that was out](bug-nothing-showed-a-store-that-was-out.md)
+- [`plan --measured` believed a relay that was cut off](bug-plan-believed-a-relay-that-was-cut-off.md)
+- [`plan` dropped a column or a row without a word](bug-plan-dropped-a-column-or-a-row.md)
+- [`plan` took two links on one cable for a path and a backup](bug-plan-took-one-cable-for-two-paths.md)
 - [`quality` and `over_rate` give untrue figures](bug-quality-and-over-rate-are-untrue.md)
 - [`quality` reported no loss for an outage](bug-quality-hid-an-outage.md)
 - [`quality` left out packets that grew late inside the library](bug-quality-left-out-late-packets.md)
 - [A relay that started no calls passed `/readyz`, and counted no refusal](bug-ready-without-a-lease.md)
 - [A rolling restart loses call records, and a party that joins again shortens one](bug-records-are-lost-or-shortened.md)
 - [Records blamed the overlay for a party that was offline](bug-records-blamed-the-overlay-for-an-absence.md)
+- [The dashboard said of a live call that no relay had it, or that it had ended](bug-the-dashboard-called-a-live-call-ended.md)
+- [The dashboard counted a link between two dark sites as up](bug-the-dashboard-counted-an-unknown-link-as-up.md)
 - [The dashboard stayed empty, for want of a file of the package](bug-the-dashboard-lacked-a-file-of-the-package.md)
 - [The dashboard stayed blank after the package for pages gained a file](bug-the-dashboard-lacked-a-file.md)
 - [`status` and `trace` left out relays that the file lacked](bug-the-status-left-out-new-relays.md)
+- [`trace` gave part of an answer as the whole](bug-trace-gave-part-of-an-answer-as-the-whole.md)
 - [Two small faults of `status`](bug-two-small-faults-of-the-status.md)
 
 <!-- Written by scripts/journal_index.py. -->

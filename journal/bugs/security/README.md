@@ -22,9 +22,11 @@
 - [A denied user stayed in her call as her successor](bug-a-denied-user-passed-for-her-successor.md)
 - [A denied WebRTC user stayed in her call, at a standby that had only heard of her address](bug-a-denied-user-stayed-at-a-standby.md)
 - [A join token that leaked later opened the fleet's secrets](bug-a-join-token-opens-recordings.md)
+- [A new host got a removed relay's name, admin token and vote](bug-a-new-host-got-a-removed-relays-name.md)
 - [An observer whose echo came first took a party's held packets](bug-a-quick-echo-took-held-packets.md)
 - [A relay that woke believed what had waited through its pause](bug-a-relay-that-woke-believed-old-answers.md)
 - [A removed issuer's unused tokens could still start a call](bug-a-removed-issuer-still-started-calls.md)
+- [A join token that had been replaced still let a host join](bug-a-replaced-join-token-still-worked.md)
 - [A relay that returned with an old directory served denied users](bug-a-returning-relay-served-denied-users.md)
 - [A WebRTC party could not be denied by the user of its second credential](bug-a-second-credential-could-not-be-denied.md)
 - [A stolen edge's false ports cut a caller off from every relay](bug-a-stolen-edge-tells-false-ports.md)

@@ -19,6 +19,7 @@
 ## Mended
 
 - [A test cut a follower off before it could be cut off](bug-a-test-cut-a-follower-off-too-soon.md)
+- [A test lost the port that it had picked](bug-a-test-lost-the-port-that-it-had-picked.md)
 - [A test of a damaged leader failed now and then](bug-a-test-of-a-damaged-leader-waited-for-one-store.md)
 - [A test of a full disk failed by chance](bug-a-test-of-a-full-disk-failed-by-chance.md)
 - [A test of a paused party failed by chance](bug-a-test-of-a-paused-party-failed-by-chance.md)
@@ -35,6 +36,7 @@
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
 - [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
 - [Three checks from outside had been loosened](bug-three-checks-had-been-loosened.md)
+- [A comma shifted `relays.csv`, and a second row overruled the first in `rtt.csv`](bug-two-tables-were-misread.md)
 - [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
 
 <!-- Written by scripts/journal_index.py. -->

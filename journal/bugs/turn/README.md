@@ -3,6 +3,7 @@
 ## Open
 
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [A TURN call asks as a new one for what it has released by disuse](bug-a-turn-call-asks-anew-for-what-it-released.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 
 ## Partly mended
@@ -24,7 +25,9 @@
 - [A TURN call over long last miles was admitted, and not heard](bug-a-turn-call-was-admitted-into-silence.md)
 - [A TURN client stays silent after its downlink's queue has drained](bug-a-turn-client-stays-silent-after-a-queue.md)
 - [Packets are late on a TURN client's second pair, if that has carried any data](bug-a-used-turn-pair-takes-a-queue-for-fresh.md)
+- [An admitted TURN call was refused as a new one](bug-an-admitted-turn-call-was-refused-as-new.md)
 - [TURN passed on the copies of a data channel in DTLS 1.3](bug-copies-of-dtls-1-3-passed-turn.md)
+- [Dead pieces of video kept out a TURN call's large datagrams](bug-dead-pieces-kept-out-large-datagrams.md)
 - [A TURN client's queued packets were late once its media had moved to another pair](bug-late-on-a-turn-clients-second-pair.md)
 - [A TURN client's repeated messages were taken for copies](bug-repeated-messages-were-taken-for-copies.md)
 - [A burst cost a TURN call 15 s of audio](bug-turn-audio-taken-for-video.md)

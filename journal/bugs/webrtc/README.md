@@ -3,6 +3,9 @@
 ## Open
 
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
+- [A user who has closed her tab can't rejoin an SFU with one port](bug-a-closed-tab-can-not-rejoin-an-sfu.md)
+- [A browser on TCP waits 3 to 4 s for a standby that has restarted](bug-a-restarted-standby-is-waited-for-on-tcp.md)
+- [With `joinServer`, a second tab silences both](bug-a-second-tab-silences-a-servers-call.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](bug-a-young-browser-has-no-other-site.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
@@ -16,6 +19,7 @@
 - [Two WebRTC calls were crossed when a NAT gave one party the other's port](bug-a-newcomer-followed-another-calls-media.md)
 - [A party without checks was dropped](bug-a-party-without-checks-was-dropped.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
+- [A sidecar sent a dead connection's call to its port's next owner](bug-a-sidecar-sent-a-call-to-its-ports-next-owner.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
 - [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC refusal renewed itself for ever between the candidates](bug-a-webrtc-refusal-renewed-itself.md)
@@ -34,17 +38,22 @@
 ## Mended
 
 - [A bad renewal ends a sidecar's call](bug-a-bad-renewal-ends-a-sidecars-call.md)
+- [A sidecar took a bad renewal while its server was away](bug-a-bad-renewal-passed-in-an-ice-restart.md)
+- [One bad start erased a sidecar's saved parties](bug-a-bad-start-erased-a-sidecars-parties.md)
 - [A browser and the library were admitted to one call](bug-a-browser-and-the-library-were-admitted-together.md)
 - [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
 - [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
 - [A WebRTC call that is minted while a relay restarts has no sibling for its whole life](bug-a-call-minted-in-a-restart-has-no-sibling.md)
 - [A site that is cut off keeps a party whose other party is at a site with one link](bug-a-cut-off-hub-kept-its-party.md)
+- [A sidecar answered a good renewal with 422](bug-a-good-renewal-got-422.md)
+- [A sidecar's held renewal undid a later request](bug-a-held-renewal-undid-a-later-request.md)
 - [A lease that ran out for a moment stranded WebRTC parties](bug-a-lapsed-lease-stranded-webrtc-parties.md)
 - [A WebRTC party that came back with a credential for more video never got it](bug-a-new-credential-got-no-more-video.md)
 - [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
 - [A sidecar forgot packets before their deadline](bug-a-sidecar-forgot-packets-before-their-deadline.md)
 - [A sidecar whose folder fails crosses calls, or loses them](bug-a-sidecars-folder-fails.md)
 - [A slow sender's packets wait for a lease until they are late](bug-a-slow-senders-packets-wait-for-a-lease.md)
+- [A stalled sidecar passed on a data channel's packets late](bug-a-stalled-sidecar-passed-late-data.md)
 - [A storm of resends never ended](bug-a-storm-of-resends-never-ended.md)
 - [A successor sent a departed party's media to the address's next owner](bug-a-successor-took-an-echo-for-the-party.md)
 - [A WebRTC credential whose home site was removed starts no call](bug-a-webrtc-credential-of-a-removed-site.md)

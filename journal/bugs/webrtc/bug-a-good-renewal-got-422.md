@@ -11,5 +11,5 @@ Status: mended
 
 **Fix.** All candidates are asked once the edge has left a check of the old credential and its repeat unanswered. The polling is gone: the media thread keeps each open request, and answers it before it takes the next.
 
-**Tests.** `a_good_one_is_taken_though_the_edge_of_a_ringing_call_has_just_died`, in `crates/testing/attack/tests/sidecar/renewals.rs`, and `two_clients_that_renew_one_party_each_get_their_own_verdict`, in the command's `lab` tests.
+**Tests.** `a_good_one_is_taken_though_the_edge_of_a_ringing_call_has_just_died`, in `crates/testing/attack/tests/sidecar/renewals.rs`, and `two_clients_that_renew_one_party_each_get_their_own_verdict`, in the command's `fleet` tests.
 The cases are `sidecar/sidecar_renewals.py dead-waiting` and `together`.

@@ -45,7 +45,7 @@ class Call:
         return ([0] + [it.number for it in self.got("rate", sides=[side])])[-1]
 
     def show(self, since=0):
-        for at, side, it in sorted((it.at, side, it) for side in (0, 1) for it in self.events[side] if it.at >= since):
+        for at, side, it in sorted((it.at, n, it) for n in (0, 1) for it in self.events[n] if it.at >= since):
             print(f"    {at - BEGAN:7.2f} {self.number}{'ab'[side]}", *it[1:], flush=True)
 
 
@@ -104,7 +104,7 @@ class Crowd:
         calls = []
         while len(calls) < most and refusals:
             call = self.place(a, b, kbps, share)
-            until(lambda: call.admitted or call.refused, 15, "an answer", step=0.005)
+            until(lambda call=call: call.admitted or call.refused, 15, "an answer", step=0.005)
             if call.admitted:
                 calls.append(call)
             else:

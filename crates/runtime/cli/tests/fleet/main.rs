@@ -32,6 +32,7 @@ mod procedures;
 mod publishing;
 mod renewing;
 mod returning;
+mod sidecar;
 mod tunnel;
 mod turn;
 mod watchdog;

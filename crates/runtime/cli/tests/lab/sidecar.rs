@@ -83,37 +83,6 @@ fn its_api_says_what_is_wrong_and_its_parties_outlive_a_kill() {
 }
 
 #[test]
-fn two_clients_that_renew_one_party_each_get_their_own_verdict() {
-    let (_turn, lab, dir) = (take_turn(), Lab::start(&[]), tempfile::tempdir().unwrap());
-    // They differ in their expiry.
-    let credentials = [0, 1].map(|seconds| {
-        std::thread::sleep(std::time::Duration::from_secs(seconds));
-        read_json(&lab.credentials_named("one")[0]).unwrap()
-    });
-    assert_ne!(credentials[0]["ice"]["ufrag"], credentials[1]["ice"]["ufrag"]);
-    let party = json!({
-        "name": "a", "credential": credentials[0]["ice"], "ufrag": "u", "pwd": "p", "generation": 0,
-        "learned": { "is_admitted": true },
-    });
-    drop(Sidecar::start(dir.path()));
-    let ports = [(); 2].map(|()| crate::ports::reserve());
-    let file = dir.path().join(format!("parties/{}-{}.json", ports[0], ports[1]));
-    fs::write(file, json!({ "ports": ports, "party": party }).to_string()).unwrap();
-    let sidecar = &Sidecar::start(dir.path());
-    std::thread::scope(|scope| {
-        for body in credentials.map(|it| json!({ "credential": it }).to_string()) {
-            scope.spawn(move || {
-                for _ in 0..40 {
-                    let mut answers = std::iter::repeat_with(|| sidecar.ask("PUT", "/a", &body));
-                    let (status, text) = answers.find(|(status, _)| *status != 409).unwrap();
-                    assert_eq!(status, 200, "{text}");
-                }
-            });
-        }
-    });
-}
-
-#[test]
 fn its_api_is_closed_to_pages_other_hosts_and_other_users() {
     let outer = tempfile::tempdir().unwrap();
     let dir = outer.path().join("sidecar");
