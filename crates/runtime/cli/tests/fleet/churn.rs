@@ -60,7 +60,7 @@ impl Dialler {
 }
 
 /// Has a host join at each of `sites`, all at once, and returns their relays' names.
-fn join_all(fleet: &mut Deployment, registrar: &Registrar, options: &str, sites: &[&str]) -> Vec<String> {
+pub fn join_all(fleet: &mut Deployment, registrar: &Registrar, options: &str, sites: &[&str]) -> Vec<String> {
     let begin = |site| {
         let address = ipv4();
         let mut command =

@@ -88,7 +88,12 @@ impl Console {
     /// Tokens are sent to the URLs of new relays, so the key in `publisher.pub` must have signed that directory. A relay
     /// whose URL has changed gets none: its old host may have a new owner, and a thief of that key may have published the new.
     pub fn catch_up(&mut self, path: &Path) -> Result<bool, Problem> {
-        let (own, key) = (Edition::parse(path, Document::read(path)?.text)?, publish::public_key(path));
+        self.catch_up_from(path, &Edition::read(path)?)
+    }
+
+    /// The same, if that file is the operator's `own`.
+    pub(crate) fn catch_up_from(&mut self, path: &Path, own: &Edition) -> Result<bool, Problem> {
+        let key = publish::public_key(path);
         let mut urls = Vec::from_iter(&self.listing.admin);
         urls.sort_by_key(|(relay, _)| relay.index);
         let clients = urls
@@ -109,7 +114,7 @@ impl Console {
                 continue;
             };
             let (moved, is_signed) =
-                (moved(path, &own, &newer), Signed::open(&newer.file, key.as_slice()).is_ok());
+                (moved(path, own, &newer), Signed::open(&newer.file, key.as_slice()).is_ok());
             let mut listing = newer.listing.with_urls_of(&own.listing);
             listing.admin.retain(|id, _| !moved.contains(id));
             let (old, new) = (&own.listing.directory, &listing.directory);

@@ -9,7 +9,7 @@ use std::ops::Range;
 use wire::{CellId, Directory, PublicKey, Rate, RelayId, Site};
 
 use crate::Problem;
-use crate::document::Document;
+use crate::document::{self, Document};
 
 /// The usual port of a relay's first lane.
 pub(super) const RELAY_PORT: u16 = 7400;
@@ -112,7 +112,7 @@ pub(super) fn lines(
     known: &BTreeMap<String, SocketAddr>,
 ) -> impl Iterator<Item = Result<Host, Problem>> {
     let mut start = 0;
-    list.text.split_inclusive(['\n', '\r']).filter_map(move |line| {
+    document::lines(&list.text).filter_map(move |line| {
         let words = line.split('#').next().unwrap_or_default().trim_end();
         let span = start..start + words.len();
         start += line.len();

@@ -6,7 +6,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use directory::{Head, Version, Voters};
 
 use super::{Change, preamble};
-use crate::{Listing, Problem};
+use crate::{Listing, Problem, document};
 
 /// A directory's file, and what it says.
 #[derive(Clone)]
@@ -20,6 +20,21 @@ pub struct Edition {
 }
 
 impl Edition {
+    pub(crate) fn read(path: &Path) -> Result<Self, Problem> {
+        Self::parse(path, document::read_text(path)?)
+    }
+
+    /// The operator's file at `path`. If that has a mistake, gives the `last_valid` one instead, with the problem.
+    pub(crate) fn read_or(
+        path: &Path,
+        last_valid: Option<&Self>,
+    ) -> Result<(Self, Option<Problem>), Problem> {
+        match (Self::read(path), last_valid) {
+            (Err(problem), Some(earlier)) if path.exists() => Ok((earlier.clone(), Some(problem))),
+            (edition, _) => Ok((edition?, None)),
+        }
+    }
+
     pub(crate) fn parse(path: &Path, file: String) -> Result<Self, Problem> {
         Ok(Self { version: version_of(&file), listing: Listing::parse(path, file.clone())?, file })
     }

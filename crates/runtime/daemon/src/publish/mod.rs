@@ -68,6 +68,8 @@ pub struct Change<'a> {
     pub readmitted: Vec<String>,
     /// Whether it is made only for hosts that join or leave. Relays that are cut off are then not waited for, unless it does more.
     pub is_enrolment: bool,
+    /// The operator's file as it last could be read. While that has a mistake, an amendment goes by this, and leaves it alone.
+    pub last_valid_file: Option<&'a Edition>,
 }
 
 /// A directory that the fleet has confirmed.
@@ -118,7 +120,12 @@ pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem
     // A change of voters takes two directories. The second drops the former voters, once they have confirmed the first.
     // If the change removes any of them, it waits for the second. Otherwise it is in the first.
     let (mut demoted, mut is_first_try) = (None, true);
-    let nothing = Change { amendment: Some(&|_, _| Ok(())), to: change.to.clone(), ..Change::default() };
+    let nothing = Change {
+        amendment: Some(&|_, _| Ok(())),
+        to: change.to.clone(),
+        last_valid_file: change.last_valid_file,
+        ..Change::default()
+    };
     loop {
         let (change, confirmed) = joint.as_ref().map_or((change, None), |it| (&nothing, Some(it.version)));
         match Proposal::new(path, change, began.elapsed(), [confirmed, demoted])?.attempt()? {
@@ -152,22 +159,30 @@ pub(crate) struct Newest {
     pub edition: Edition,
     /// The relays that answered. In a large fleet only some are asked.
     pub answering: BTreeSet<RelayId>,
+    /// Whether they are a quorum of its voters.
+    pub has_quorum: bool,
     /// Whether a change would now get other voters, and could be confirmed.
     pub has_better_voters: bool,
     /// Whether a change would merge an overruled directory.
     pub has_unmerged: bool,
+    /// The operator's file, or the last valid one.
+    pub draft: Edition,
+    /// What is wrong with that file now.
+    pub mistake: Option<Problem>,
 }
 
-/// Asks the fleet whose file is at `path`.
-pub(crate) fn newest(path: &Path) -> Result<Newest, Problem> {
-    let survey = survey::Office::open(path)?.survey(&[], false, survey::VOTE_TIMEOUT);
+/// Asks the fleet whose file is at `path`. See [`Change::last_valid_file`].
+pub(crate) fn newest(path: &Path, last_valid_file: Option<&Edition>) -> Result<Newest, Problem> {
+    let office = survey::Office::open(path, last_valid_file)?;
+    let survey = office.survey(&[], false, survey::VOTE_TIMEOUT);
     let (votes, voters) = (&survey.answers.votes, survey.newest.voters());
-    let has_better_voters = votes.short_of_quorum(&voters, |_| survey.is_shown).is_none()
-        && survey.choose_voters(&voters, &survey.newest, false) != voters;
+    let has_quorum = votes.short_of_quorum(&voters, |_| survey.is_shown).is_none();
+    let has_better_voters = has_quorum && survey.choose_voters(&voters, &survey.newest, false) != voters;
     let (secrets, answering) =
         (rotation::entries(&survey.newest, votes, document::folder_of(path)), votes.relays());
     let has_unmerged = !survey.unmerged.is_empty();
-    Ok(Newest { edition: survey.newest.with_record(secrets), answering, has_better_voters, has_unmerged })
+    let (edition, survey::Office { draft, mistake, .. }) = (survey.newest.with_record(secrets), office);
+    Ok(Newest { edition, answering, has_quorum, has_better_voters, has_unmerged, draft, mistake })
 }
 
 /// Checks the directory at `path`, and signs it in place without asking any relay, which is safe only while none has
@@ -180,7 +195,7 @@ pub fn sign(path: &Path, serial: Option<u64>) -> Result<Signed, Problem> {
     let is_changed = Signed::open(&file, &[publisher.signing_key()]).is_err();
     let next = head.map_or(0, |head| head.version.serial).saturating_add(is_changed.into());
     let signed = Signed::new(text, serial.unwrap_or(next), &publisher);
-    document::write_text(path, &signed.file())?;
+    document::update(path, |_| Ok(Some(signed.file())))?;
     Ok(signed)
 }
 
@@ -195,7 +210,7 @@ pub(crate) fn first(path: &Path, text: &str) -> Result<Signed, Problem> {
 ///
 /// Returns its version, and in words what it has kept of the directories that relays show.
 pub fn sign_to_overrule(path: &Path, change: &Change) -> Result<(Version, Vec<String>), Problem> {
-    let office = survey::Office::open(path)?;
+    let office = survey::Office::open(path, None)?;
     Listing::check_portable(&office.draft.file)?;
     let survey = office.survey_for(change, survey::VOTE_TIMEOUT);
     let exclusions = Exclusions::new(&office, &survey, change);
@@ -207,7 +222,8 @@ pub fn sign_to_overrule(path: &Path, change: &Change) -> Result<(Version, Vec<St
     let issuers = next.former_issuers_after(&survey.newest);
     let text = preamble::rewrite(&next.file, None, &next.listing.directory, &voters, &issuers);
     let signed = Signed::new(&text, serial, &office.publisher);
-    document::write_text(path, &signed.file()).map(|()| (signed.version(), exclusions.remarks(&office.draft)))
+    document::update(path, |_| Ok(Some(signed.file())))
+        .map(|()| (signed.version(), exclusions.remarks(&office.draft)))
 }
 
 /// The directory at `path`, for a new relay to start with. If it is yet to be published it gets serial 0, so that it can

@@ -52,7 +52,7 @@ impl<'a> Proposal<'a> {
         spent: Duration,
         [confirmed, demoted]: [Option<Version>; 2],
     ) -> Result<Self, Problem> {
-        let (began, office) = (Instant::now(), Office::open(path)?);
+        let (began, office) = (Instant::now(), Office::open(path, change.last_valid_file)?);
         if change.amendment.is_none() {
             Listing::check_portable(&office.draft.file)?;
         }
@@ -130,7 +130,7 @@ impl<'a> Proposal<'a> {
             voters,
         };
         // A file that lacks somebody else's change keeps its old head, so that it still can't be published.
-        let takes_head = !is_behind || self.change.amendment.is_none();
+        let takes_head = !is_behind && self.office.mistake.is_none() || self.change.amendment.is_none();
         Ok(match self.propose(&signed, proposal, [&fleet, &next], takes_head, &overruled)? {
             Attempt::Confirmed(..) if demotes => Attempt::Demoted(signed.version()),
             attempt => attempt,
@@ -349,6 +349,9 @@ impl<'a> Proposal<'a> {
     /// Makes the amendment in the operator's file as it is now, and then has that `stamped`. A file that has meanwhile been
     /// replaced, or can't take the amendment, is left as it is. Its head then shows that it lacks a change.
     fn update_file(&self, fleet: &Edition, stamped: impl Fn(String) -> String) -> Result<(), Problem> {
+        if self.office.mistake.is_some() {
+            return Ok(());
+        }
         document::update(self.office.path, |file| {
             let draft = self
                 .office

@@ -11,7 +11,6 @@ use wire::{Identity, PublicKey, RelayId};
 use super::voting::{Answers, Urls};
 use super::{Change, Edition, eras};
 use crate::admin::{Client, in_parallel};
-use crate::document::Document;
 use crate::{Problem, secrets};
 
 /// How long a relay has to vote: a connection and a request to the far side of the world.
@@ -31,6 +30,8 @@ pub(super) struct Office<'a> {
     pub keys: Vec<PublicKey>,
     /// The operator's file.
     pub draft: Edition,
+    /// What is wrong with that file now, if `draft` is an earlier one.
+    pub mistake: Option<Problem>,
 }
 
 /// What the relays have said.
@@ -46,11 +47,12 @@ pub(super) struct Survey {
 }
 
 impl<'a> Office<'a> {
-    /// That of the directory at `path`.
-    pub fn open(path: &'a Path) -> Result<Self, Problem> {
-        let (draft, publisher) = (Edition::parse(path, Document::read(path)?.text)?, super::publisher(path)?);
+    /// That of the directory at `path`. See [`Change::last_valid_file`].
+    pub fn open(path: &'a Path, last_valid_file: Option<&Edition>) -> Result<Self, Problem> {
+        let ((draft, mistake), publisher) =
+            (Edition::read_or(path, last_valid_file)?, super::publisher(path)?);
         let keys = [publisher.signing_key()].into_iter().chain(super::public_key(path)).collect();
-        Ok(Self { path, publisher, keys, draft })
+        Ok(Self { path, publisher, keys, draft, mistake })
     }
 
     /// Asks the fleet, also at the `named` URLs. Unless the operator's file `is_to_replace` the fleet's directory, a relay that

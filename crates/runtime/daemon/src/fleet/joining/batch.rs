@@ -4,13 +4,13 @@
 use std::cell::RefCell;
 use std::path::Path;
 
-use wire::{CellId, Directory, PublicKey, RelayId, Secret};
+use wire::{CellId, Directory, Member, PublicKey, RelayId, Secret};
 
 use super::message::Application;
 use crate::fleet::applied::{Applied, Line, Word};
 use crate::fleet::hosts::Host;
 use crate::fleet::record::{Defaults, MAKE_A_NEW_KEY, Record};
-use crate::fleet::{Options, at_address, cells, merge, numbering, with_key, without_relay};
+use crate::fleet::{Options, at_address, cells, merge, numbering, sites, with_key, without_relay};
 use crate::publish::Edition;
 use crate::{Listing, Problem};
 
@@ -192,6 +192,12 @@ impl Batch<'_> {
     ) -> Result<Option<Line>, Problem> {
         let line = match listing.directory.member(id) {
             Some(member) if (member.address, member.generation) == (host.address, generation) => {
+                let host = &if member.is_ephemeral {
+                    sites::position(host, &listing.directory)?;
+                    returning(host, member)
+                } else {
+                    host.clone()
+                };
                 let (listed, earlier) =
                     (Host::of(&listing.directory, id), self.applied.lines.iter().find(|it| it.is_of(host)));
                 let mut line = merge::update(
@@ -242,7 +248,7 @@ impl Batch<'_> {
     /// Its id and generation in the `directory`, which is the `fleet`'s with the batch's changes so far.
     fn id(
         &self,
-        Applicant { host: Host { address, site, .. }, application, .. }: &Applicant,
+        Applicant { host: host @ Host { address, site, .. }, application, .. }: &Applicant,
         directory: &Directory,
         fleet @ (before, record): (&Directory, &Record),
     ) -> Result<(RelayId, u32), Problem> {
@@ -253,6 +259,14 @@ impl Batch<'_> {
             && with_key(directory, keys[0]).is_none()
         {
             return Err(Problem::new("this key has been listed, and no longer is", MAKE_A_NEW_KEY));
+        }
+        // Its former entry is left to fall silent, since this disk may be a copy of a relay's that still runs.
+        let has_changed = |it: &Directory| with_key(it, keys[0]).map(|id| has_changed(host, it, id));
+        if application.is_ephemeral && has_changed(directory).or_else(|| has_changed(draft)) == Some(true) {
+            return Err(Problem::new(
+                "this key is listed with another address or other settings",
+                MAKE_A_NEW_KEY,
+            ));
         }
         let generation = |directory: &Directory, id| directory.member(id).map_or(0, |it| it.generation);
         let is_unpublished = |&id: &RelayId| {
@@ -283,6 +297,20 @@ impl Batch<'_> {
         }
         Ok((id, generation(lister, id)))
     }
+}
+
+/// Whether `id` is an ephemeral relay whose entry does not suit its `host` any more. One with a lower rate still does.
+fn has_changed(host: &Host, directory: &Directory, id: RelayId) -> bool {
+    let Some(member) = directory.member(id).filter(|it| it.is_ephemeral) else { return false };
+    let listed = Vec::from_iter(Host::of(directory, id).words());
+    member.address != host.address
+        || returning(host, member).words().any(|it| !it.1.is_empty() && !listed.contains(&it))
+}
+
+/// What counts of the line of an ephemeral `host` that is listed already. Its position is its site's, and the operator may
+/// have lowered its rate.
+fn returning(host: &Host, listed: &Member) -> Host {
+    Host { position: None, rate: host.rate.filter(|&it| it < listed.rate), ..host.clone() }
 }
 
 fn add_proxy(directory: &mut Directory, Place { id, cells, .. }: &Place) {

@@ -22,7 +22,7 @@ use super::{Registrar, upkeep};
 use crate::config::DIRECTORY_FILE;
 use crate::fleet::record::Record;
 use crate::fleet::with_key;
-use crate::publish::Edition;
+use crate::publish::{Edition, Newest};
 use crate::{Problem, admin, publish};
 
 /// The longest request.
@@ -43,6 +43,8 @@ pub(super) struct Desk {
     challenges: Mutex<Challenges>,
     /// The newest directory that has been seen, by which those who ask to leave are known.
     fleet: Mutex<Option<Arc<(Edition, Record)>>>,
+    /// The operator's file as it last could be read.
+    last_valid_file: Mutex<Option<Arc<Edition>>>,
     /// The keys whose removal it has seen confirmed. Anyone can ask for that again, which must not hold up joins.
     gone: Mutex<BTreeSet<PublicKey>>,
 }
@@ -53,6 +55,7 @@ impl Registrar {
     pub fn serve(self, listener: TcpListener, longest_silence: Duration) -> Result<(), Problem> {
         let (queue, requests) = mpsc::channel();
         let desk = Arc::new(Desk {
+            last_valid_file: Edition::read(&self.out.join(DIRECTORY_FILE)).ok().map(Arc::new).into(),
             registrar: self,
             queue,
             challenges: Challenges::new().into(),
@@ -77,6 +80,19 @@ impl Registrar {
 }
 
 impl Desk {
+    /// Asks the fleet where it stands, and notes that.
+    pub fn survey(&self) -> Result<Newest, Problem> {
+        let newest =
+            publish::newest(&self.registrar.out.join(DIRECTORY_FILE), self.last_valid_file().as_deref())?;
+        *lock(&self.last_valid_file) = Some(newest.draft.clone().into());
+        self.note(newest.edition.clone());
+        Ok(newest)
+    }
+
+    pub fn last_valid_file(&self) -> Option<Arc<Edition>> {
+        lock(&self.last_valid_file).clone()
+    }
+
     /// Notes a directory that the fleet has.
     pub fn note(&self, edition: Edition) {
         let is_news =
@@ -103,8 +119,7 @@ impl Desk {
                 Vec::from_iter(joins.iter().map(|it| &it.0[..])),
                 Vec::from_iter(leaves.iter().map(|it| it.0)),
             );
-            let (answers, departures) =
-                self.registrar.answer_all(&sealed, &keys, &|edition| self.note(edition));
+            let (answers, departures) = self.registrar.answer_all(&sealed, &keys, Some(self));
             joins.into_iter().zip(answers).for_each(|((_, reply), answer)| _ = reply.send(answer));
             leaves.into_iter().zip(departures).for_each(|((_, reply), outcome)| _ = reply.send(outcome));
         }
@@ -114,10 +129,7 @@ impl Desk {
     async fn fleet(self: &Arc<Self>) -> Option<Arc<(Edition, Record)>> {
         if lock(&self.fleet).is_none() {
             let desk = self.clone();
-            let survey = move || {
-                publish::newest(&desk.registrar.out.join(DIRECTORY_FILE)).map(|it| desk.note(it.edition))
-            };
-            tokio::task::spawn_blocking(survey).await.ok();
+            tokio::task::spawn_blocking(move || drop(desk.survey())).await.ok();
         }
         lock(&self.fleet).clone()
     }

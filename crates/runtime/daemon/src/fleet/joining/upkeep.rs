@@ -5,14 +5,12 @@ use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use tokio::sync::oneshot;
 use wire::{PublicKey, RelayId};
 
 use super::server::{Desk, Request};
-use crate::Problem;
 use crate::admin::{Client, Console};
 use crate::config::DIRECTORY_FILE;
-use crate::publish::{self, Newest};
+use crate::publish::Newest;
 
 /// The time between two rounds, and how much longer it is for each relay, since a round reads the directory.
 const ROUND: Duration = Duration::from_secs(2);
@@ -30,12 +28,20 @@ pub(super) fn run(desk: &Desk, longest_silence: Duration) {
     let mut logged = None;
     loop {
         sleep(ROUND);
-        let newest = publish::newest(&path);
-        let problem = newest.as_ref().err().filter(|_| path.exists()).map(Problem::in_full);
+        let newest = desk.survey();
+        let problem = match &newest {
+            Ok(newest) => newest.mistake.as_ref().map(|it| ("going by the last valid directory file", it)),
+            Err(problem) => path.exists().then_some(("no voter can be replaced", problem)),
+        };
+        let problem = problem.map(|(outcome, it)| format!("{outcome}: {}", it.in_full()));
         if let Some(problem) = problem.as_ref().filter(|_| problem != logged) {
-            (desk.registrar.log)(&format!("no voter can be replaced: {problem}"));
+            (desk.registrar.log)(problem);
         }
         logged = problem;
+        // Without a quorum it may be the registrar's own site that is cut off, so nobody's silence counts.
+        if !newest.as_ref().is_ok_and(|it| it.has_quorum) {
+            silent_since.clear();
+        }
         let Ok(newest) = newest else { continue };
         let is_unsettled = newest.has_better_voters || newest.has_unmerged;
         unsettled_since = unsettled_since.or(Some(Instant::now())).filter(|_| is_unsettled);
@@ -45,35 +51,37 @@ pub(super) fn run(desk: &Desk, longest_silence: Duration) {
             (desk.registrar.log)(what);
             desk.queue.send(Request::Republish).ok();
         }
-        for key in dead(&path, &newest, &mut silent_since, longest_silence).unwrap_or_default() {
-            desk.queue.send(Request::Leave(key, oneshot::channel().0)).ok();
+        if newest.has_quorum {
+            forget_the_dead(desk, &path, &newest, &mut silent_since, longest_silence);
         }
         let relays = newest.edition.listing.directory.relays().count();
-        desk.note(newest.edition);
         sleep(ROUND_PER_RELAY * relays as u32);
     }
 }
 
-/// The keys of the ephemeral relays that their neighbours have not heard for the `longest` time, and that do not answer the
+/// Takes out the ephemeral relays that their neighbours have not heard for the `longest` time, and that do not answer the
 /// registrar either. Its own word is not enough, since it may be the one that is cut off.
-fn dead(
+fn forget_the_dead(
+    desk: &Desk,
     path: &Path,
     newest: &Newest,
     silent_since: &mut BTreeMap<PublicKey, Instant>,
     longest: Duration,
-) -> Option<Vec<PublicKey>> {
+) -> Option<()> {
     let directory = &newest.edition.listing.directory;
     let key = |id| directory.member(id).filter(|it| it.is_ephemeral).map(|it| it.exchange_key);
     let listed = BTreeSet::from_iter(directory.relays().filter_map(key));
     silent_since.retain(|key, _| listed.contains(key));
     listed.first()?;
-    let mut console = Console::open(path, None).ok()?;
-    console.catch_up(path).ok()?;
+    let mut console = Console::through(&[], newest.draft.listing.clone(), Console::secret(path, None).ok()?);
+    console.catch_up_from(path, &newest.draft).ok()?;
     let answering = Vec::from_iter(newest.answering.iter().copied());
     let observers = answering.chunk_by(|a, b| a.site == b.site).flat_map(|site| site.iter().take(OBSERVERS));
     let (mut heard, mut unheard) = (newest.answering.clone(), BTreeSet::<RelayId>::new());
     for report in console.ask_each(observers.copied().collect(), Client::status).into_values().flatten() {
-        for trunk in report.status.trunks {
+        // A relay that is starting, or has no lease, may itself be the reason why it hears nobody.
+        let is_credible = report.status.ready || report.status.draining;
+        for trunk in report.status.trunks.iter().filter(|it| is_credible || it.health != "down") {
             if trunk.health == "down" { &mut unheard } else { &mut heard }
                 .extend(directory.relay_named(&trunk.peer));
         }
@@ -82,7 +90,11 @@ fn dead(
     let is_overdue = |id: &RelayId| {
         key(*id).is_some_and(|key| silent_since.entry(key).or_insert(Instant::now()).elapsed() >= longest)
     };
-    let overdue = (&unheard - &heard).into_iter().filter(is_overdue).collect();
-    let answers = console.ask_each(overdue, |relay| relay.status().is_ok());
-    Some(answers.into_iter().filter(|it| !it.1).filter_map(|it| key(it.0)).collect())
+    let overdue = Vec::from_iter((&unheard - &heard).into_iter().filter(is_overdue));
+    let silent = |relays| {
+        let answers = console.ask_each(relays, |relay| relay.status().is_ok());
+        Vec::from_iter(answers.into_iter().filter(|it| !it.1).map(|it| it.0))
+    };
+    overdue.first()?;
+    desk.registrar.forget(|| silent(overdue).into_iter().filter_map(key).collect(), desk).ok()
 }
