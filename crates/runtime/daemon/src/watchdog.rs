@@ -1,4 +1,4 @@
-//! Notices a lane or a TURN worker that has stopped turning, in an endless loop or a deadlock.
+//! Notices a thread of the packet path that has stopped turning, in an endless loop or a deadlock.
 //!
 //! Nothing else would end such a process, and its peers cope better with a dead relay than with half of one. The
 //! watchdog counts its own wake-ups and not the time, so a pause of the whole process counts as one. Nor does it count
@@ -8,10 +8,13 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use net::Bell;
+use tokio::runtime;
+
+use crate::Problem;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -24,6 +27,27 @@ const FAIR_CHANCE: u64 = 20;
 /// How long the rest of the process is given to log the fault and exit.
 const GRACE: Duration = Duration::from_secs(3);
 
+/// Runs a task on a thread and a runtime of its own, in which it is `made`. The caller's runtime watches that thread, and ends
+/// the process if it hangs or ends.
+pub(crate) fn spawn<T: Future<Output = ()> + Send + 'static>(
+    name: &str,
+    made: impl FnOnce() -> io::Result<T>,
+) -> Result<(), Problem> {
+    let runtime = runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
+    let task = {
+        let _inside = runtime.enter();
+        made().map_err(Problem::exhausted)?
+    };
+    let turns = Turns::default();
+    runtime.spawn(turns.clone().count_for_ever());
+    thread::Builder::new()
+        .name(name.into())
+        .spawn(move || runtime.block_on(task))
+        .map_err(Problem::exhausted)?;
+    tokio::spawn(async move { turns.stopped(None).await });
+    Ok(())
+}
+
 /// How many turns a thread has made, and the file in which the kernel describes it.
 #[derive(Clone, Default)]
 pub(crate) struct Turns(Arc<(AtomicU64, OnceLock<Option<File>>)>);
@@ -34,13 +58,20 @@ impl Turns {
         self.0.1.get_or_init(|| File::open("/proc/thread-self/stat").ok());
     }
 
-    /// Returns if the thread is stuck, and ends the process soon after. Its `bell` is rung, so that it turns even while
+    async fn count_for_ever(self) {
+        loop {
+            self.count();
+            crate::clock::next_period(LOOK_EVERY).await;
+        }
+    }
+
+    /// Returns if the thread is stuck, and ends the process soon after. Any `bell` is rung, so that it turns even while
     /// it has nothing to do.
-    pub async fn stopped(&self, bell: &Arc<Bell>) {
+    pub async fn stopped(&self, bell: Option<&Arc<Bell>>) {
         let is_stuck = Arc::new(AtomicBool::new(false));
-        let (turns, bell, verdict) = (self.clone(), bell.clone(), Arc::downgrade(&is_stuck));
+        let (turns, bell, verdict) = (self.clone(), bell.cloned(), Arc::downgrade(&is_stuck));
         let watchdog = thread::Builder::new().name("watchdog".into());
-        if let Err(error) = watchdog.spawn(move || turns.watch(&bell, &verdict)) {
+        if let Err(error) = watchdog.spawn(move || turns.watch(bell.as_deref(), &verdict)) {
             return tracing::error!(%error, "cannot start a watchdog");
         }
         while !is_stuck.load(Relaxed) {
@@ -51,11 +82,11 @@ impl Turns {
 
     /// Watches for as long as the `verdict` is wanted. This neither allocates, nor logs, nor takes any lock, since the
     /// thread that is stuck may hold it.
-    fn watch(&self, bell: &Bell, verdict: &Weak<AtomicBool>) {
+    fn watch(&self, bell: Option<&Bell>, verdict: &Weak<AtomicBool>) {
         let (mut watch, mut stat) = (Watch::default(), [0; 1_024]);
         while watch.looks < PATIENCE {
             let before = self.0.0.load(Relaxed);
-            bell.ring();
+            bell.inspect(|it| it.ring());
             thread::sleep(LOOK_EVERY);
             match self.0.1.get() {
                 _ if verdict.strong_count() == 0 => return,

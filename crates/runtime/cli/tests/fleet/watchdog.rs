@@ -13,6 +13,14 @@ use crate::admin::status_of;
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4};
 
+/// The system calls in which a lane sleeps, and a thread that serves TCP.
+const SLEEPS: &[i64] = &[
+    nix::libc::SYS_ppoll,
+    nix::libc::SYS_epoll_pwait,
+    #[cfg(target_arch = "x86_64")]
+    nix::libc::SYS_epoll_wait,
+];
+
 /// A thread of a relay's, which is stopped until this is dropped.
 struct Stopped(Pid);
 
@@ -29,7 +37,7 @@ impl Stopped {
             waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
             let stopped = Self(thread);
             let call = fs::read_to_string(format!("/proc/{thread}/syscall"));
-            if call.ok().is_none_or(|call| call.starts_with(&format!("{} ", nix::libc::SYS_ppoll))) {
+            if call.ok().is_none_or(|call| SLEEPS.iter().any(|it| call.starts_with(&format!("{it} ")))) {
                 return stopped;
             }
             drop(stopped);
@@ -70,6 +78,19 @@ fn a_stuck_lane_or_turn_worker_fails_the_health_check_and_ends_its_relay() {
     for (relay, thread) in stuck {
         eventually("the relay exits", || thread.exit_status() == Some(2));
         assert!(fleet.log(relay).contains("has crashed or hung"));
+    }
+}
+
+#[test]
+fn a_stuck_thread_that_serves_tcp_ends_its_relay() {
+    let mut fleet = Deployment::plan(&["london tcp=7443"; 5], ipv4, "--turn --unsigned-names");
+    fleet.start();
+    let threads =
+        ["web", "tunnel", "turn-streams", "tcp-accept", "turn-accept"].into_iter().zip(fleet.names());
+    for (name, thread) in
+        Vec::from_iter(threads.map(|(name, relay)| (name, Stopped::new(&fleet, &relay, name))))
+    {
+        eventually(name, || thread.exit_status() == Some(2));
     }
 }
 

@@ -228,7 +228,7 @@ impl Lanes {
         let died = async |it: &LaneHandle| {
             tokio::select! {
                 () = it.orders.closed() => {}
-                () = it.turns.stopped(&it.bell) => {}
+                () = it.turns.stopped(Some(&it.bell)) => {}
             }
         };
         select_all(self.0.iter().map(|it| Box::pin(died(it)))).await;

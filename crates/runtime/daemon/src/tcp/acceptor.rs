@@ -119,17 +119,10 @@ pub(crate) fn listen(
     tls: watch::Receiver<Tls>,
     services: Vec<Service>,
 ) -> Result<(), Problem> {
-    let start = || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let listeners = {
-            let _inside = runtime.enter();
-            listeners.into_iter().map(TryInto::try_into).collect::<io::Result<_>>()?
-        };
-        let thread = std::thread::Builder::new().name(name.into());
-        let proxies = proxies.to_vec();
-        thread.spawn(move || runtime.block_on(accept_all(listeners, proxies, tls, services.into())))
-    };
-    start().map(drop).map_err(Problem::exhausted)
+    crate::watchdog::spawn(name, || {
+        let listeners = listeners.into_iter().map(TryInto::try_into).collect::<io::Result<_>>()?;
+        Ok(accept_all(listeners, proxies.to_vec(), tls, services.into()))
+    })
 }
 
 async fn accept_all(

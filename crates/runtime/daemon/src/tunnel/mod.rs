@@ -38,11 +38,7 @@ pub(crate) fn start(lanes: Vec<Entrance>, clock: Clock) -> Result<Service, Probl
     let (acceptor, service) = Acceptor::new(Protocol::Framed);
     let clients = Mutex::new(BoundedTasks::new(MOST_CLIENTS));
     let shared = Arc::new(Shared { lanes, clients, clock });
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
-    let run = move || runtime.block_on(serve(acceptor, &shared));
-    std::thread::Builder::new().name("tunnel".into()).spawn(run).map_err(Problem::exhausted)?;
-    Ok(service)
+    crate::watchdog::spawn("tunnel", || Ok(async move { serve(acceptor, &shared).await })).map(|()| service)
 }
 
 async fn serve(mut acceptor: Acceptor, shared: &Arc<Shared>) {

@@ -211,7 +211,7 @@ impl Turn {
         let died = async |it: &WorkerHandle| {
             tokio::select! {
                 () = it.orders.closed() => {}
-                () = it.turns.stopped(&it.bell) => {}
+                () = it.turns.stopped(Some(&it.bell)) => {}
             }
         };
         select_all(self.workers.iter().map(|it| Box::pin(died(it)))).await;

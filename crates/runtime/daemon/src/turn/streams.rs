@@ -58,13 +58,7 @@ pub(super) fn start(
     let listeners = [tcp::bind("turn.listen", config.listen)].into_iter().chain(others);
     let (acceptor, service) = Acceptor::new(Protocol::Turn);
     tcp::listen("turn-accept", listeners.collect::<Result<_, _>>()?, proxies, tls, vec![service.clone()])?;
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
-    let thread = std::thread::Builder::new().name("turn-streams".into());
-    thread
-        .spawn(move || runtime.block_on(serve(acceptor, workers, clock)))
-        .map(|_| service)
-        .map_err(Problem::exhausted)
+    crate::watchdog::spawn("turn-streams", || Ok(serve(acceptor, workers, clock))).map(|()| service)
 }
 
 async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>, clock: Clock) {

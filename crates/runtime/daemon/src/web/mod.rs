@@ -23,10 +23,7 @@ const MOST_STRANGERS: usize = 1_024;
 /// Starts the thread, and returns where the TCP port should hand it connections.
 pub(crate) fn start(node: Arc<Node>) -> Result<Service, Problem> {
     let (acceptor, service) = Acceptor::new(Protocol::Http);
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
-    let thread = std::thread::Builder::new().name("web".into());
-    thread.spawn(move || runtime.block_on(serve(acceptor, node))).map(|_| service).map_err(Problem::exhausted)
+    crate::watchdog::spawn("web", || Ok(serve(acceptor, node))).map(|()| service)
 }
 
 async fn serve(mut acceptor: Acceptor, node: Arc<Node>) {
