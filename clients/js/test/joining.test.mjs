@@ -62,6 +62,7 @@ globalThis.WebSocket = class {
   }
 
   give(message) {
+    running = this.tab;
     this.onmessage?.({ data: JSON.stringify(message) });
   }
 
@@ -69,6 +70,25 @@ globalThis.WebSocket = class {
     this.tab.sockets.delete(this);
   }
 };
+
+/** The Web Locks of one browser. A tab's go when another load takes its page, or that is away. */
+const locks = new Set();
+/** @type {Tab} The one that is being told its status. */
+let running;
+afterEach(() => locks.clear());
+Object.defineProperty(globalThis, "navigator", {
+  value: {
+    locks: {
+      async request(name, _, hold) {
+        const lock = { name, tab: running };
+        locks.add(lock);
+        await hold();
+        locks.delete(lock);
+      },
+      query: async () => ({ held: [...locks].filter(({ tab }) => tab.isOpen()) }),
+    },
+  },
+});
 
 /** One load of a page, which takes the place of the world's `page`. Edges tell it its `status`. */
 class Tab {
@@ -93,6 +113,8 @@ class Tab {
     for (const name of ["refused", "error", "ended"]) this.call.on(name, (it) => this.events.push({ name, ...it }));
     this.call.on("ending", ({ reason }) => (this.ending = reason));
     page.isAway = false;
+    page.tab = this;
+    this.isOpen = () => page.tab === this && !page.isAway;
     page.control = {
       tick: () => {
         for (const socket of this.sockets) if (socket.readyState++ === 0) socket.onopen?.();
@@ -402,7 +424,7 @@ test("new tabs know that their call was refused", async () => {
   }
 });
 
-test("known_issue_a_new_tab_names_the_wrong_party_if_its_goodbye_was_not_recorded", async () => {
+test("a new tab knows that its party hung up, though only the other party recorded that", async () => {
   const [world, a, b] = empty();
   const [first, other] = [new Tab(a), new Tab(b)];
   await world.run(1000);
@@ -411,8 +433,84 @@ test("known_issue_a_new_tab_names_the_wrong_party_if_its_goodbye_was_not_recorde
   await world.runUntil(() => other.ended);
   const again = new Tab(a);
   await world.runUntil(() => again.ended);
-  assert.throws(() => assert.equal(again.ended.reason, "hung-up", "it says who hung up"), /it says who hung up/);
+  assert.deepEqual([again.ending, again.ended.reason], ["hung-up", "hung-up"]);
 });
+
+for (const [who, count] of [["its party", 1], ["both parties", 2]]) {
+  test(`a new tab's \`ending\` says that its party hung up, if ${who} did`, async () => {
+    const [world, a, b] = empty();
+    const tabs = [new Tab(a), new Tab(b)];
+    await world.run(1000);
+    // Without notes, both goodbyes are stored.
+    tabs.forEach((tab, place) => (tab.page = { send: (message) => message.type === "note" || world.pages[place].send(message) }));
+    tabs.slice(0, count).forEach(({ call }) => call.hangUp());
+    await world.runUntil(() => tabs.every(({ ended }) => ended));
+    const again = new Tab(a);
+    await world.runUntil(() => again.ended);
+    assert.deepEqual([again.ending, again.ended.reason], ["hung-up", "hung-up"]);
+  });
+}
+
+test("and if it hears the answer directly, while the mailbox is slow", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const [first, other] = [new Tab(a), new Tab(b)];
+  await world.run(1000);
+  [world.isStoreDown, a.control.handle] = [true, () => {}];
+  first.call.hangUp();
+  await world.runUntil(() => other.ending);
+  const again = new Tab(a);
+  await world.runUntil(() => again.ending);
+  assert.equal(again.ending, "hung-up");
+});
+
+const FULL = () => ({ refusal: { reason: "capacity" } });
+
+for (const [mailbox, claims] of Object.entries(MAILBOXES)) {
+  for (const witness of ["its log", "the other page"]) {
+    test(`a new tab is not refused if ${witness} knows of the admission, with ${mailbox}`, async () => {
+      const [world, a, b] = empty(claims);
+      const [first, other] = [new Tab(a), new Tab(b)];
+      await world.run(2000);
+      first.status = other.status = ADMITTED;
+      await world.run(2000);
+      [b.isAway, world.isStoreDown] = [witness === "its log", witness !== "its log"];
+      let tab;
+      for (let loads = 0; loads < 2; loads++) {
+        tab = new Tab(a, FULL);
+        await world.run(10_000);
+        assert.deepEqual([tab.events, other.events], [[], []]);
+      }
+      [b.isAway, world.isStoreDown, tab.status] = [false, false, ADMITTED];
+      tab.call.send("back");
+      await world.run(5000);
+      assert.deepEqual([other.bodies, other.ended], [["back"], undefined]);
+    });
+  }
+}
+
+test("a call that was never admitted is refused though its mailbox is down", async () => {
+  const [world, a, b] = empty();
+  world.isStoreDown = true;
+  const tabs = [new Tab(a, FULL), new Tab(b, FULL)];
+  await world.run(5500);
+  assert.deepEqual(tabs.map(({ refusal }) => refusal), ["capacity", "capacity"]);
+});
+
+for (const [what, claims] of Object.entries({ "has a message waiting": { one_file: true }, "has mail waiting": {} })) {
+  test(`a second tab with an expired token leaves the call to the first, which ${what}`, async () => {
+    const [world, a, b] = empty(claims);
+    const first = new Tab(a);
+    first.deafen();
+    (claims.one_file ? first : new Tab(b)).call.send("ring");
+    await world.run(3000);
+    const late = beside(world, a, EXPIRED, first.storage, { ...claims, exp: 0 });
+    await world.run(10_000);
+    first.listen();
+    const receiver = claims.one_file ? new Tab(b) : first;
+    await world.run(10_000);
+    assert.deepEqual([late.ended?.reason, late.bodies, first.ended, receiver.bodies], ["refused", [], undefined, ["ring"]]);
+  });
+}
 
 /** B's first tab is closed with a message unsent, and another runs without that storage. A leaves a message, and hangs up. */
 async function passedOver(clockAheadMs = 0) {

@@ -96,6 +96,7 @@ class Page {
       },
       signal: () => {},
       met: () => {},
+      isAlone: () => true,
       denied: () => ((this.isToldOfDenial = true), control.write(Kind.GOODBYE, "")),
       peerHungUp: () => this.control === control && (this.hasPeerHungUp = true),
       hasHungUp: () => control.write(Kind.GOODBYE, ""),

@@ -8,8 +8,8 @@ Status: mended for pages; open where the reason was never recorded
 
 **Cause.** A page's records said only that it had closed, so the log that was read first decided.
 
-**Fix.** They have its `ending`, which takes the place of a later load's guess.
+**Fix.** They have its `ending`, which takes the place of a later load's guess. A page that died before it recorded its own goes by the other party's record, or by `isAnswer` in its notes.
 
-**What is left.** Earlier versions recorded no reason. A party that dies between saying goodbye directly and recording it, and has no state, leaves none either, and takes the answer for a hang-up. The fuzzer's two cases were not run again, and no fix was tried.
+**What is left.** Earlier versions recorded no reason. The fuzzer's two cases were not run again, and no fix was tried.
 
-**Tests.** "new tabs know who hung up…" in `clients/js/test/joining.test.mjs`, and `endings/reasons.py new-tab pages` among [the findings' cases](../../../tests/outside/findings/README.md). Expected to fail: `known_issue_a_new_tab_names_the_wrong_party_…` in that file.
+**Tests.** "new tabs know who hung up…" and "a new tab knows that its party hung up…" in `clients/js/test/joining.test.mjs`, and `endings/reasons.py new-tab pages` among [the findings' cases](../../../tests/outside/findings/README.md).

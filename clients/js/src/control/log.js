@@ -53,6 +53,7 @@ const CHECK = 2 ** 48;
  * @property {number} claim The store would take a second record in its place, if that had the same claim.
  * @property {boolean} isFinal The log has ended with a denial, and only summaries follow.
  * @property {boolean} isSummary
+ * @property {true} [wasAdmitted]
  * @property {boolean} [isRefused] The store has no space for it.
  * @property {Cursor[]} cursors
  * @property {Cursor} [handed] The last message that the app had had.
@@ -107,6 +108,10 @@ export class Log {
   wasFoundClosed = false;
   /** @type {import("../call.js").Ending | undefined} Why, if its record says. */
   foundEnding;
+  /** A record of the other party says that its goodbye only answered this party's. */
+  hasPeerAnswered = false;
+  /** An earlier incarnation's record says that the call was admitted. */
+  wasFoundAdmitted = false;
   #state;
   #seal;
   #inbox;
@@ -114,6 +119,8 @@ export class Log {
   /** @type {number | undefined} The mailbox's word for `highest`. */
   #reported;
   #wasClosed = false;
+  /** This incarnation has stored a summary which says that the call was admitted. */
+  #hasStoredAdmission = false;
   #isFinal = false;
   /** This incarnation has stored a record. An earlier one must read that before it can store another, and then yields. */
   hasTakenOver = false;
@@ -193,6 +200,11 @@ export class Log {
   /** Whether this incarnation knows what the others have stored. Until then no message may be sent or handed over. */
   get isCurrent() {
     return this.#reported !== undefined && this.#reported <= this.highest;
+  }
+
+  /** Whether the mailbox seems to be down. */
+  get isSilent() {
+    return this.#unanswered >= MOST_UNANSWERED;
   }
 
   /**
@@ -298,7 +310,7 @@ export class Log {
 
   /** The pause between tries. @param {number} usualMs */
   #pauseMs(usualMs) {
-    return this.#unanswered < MOST_UNANSWERED ? usualMs : this.#longestPauseMs;
+    return this.isSilent ? this.#longestPauseMs : usualMs;
   }
 
   /** @param {object} request */
@@ -380,6 +392,11 @@ export class Log {
     return !this.#hasCarried && upTo(this.#state.saved.pending, this.#fenced).some(({ seq }) => seq);
   }
 
+  /** A new tab must know of the admission, or it would take a refusal for the end of the call. */
+  get #owesAdmission() {
+    return this.#state.saved.wasAdmitted && !this.#hasStoredAdmission && !this.#wasClosed;
+  }
+
   /** The last message may have come directly. Its sender may yet store it, when this page has gone. */
   get #owesCursor() {
     return this.#hasClosed && this.#handed !== this.#inbox.last;
@@ -407,7 +424,7 @@ export class Log {
     const isFinal = this.isDenied || this.#isFinal;
     const owesRenewal = now - this.#storedAt > RENEW_MS && this.hasMail;
     const owesNews = this.#inbox.hasNews || this.#owesCursor || this.#owesReceipt || this.#owesFence;
-    const owesSummary = !this.hasTakenOver || owesRenewal || owesNews;
+    const owesSummary = !this.hasTakenOver || owesRenewal || owesNews || this.#owesAdmission;
     // A summary needs no quota, so it does not wait behind messages that do.
     if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
     /** @param {Message} message Nothing that was said after a hang-up is stored. */
@@ -430,12 +447,14 @@ export class Log {
       const lastSafe = latest(this.#state.saved.lastSafe, fenced, lastReceipt);
       const isLossy = this.isLossy || undefined;
       const ending = (isClosed && this.#state.saved.ending) || undefined;
+      // A summary has space for only one of the two.
+      const wasAdmitted = (!isClosed && (this.#state.saved.wasAdmitted || this.wasFoundAdmitted)) || undefined;
       const window = this.#inbox.window.widest > 1 ? this.#inbox.window.widest : undefined;
-      const news = { progress, echo, lastSafe, lastReceipt, isLossy, ending, window, cursors: cursors.slice(-CURSORS) };
+      const news = { progress, echo, lastSafe, lastReceipt, isLossy, ending, wasAdmitted, window, cursors: cursors.slice(-CURSORS) };
       const body = this.#seal.close(number, encode({ by, isFinal, isFirst, isLast, isClosed, logged, ...news }, bytes));
       // Other records expire, so only a summary counts for that.
       const hasNews = isSummary && this.#inbox.hasNews;
-      this.#record = { number, claim, isFinal, isSummary, cursors: isSummary ? news.cursors : [], hasNews, safe, fenced, body };
+      this.#record = { number, claim, isFinal, isSummary, wasAdmitted, cursors: isSummary ? news.cursors : [], hasNews, safe, fenced, body };
       if (isSummary) [this.#record.handed, this.#inbox.hasNews] = [this.#inbox.last, false];
       if (this.#state.saved.writer !== by) this.#state.update({ writer: by });
       this.#put = { dueAt: now, attempt: 0, proxy: this.#proxy };
@@ -457,6 +476,7 @@ export class Log {
     const [batch, record] = [this.#batch, this.#record];
     if (!batch || !record) return;
     this.#isFinal ||= record.isFinal;
+    this.#hasStoredAdmission ||= record.isSummary && record.wasAdmitted === true;
     this.#proxy = this.#put.proxy + Math.max(this.#put.attempt - 1, 0);
     [this.hasTakenOver, this.#hasSummarized, this.#storedAt] = [true, record.isSummary, performance.now()];
     if (record.isSummary) [this.#recorded, this.#handed, this.#kept] = [record.cursors, record.handed, Math.max(this.#kept, record.safe)];
@@ -514,6 +534,7 @@ export class Log {
     this.wasFoundClosed ||= header.isClosed && !this.isLossy && !this.#wasClosed && header.by !== this.#state.id;
     this.#wasClosed ||= header.isClosed;
     this.foundEnding ??= header.ending;
+    this.wasFoundAdmitted ||= header.wasAdmitted === true;
     this.#foundReceipt = latest(this.#foundReceipt, header.lastReceipt);
     if (this.vouches) this.#fenced = latest(this.#fenced, header.lastSafe);
     this.#inbox.merge(header.progress, header.cursors);
@@ -526,6 +547,7 @@ export class Log {
     if (!plain) return;
     const [header] = decode(plain);
     this.receipts.noteRecord(number, header);
+    this.hasPeerAnswered ||= header.ending === "peer-hung-up";
     // Records that an earlier incarnation had collected may have expired, and so may its word of that.
     this.#inbox.merge(header.echo ?? [0, false]);
     if (header.isLossy) this.noteLoss();

@@ -28,11 +28,12 @@ export class Outside {
    * Whether this load is to take over and collect. It gives nothing until that is known.
    * @param {import("./log.js").Log} log
    * @param {import("../state.js").Saved} saved
+   * @param {boolean | undefined} isAlone No other tab of this browser is in the call. If one is, the storage is still that tab's.
    */
-  mayCollect(log, saved) {
-    if (!log.isCurrent) return undefined;
+  mayCollect(log, saved, isAlone) {
+    if (!log.isCurrent || isAlone === undefined) return undefined;
     if (log.highest === 0 && !saved.wasLetIn && !saved.writer) return false;
-    const isHeir = log.highest === 0 || (saved.writer !== "" && saved.writer === this.writer);
+    const isHeir = isAlone && (log.highest === 0 || (saved.writer !== "" && saved.writer === this.writer));
     const hasHungUp = log.wasFoundClosed || (isHeir && (saved.inTime ?? saved).hasHungUp);
     if (hasHungUp || log.hasPeerClosed || (isHeir && saved.pending.length > 0)) return true;
     if (!log.hasMail) return false;
