@@ -86,10 +86,9 @@ fn far_apart() {
     admits_and_recovers("far-apart", 0.7);
 }
 
-/// The bug that this seed showed is still open.
+/// The bug that this seed once showed is still open, and the next test shows it.
 #[test]
-#[should_panic(expected = "admitted calls are not degraded")]
-fn known_issue_far_apart_degrades_a_call_on_its_own_seed() {
+fn far_apart_degrades_no_call_on_its_own_seed() {
     admits("far-apart", 0.7);
 }
 
