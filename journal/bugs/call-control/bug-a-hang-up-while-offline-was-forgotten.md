@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** `Outside::qualify` took that goodbye out of each checkpoint, [so that an expired token could not hang up](bug-an-expired-token-sends-in-its-second-run.md).
 
-**Fix.** The checkpoint keeps it as said from outside, as it does messages. It counts once an edge lets a run in, and is dropped when the edges say that the token has expired. The library syncs the state before it reports an end as `hung_up` or `refused`.
+**Fix.** The checkpoint keeps it as said from outside, as it does messages. It counts once an edge lets a run in, and is dropped when the edges say that the token has expired. A run that ends `superseded` drops an unanswered hang-up too, or the same command would then hang up its successor's call. The library syncs the state before it reports an end as `hung_up`, `refused` or `superseded`.
 
 **Cost.** That sync, and a field in the state. 0.2.0 ignores it, and so forgets such a hang-up as before.
 
-**Tests.** `a_hang_up_while_offline_holds_for_the_next_run` (the caller's stories), and `restarts/hang_ups.py offline` and `ringing` among [the findings' cases](../../../tests/outside/findings/README.md).
+**Tests.** `a_hang_up_while_offline_holds_for_the_next_run` and `nor_does_a_replaced_devices_hang_up_count_…` (the caller's stories), and `restarts/hang_ups.py offline` and `ringing` among [the findings' cases](../../../tests/outside/findings/README.md).

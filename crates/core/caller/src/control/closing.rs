@@ -11,7 +11,7 @@ use super::fragment::{Cursor, MessageId};
 use super::slot::{self, Slot};
 use super::store_client::record::Goodbye;
 use super::{Checkpoint, Control, Owed};
-use crate::event::Events;
+use crate::event::{EndReason, Events};
 
 /// How far this incarnation is through its part in the call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -176,6 +176,15 @@ impl Control {
                 Farewell { cause: Cause::HungUp, last: answer.answered, answered: MessageId::default() };
             self.adopt_goodbye(now, farewell, events);
         }
+    }
+
+    /// Whether its app's hang-up has had no answer, and the call is a later incarnation's. If it was recorded in time, that
+    /// one has it.
+    pub(super) fn is_hang_up_void(&self) -> bool {
+        self.yielded() == Some(EndReason::Superseded)
+            && self.goodbyes.cause == Some(Cause::HungUp)
+            && !self.goodbyes.is_late
+            && !self.peer_has_hung_up()
     }
 
     /// Why this party said goodbye, if any of its incarnations has.

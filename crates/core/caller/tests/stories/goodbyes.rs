@@ -196,6 +196,30 @@ fn a_device_that_was_replaced_before_it_ever_joined_does_not_hang_up_the_call() 
 }
 
 #[test]
+fn nor_does_a_replaced_devices_hang_up_count_when_that_is_run_again() {
+    for has_joined in [false, true] {
+        let mut world = World::new(2, true, 1);
+        (world.apps[A].durable, world.apps[A].offline, world.apps[A].talks) = (true, !has_joined, false);
+        let mut world = world.joined();
+        world.apps[A].offline = true;
+        world.hang_up(A);
+        let first = world.apps[A].pause();
+        world.replaced.push(first);
+        world.apps[A].address.set_port(6_000);
+        world.join(A);
+        world.run(ms(3_000));
+        world.replaced[0].offline = false;
+        world.run(ms(15_000));
+        assert_eq!(world.replaced[0].ended().map(|it| it.reason), Some(EndReason::Superseded));
+        (world.apps[A].durable, world.apps[A].disk) = (true, world.replaced.remove(0).disk);
+        world.join(A);
+        world.send(B, b"hello");
+        world.run(ms(5_000));
+        assert_eq!((reasons(&world), world.apps[A].messages().len()), ([None; 2], 1));
+    }
+}
+
+#[test]
 fn but_a_partys_only_run_can_hang_up_without_the_mailbox() {
     let mut world = World::talking(2);
     world.store.down = true;
