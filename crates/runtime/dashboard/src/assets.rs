@@ -37,35 +37,7 @@ const FILES: &[(&str, &str)] = files!["../web/" at "/":
 ];
 
 /// The package that any page would use to place a call.
-const PACKAGE: &[(&str, &str)] = files!["../../../../clients/js/src/" at "/meshline/":
-    "index.js",
-    "age.js",
-    "age-worker.js",
-    "arrivals.js",
-    "call.js",
-    "control/channel.js",
-    "control/control.js",
-    "control/format.js",
-    "control/former.js",
-    "control/inbox.js",
-    "control/log.js",
-    "control/outside.js",
-    "control/receipts.js",
-    "control/succession.js",
-    "control/window.js",
-    "credential.js",
-    "description.js",
-    "expiry.js",
-    "failover.js",
-    "late.js",
-    "negotiation.js",
-    "seal.js",
-    "server.js",
-    "sockets.js",
-    "spare.js",
-    "state.js",
-    "turn.js"
-];
+const PACKAGE: &[(&str, &str)] = include!(concat!(env!("OUT_DIR"), "/package.rs"));
 
 pub fn router() -> Router {
     FILES.iter().chain(PACKAGE).fold(Router::new(), |router, &(path, text)| {
