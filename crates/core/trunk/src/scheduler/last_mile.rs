@@ -241,8 +241,12 @@ impl LastMile {
             return self.video_limit.filter(|_| self.estimator.is_limited());
         }
         let fitting = VideoRate::fitting(self.estimator.sending_rate(now).scaled(FILL));
-        let has_capacity =
-            self.estimator.available(now) >= VideoRate::LEAST.wire_rate().scaled(AUDIO_ONLY_BELOW);
+        // A cut may rest on another sender's burst. Video that gets through now is not stopped for that.
+        let needed = VideoRate::LEAST.wire_rate().scaled(AUDIO_ONLY_BELOW);
+        let gets_through = self.video_limit != Some(VideoRate::NONE)
+            && self.delivered.rate(now) >= needed
+            && self.network_queue() <= STANDING_QUEUE;
+        let has_capacity = gets_through || self.estimator.available(now) >= needed;
         let video = if has_capacity { fitting.max(VideoRate::LEAST) } else { VideoRate::NONE };
         let is_close = |told: &VideoRate| {
             (told.payload().scaled(STEP_DOWN)..=told.payload().scaled(STEP_UP)).contains(&video.payload())
