@@ -264,7 +264,7 @@ impl CallLeg {
             next
         };
         let next = if cx.now < self.refresh_from { next.min(self.refresh_from) } else { next };
-        // A link that improves wakes no leg, so a leg whose packets are late is reviewed more often.
+        // A link that only grows quicker wakes no leg, so a leg whose packets are late is reviewed more often.
         let review =
             if self.route_state.is_some_and(|route_state| route_state.is_late) { REVIEW / 4 } else { REVIEW };
         Some(next.min(cx.in_about(review)))

@@ -264,12 +264,15 @@ impl Edge {
         }
     }
 
-    /// Wakes the legs that a change in the link state may have harmed.
+    /// Wakes the legs that a change in the link state may have harmed, and the late ones that a link's return may help.
     pub fn on_changes(&mut self, now: Instant, changes: &[Change]) {
         let worse = changes.iter().filter(|change| change.is_for_the_worse());
         let links: BTreeSet<_> = worse.flat_map(|Change { link: (a, b), .. }| [(*a, *b), (*b, *a)]).collect();
         if !links.is_empty() {
             self.wake(now, |call_leg| call_leg.crosses(|link| links.contains(&link)));
+        }
+        if changes.iter().any(|change| change.is.works() && !change.was.works()) {
+            self.wake(now, |call_leg| call_leg.route_state.is_some_and(|it| it.is_late));
         }
     }
 

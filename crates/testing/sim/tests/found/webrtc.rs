@@ -72,3 +72,26 @@ fn known_issue_a_path_that_is_within_the_last_edges_margin_carries_nothing() {
     let report = run(&include_str!("late-on-a-long-backup.toml").replace("for_s = 0.67", "for_s = 3"));
     assert!(report.promises.recovery == Verdict::Held, "media did not flow again within a second: {report}");
 }
+
+/// The backup is too slow to carry anything, and legs looked for another path only four times a second.
+#[test]
+fn audio_on_a_late_backup_returns_as_soon_as_its_link_does() {
+    let world = r#"
+seed = 1
+duration_s = 6
+calls = [{ name = "all", count = 12, from = "manila", to = "beijing", ramp_s = 1 }]
+fault = [{ at_s = 3, kind = "cut", target = ["manila", "beijing"], for_s = 0.7 }]
+[world]
+sites = ["manila", "beijing", "brisbane"]
+relays_per_site = 1
+relay_mbps = 200
+link_mbps = 100
+access_ms = 25
+link = [{ between = ["manila", "brisbane"], rtt_ms = 600 }]
+"#;
+    for client in ["", ", client = 'webrtc'"] {
+        let report = run(&world.replace("ramp_s = 1", &format!("ramp_s = 1{client}")));
+        // The judge counts no loss while there is no path.
+        assert!(report.all.calls.admitted == 12 && report.get("media.lost").unwrap() == 0, "{report}");
+    }
+}
