@@ -52,7 +52,7 @@ pub(super) struct ClientSession {
     /// The other party's latest location, kept by a standby in case both parties move at once.
     overheard: Option<Box<LegState>>,
     told_detached: Instant,
-    is_sent_away: bool,
+    pub is_sent_away: bool,
     /// Its status is among the lane's chores.
     is_status_queued: bool,
 }

@@ -41,7 +41,7 @@ impl Edge {
     pub fn on_room(&mut self, now: Instant, parts: &mut Parts, successor: RelayId, leg: Leg) {
         let Some(id) = parts.flows.session_of(leg).filter(|_| parts.view.is_drained()) else { return };
         self.with(now, parts, id, |client, cx| {
-            // A WebRTC party that is sent away can never use this relay again.
+            // A WebRTC party that is sent away can't fail over to this relay until the drain is undone.
             if cx.flows.has_access(id, Access::Ice) && successor.site == cx.view.me.site {
                 cx.out.tell_caller(id, Down::Prefer(successor));
             } else {
@@ -62,6 +62,13 @@ impl ClientSession {
     /// Runs once a second.
     pub(super) fn review_drain(&mut self, cx: &mut Context) {
         if !cx.view.is_drained() {
+            // Other callers dial again. A WebRTC party has its candidates for the whole call.
+            let mut is_leaving = || cx.edge_state.is_draining || cx.neighbours.is_struck_off(cx.now);
+            let is_welcome = self.is_sent_away && !is_leaving() && !self.pass.is_stray;
+            if is_welcome && cx.flows.has_access(self.id, Access::Ice) {
+                self.is_sent_away = false;
+                cx.webrtc.agent.stay(cx.now, self.pass.leg);
+            }
             return;
         }
         self.name_stand_ins(cx);

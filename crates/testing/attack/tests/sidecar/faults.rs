@@ -39,6 +39,26 @@ fn an_edge_that_drains_leaves_no_gap() {
 }
 
 #[test]
+fn relays_that_were_drained_as_a_call_began_stand_by_once_they_are_put_back() {
+    let mut stage = Stage::new();
+    let whole = (*stage.world.directory).clone();
+    let mut drained = whole.clone();
+    drained.drained.relays.extend(whole.relays().filter(|it| it.index > 0 || !HOMES.contains(&it.site.0)));
+    stage.world.reload(drained);
+    let call = stage.call(Lite);
+    stage.world.run(ms(3_000));
+    stage.world.reload(whole);
+    stage.world.run(ms(10_000));
+    for party in [call.server, call.browser] {
+        stage.world.browser(party).longest_gap = Span::ZERO;
+    }
+    let edge = stage.edge(&call);
+    stage.world.kill(address(edge));
+    stage.world.run(ms(6_000));
+    assert!(stage.assert_heard(&call) < ms(200));
+}
+
+#[test]
 fn a_party_leaves_a_dark_site_within_a_second_and_returns_however_late_that_does() {
     let mut stage = Stage::new();
     let (calls, home) = (KINDS.map(|kind| stage.call(kind)), [0, 1, 2].map(|index| relay(HOMES[0], index)));
