@@ -67,14 +67,16 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
 /// The stretches of one `party` that tell something new, earliest first.
 fn in_order<'a>(stretches: &[&'a Stretch], party: Party) -> Vec<&'a Stretch> {
     let mut stretches = Vec::from_iter(stretches.iter().copied().filter(|it| it.party == party));
-    // Only the time orders two incarnations.
-    let mut started = BTreeMap::new();
-    for Stretch { epoch, began, .. } in &stretches {
-        started.entry(epoch.incarnation).and_modify(|it| *it = began.min(it).to_owned()).or_insert(*began);
+    // Only the time orders two incarnations. Of two that began in one second, the one that was left ended first.
+    let mut spans = BTreeMap::new();
+    for Stretch { epoch, began, ended, ending, .. } in &stretches {
+        let end = (*ended, ending.is_final());
+        let (first, last) = spans.entry(epoch.incarnation).or_insert((*began, end));
+        (*first, *last) = (*began.min(first), end.max(*last));
     }
     let name = |it: &'a Stretch| {
         let wire::access::Epoch { incarnation, moves } = it.epoch;
-        (it.admitted, started[&incarnation], incarnation, moves, &it.written_by, it.began, &it.edge)
+        (it.admitted, spans[&incarnation], incarnation, moves, &it.written_by, it.began, &it.edge)
     };
     stretches.sort_by_key(|&it| (name(it), it.ended, it.ending as u8));
     stretches.dedup();

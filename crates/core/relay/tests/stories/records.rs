@@ -534,3 +534,18 @@ fn a_party_that_joins_again_without_state_keeps_the_harm_that_it_had_reported() 
 fn known_issue_a_party_that_joins_again_without_state_has_forgotten_its_latest_harm() {
     assert!(harm_before_a_rejoin_without_state(2).is_some(), "the record has the gap");
 }
+
+/// Two candidates can each be a WebRTC party's first edge for a moment, under incarnations of their own.
+#[test]
+fn an_edge_that_lost_a_party_in_its_first_second_does_not_give_its_ending() {
+    let (mut world, _, phones) = call(&[2, 2], [0, 1]);
+    hang_up(&mut world, phones[0]);
+    world.run(Span::from_secs(4));
+    let real = world.stretches.iter().find(|it| it.written_by.is_none()).unwrap();
+    for incarnation in [0, !0] {
+        let mut rival = real.clone();
+        (rival.epoch.incarnation, rival.ended, rival.ending) = (incarnation, real.began, Ending::Moved);
+        let record = merge(world.stretches.iter().chain([&rival])).pop().unwrap();
+        assert!(record.is_complete, "{record:#?}");
+    }
+}
