@@ -3,6 +3,9 @@
 //! A call is admitted when the leader of every site on both paths has granted its reservation request. If a resource is
 //! full the edge tries the next best route, and it refuses the call when none is left.
 //!
+//! A rendezvous point's entry may outlive its party. So it is enough to ask the leaders, but the call is admitted only on
+//! word from the other edge, which is asked at the same time.
+//!
 //! All leaders are asked at once. Requests that come together can so each be granted a part and denied the rest, and all
 //! be withdrawn. So before it is refused, a request that was granted in part is made once more, to one leader after
 //! another in the order of their sites. Those can't block each other, as with locks that are taken in a fixed order.
@@ -12,6 +15,7 @@ use wire::access::{Reason, Refusal};
 use wire::{Instant, Party, Route, SiteId, Span, Trouble, VideoRate};
 
 use super::balance::{is_full, is_strained};
+use super::contact::Source;
 use super::phase::{Phase, Prospect};
 use super::route_state::RouteState;
 use super::{CallLeg, Context};
@@ -63,6 +67,7 @@ enum LastTry {
 
 struct Open {
     request: ReservationRequest,
+    /// Empty while a new call that was granted waits for word from the other edge.
     unanswered: Vec<SiteId>,
     /// Only the first of those has been asked.
     is_in_order: bool,
@@ -120,6 +125,11 @@ impl RequestState {
         self.open.is_none()
     }
 
+    /// The outstanding request, if every leader has granted it.
+    fn granted(&self) -> Option<&Open> {
+        self.open.as_deref().filter(|open| open.unanswered.is_empty())
+    }
+
     /// The video that the outstanding request is for on the way back, if it is for both directions.
     pub fn back(&self) -> Option<VideoRate> {
         Some(self.open.as_ref()?.request.back?.video)
@@ -164,7 +174,8 @@ impl CallLeg {
     pub fn seek_admission(&mut self, cx: &mut Context) {
         // The other party may join long after the trouble is over. But a caller that is away may lack its link, so its
         // edge never looks again, and counts a loss against it only once the other party is there.
-        let (is_alone, is_away) = (self.contact.peer.is_none(), self.pass.is_away(cx));
+        let peer = self.contact.peer.filter(|_| self.contact.source != Source::Doubted);
+        let (is_alone, is_away) = (peer.is_none(), self.pass.is_away(cx));
         match self.phase {
             _ if is_alone && is_away => {}
             Phase::Waiting if !is_alone && is_strained(cx) => self.enter(cx, Phase::EdgeFull),
@@ -174,12 +185,13 @@ impl CallLeg {
         if self.bar.take_if(|it| *it == Reason::Unreachable && cx.now < cx.view.current_until).is_some() {
             self.contact.changed(cx.now);
         }
-        let Some(peer) = self.contact.peer else { return };
+        let Some(peer) = peer else { return };
         let is_compatible = self.is_compatible(cx);
         match (self.phase, peer.stage) {
             (_, Stage::HungUp) => self.requests.abandon(cx),
             _ if is_compatible.is_none() => {}
             _ if is_compatible == Some(false) => self.refuse(cx, Reason::Incompatible),
+            (_, Stage::Admitted(_)) if self.contact.is_hearsay() => self.requests.abandon(cx),
             (_, Stage::Admitted(route)) if !self.is_returning() => {
                 self.admit(
                     cx,
@@ -190,6 +202,7 @@ impl CallLeg {
             _ if self.bar.is_some() => {}
             _ if self.pass.leg.party == Party::B && !self.is_returning() || self.pass.is_stray => {}
             (Phase::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),
+            _ if self.settle_request(cx) => {}
             _ if self.requests.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
             _ => {}
         }
@@ -348,7 +361,7 @@ impl CallLeg {
         requester: Requester,
         is_in_order: bool,
     ) {
-        let requests = &mut self.requests;
+        let (awaits_other_edge, requests) = (self.awaits_other_edge(), &mut self.requests);
         requests.attempt = requests.attempt.wrapping_add(1);
         let request = ReservationRequest {
             leg: self.pass.leg,
@@ -359,7 +372,7 @@ impl CallLeg {
             requester,
         };
         let unanswered = request.sites();
-        if unanswered.is_empty() {
+        if unanswered.is_empty() && !awaits_other_edge {
             return self.on_grant(cx, &request);
         }
         let paths: Vec<_> = unanswered.iter().map(|&site| cx.view.path_to(site)).collect();
@@ -405,16 +418,34 @@ impl CallLeg {
             self.requests.denials = self.requests.denials.saturating_add(1);
             self.requests.abandon(cx);
         } else if open.unanswered.is_empty() {
-            // The answers took a round trip, and the route may have failed or filled meanwhile.
-            if request.requester == Requester::New && !cx.view.planner().welcomes(&request.route.primary) {
-                return self.requests.abandon(cx);
-            }
-            self.requests.close(cx);
-            self.on_grant(cx, request);
+            self.settle_request(cx);
         } else if is_next {
             open.sent = cx.now;
             cx.out.tell_leader(open.unanswered[0], Signal::ReservationRequest(*request));
         }
+    }
+
+    fn awaits_other_edge(&self) -> bool {
+        self.route_state.is_none() && self.contact.is_hearsay()
+    }
+
+    /// Acts on a request that every leader has granted. Returns false if there is none, or another is needed.
+    fn settle_request(&mut self, cx: &mut Context) -> bool {
+        let Some(&Open { request, until, .. }) = self.requests.granted() else { return false };
+        // The answers took a round trip, and the route may have failed or filled meanwhile.
+        if request.requester == Requester::New && !cx.view.planner().welcomes(&request.route.primary) {
+            self.requests.abandon(cx);
+            return false;
+        }
+        if !self.awaits_other_edge() {
+            self.requests.close(cx);
+            self.on_grant(cx, &request);
+        } else if cx.now >= until {
+            self.requests.abandon(cx);
+            self.requests.start_afresh();
+            (self.contact.source, self.requests.first_try) = (Source::Doubted, None);
+        }
+        true
     }
 
     fn on_grant(&mut self, cx: &mut Context, request: &ReservationRequest) {

@@ -32,13 +32,23 @@ const ASSURED: (Rate, Span) = (Rate(4 * 8), Span::from_secs(5));
 /// falls back to TLS. It is measured again at this interval until the call is admitted.
 const SLOW_LAST_MILE: Span = Span::from_millis(100);
 
+/// Where the other leg's state came from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    /// The other edge, which speaks only for a party that it hears. Nothing else admits a call.
+    Edge,
+    /// A ticket, a rendezvous point, or what this relay heard as a standby. The party may have left since.
+    Hearsay,
+    /// Hearsay that the other edge did not confirm while a reservation waited. No more is reserved on it.
+    Doubted,
+}
+
 pub(super) struct Contact {
     pub peer: Option<LegState>,
     version: u32,
     /// The other edge has acknowledged this version.
     pub is_known: bool,
-    /// `peer` came from a ticket or a rendezvous point, and not from the other edge itself.
-    is_hearsay: bool,
+    pub source: Source,
     /// When leg state last came from the other edge itself.
     pub last_word: Instant,
     owes_answer: bool,
@@ -60,7 +70,7 @@ impl Contact {
             peer,
             version: cx.roll() as u32,
             is_known: false,
-            is_hearsay: true,
+            source: Source::Hearsay,
             last_word: Instant(0),
             owes_answer: false,
             mixed_since: None,
@@ -70,6 +80,10 @@ impl Contact {
             tries: 0,
             next_try: cx.now,
         }
+    }
+
+    pub fn is_hearsay(&self) -> bool {
+        self.source != Source::Edge
     }
 
     /// Starts a new version, to be sent at once.
@@ -95,7 +109,8 @@ impl CallLeg {
             known.is_none_or(|known| (known.location, known.epoch) != (leg_state.location, leg_state.epoch));
         let is_mixed = leg_state.is_webrtc == Some(!self.is_webrtc(cx));
         let contact = &mut self.contact;
-        (contact.peer, contact.is_hearsay) = (Some(leg_state), !first_hand);
+        contact.peer = Some(leg_state);
+        contact.source = if first_hand { Source::Edge } else { Source::Hearsay };
         if first_hand {
             contact.last_word = cx.now;
         }
@@ -167,7 +182,7 @@ impl CallLeg {
             // A failure that moved this party from a site moved the other too, and a party that was
             // away may have gone home.
             let may_have_moved = |LegState { location: Location { edge, .. }, .. }| {
-                (self.contact.is_hearsay && edge.site != self.pass.homes[1])
+                (self.contact.is_hearsay() && edge.site != self.pass.homes[1])
                     || (self.pass.is_away(cx) && edge.site == self.home())
             };
             if is_due && (self.contact.peer.is_none_or(may_have_moved) || self.contact.tries > 1) {
@@ -229,7 +244,7 @@ impl CallLeg {
         let mut relays: Vec<_> =
             location.iter().flat_map(|it| [it.edge].into_iter().chain(it.standby)).collect();
         let is_time = match location {
-            Some(_) if !self.contact.is_hearsay => false,
+            Some(_) if !self.contact.is_hearsay() => false,
             Some(Location { edge, .. }) if edge.site == home => self.contact.tries == 2,
             _ => self.contact.tries == 1,
         };
@@ -274,11 +289,11 @@ impl CallLeg {
 
     /// Whether both parties are WebRTC clients, or neither is. `None` until the other edge has had its say.
     pub fn is_compatible(&self, cx: &Context) -> Option<bool> {
-        let (Contact { peer, is_hearsay, is_known, .. }, own) = (&self.contact, self.is_webrtc(cx));
+        let (Contact { peer, is_known, .. }, own) = (&self.contact, self.is_webrtc(cx));
         match peer.as_ref()?.is_webrtc {
             Some(far) if far == own => Some(true),
             // The other party may have gone, and join again as this kind. Only an acknowledgement shows that it is there.
-            Some(_) => (!is_hearsay && *is_known).then_some(false),
+            Some(_) => (!self.contact.is_hearsay() && *is_known).then_some(false),
             None => (!own || *is_known).then_some(true),
         }
     }

@@ -1,7 +1,7 @@
 //! A party dies, and comes back remembering nothing, or what is no longer true.
 
 use attack::{Handle, World, address, directory};
-use wire::{SiteId, Span, VideoRate};
+use wire::{Credential, SiteId, Span, VideoRate};
 
 use crate::ms;
 
@@ -170,5 +170,70 @@ fn an_incarnation_that_has_died_replaces_nobody() {
         let before = world.phone(survivor).heard.len();
         world.run(ms(2_000));
         assert_eq!(world.phone(survivor).heard.len(), before + 100);
+    }
+}
+
+/// A call that has just been refused, and whose parties have ended. The call that filled the link has hung up since.
+fn refused_call(b_is_ahead: Span) -> (World, [Credential; 2]) {
+    let (mut world, video) = (World::new(directory(&[2, 2], 3.0)), VideoRate::USUAL);
+    let first = world.call(video, [0, 1]);
+    let credentials = world.mint(video, [0, 1]);
+    let b = world.join(&credentials[1], video);
+    world.run(b_is_ahead);
+    let a = world.join(&credentials[0], video);
+    world.run(ms(500));
+    for (admitted, refused) in first.into_iter().zip([a, b]) {
+        assert!(world.phone(admitted).has_heard() && world.phone(refused).is_refused);
+        let now = world.now;
+        world.phone(admitted).caller.hang_up(now);
+        world.kill(refused);
+    }
+    (world, credentials)
+}
+
+/// The rendezvous points still said that the other party was waiting.
+#[test]
+fn a_refused_party_that_joins_again_is_admitted_only_once_the_other_has_too() {
+    for (ahead, pause) in [0, 6, 400].into_iter().flat_map(|it| [700, 1_300, 1_900].map(|pause| (it, pause)))
+    {
+        let (mut world, credentials) = refused_call(ms(ahead));
+        world.run(ms(pause));
+        let a = world.join(&credentials[0], VideoRate::USUAL);
+        world.run(ms(300));
+        assert!(world.phone(a).placement.is_none(), "{ahead} ms ahead, after {pause} ms");
+        let b = world.join(&credentials[1], VideoRate::USUAL);
+        world.run(ms(200));
+        assert!(
+            world.phone(a).has_heard() && world.phone(b).has_heard(),
+            "{ahead} ms ahead, after {pause} ms"
+        );
+    }
+}
+
+/// No relay has had a report of its end.
+#[test]
+fn a_party_whose_peer_has_just_died_rings_until_that_returns() {
+    for homes in [[0, 1], [0, 0]] {
+        let (mut world, video) = (World::new(directory(&[2, 2], 3.0)), VideoRate::USUAL);
+        let credentials = world.mint(video, homes);
+        let b = world.join(&credentials[1], video);
+        world.run(ms(100));
+        world.kill(b);
+        world.run(ms(2_100));
+        let a = world.join(&credentials[0], video);
+        world.run(ms(3_000));
+        // The link has room for one call, so this one holds no reservation.
+        let other = world.call(video, [0, 1]);
+        world.run(ms(6_000));
+        assert!(world.phone(a).placement.is_none() && !world.phone(a).is_refused, "{homes:?}");
+        for party in other {
+            let now = world.now;
+            assert!(world.phone(party).has_heard());
+            world.phone(party).caller.hang_up(now);
+        }
+        world.run(ms(1_000));
+        let b = world.join(&credentials[1], video);
+        world.run(ms(300));
+        assert!(world.phone(a).has_heard() && world.phone(b).has_heard(), "{homes:?}");
     }
 }
