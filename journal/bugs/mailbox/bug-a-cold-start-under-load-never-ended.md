@@ -18,4 +18,6 @@ The cell was still down 35 s later in three runs of three, and served 5 to 8 s a
 **What was tried.** `f169e02a` held back all batches. It was taken back because another test failed beside it. That test [fails without it too](bug-a-paused-store-slept-on-its-snapshot.md).
 
 **Tests.** `a_node_that_no_other_confirms_is_sent_one_batch_at_a_time` (mailbox) and `a_cold_start_ends_though_each_request_is_slow` (store) fail without the fix.
-`a_cold_start_under_load_ends_with_nothing_lost` is a small form of the fault, which passes without it too. So there are also `a_cell_that_can_confirm_nothing_is_sent_no_writes_until_it_can`, and the fault `kill all` of `tests/outside/at_peak.py`.
+`a_cold_start_under_load_ends_with_nothing_lost`, a small form of the fault, passes without the change to the stores too.
+The test of `f169e02a`, `a_cell_that_can_confirm_nothing_is_sent_no_writes_until_it_can`, is back, and passes without the fix: an open check already stops writes.
+Not run again since the fix: the fault `kill all` of `tests/outside/at_peak.py`.

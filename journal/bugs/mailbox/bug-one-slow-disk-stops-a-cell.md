@@ -19,7 +19,8 @@ Overload slows all three alike, so it moves nothing. Nor does a leader hand over
 The case `leader` now has 293 to 299 messages acknowledged. At 1,000 calls a second, the cell stood still for about 5 s. In the four stretches of 5 s from 10 s after the fault, p99 was 116, 50, 103 and 731 ms.
 On a host that was short of processor time it was 970, 241, 707 and 1,903, and 650 before the fault. With a slow follower, p99 over the whole run was 625 ms.
 
-**What is left.** The cold start. The slow host now hands over, and an idle cell served after 40 s, once. Under calls the slow store never counts as serving, so the third does not join.
-Longer timeouts for recording the history and for etcd's status did not change that, and were taken back. A host that does not serve in time could say that it is unfit, so that an equal log stands in. That was not tried.
+**What is left.** The cold start. Since [each request has its own timeout](bug-a-cold-start-under-load-never-ended.md), the slow host does come to serve, and the third store joins. But that takes 40 to 70 s.
+The proxies may also fail to vote within their 10 s, which leaves the cell in doubt: mail then flows, and none is acknowledged until `renew`. That came in one run of four.
+A longer timeout for etcd's status did not help (in doubt in two runs of three), and was taken back. A host that does not serve in time could say that it is unfit, so that an equal log stands in. That was not tried.
 
-**Tests.** `restores/slow_disk.py leader`, and `meshline bench store --fault slow-leader`. Expected to fail: its case `cold`.
+**Tests.** `restores/slow_disk.py leader`, and `meshline bench store --fault slow-leader`. Expected to fail, within a few tries: its case `cold`.

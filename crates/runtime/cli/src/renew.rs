@@ -5,7 +5,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use daemon::admin::{Client, Console};
-use daemon::{CellEpoch, Listing, Problem};
+use daemon::{CellEpoch, Problem};
 use wire::{CellId, Directory, Renewal};
 
 use crate::{Exit, Outcome, publish};
@@ -53,15 +53,20 @@ impl Args {
     /// Asks those whose admin URLs are listed, and any at the tunnels that `--to` names.
     fn ask_proxies(&self) -> Result<(Vec<CellEpoch>, Option<CellId>), Problem> {
         let (whereabouts, tunnels) = (&self.publish.whereabouts, &self.publish.to);
-        let console = match whereabouts.console() {
-            Ok(console) => console,
-            Err(problem) if tunnels.is_empty() => return Err(problem),
-            Err(_) => Console::through(tunnels, Listing::read(&whereabouts.directory())?, None),
+        let console = match tunnels.is_empty() {
+            true => whereabouts.console()?,
+            false => {
+                Console::through(tunnels, Console::newest_listing(&whereabouts.directory(), tunnels)?, None)
+            }
         };
+        // Only this one may have a token.
+        let listed = if tunnels.is_empty() { None } else { whereabouts.console().ok() };
         let directory = &console.listing.directory;
         let ask = || {
-            let proxies = directory.cells.values().flat_map(|cell| cell.proxies.clone()).collect();
-            let listed = console.ask_each(proxies, Client::status).into_values();
+            let asker = listed.as_ref().unwrap_or(&console);
+            let proxies =
+                asker.listing.directory.cells.values().flat_map(|cell| cell.proxies.clone()).collect();
+            let listed = asker.ask_each(proxies, Client::status).into_values();
             let reports = listed.chain(tunnels.iter().map(|url| Client::new(url, None).status()));
             reports.flatten().flat_map(|report| report.epochs).collect()
         };

@@ -40,6 +40,7 @@ pub(crate) fn role(settings: &Settings, cell: CellId) -> Role {
     Role {
         mark: Some(mark_file(&settings.config.directory, cell)),
         voters: listed.map(|it| it.proxies.len()),
+        is_renewed: settings.listing.directory.renewals.contains_key(&cell),
     }
 }
 

@@ -1,6 +1,7 @@
 //! The mailbox in one redb file: each batch of puts is one synced commit.
 //!
 //! One file can't tell that it is an old copy of itself. So it carries messages, and acknowledges none.
+//! Notes outside it say how far it had come. A file that is behind one counts as made afresh, so earlier calls are told.
 
 use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,7 +19,7 @@ use crate::etcd::history::date_of_loss;
 use crate::job::{Job, Posting};
 use crate::reserve::Space;
 use crate::rules::{Account, Ledger, receipt};
-use crate::{Limits, keys};
+use crate::{Limits, keys, note};
 
 /// A stored value: its expiry time by the file's clock, and a fragment's body or a ledger.
 type Entry = (u64, &'static [u8]);
@@ -89,6 +90,12 @@ impl Embedded {
         fs::read_link(&self.path).map_or(self.path.clone(), |target| self.path.with_file_name(target))
     }
 
+    /// Where [`MADE`] and the clock are noted after each commit.
+    fn progress_notes(&self) -> impl Iterator<Item = PathBuf> + use<> {
+        let name = format!("{:08x}.reached", crc32c::crc32c(self.path.as_os_str().as_encoded_bytes()));
+        note::in_memory(&name).into_iter().chain([self.path.with_added_extension("reached")])
+    }
+
     fn open_file(&mut self) -> Result<Database, redb::Error> {
         // A file that redb began on a full disk has no header, and could never be opened. So it gets its name last.
         let path = self.target();
@@ -115,6 +122,14 @@ impl Embedded {
             Err(redb::TableError::TableDoesNotExist(_)) => 0,
             table => table?.get(())?.map_or(0, |made| made.value()),
         };
+        if self
+            .progress_notes()
+            .filter_map(|it| note::read(&it))
+            .any(|noted| noted > [self.made, clock.unwrap_or(0)])
+        {
+            warn!(path = %self.path.display(), "the mailbox's file was restored or replaced, so earlier calls get an error");
+            self.made = crate::unix_time();
+        }
         if clock.unwrap_or(0) > self.clock() {
             self.origin = (clock.unwrap_or(0), Instant::now());
         }
@@ -163,11 +178,14 @@ impl Embedded {
         let posting = |job| Some((Job::put(job)?, self.limits.outlasting(job.token_s())));
         let puts: Vec<_> = asked.iter().filter_map(|job| posting(job)).collect();
         // The file was made in the past, whatever a wrong clock said then.
-        let made = Some(crate::unix_time()).filter(|&now| self.made > date_of_loss(now));
+        let made = Some(crate::unix_time()).filter(|&now| self.made > date_of_loss(now)).unwrap_or(self.made);
         let (fitting, sweep) = (&puts[..self.room_for(wanted)], self.sweep);
-        let mut verdicts = match self.attempt(|database, now| commit(database, fitting, now, made, sweep)) {
-            Ok(verdicts) => {
-                (self.made, self.sweep) = (made.unwrap_or(self.made), SWEEP.min(2 * sweep));
+        let commit = |database: &mut Database, now| Ok((commit(database, fitting, now, made, sweep)?, now));
+        let mut verdicts = match self.attempt(commit) {
+            Ok((verdicts, clock)) => {
+                (self.made, self.sweep) = (made, SWEEP.min(2 * sweep));
+                // A note that can't be written only says less.
+                self.progress_notes().for_each(|it| _ = note::update(&it, [made, clock]));
                 verdicts
             }
             Err(redb::Error::Io(_)) => {
@@ -248,16 +266,14 @@ fn commit(
     database: &Database,
     puts: &[(Posting, Limits)],
     now: u64,
-    made: Option<u64>,
+    made: u64,
     sweep: usize,
 ) -> Result<Vec<Result<(), Rejection>>, redb::Error> {
     let mut transaction = database.begin_write()?;
     // Otherwise opening the file after a crash or a full disk would have to read all of it.
     transaction.set_quick_repair(true);
     transaction.open_table(CLOCK)?.insert((), now)?;
-    if let Some(made) = made {
-        transaction.open_table(MADE)?.insert((), made)?;
-    }
+    transaction.open_table(MADE)?.insert((), made)?;
     let mut open_tables = OpenTables::open(&transaction)?;
     open_tables.expire(now, sweep)?;
     let verdicts = puts.iter().map(|&(put, limits)| open_tables.put(put, limits, now));

@@ -43,11 +43,13 @@ pub struct Role {
     pub mark: Option<PathBuf>,
     /// How many proxies vote after a cold start, if this is one of them.
     pub voters: Option<usize>,
+    /// Whether the directory names an epoch of the cell.
+    pub is_renewed: bool,
 }
 
 impl Role {
     /// The only proxy of its cell, with no disk.
-    pub const ALONE: Self = Self { mark: None, voters: Some(1) };
+    pub const ALONE: Self = Self { mark: None, voters: Some(1), is_renewed: false };
 }
 
 /// Counters of requests, by outcome.

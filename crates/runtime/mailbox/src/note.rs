@@ -3,7 +3,12 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+/// Where to keep a note that no restore of a disk brings back, if the service has such a folder. A reboot deletes it.
+pub fn in_memory(name: &str) -> Option<PathBuf> {
+    Some(PathBuf::from(std::env::var_os("RUNTIME_DIRECTORY")?).join(name))
+}
 
 pub fn line<const N: usize>(numbers: [u64; N]) -> String {
     let text = numbers.map(|number| format!("{number:020}")).join(" ");

@@ -551,3 +551,43 @@ async fn a_damaged_file_is_a_failure_until_it_is_moved_away() {
         }
     }
 }
+
+/// What a call is told at each of two starts, once those of a mailbox's files that are `restored` have gone back.
+async fn after_a_restore_of(restored: &[&str]) -> [Assurance; 2] {
+    let (dir, now) = (tempfile::tempdir().unwrap(), || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let open = || Mailbox::open(&Config::redb(dir.path().join("mail.redb"))).unwrap();
+    let told = async |since| {
+        let (mailbox, token) = (open(), Validity { since, lasts_s: 60, overdue_s: 0 });
+        insist(&mailbox, sender(2), Request::put(fragment(1, "a commit"))).await;
+        match insist_with(&mailbox, sender(1), token, Request::fetch(1)).await[..] {
+            [Reply::Fetched { assurance, .. }] => assurance,
+            ref replies => panic!("{replies:?}"),
+        }
+    };
+    insist(&open(), sender(1), Request::put(fragment(1, "mail"))).await;
+    let backups = Vec::from_iter(
+        restored.iter().map(|it| dir.path().join(it)).map(|it| (std::fs::read(&it).unwrap(), it)),
+    );
+    let since = now();
+    let mailbox = open();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    insist(&mailbox, sender(1), Request::put(fragment(2, "later mail"))).await;
+    drop(mailbox);
+    backups.into_iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    let answers = [told(since).await, told(since).await];
+    assert_eq!(told(now()).await, Assurance::OneCopy, "a new call is served");
+    answers
+}
+
+#[tokio::test]
+async fn a_file_that_has_gone_back_tells_earlier_calls_and_one_that_was_only_closed_does_not() {
+    assert_eq!(after_a_restore_of(&[]).await, [Assurance::OneCopy; 2]);
+    assert_eq!(after_a_restore_of(&["mail.redb"]).await, [Assurance::Unknown; 2]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a store that was restored says so")]
+async fn known_issue_a_file_that_goes_back_with_its_note_tells_nobody() {
+    let answers = after_a_restore_of(&["mail.redb", "mail.redb.reached"]).await;
+    assert_eq!(answers, [Assurance::Unknown; 2], "a store that was restored says so");
+}

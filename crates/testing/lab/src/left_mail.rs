@@ -22,7 +22,7 @@ pub fn read(world: &World, placed: &[Call], run: &Run, recordings: &[Recording])
         let address =
             |node| world.network.addresses.store(StoreNode { cell, node }, Service::Client).to_string();
         let config = mailbox::Config::etcd((0..sites.len()).map(address).collect());
-        Some((cell, Mailbox::open_as(&config, Role { mark: None, voters: None }).ok()?))
+        Some((cell, Mailbox::open_as(&config, Role { voters: None, ..Role::ALONE }).ok()?))
     };
     let senders =
         if world.options.store == Store::Etcd { check::undelivered(run, recordings) } else { Vec::new() };

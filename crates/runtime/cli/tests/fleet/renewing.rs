@@ -92,3 +92,19 @@ fn a_cell_that_is_down_or_in_doubt_is_shown_while_it_retires_and_not_once_it_is_
     fleet.publish(&listing);
     eventually("the cell is forgotten", || !shows("down{") && !shows("stores_out{"));
 }
+
+#[test]
+fn an_old_folder_does_not_hide_a_cell_behind_a_tunnel() {
+    let mut fleet = Deployment::plan(&["london", "london"], ipv4, "");
+    fleet.start();
+    let (file, tunnel) = (fleet.shared("directory.toml"), fleet.url("london/0"));
+    let (old, mut new) = (std::fs::read_to_string(&file).unwrap(), fleet.listing());
+    let proxies = vec![new.directory.relay_named("london/1").unwrap()];
+    new.directory.cells.insert(wire::CellId(1), wire::Cell { proxies });
+    new.write(&file).unwrap();
+    // That cell's proxy has no such mailbox, so `--wait` would fail.
+    fleet.run("publish");
+    std::fs::write(&file, old.replace("\nadmin =", "\n# admin =")).unwrap();
+    let said = fleet.attempt(&format!("renew --to {tunnel}"));
+    assert!(String::from_utf8_lossy(&said.stderr).contains("has seen cell 1 serve"), "{said:?}");
+}

@@ -27,8 +27,11 @@ fn back_up_and_ring(rig: &Rig) -> (Mailbox, Token) {
 
 /// One of a cell's so many proxies.
 fn one_of(voters: usize, rig: &Rig) -> Mailbox {
-    Mailbox::open_as(&mailbox::Config::etcd(rig.cell.endpoints(0)), Role { mark: None, voters: Some(voters) })
-        .unwrap()
+    Mailbox::open_as(
+        &mailbox::Config::etcd(rig.cell.endpoints(0)),
+        Role { voters: Some(voters), ..Role::ALONE },
+    )
+    .unwrap()
 }
 
 /// Three serving stores, each of which is run by this script from the tests' folder.
@@ -260,7 +263,7 @@ fn a_witness_shows_that_three_disks_were_restored() {
     wait_for_note(&rig, rig.cell.config(0).witness.as_ref().unwrap());
     rig.restart_all([Disk::Old; 3]);
     let config = mailbox::Config::etcd(rig.cell.endpoints(0));
-    assert_loss_is_told(&Mailbox::open_as(&config, Role { mark: None, voters: None }).unwrap(), lost);
+    assert_loss_is_told(&Mailbox::open_as(&config, Role { voters: None, ..Role::ALONE }).unwrap(), lost);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Queries the admin APIs of a whole fleet, at the URLs in its directory.
 
-use std::cmp::Reverse;
+use std::cmp::{Reverse, max_by_key};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::path::Path;
@@ -74,6 +74,25 @@ impl Console {
             }
         }
         Self { listing, secret, moved: BTreeSet::new() }
+    }
+
+    /// The newest among the directory file at `path` and those in force at the `tunnels`, of which one must answer.
+    ///
+    /// No signature is checked, so send no token by it.
+    pub fn newest_listing(path: &Path, tunnels: &[String]) -> Result<Listing, Problem> {
+        let mut newest = Edition::parse(path, Document::read(path)?.text)?;
+        let mut problems = Vec::new();
+        for url in tunnels {
+            match Client::new(url, None).with_timeout(FILE_TIMEOUT).directory(Default::default()) {
+                Ok(None) => {}
+                Ok(Some(file)) => {
+                    newest = max_by_key(newest, Edition::parse(path, file)?, |it| it.version.serial)
+                }
+                Err(problem) => problems.push(problem),
+            }
+        }
+        let has_none_answered = problems.len() == tunnels.len();
+        problems.pop().filter(|_| has_none_answered).map_or(Ok(newest.listing), Err)
     }
 
     /// The admin secret in `token_file`, or else in `admin.key` beside the `directory`, if that is there.

@@ -89,7 +89,7 @@ fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Prob
         None => Ok(()),
         Some(cell) => Err(Problem::new(
             format!("cell {} is in use, and its messages would be out of reach", cell.0),
-            "first publish it with `retiring = true`, and wait until its calls have ended, and its tokens and their mail have expired",
+            "first publish it with `retiring = true`, and wait until its calls have ended, its tokens and their mail have expired, and then `memory_s` has passed",
         )),
     }
 }

@@ -9,6 +9,7 @@
 //!
 //! The cell also keeps a *date*, before which it knows nothing of calls under its first number. That can only add doubt.
 //! It is how `61ee3f41` recorded a loss, and it shows a cell that was founded as new for a second time.
+//! Gates of that release begin no epoch. So the proxies note each epoch's first date, and one that has moved since is a loss.
 //!
 //! The date's key also says whether the cell may have [shelves](super::shelf), in a way that `61ee3f41` can't parse. A proxy
 //! of that release would take a shelved call for a new one, and answers nobody while it can't read the date.
@@ -19,6 +20,7 @@ use wire::Numbering;
 use super::Client;
 use super::check::Check;
 use super::proto::{Compare, Delete, KeyValue, Operation, Put, Range, Ranged, Txn};
+use crate::rules::{checked, with_checksum};
 use crate::{keys, unix_time};
 
 /// How many seconds a backend's clock may be ahead.
@@ -66,6 +68,8 @@ pub struct History {
     pub epoch: Epoch,
     /// Its date, in seconds since 1970.
     pub(crate) date: u64,
+    /// The date that a proxy first saw in this epoch, once that is noted.
+    pub(crate) first_date: Option<u64>,
     /// The identifier of the check that is open.
     pub(crate) check: Option<u64>,
     pub(crate) has_shelves: bool,
@@ -87,8 +91,19 @@ impl History {
         match numbering {
             Numbering::First => self.epoch.losses() == 0 && since >= self.date,
             Numbering::Superseded => false,
-            Numbering::Renewed { epoch } => epoch == self.epoch.0,
+            Numbering::Renewed { epoch } => epoch == self.epoch.0 && !self.has_date_moved(),
         }
+    }
+
+    /// Whether a program of `61ee3f41` has recorded a loss in this epoch.
+    pub(super) fn has_date_moved(&self) -> bool {
+        self.first_date.is_some_and(|first| first != self.date)
+    }
+
+    pub(super) async fn note_first_date(self, client: &Client) -> Result<(), Status> {
+        let value = with_checksum(wire::encode(&(self.epoch.0, self.date)));
+        let note = Operation::Put(Put { key: keys::FIRST_DATE.into(), value });
+        client.transact(self.if_date_stands(client, [note]).await?).await.map(drop)
     }
 
     /// Whether even a call that began now, under this `numbering`, would be told of a loss.
@@ -109,8 +124,12 @@ impl History {
         let epoch = value(keys::EPOCH).map_or(Some(Epoch::default()), Epoch::parse);
         let check = value(keys::CHECK).map(|value| Check::decode(value).id);
         let has_shelves = has_shelves(date);
+        let noted = value(keys::FIRST_DATE).and_then(|it| wire::decode::<(u64, u64)>(checked(it)?).ok());
+        let first_date = noted.filter(|&(name, _)| epoch == Some(Epoch(name))).map(|(_, date)| date);
         match (parse_date(date).filter(|_| is_like_copy), epoch) {
-            (Some(date), Some(epoch)) => Recorded::History(Self { epoch, date, check, has_shelves }),
+            (Some(date), Some(epoch)) => {
+                Recorded::History(Self { epoch, date, first_date, check, has_shelves })
+            }
             _ => Recorded::Damaged,
         }
     }

@@ -341,3 +341,24 @@ async fn two_gates_that_record_a_loss_at_once_leave_a_sound_history() {
 async fn poll_once<F: Future>(mut work: std::pin::Pin<&mut F>) -> std::task::Poll<F::Output> {
     std::future::poll_fn(|context| std::task::Poll::Ready(work.as_mut().poll(context))).await
 }
+
+#[tokio::test]
+async fn a_loss_that_is_recorded_only_by_its_date_ends_a_renewal() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, proxy) = cell(&dir);
+    proxy.take_role(Role { is_renewed: true, ..Role::ALONE });
+    // In the first epoch, and in a later one.
+    for _ in 0..2 {
+        let before = insist(async || proxy.history().filter(|it| it.first_date.is_some())).await;
+        let renewed = Numbering::Renewed { epoch: before.epoch.0 };
+        assert!(!before.is_in_doubt(renewed));
+        // This is all that a gate of `61ee3f41` does.
+        let put =
+            |key: &[u8]| Operation::Put(Put { key: key.into(), value: (before.date + 9).to_string().into() });
+        insist(async || client.transact(Txn::new(None, [keys::DATE, keys::DATE_COPY].map(put))).await.ok())
+            .await;
+        assert!(
+            insist(async || proxy.history().filter(|it| it.epoch != before.epoch)).await.is_in_doubt(renewed)
+        );
+    }
+}

@@ -64,9 +64,12 @@ impl Proxy {
         let mut others = Opinions::<1>::ask(&nodes.others, Vec::new(), before.stamp);
         let first = read::<1>(nodes.chosen.clone(), Vec::new(), before.stamp).await?;
         while let Some(second) = others.next().await {
-            if self.compare(nodes, before, &first, &second).await?.is_some() {
-                return Ok(());
+            let Some(recorded) = self.compare(nodes, before, &first, &second).await? else { continue };
+            if let Recorded::History(history @ History { first_date: None, .. }) = recorded {
+                // A cell that takes no write must still hand out its mail.
+                _ = history.note_first_date(&nodes.chosen).await;
             }
+            return Ok(());
         }
         Err(Status::data_loss("no other node has the same history"))
     }
@@ -101,6 +104,13 @@ impl Proxy {
             self.sight.send_modify(Sight::withdraw);
             self.vote(nodes, history, id).await?;
             return Err(Status::aborted("the proxies have yet to check the cell"));
+        }
+        // Under a first number the date alone tells earlier calls, and new ones need no renewal.
+        if history.has_date_moved() && (history.epoch.losses() > 0 || self.role.borrow().is_renewed) {
+            self.sight.send_modify(Sight::withdraw);
+            warn!("a program of an earlier release has found that the cell may have lost mail");
+            history.end(&nodes.chosen, history.epoch, None).await?;
+            return Err(Status::aborted("the cell has begun a new epoch"));
         }
         self.sight.send_replace(Sight::confirmed(Some(history)));
         Ok(Some(Recorded::History(history)))

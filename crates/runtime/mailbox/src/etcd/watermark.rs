@@ -186,7 +186,13 @@ mod tests {
     use super::*;
 
     const fn in_epoch(losses: u64, name: u64) -> History {
-        History { epoch: Epoch(losses << 48 | name), date: 100, check: None, has_shelves: false }
+        History {
+            epoch: Epoch(losses << 48 | name),
+            date: 100,
+            first_date: None,
+            check: None,
+            has_shelves: false,
+        }
     }
 
     const HISTORY: History = in_epoch(1, 7);

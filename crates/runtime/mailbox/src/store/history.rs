@@ -97,8 +97,7 @@ impl Config {
     }
 
     fn in_memory(&self, name: &str) -> Option<PathBuf> {
-        let folder = PathBuf::from(std::env::var_os("RUNTIME_DIRECTORY")?);
-        Some(folder.join(format!("{}.{name}", self.listen.gate)))
+        note::in_memory(&format!("{}.{name}", self.listen.gate))
     }
 
     /// Tells this store's next process, unless the machine is rebooted first, where its etcd has left its `log`.
