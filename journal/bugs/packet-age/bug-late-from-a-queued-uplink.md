@@ -1,6 +1,6 @@
 # What waited in a stock client's uplink was delivered late
 
-Status: partly mended. It is mended for the media of every client that answers challenges. For the rest no fix is possible.
+Status: partly mended. It is mended for the media of every client that answers challenges. For the others [a wait is now forgiven only on evidence](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md), which mends the first and last of the four cases that are left below.
 
 **How it showed.** A stock client's packets were dated by their arrival, less a round trip that was measured every few seconds, or for TURN only once. A queue on its uplink was not counted, however deep.
 
@@ -42,5 +42,5 @@ and DTLS hides which channels do not. To drop more would only stall the others.
 `what_waited_in_a_standing_queue_on_a_clients_uplink_is_not_delivered_late`, `a_client_of_ice_is_heard_when_its_timestamps_stood_still_and_not_when_a_queue_stands`,
 `a_client_without_ice_that_is_held_up_before_its_rate_is_known_is_not_delivered_late`, `a_client_without_ice_that_is_held_up_before_it_has_kept_any_pace_is_not_delivered_late`, `nor_is_one_whose_rate_is_none_of_the_usual`, `a_standing_queue_counts_at_the_rate_of_a_compact_disc`,
 `video_that_was_held_up_in_the_uplink_of_a_client_without_ice_is_not_delivered_late`, `nor_is_video_that_is_as_thin_as_speech`, `a_sudden_queue_counts_for_a_client_of_ice_with_a_format_of_its_own` and `a_standing_queue_counts_for_a_client_of_ice_that_sends_no_rtp` (TURN stories).
-Expected to fail, also there: `known_issue_a_client_without_ice_stays_behind_after_a_stop`, `known_issue_a_packet_that_is_not_rtp_is_held_up`, `known_issue_a_client_without_ice_has_a_rare_codec_and_a_queue_from_the_start`,
-`known_issue_a_queue_stands_in_the_video_of_a_client_without_ice` and `known_issue_a_data_channel_meets_a_sudden_queue`.
+Expected to fail, also there: `known_issue_a_packet_that_is_not_rtp_is_held_up`, `known_issue_a_client_without_ice_has_a_rare_codec_and_a_queue_from_the_start`
+and `known_issue_a_data_channel_meets_a_sudden_queue`.

@@ -16,7 +16,7 @@ It also takes back what was forgiven as drift if the queue is real. Without that
 | Learn the clock's rate from the answers | timestamps that stood still once would be learnt as drift, and hide a queue |
 | Repeat the peer's last signed check as a challenge | it would make a dead peer seem alive, and the answers can't be told apart |
 
-**What is left.** Between two checks the drift still counts: 80 ms for pion at 4%, and 200 ms where checks are 5 s apart. That silences a path with less to spare, for part of each interval.
-A client without ICE, or one that ignores challenges and whose peer sends no checks, is still silenced. No fix is known that delivers nothing late.
+**What is left.** The last of those options [has since been built](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md), so a client of ICE is asked as soon as it seems to wait.
+A client without ICE is still silenced, and its allocation is ended after 10 s. No fix is known that delivers nothing late.
 
 **Tests.** `its_peers_checks_tell_a_slow_clock_from_a_growing_queue` (367 of 1,500 packets were heard before) and `known_issue_a_slow_clock_silences_a_client_that_answers_nothing`.

@@ -1,6 +1,6 @@
 # Short pauses silence a TURN client without ICE
 
-Status: open. No fix is possible that delivers nothing late.
+Status: open. No fix is possible that delivers nothing late. Its allocation [is now ended](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md) after 10 s, so that it dials again.
 
 **Found by** a tester.
 

@@ -34,7 +34,7 @@ The second costs a party that changes its edge just then as much more silence as
 
 Video without audio, from a TURN client that has never echoed, is [not dated once its timestamps lag by 5 s](../../bugs/packet-age/bug-video-that-lagged-fell-silent.md). An uplink that is really so far behind then delivers late.
 To delete that would silence, for good, an app that gives each frame a fixed duration and sends one a second. That is an easy mistake with pion's samples, and such a sender has waited nowhere.
-The way to end it is evidence from something that these stacks do answer, such as their peer's own checks, which pass through the server. That was not built.
+The way to end it is evidence from something that these stacks do answer, such as their peer's own checks, which pass through the server. That [has since been built](a-wait-is-forgiven-only-on-evidence.md), and the exception is deleted.
 
 ## The sweep
 

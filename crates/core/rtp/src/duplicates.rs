@@ -16,9 +16,6 @@ use crate::Header;
 /// The most streams whose ranges are kept. The packets of any more are always searched for.
 const MOST_RANGES: usize = 3;
 
-/// The most streams that are remembered to be RTP. A client that has so many is taken to send nothing else like it.
-const MOST_COUNTING: usize = MOST_RANGES;
-
 /// A list of so many digests is moved to a set, which bounds a search. In a lifetime that is 10,000 packets a second.
 const LONGEST_LIST: usize = 4_096;
 
@@ -29,10 +26,9 @@ pub struct RecentPackets {
     turned: Instant,
     /// Those since `turned`, and those of the period before.
     periods: [Period; 2],
-    /// The streams whose numbers have gone up by one. They are remembered however long they are silent.
-    counting: ArrayVec<u32, MOST_COUNTING>,
-    /// A handshake of DTLS has passed, so whatever looks like RTP is that (RFC 7983).
-    is_webrtc: bool,
+    /// A handshake of DTLS has passed, or a stream's numbers have gone up by one (RFC 3550, A.1). Until then, what looks
+    /// like RTP may be other data.
+    has_rtp: bool,
 }
 
 #[derive(Default)]
@@ -60,13 +56,7 @@ impl Default for RecentPackets {
 impl RecentPackets {
     /// One that has at least so long a `memory`.
     pub fn new(memory: Span) -> Self {
-        Self {
-            memory,
-            turned: Instant(0),
-            periods: Default::default(),
-            counting: ArrayVec::new(),
-            is_webrtc: false,
-        }
+        Self { memory, turned: Instant(0), periods: Default::default(), has_rtp: false }
     }
 
     /// Makes its `memory` at least so long.
@@ -96,12 +86,7 @@ impl RecentPackets {
                 current.earlier.extend(current.digests.drain(..));
             }
             current.digests.push(digest(packet));
-            if let Some(header) = Header::of(packet)
-                && current.extend(header, before)
-                && !self.counting.contains(&header.ssrc)
-            {
-                self.counting.try_push(header.ssrc).ok();
-            }
+            self.has_rtp |= Header::of(packet).is_some_and(|header| current.extend(header, before));
         }
         is_new
     }
@@ -120,20 +105,11 @@ impl RecentPackets {
     /// Only RTP and DTLS number every packet, and other data may be repeated on purpose. A packet that is sent again
     /// after a NACK looks like a copy too. Browsers resend video on a stream of its own (RFC 4588), which passes.
     pub fn is_copy(&mut self, now: Instant, packet: &[u8]) -> bool {
-        self.is_webrtc |= crate::is_handshake(packet) && crate::record_number(packet).is_some();
+        self.has_rtp |= crate::is_handshake(packet) && crate::record_number(packet).is_some();
         match Header::of(packet) {
-            Some(header) => !self.insert(now, packet) && self.counts_up(header.ssrc),
+            Some(_) => !self.insert(now, packet) && self.has_rtp,
             None => crate::is_dtls_data(packet) && !self.insert(now, packet),
         }
-    }
-
-    /// Whether the numbers of this stream have gone up by one, as RTP's do (RFC 3550, A.1). Other data may look like RTP.
-    fn counts_up(&self, ssrc: u32) -> bool {
-        let is_crowded_out = |period: &Period| period.ranges.is_full() && period.range(ssrc).is_none();
-        self.is_webrtc
-            || self.counting.contains(&ssrc)
-            || self.counting.is_full()
-            || (!self.counting.is_empty() && self.periods.iter().any(is_crowded_out))
     }
 
     /// Whether it need remember none any longer.

@@ -23,6 +23,7 @@ pub use self::challenge::{CHALLENGE_BYTES, Challenge, challenge};
 pub use self::classifier::{Classifier, VIDEO_MEMORY, is_surely_video};
 pub use self::duplicates::RecentPackets;
 pub use self::packet::{
-    Header, Protocol, is_dtls_data, is_handshake, is_stun, position, record_number, sample, sender,
+    Header, Protocol, is_channel_data, is_dtls_data, is_handshake, is_stun, position, record_number, sample,
+    sender,
 };
 pub use self::reservation::Reservation;

@@ -109,6 +109,11 @@ pub fn is_dtls_data(packet: &[u8]) -> bool {
     std::iter::successors(after_record(packet), |rest| after_record(rest)).any(<[u8]>::is_empty)
 }
 
+/// Whether `packet` is a data channel's. DTLS 1.3 also encrypts the end of its handshake, in epoch 2.
+pub fn is_channel_data(packet: &[u8]) -> bool {
+    is_dtls_data(packet) && packet[0] & 0xe3 != 0x22
+}
+
 /// What follows the first such record in `bytes`.
 fn after_record(bytes: &[u8]) -> Option<&[u8]> {
     // That of 1.3 has one or two bytes of its number, and then its length (RFC 9147, section 4).

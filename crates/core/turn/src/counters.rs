@@ -26,7 +26,7 @@ pub struct Counters {
     pub forbidden: u64,
     /// Packets for which there was no allocation, permission or channel.
     pub unpermitted: u64,
-    /// Packets handed to clients.
+    /// Packets queued for clients. One that then grows late, or finds no room, is counted as that too.
     pub delivered: u64,
     /// Packets sent to peers outside the fleet.
     pub sent_direct: u64,
@@ -46,7 +46,7 @@ pub struct Counters {
     pub late_dropped: u64,
     /// Further copies of a packet.
     pub duplicates_dropped: u64,
-    /// Packets dropped because the listening socket, or a queue to or from a lane, was full.
+    /// Packets dropped because the listening socket, a queue to or from a lane, or that of a connection was full.
     #[serde(default)]
     pub overflows: u64,
     /// Allocations ended because all their packets seemed late, and their clients answered nothing.

@@ -1,6 +1,7 @@
 //! Datagrams over TCP, for networks that block UDP. Each goes behind its length in two bytes (RFC 4571).
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 
 use crate::{CallId, Instant, Malformed, Span};
 
@@ -57,6 +58,11 @@ impl Deframer {
     }
 }
 
+/// Whether `address` stands for a TCP connection. A relay numbers those in the IPv6 flow label, which no UDP peer has.
+pub fn is_tunnelled(address: SocketAddr) -> bool {
+    matches!(address, SocketAddr::V6(address) if address.flowinfo() != 0)
+}
+
 /// The send queue of one TCP connection. TCP neither drops nor reorders, so this queue does: short datagrams go first,
 /// and late ones are dropped. Datagrams are encrypted, so their length is the only sign of their class.
 #[derive(Default)]
@@ -64,9 +70,15 @@ pub struct SendQueue {
     /// Short frames, then long ones, each with when it was sent and when it expires.
     frames: [VecDeque<([Instant; 2], Vec<u8>)>; 2],
     bytes: usize,
+    dropped: u64,
 }
 
 impl SendQueue {
+    /// How many datagrams it has dropped since this was last asked.
+    pub fn take_dropped(&mut self) -> u64 {
+        std::mem::take(&mut self.dropped)
+    }
+
     /// Queues a datagram that was `sent` at this time. If the queue is full, the oldest are dropped, long ones first.
     pub fn push(&mut self, sent: Instant, datagram: &[u8]) {
         self.push_until(sent, datagram, Instant::NEVER);
@@ -80,6 +92,7 @@ impl SendQueue {
         while self.bytes > MOST_WAITING_BYTES {
             let dropped = self.frames.iter_mut().rev().find_map(VecDeque::pop_front);
             self.bytes -= dropped.map_or(0, |(_, frame)| frame.len());
+            self.dropped += 1;
         }
     }
 
@@ -96,6 +109,7 @@ impl SendQueue {
             if now < expires.min(sent + LONGEST_WAIT) {
                 return Some((frame, expires));
             }
+            self.dropped += 1;
         }
     }
 }

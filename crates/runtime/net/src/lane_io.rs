@@ -22,8 +22,12 @@ pub struct Outgoing<'a> {
     /// Its bytes.
     pub bytes: &'a [u8],
     /// It must not leave after this time, counted from boot, however long the thread is paused.
+    /// Such a datagram is a stock client's, whose size no relay chose. So it may also be fragmented.
     pub expires: Option<Duration>,
 }
+
+/// The longest datagram that fits the least MTU of IPv6 (RFC 8200, section 5).
+const FITS_ANY_PATH: usize = 1_232;
 
 /// What became of a batch of output.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -134,10 +138,14 @@ impl LaneIo {
         let send = |index: u32| {
             let socket =
                 (index as usize / 2).checked_sub(1).map_or(&self.socket, |spare| &self.spares[spare]);
-            let own = datagrams().filter(|it| group(it) == index);
+            let own = || datagrams().filter(|it| group(it) == index);
+            let expiring = own().filter_map(|it| Some((it.to, it.bytes, it.expires?)));
             match index % 2 {
-                0 => sender.send(socket, own.map(|it| (it.to, it.bytes))),
-                _ => sender.send_in_time(socket, own.filter_map(|it| Some((it.to, it.bytes, it.expires?)))),
+                0 => sender.send(socket, own().map(|it| (it.to, it.bytes))),
+                _ if index == 1 && own().any(|it| it.bytes.len() > FITS_ANY_PATH) => {
+                    socket.with_fragments(|| sender.send_in_time(socket, expiring))
+                }
+                _ => sender.send_in_time(socket, expiring),
             }
         };
         (0..u64::BITS - used.leading_zeros()).filter(|index| used & 1 << index != 0).map(send).sum()
@@ -161,6 +169,29 @@ mod tests {
             |source| Outgoing { source, to: peer.local_addr().unwrap(), bytes: b"hello", expires: None };
         assert_eq!(io.send(&mut Sender::default(), || (0..8).map(hello)), Sent::default());
         (0..8).map(|_| peer.recv_from(&mut [0; 8]).unwrap().1).collect::<BTreeSet<_>>().len()
+    }
+
+    /// It needs the right to make a network namespace.
+    #[test]
+    fn a_stock_clients_packet_is_fragmented_and_a_trunks_is_not() {
+        if nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET).is_err() {
+            return eprintln!("skipped: no network namespace can be made");
+        }
+        let narrow = std::process::Command::new("ip").args("link set lo up mtu 1420".split(' ')).status();
+        assert!(narrow.unwrap().success());
+        for address in ["127.0.0.1:0", "[::1]:0"] {
+            let socket = Socket::bind(address.parse().unwrap()).and_then(Socket::forbid_fragments).unwrap();
+            let mut io = LaneIo::open(vec![socket], Vec::new(), None).unwrap().remove(0);
+            let peer = UdpSocket::bind(address).unwrap();
+            peer.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+            let refused = [Some(crate::since_boot() + Duration::from_secs(60)), None].map(|expires| {
+                let long =
+                    Outgoing { source: 0, to: peer.local_addr().unwrap(), bytes: &[7; 1_400], expires };
+                io.send(&mut Sender::default(), || [long; 3].into_iter()).refused
+            });
+            assert_eq!(refused, [0, 3]);
+            assert_eq!([(); 3].map(|()| peer.recv(&mut [0; 2_000]).unwrap()), [1_400; 3]);
+        }
     }
 
     #[test]

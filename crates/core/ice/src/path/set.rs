@@ -143,7 +143,9 @@ impl Paths {
         let Some(index) = path.challenges.iter().position(|&(open, _)| open == id) else { return false };
         let round_trip = now - path.challenges[index].1;
         // A queue keeps its order. A delay that ends at once does not: earlier echoes are missing, and this is much quicker.
-        if let Some(slow) = path.round_trips[0].filter(|&last| index > 0 && last > round_trip + DRAINING) {
+        // TCP keeps its order whatever the delay.
+        let may_overtake = index > 0 && !wire::framing::is_tunnelled(address);
+        if let Some(slow) = path.round_trips[0].filter(|&last| may_overtake && last > round_trip + DRAINING) {
             path.overtaken = (slow, now + (slow - round_trip));
         }
         path.challenges.drain(..=index);

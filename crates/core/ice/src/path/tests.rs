@@ -46,6 +46,22 @@ fn a_queue_that_grows_between_two_echoes_counts_for_a_party_that_is_away() {
     assert!(delay >= at(350) - at(120), "a packet is older than it is taken to be");
 }
 
+/// An echo has waited through a cut of 3 s, the next challenge is dropped, and the third is answered at once.
+#[test]
+fn an_echo_overtakes_no_packet_on_tcp() {
+    let connection = std::net::SocketAddrV6::new(std::net::Ipv6Addr::LOCALHOST, TCP, 1, 0).into();
+    let queues = [address(UDP), connection].map(|address| {
+        let (mut paths, origin) = (Paths::default(), Origin { generation: 0, priority: 1 });
+        for (sent, echoed) in [(0_u64, Some(20)), (100, Some(3_120)), (3_150, None), (3_200, Some(3_220))] {
+            let id = u128::from(sent).into();
+            paths.note_check(at(sent), address, origin, 100, None).0.note_challenge(at(sent), id);
+            assert!(echoed.is_none_or(|ms| paths.on_echo(at(ms), address, id)));
+        }
+        paths.at(address).unwrap().overtaken_queue(at(3_300))
+    });
+    assert_eq!(queues, [Span::from_secs(3), Span::ZERO]);
+}
+
 /// Only the path that the edge sends on is challenged all the time, and the party may send on another.
 #[test]
 fn one_slow_echo_does_not_silence_a_path_that_is_seldom_challenged() {

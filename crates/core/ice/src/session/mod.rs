@@ -40,7 +40,7 @@ pub const FORGOTTEN: Span = Span::from_secs(20);
 /// A party has given up waiting for the answer to a check that is this old.
 const STALE_CHECK: Span = Span::from_secs(1);
 
-/// DTLS is repeated if it is lost. A packet that is older may belong to an earlier handshake, and would end a new one.
+/// A handshake is repeated if it is lost. A packet that is older may belong to an earlier one, and would end a new one.
 const DTLS_LIFETIME: Span = Span::from_secs(1);
 
 /// A stream that has been silent for this long has stopped. A muted Opus sender sends a packet every 400 ms.

@@ -117,7 +117,9 @@ impl Session {
         let last_mile =
             path.downlink_delay(now, is_away.then_some(self.link)) + replay_queue + self.stalls.margin();
         let expires = match Protocol::of(packet) {
-            Protocol::Dtls => sent + DTLS_LIFETIME + self.claims.deadline.extra(),
+            Protocol::Dtls if !rtp::is_channel_data(packet) => {
+                sent + DTLS_LIFETIME + self.claims.deadline.extra()
+            }
             _ => sent + (self.claims.deadline.span() - last_mile),
         };
         if self.late.is_some_and(|(first, last)| (last..now).contains(&(first + LATE_FOR))) && now >= expires

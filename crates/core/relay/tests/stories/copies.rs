@@ -133,6 +133,24 @@ fn a_packet_that_was_overtaken_on_the_senders_last_mile_is_dated_by_those_that_o
     assert_eq!(times_sent, [1, 0, 1, 1]);
 }
 
+/// An edge remembers packets only for their lifetime, so one that is older could also be a copy.
+#[test]
+fn a_data_channels_packet_has_the_lifetime_of_media_and_a_handshakes_a_longer_one() {
+    let times_sent = [(23, 100), (23, 600), (22, 600)].map(|(content, delay)| {
+        let mut world = three_sites(100.0);
+        let (_, [a, b]) = call(&mut world, VideoRate::NONE);
+        let edge = world.browser(a).client.edge().unwrap();
+        let relays: Vec<_> = world.directory.relays().map(address).collect();
+        world.slow_paths.extend(relays.into_iter().map(|relay| ([edge, relay], ms(delay))));
+        (world.tap, world.browser(b).is_judged) = (Some(Vec::new()), false);
+        let record = [&[content, 0xfe, 0xfd, 0, 1, 0, 0, 0, 0, 0, 9, 0, 40][..], &[7; 40]].concat();
+        world.inject(a, edge, &record);
+        world.run(ms(900));
+        world.tap.take().unwrap().iter().filter(|it| it.1 == b && it.2 == record).count()
+    });
+    assert_eq!(times_sent, [1, 0, 1]);
+}
+
 /// The sender's uplink repeats each packet 100 ms later, and the receiver's edge drains or dies.
 #[test]
 fn a_copy_from_the_senders_uplink_is_not_sent_by_the_receivers_next_edge() {

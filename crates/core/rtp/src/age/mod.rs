@@ -14,4 +14,5 @@ mod uplink;
 
 pub use self::overtaking::Overtaking;
 pub use self::stalls::Stalls;
+pub use self::stream::STOPPED;
 pub use self::uplink::{DRAINING, NOTABLE, Uplink};

@@ -13,7 +13,7 @@
 
 use std::ops::RangeInclusive;
 
-use rtp::age::{NOTABLE, Uplink};
+use rtp::age::{NOTABLE, STOPPED, Uplink};
 use rtp::{Challenge, Protocol};
 use wire::prefetch::Pass;
 use wire::{Instant, Kind, Span};
@@ -38,6 +38,8 @@ pub struct LastMile {
     prefix: [u8; 8],
     is_ice: bool,
     has_sent_data: bool,
+    /// When its last packet of RTP came.
+    last_rtp: Instant,
     /// How many challenges it has been sent, and when the last was.
     challenges: (u8, Instant),
     measured: Measured,
@@ -84,6 +86,7 @@ impl LastMile {
             prefix,
             is_ice: false,
             has_sent_data: false,
+            last_rtp: Instant(0),
             challenges: Default::default(),
             measured: Measured::default(),
             ways_down: Default::default(),
@@ -172,6 +175,14 @@ impl LastMile {
         // Timestamps are compared with the present. An arrival that is too early would make later packets seem to wait.
         let lag = uplink.lag(now, packet);
         let mut wait = uplink.wait(now, packet, kind == Kind::Video, echoes.then(|| now - *asked - least));
+        // A report that follows a stop of all media may have waited for all of it, until an answer shows otherwise.
+        let is_after_stop =
+            round_trips[0].is_some() && *asked < self.last_rtp && now >= self.last_rtp + STOPPED;
+        match Protocol::of(packet) {
+            Protocol::Rtp(_) => self.last_rtp = now,
+            Protocol::Rtcp if is_after_stop => wait = wait.max(now - self.last_rtp),
+            _ => {}
+        }
         let seems_to_wait = wait >= NOTABLE;
         // An app may give each frame a fixed duration, and send one a second. Only an answer just before it can date that.
         if !*echoes && kind == Kind::Video && wait >= self.max_age / 2 {

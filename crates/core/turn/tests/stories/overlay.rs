@@ -438,6 +438,23 @@ fn a_client_of_ice_is_heard_soon_after_a_queue_on_its_downlink_has_drained() {
     assert!(a.collect(&mut world).len() >= 50);
 }
 
+/// Its audio stops. A report comes a second later, and another once it has answered a challenge.
+#[test]
+fn a_report_that_is_first_in_a_stalled_uplink_is_not_delivered_late() {
+    let (mut world, parties) = call_to_ice();
+    for sequence in 0..50 {
+        parties[1].send_on_channel(&mut world, &numbered(sequence));
+        world.run(Span::from_millis(20));
+    }
+    parties[0].collect(&mut world);
+    for number in [1, 2] {
+        parties[1].send_on_channel(&mut world, &[0x81, 201, 0, 1, 0, 0, 0, number]);
+        reaching_ice(&mut world, &parties, 50, Some(0));
+    }
+    let reports = parties[0].collect(&mut world).into_iter().filter(|it| it.payload[1] == 201);
+    assert_eq!(reports.map(|it| it.payload[7]).collect::<Vec<_>>(), [2]);
+}
+
 /// The server sees just what it would of a client without ICE that only listens.
 #[test]
 #[should_panic(expected = "sent another's call")]

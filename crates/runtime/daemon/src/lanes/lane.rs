@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use net::{Inbox, LaneIo, Outgoing, Sender};
 use relay::{Event, MAX_READ_TIME, MailJob, Relay, Setup};
+use wire::framing::is_tunnelled;
 use wire::{Instant, Outbox, Span};
 
 use super::busy::{Busy, thread_time};
 use super::spool::{Spool, arrivals};
 use super::{LaneHandle, Plan, Services, Traffic};
 use crate::secrets;
-use crate::tunnel::{Port, is_tunnelled};
+use crate::tunnel::Port;
 use crate::turn::TurnLink;
 
 /// If this long has passed since the socket was read, it is read again before timers run. Otherwise a short preemption
@@ -181,6 +182,7 @@ impl Lane {
             self.traffic.sent_by_xdp += sent.by_xdp as u64;
             lost + sent.refused
         };
+        self.traffic.refused += self.tunnel.take_dropped();
         self.traffic.sent_bytes += outbox.iter().map(|(_, datagram)| datagram.len() as u64).sum::<u64>();
         self.traffic.sent += outbox.len() as u64;
         self.traffic.refused += refused as u64;

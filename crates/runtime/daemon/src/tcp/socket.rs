@@ -4,6 +4,8 @@
 use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -27,6 +29,7 @@ const TLS_MARGIN: Duration = Duration::from_millis(25);
 pub(crate) struct Expiry {
     at: Arc<Mutex<Option<Duration>>>,
     is_tls: bool,
+    expired: Arc<AtomicU64>,
 }
 
 impl Expiry {
@@ -46,8 +49,15 @@ impl Expiry {
         if self.begin(at) {
             stream.write_all(frame).await?;
             stream.flush().await?;
+        } else {
+            self.expired.fetch_add(1, Relaxed);
         }
         Ok(())
+    }
+
+    /// How many frames have expired since this was last asked.
+    pub fn take_expired(&self) -> u64 {
+        self.expired.swap(0, Relaxed)
     }
 
     /// Sets it for the next frame, which must be written and flushed at once. Says whether that is in time.
@@ -77,11 +87,18 @@ pub(super) struct Socket {
     dating: Option<Dating>,
     expiry: Expiry,
     unacknowledged: Unacknowledged,
+    has_had_media: bool,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream, dating: None, expiry: Expiry::default(), unacknowledged: Unacknowledged::default() }
+        Self {
+            stream,
+            dating: None,
+            expiry: Expiry::default(),
+            unacknowledged: Unacknowledged::default(),
+            has_had_media: false,
+        }
     }
 
     /// Moves the socket to the current runtime from the one that accepted it, and limits its send queue to
@@ -130,6 +147,15 @@ impl Socket {
     }
 }
 
+/// BBR cuts its window to four segments every ten seconds, to measure the RTT. Media that has been written would then
+/// grow late in the kernel. Any process may choose Reno, and CUBIC if the host allows it (tcp(7)).
+fn avoid_bbr(stream: &TcpStream) {
+    let socket = SockRef::from(stream);
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno")).ok();
+    }
+}
+
 /// A bound on the connection's RTT, by the kernel's estimate and its variation (RFC 6298).
 pub(super) fn round_trip(stream: &TcpStream) -> Duration {
     // SAFETY: it is all integers.
@@ -167,13 +193,19 @@ impl AsyncWrite for Socket {
     /// A frame that has expired counts as written, or over TLS is an error.
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let is_media = self.expiry.is_set();
+        if is_media && !std::mem::replace(&mut self.has_had_media, true) {
+            avoid_bbr(&self.stream);
+        }
         Poll::Ready(match ready!(self.poll_send(cx, bytes))? {
             Some(written) => {
                 self.unacknowledged.on_write(written, is_media);
                 Ok(written)
             }
             None if self.expiry.is_tls => Err(io::ErrorKind::TimedOut.into()),
-            None => Ok(bytes.len()),
+            None => {
+                self.expiry.expired.fetch_add(1, Relaxed);
+                Ok(bytes.len())
+            }
         })
     }
 
@@ -249,6 +281,17 @@ mod tests {
         drop(socket);
         let mut heard = String::new();
         client.read_to_string(&mut heard).await.unwrap();
-        assert_eq!(heard, "first next");
+        assert_eq!((heard.as_str(), expiry.take_expired()), ("first next", 1));
+    }
+
+    /// It shows nothing on a kernel that has no BBR.
+    #[tokio::test]
+    async fn media_is_not_sent_with_bbr() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut socket = Socket::new(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+        SockRef::from(&socket.stream).set_tcp_congestion(b"bbr").ok();
+        let (expiry, at) = (socket.expiry.clone(), since_boot() + Duration::from_secs(60));
+        expiry.write(&mut socket, b"media", Some(at)).await.unwrap();
+        assert!(!SockRef::from(&socket.stream).tcp_congestion().unwrap().starts_with(b"bbr"));
     }
 }

@@ -77,7 +77,7 @@ impl Connection {
         }
         tokio::select! {
             ended = self.read(reader, lane) => ended,
-            ended = self.write(writer, output, queue) => ended,
+            ended = self.write(writer, output, queue, lane) => ended,
             _ = is_dismissed => Ok(()),
             () = self.fall_idle() => Ok(()),
         }
@@ -99,12 +99,15 @@ impl Connection {
         mut stream: impl AsyncWrite + Unpin,
         mut output: mpsc::Receiver<Output>,
         mut queue: SendQueue,
+        lane: &Entrance,
     ) -> io::Result<()> {
         loop {
             while let Ok(next) = output.try_recv() {
                 self.enqueue(&mut queue, next);
             }
-            if let Some((frame, expires)) = queue.pop_with_expiry(self.shared.clock.now()) {
+            let next = queue.pop_with_expiry(self.shared.clock.now());
+            lane.note_dropped(queue.take_dropped() + self.expiry.take_expired());
+            if let Some((frame, expires)) = next {
                 let expires = (expires != Instant::NEVER).then(|| self.shared.clock.since_boot_at(expires));
                 self.expiry.write(&mut stream, &frame, expires).await?;
             } else {

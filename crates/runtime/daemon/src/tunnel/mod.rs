@@ -12,7 +12,7 @@ mod port;
 use std::sync::{Arc, Mutex};
 
 use self::connection::Connection;
-pub(crate) use self::port::{Entrance, Port, is_tunnelled};
+pub(crate) use self::port::{Entrance, Port};
 use crate::Problem;
 use crate::clock::Clock;
 use crate::tcp::{Accepted, Acceptor, BoundedTasks, Protocol, Service};

@@ -3,6 +3,8 @@
 use std::collections::hash_map::Entry;
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -32,11 +34,6 @@ pub(super) fn address_of(client: SocketAddr, number: u32) -> SocketAddr {
     SocketAddrV6::new(ip, client.port(), number, 0).into()
 }
 
-/// Whether `address` stands for a TCP connection.
-pub(crate) fn is_tunnelled(address: SocketAddr) -> bool {
-    matches!(address, SocketAddr::V6(address) if address.flowinfo() != 0)
-}
-
 /// The call that a new connection says it is for, and where to say that this is true.
 pub(super) type Claim = (CallId, watch::Sender<bool>);
 
@@ -57,9 +54,15 @@ enum Input {
 pub(crate) struct Entrance {
     input: mpsc::Sender<(SocketAddr, Input)>,
     bell: Arc<Bell>,
+    dropped: Arc<AtomicU64>,
 }
 
 impl Entrance {
+    /// Counts datagrams of this lane's that a connection could not write in time.
+    pub(super) fn note_dropped(&self, count: u64) {
+        self.dropped.fetch_add(count, Relaxed);
+    }
+
     /// Registers a connection, and returns the queue of what the lane sends to its `address`, and word of its end.
     pub(super) async fn open(
         &self,
@@ -89,6 +92,7 @@ pub(crate) struct Port {
     /// The connections with a claim that have been heard since the last review.
     heard: Vec<SocketAddr>,
     proven: FxHashMap<CallId, Vec<SocketAddr>>,
+    dropped: Arc<AtomicU64>,
 }
 
 impl Port {
@@ -96,7 +100,13 @@ impl Port {
     pub fn new(bell: Arc<Bell>) -> (Self, Entrance) {
         let (entrance, input) = mpsc::channel(WAITING_INPUT);
         let (connections, claims, heard, proven) = Default::default();
-        (Self { input, connections, claims, heard, proven }, Entrance { input: entrance, bell })
+        let entrance = Entrance { input: entrance, bell, dropped: Arc::default() };
+        (Self { input, connections, claims, heard, proven, dropped: entrance.dropped.clone() }, entrance)
+    }
+
+    /// How many datagrams its connections have dropped since this was last asked.
+    pub fn take_dropped(&self) -> u64 {
+        self.dropped.swap(0, Relaxed)
     }
 
     /// Gives `take` each datagram that is waiting, with when it arrived.

@@ -18,6 +18,8 @@ pub(super) struct Sockets {
     /// Datagrams to send from the listener.
     pub to_clients: Outbox,
     pub connections: HashMap<Client, Connection>,
+    /// Messages for which a connection had no room.
+    pub overflows: u64,
     pub relayed: HashMap<u16, UdpSocket>,
     /// Says which relayed ports have input.
     pub epoll: Arc<Epoll>,
@@ -57,6 +59,7 @@ impl Sockets {
             listener: Arc::new(listener),
             to_clients: Outbox::default(),
             connections: HashMap::new(),
+            overflows: 0,
             relayed: HashMap::new(),
             epoll: Arc::new(epoll),
             workers,
@@ -89,7 +92,7 @@ impl turn::Sockets for Sockets {
         if client.connection.is_none() {
             self.to_clients.join_until(client.address, parts, expires);
         } else if let Some(connection) = self.connections.get(&client) {
-            connection.send(parts, expires);
+            self.overflows += u64::from(!connection.send(parts, expires));
         }
     }
 

@@ -38,11 +38,10 @@ impl Connection {
         (Self { messages, _hold: hold, was_idle: false }, to_write, let_go)
     }
 
-    pub fn send(&self, parts: &[&[u8]], expires: Instant) {
+    /// Says whether there was room.
+    pub fn send(&self, parts: &[&[u8]], expires: Instant) -> bool {
         let has_room = expires == Instant::NEVER || self.messages.capacity() > WAITING_ANSWERS;
-        if has_room && let Ok(place) = self.messages.try_reserve() {
-            place.send((parts.concat(), expires));
-        }
+        has_room && self.messages.try_reserve().map(|place| place.send((parts.concat(), expires))).is_ok()
     }
 }
 
@@ -90,6 +89,9 @@ async fn converse(
         while let Some((message, expires)) = to_write.recv().await {
             let expires = (expires != Instant::NEVER).then(|| clock.since_boot_at(expires));
             expiry.write(&mut writer, &message, expires).await?;
+            if let count @ 1.. = expiry.take_expired() {
+                worker_handle.tell(move |worker, _| worker.expired += count).await;
+            }
         }
         Ok(())
     };
@@ -127,7 +129,7 @@ mod tests {
     #[test]
     fn an_answer_is_queued_behind_any_amount_of_media() {
         let (connection, mut to_write, _) = Connection::new();
-        (0..1_000).for_each(|_| connection.send(&[b"media"], Instant(1)));
+        assert_eq!((0..1_000).filter(|_| connection.send(&[b"media"], Instant(1))).count(), WAITING_MESSAGES);
         connection.send(&[b"answer"], Instant::NEVER);
         let queued: Vec<_> = std::iter::from_fn(|| to_write.try_recv().ok()).collect();
         assert_eq!((queued.len(), &queued.last().unwrap().0[..]), (WAITING_MESSAGES + 1, &b"answer"[..]));

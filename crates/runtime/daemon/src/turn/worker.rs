@@ -44,6 +44,8 @@ pub(super) struct Worker {
     /// How many packets for the overlay it had read at its last report of its load, and how many others it has since.
     reported_packets: u64,
     other_datagrams: u64,
+    /// Packets that grew late after the server had passed them, or that the kernel refused.
+    pub expired: u64,
     newcomers: VecDeque<Client>,
     next_sweep: Instant,
     clock: Clock,
@@ -74,6 +76,7 @@ impl Worker {
             spool: Spool::default(),
             reported_packets: 0,
             other_datagrams: 0,
+            expired: 0,
             newcomers,
             next_sweep: now,
             clock,
@@ -194,7 +197,8 @@ impl Worker {
     }
 
     pub fn counters(&self) -> Counters {
-        Counters { overflows: self.sockets.listener.overflows(), ..self.server.counters() }
+        let overflows = self.sockets.listener.overflows() + self.sockets.overflows;
+        self.server.counters() + Counters { overflows, late_dropped: self.expired, ..Counters::default() }
     }
 
     fn read_peers(&mut self, buffer: &mut [u8]) -> usize {
@@ -220,7 +224,8 @@ impl Worker {
         let answers = to_clients.with_expiry().filter(|&(.., expires)| expires == Instant::NEVER);
         sender.send(listener, answers.map(|(_, to, it, _)| (to, it)));
         let packets = to_clients.with_expiry().filter(|&(.., expires)| expires != Instant::NEVER);
-        sender.send_in_time(listener, packets.map(|(_, to, it, at)| (to, it, self.clock.since_boot_at(at))));
+        let packets = packets.map(|(_, to, it, at)| (to, it, self.clock.since_boot_at(at)));
+        self.expired += sender.send_in_time(listener, packets) as u64;
         self.sockets.to_clients.clear();
         if now >= self.next_sweep {
             self.next_sweep = now + GRACE;

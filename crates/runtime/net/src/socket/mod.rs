@@ -68,12 +68,23 @@ impl Socket {
     /// Sets "don't fragment", for a sender that discovers the path MTU itself. The kernel then also ignores ICMP's
     /// reports of the MTU, which anyone can forge.
     pub fn forbid_fragments(self) -> io::Result<Self> {
+        self.set_mtu_discovery(libc::IP_PMTUDISC_PROBE, libc::IPV6_PMTUDISC_PROBE).map(|()| self)
+    }
+
+    /// Lets this host and routers fragment what `send` sends, on a socket that forbids that and has no other thread.
+    pub(crate) fn with_fragments<T>(&self, send: impl FnOnce() -> T) -> T {
+        self.set_mtu_discovery(libc::IP_PMTUDISC_OMIT, libc::IPV6_PMTUDISC_OMIT).ok();
+        let outcome = send();
+        self.set_mtu_discovery(libc::IP_PMTUDISC_PROBE, libc::IPV6_PMTUDISC_PROBE).ok();
+        outcome
+    }
+
+    fn set_mtu_discovery(&self, ipv4: libc::c_int, ipv6: libc::c_int) -> io::Result<()> {
         // An IPv6 socket serves IPv4 too, and has an option for each.
         if self.local_addr()?.is_ipv6() {
-            self.set_option(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_PROBE)?;
+            self.set_option(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, ipv6)?;
         }
-        self.set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE)?;
-        Ok(self)
+        self.set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, ipv4)
     }
 
     /// A switch by which any thread can make this socket answer each peer from the address to which it sends. That costs

@@ -1,0 +1,17 @@
+# A data channel's packets came twice, and up to a second old
+
+Status: partly mended
+
+**Found by** a tester.
+
+**How it showed.** A link took 850 ms for a second, and calls by ICE went round it. 45 packets came twice. After pauses of 0.8 s, hundreds came late.
+
+**Cause.** All DTLS could live for 1 s, which is meant for handshakes. An edge remembers packets only for the deadline.
+
+**Fix.** A data channel's packets have the deadline of media.
+
+**What it cost.** SCTP sends again what is dropped.
+
+**What is left.** A handshake's packet still lives for 1 s, and may come twice. Custody covers only media, so by the code two relays may each send one packet of DTLS around a failover. That was seen once under load, 549 ms old, and no test shows it. DTLS rejects the copies.
+
+**Tests.** `a_data_channels_packet_has_the_lifetime_of_media_and_a_handshakes_a_longer_one` (relay stories). Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/data_twice.py twice` and `late`.

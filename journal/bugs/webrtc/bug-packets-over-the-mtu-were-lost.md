@@ -1,0 +1,15 @@
+# By ICE over UDP, every packet over the MTU was lost
+
+Status: mended
+
+**Found by** a tester.
+
+**How it showed.** None of 300 packets of 1,500 bytes came with Ethernet's MTU, nor of GStreamer's 1,400 with an MTU of 1,420.
+
+**Cause.** A lane's socket forbids fragments, for its trunks. Stock clients' packets leave by it too.
+
+**Fix.** While a lane sends such packets of over 1,232 bytes, it lets its host and routers fragment them (`net/src/lane_io.rs`).
+
+**What it cost.** Up to six more system calls for a batch that has such a packet. ICMP is still ignored, so on IPv6 a link beyond the host that is too narrow still loses them.
+
+**Tests.** `a_stock_clients_packet_is_fragmented_and_a_trunks_is_not` (net). Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/large_packets.py ethernet` and `small`.
