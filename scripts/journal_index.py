@@ -70,6 +70,13 @@ def indexes() -> dict[Path, str]:
     return {folder / "README.md": "\n".join([*lines, NOTICE, ""]) for folder, lines in pages.items()}
 
 
+def unlisted_bugs() -> list[Path]:
+    """The bugs that are not mended, and that the known issues do not link to."""
+    known = (JOURNAL.parent / "docs/known-issues.md").read_text("utf-8")
+    bugs = (bug for topic in topics(JOURNAL / "bugs") for bug in entries(topic))
+    return [bug for bug in bugs if status(bug) != "mended" and f"/{bug.name}" not in known]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--check", action="store_true", help="write nothing, and fail if an index is out of date")
@@ -81,6 +88,8 @@ def main() -> None:
             path.write_text(text, "utf-8")
         elif not path.exists() or path.read_text("utf-8") != text:
             sys.exit(f"{path} is out of date: run scripts/journal_index.py")
+    if unlisted := unlisted_bugs():
+        sys.exit("\n".join(f"{bug} is not mended, and has no line in docs/known-issues.md" for bug in unlisted))
 
 
 if __name__ == "__main__":

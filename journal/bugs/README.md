@@ -5,19 +5,19 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 7 | 10 | 1 | 34 |
-| [Call control](call-control/README.md) | 8 | 6 | 3 | 98 |
-| [Congestion](congestion/README.md) | 6 | 7 | 0 | 9 |
+| [Call control](call-control/README.md) | 7 | 6 | 3 | 99 |
+| [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 0 | 0 | 0 | 103 |
-| [Failover](failover/README.md) | 2 | 11 | 0 | 26 |
-| [Mailbox](mailbox/README.md) | 0 | 2 | 2 | 100 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 108 |
+| [Failover](failover/README.md) | 2 | 11 | 0 | 28 |
+| [Mailbox](mailbox/README.md) | 0 | 4 | 2 | 102 |
 | [Packet age](packet-age/README.md) | 1 | 5 | 4 | 20 |
-| [Pages](pages/README.md) | 2 | 5 | 0 | 85 |
-| [Records](records/README.md) | 4 | 2 | 0 | 38 |
+| [Pages](pages/README.md) | 2 | 5 | 0 | 89 |
+| [Records](records/README.md) | 4 | 2 | 0 | 39 |
 | [Security](security/README.md) | 0 | 6 | 3 | 28 |
 | [Tests](tests/README.md) | 4 | 2 | 1 | 20 |
 | [TURN](turn/README.md) | 3 | 3 | 0 | 25 |
-| [WebRTC](webrtc/README.md) | 9 | 14 | 3 | 36 |
+| [WebRTC](webrtc/README.md) | 9 | 14 | 3 | 37 |
 
 ## Open
 
@@ -29,7 +29,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Calls that join with their cameras off overfill a lane](admission/bug-quiet-calls-overfill-a-lane.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
-- [A refused party that joins again is told `admitted`, and then `refused`](call-control/bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A party that rejoins without state can be refused, even for its own call's capacity](call-control/bug-a-rejoin-is-refused-for-its-own-capacity.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](call-control/bug-a-superseded-process-deafens-its-successor.md)

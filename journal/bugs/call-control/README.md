@@ -3,7 +3,6 @@
 ## Open
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
-- [A refused party that joins again is told `admitted`, and then `refused`](bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A party that rejoins without state can be refused, even for its own call's capacity](bug-a-rejoin-is-refused-for-its-own-capacity.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
@@ -62,6 +61,7 @@
 - [A receiver that could not write its record was handed every message at once](bug-a-receiver-without-a-record-took-no-turns.md)
 - [A receiver without its latest state stuck, or started again](bug-a-receiver-without-state-stuck-or-started-again.md)
 - [A record that named the middle of a stream kept its reader fetching](bug-a-record-named-the-middle-of-a-stream.md)
+- [A refused party that joins again is told `admitted`, and then `refused`](bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A refused rejoin ended an admitted call, and passed for a hang-up](bug-a-refused-rejoin-passed-for-a-hang-up.md)
 - [A message came again after its receiver had ended settled](bug-a-repeat-after-a-settled-end.md)
 - [A device that had never joined hung up its successor's call](bug-a-replaced-device-hung-up-the-call.md)

@@ -19,7 +19,7 @@ If the grant waits in vain until its request times out, it is withdrawn, and the
 
 | not built, or taken out | why |
 |---|---|
-| remember departed legs for 3.5 s (`42313ddb`) | a relay that never had the report still believed the entry. It was taken out when `calls_outside_the_sample_fill_the_same_queues_…` failed. TRACE That test passes unchanged with this fix |
+| remember departed legs for 3.5 s (`42313ddb`) | a relay that never had the report still believed the entry. It was taken out when `calls_outside_the_sample_fill_the_same_queues_…` failed. Run again at `5c989dfa`, that world keeps every promise, with all calls usable. Only the sample of calls that its crash hits falls under the 500 that the test demands. That test passes unchanged with this fix |
 | forget the entry when the grant has waited in vain | if the other edge's one answer is lost, it believes that it is in touch, and neither would speak again |
 | tell the rendezvous points of each refusal | more signals for each refused call, just when the links are full |
 

@@ -18,6 +18,7 @@
 - [One gateway's loss collapsed the estimate of a whole link](bug-estimate-collapses.md)
 - [Late hosts still kept each other late](bug-late-hosts-kept-each-other-late.md)
 - [A link that is slow and lossy is taken for a narrow one](bug-slow-and-lossy-taken-for-narrow.md)
+- [Video that got through was stopped for another call's burst](bug-video-that-got-through-was-stopped.md)
 
 ## Mended
 

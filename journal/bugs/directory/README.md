@@ -10,6 +10,8 @@
 - [A confirmed denial was lost, or undone by another operator](bug-a-confirmed-denial-was-lost.md)
 - [A relay in a crash loop let its minority keep their lease](bug-a-crash-loop-kept-a-minoritys-lease.md)
 - [One relay in a crash loop stops new calls, even between other sites](bug-a-crash-loop-stops-new-calls.md)
+- [An ephemeral host that had crashed could not join again](bug-a-crashed-ephemeral-host-could-not-join-again.md)
+- [A registrar that was cut off took out healthy ephemeral relays](bug-a-cut-off-registrar-took-out-healthy-relays.md)
 - [A relay voted that a deleted directory was on its disk](bug-a-deleted-directory-passed-for-stored.md)
 - [`deny` published edits that were not ready](bug-a-denial-published-edits.md)
 - [A diverged file passed once it had lost its `# replaces` line](bug-a-diverged-file-passed-without-its-line.md)
@@ -20,6 +22,7 @@
 - [A host that joined during a rotation of the publisher's key started no calls](bug-a-host-that-joined-in-a-rotation-lacked-the-next-key.md)
 - [A host was given secrets that had been rotated](bug-a-join-gave-out-rotated-secrets.md)
 - [A join made a site anew, without its position and links](bug-a-join-made-a-site-anew.md)
+- [A join replaced a list of hosts that was a symbolic link](bug-a-join-replaced-a-linked-list.md)
 - [An unrelated join undid confirmed changes](bug-a-join-undid-confirmed-changes.md)
 - [A join went by the operator's file, and not by the fleet's directory](bug-a-join-went-by-the-operators-file.md)
 - [A joined host could not be moved in the list of hosts](bug-a-joined-host-could-not-be-moved.md)
@@ -55,6 +58,7 @@
 - [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
 - [A denial that was confirmed on disk could not be read at a restart](bug-a-stored-patch-could-not-be-read.md)
 - [A TURN secret of any text stopped every join](bug-a-turn-secret-of-any-text-stopped-joins.md)
+- [A typo in the operator's file stopped a running registrar's upkeep](bug-a-typo-stopped-the-registrars-upkeep.md)
 - [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
 - [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)
 - [A removal that was interrupted could not be run again](bug-an-interrupted-removal-stopped-the-fleet.md)
@@ -73,6 +77,7 @@
 - [`meshline fleet` and `join` overwrote a relay's directory with an older one](bug-commands-overwrote-a-relays-directory.md)
 - [`deny` vouched for a relay that an earlier command had overruled](bug-deny-vouched-for-an-overruled-relay.md)
 - [During an upgrade, `deny` vouched for relays that have no lease](bug-deny-vouched-for-relays-without-leases.md)
+- [`fleet` erased a list of hosts that was saved with lone CRs](bug-fleet-erased-a-list-with-lone-crs.md)
 - [`meshline fleet` makes a change again that was undone in the directory](bug-fleet-makes-an-undone-change-again.md)
 - [Four procedures did not work as they were written](bug-four-procedures-did-not-work.md)
 - [Four small faults of the commands](bug-four-small-faults-of-the-commands.md)

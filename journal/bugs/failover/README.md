@@ -40,11 +40,13 @@
 - [A party can't resume after its edges have changed their lanes](bug-a-state-file-lacks-the-edges-ports.md)
 - [A caller whose edge and standby are cut off together hears nothing](bug-an-edge-and-its-standby-are-cut-off-together.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
+- [Legs on a late backup missed their link's return](bug-late-legs-missed-a-links-return.md)
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)
 - [One repeated packet makes a later failover last over a second](bug-one-repeat-slows-a-later-failover.md)
 - [When a site's private network failed, its calls went silent and its mail was cut off](bug-private-network-fails.md)
 - [A relay that had lost the other relays kept its callers, in silence](bug-relay-cut-off-from-relays.md)
 - [Callers with slow last miles turned to a site from which they were not heard](bug-silent-at-a-fallback-site.md)
+- [A hang of a thread that serves TCP went unseen](bug-threads-that-serve-tcp-were-not-watched.md)
 - [In a fleet of two sites, a cut of their link silences every call](bug-two-sites-stay-silent-when-their-link-is-cut.md)
 - [Offers that nobody answered went ahead of media without end](bug-unanswered-offers-went-ahead-of-media.md)
 

@@ -3,6 +3,8 @@
 ## Partly mended
 
 - [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
+- [A party whose cell was taken out is not told that its mail is gone](bug-a-removed-cell-tells-nobody.md)
+- [One file that had gone back handed out old messages, and said nothing](bug-a-restored-file-said-nothing.md)
 - [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
 
 ## No fix is possible
@@ -68,6 +70,7 @@
 - [A loss that was recorded was declared again](bug-a-recorded-loss-was-declared-again.md)
 - [A rejoin that etcd refused, and one lost disk, kept a cell down](bug-a-refused-learner-kept-a-cell-down.md)
 - [After a rejoin, a store's log had no space allocated](bug-a-rejoined-log-had-no-space.md)
+- [A renewed cell ignored a loss that stores of `61ee3f41` had recorded](bug-a-renewal-ignored-an-earlier-gates-loss.md)
 - [A restore in the middle of an upgrade goes untold](bug-a-restore-amid-an-upgrade-goes-untold.md)
 - [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
 - [A short power cut of young stores was reported as a loss](bug-a-short-power-cut-passed-for-a-restore.md)
@@ -105,6 +108,7 @@
 - [A relay with an old disk never caught up while a lower-numbered one was silent](bug-only-the-first-silent-neighbour-was-offered.md)
 - [Proxies were certified by an authority that was not their cell's](bug-proxies-got-another-authoritys-certificates.md)
 - [Raising `memory_s` hid a loss](bug-raising-the-memory-hid-a-loss.md)
+- [Through a tunnel, `renew` went by an old folder](bug-renew-went-by-an-old-folder.md)
 - [Setting two stores' clocks right invented a loss](bug-setting-clocks-right-invented-a-loss.md)
 - [Slow clocks that are set right still hide a loss, if they differed or were very slow](bug-steps-of-unequal-clocks-are-not-followed.md)
 - [After a long power cut the gate wiped both sound disks](bug-the-gate-wiped-sound-disks.md)

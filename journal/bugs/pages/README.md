@@ -30,9 +30,12 @@
 - [A lost page never ended while the other sent messages](bug-a-lost-page-never-ended.md)
 - [A page that was lost gave a dropped message's number to a later one](bug-a-lost-page-reused-numbers.md)
 - [While the other party was muted, a page missed failures](bug-a-mute-hid-a-failed-edge.md)
+- [A new module of the pages' package blanked the dashboard](bug-a-new-module-blanked-the-dashboard.md)
 - [A new tab can name the wrong party as having hung up](bug-a-new-tab-names-the-wrong-party.md)
 - [An app that dropped repeats by their `seq` lost acknowledged messages](bug-a-new-tab-numbered-messages-from-one.md)
 - [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
+- [A new tab's `ending` named the wrong party](bug-a-new-tabs-ending-named-the-wrong-party.md)
+- [A new tab's refusal ended an admitted call](bug-a-new-tabs-refusal-ended-an-admitted-call.md)
 - [A page was told `acked` for a message that was on no disk](bug-a-page-acknowledged-a-message-that-was-gone.md)
 - [An upgraded web app does not collect the mail of its earlier pages](bug-a-page-can-not-read-its-former-mail.md)
 - [A page flooded a thin line](bug-a-page-flooded-a-thin-line.md)
@@ -68,6 +71,7 @@
 - [A tab that woke was handed a message that a later tab had had](bug-a-tab-that-woke-repeated-a-message.md)
 - [A voucher lets a call that has hung up be admitted again](bug-a-voucher-outlives-a-hang-up.md)
 - [After an issuer's removal, callers were slow to reach a relay of an earlier version](bug-a-voucher-shuts-out-an-earlier-relay.md)
+- [A second tab with an expired token ended the tab that was ringing](bug-an-expired-tab-ended-the-ringing-one.md)
 - [A tab with an expired token ended `superseded` at every load](bug-an-expired-tab-never-collected.md)
 - [A call of pages that had outlasted its token did not survive a restart of the whole fleet](bug-an-old-call-of-pages-died-with-the-fleet.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)

@@ -23,6 +23,7 @@
 - [A drain logs a WebRTC call whose parties are both away for a moment](bug-a-drain-logs-calls-that-go-on.md)
 - [A drain was recorded as a failure, and a hang-up as a denial](bug-a-drain-was-recorded-as-a-failure.md)
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
+- [A finished WebRTC call was recorded as `moved`](bug-a-finished-call-was-recorded-as-moved.md)
 - [A WebRTC call that failed over past a live sibling was recorded as usable](bug-a-move-past-a-live-sibling-left-no-gap.md)
 - [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
 - [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
