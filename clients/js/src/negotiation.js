@@ -1,6 +1,6 @@
 // Offers and answers, by the "perfect negotiation" of the W3C's WebRTC, section 10.7. Party B is the polite one.
 
-import { IS_FIREFOX, throughEdges, ufragOf, withStreamIds, withoutCandidates } from "./description.js";
+import { IS_FIREFOX, throughEdges, ufragOf, withStreamIds, withoutCandidates, withoutClashes } from "./description.js";
 
 /**
  * A description. It is for one incarnation of the other page, and useless to a later one.
@@ -172,10 +172,11 @@ export class Negotiation {
     this.#sendLocal();
   }
 
-  /** @param {RTCOfferOptions} [options] */
-  #createOffer(options) {
+  /** @param {RTCOfferOptions} [options] @returns {Promise<RTCSessionDescriptionInit>} */
+  async #createOffer(options) {
     this.#noteDirections("direction");
-    return this.#peer.createOffer(options);
+    const { sdp = "" } = await this.#peer.createOffer(options);
+    return { type: "offer", sdp: withoutClashes(sdp) };
   }
 
   /** @param {"direction" | "currentDirection"} field An offer tells the first, and an answer the second. */

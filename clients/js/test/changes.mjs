@@ -59,14 +59,26 @@ test("Chromium restarts ICE after the other party has declined its simulcast", a
   await apps.settle();
 });
 
+test("Firefox takes the offer that Chromium makes again, after its first has crossed one of Firefox's", async (t) => {
+  const [apps, a, b] = await connect(t, ["firefox", "chromium"]);
+  const both = (step) => Promise.all([a, b].map(({ page }) => page.evaluate(step)));
+  await both("holdSockets()");
+  await Promise.all([apps.change(a, { camera: true }), apps.change(b, { camera: true, sharesNoSection: true })]);
+  await sleep(300);
+  await both("releaseSockets()");
+  await apps.settle();
+});
+
 const PAIRS = [["chromium", "chromium"], ["firefox", "chromium"], ["chromium", "firefox"], ["firefox", "firefox"]];
 
 for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {
   const [names, isServerCall] = [PAIRS[seed % 4], seed % 8 >= 4];
   test(`random steps of seed ${seed}: ${names.join(" and ")}, by ${isServerCall ? "joinServer" : "join"}`, async (t) => {
     const [apps] = await connect(t, names, isServerCall);
-    // On plain connections too, Chromium can't both send simulcast to Firefox and take its offers.
-    if (names[0] !== names[1]) await apps.change(apps.parties[names.indexOf("chromium")], { hasOneLayer: true });
+    // On plain connections too, Chromium can't both send simulcast to Firefox and take its offers, and it shows no video
+    // that comes in a section in which it sends simulcast.
+    const limit = names.includes("firefox") ? { hasOneLayer: true } : { sharesNoSection: true };
+    for (const party of apps.parties.filter((_, place) => names[place] === "chromium")) await apps.change(party, limit);
     let state = Math.imul(seed, 2654435761);
     const pick = (all) => all[Math.floor(((state = (Math.imul(state, 1664525) + 1013904223) >>> 0) / 2 ** 32) * all.length)];
     const fault = () => pick(["crash", "pause", "isolate"]);

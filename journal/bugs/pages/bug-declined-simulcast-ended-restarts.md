@@ -10,5 +10,6 @@ Status: mended
 
 **Chromium's own limit.** On plain connections too, it fails so at a real offer of Firefox's, and at its own offer of simulcast after it has answered one.
 The same edit did not mend that, since Firefox had given the extension's number to another. So in the random calls Chromium sends Firefox one layer.
+Nor does a plain Chromium show video that comes in a section in which it sends simulcast, so two Chromiums there share no section of video.
 
 **Test.** "Chromium restarts ICE after…" in `clients/js/test/changes.mjs`.
