@@ -1,6 +1,6 @@
 # While the other party was muted, a page missed failures
 
-Status: mended
+Status: partly mended. [Chromium can still take 3 s](bug-chromium-is-slow-to-take-a-quiet-path.md) on a new network
 
 **Found by** a tester.
 
