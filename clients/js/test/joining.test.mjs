@@ -1003,3 +1003,32 @@ test("a call is not lost while the other party's video, data or RTCP comes", asy
     assert.equal(tab.ended.reason, "lost");
   }
 });
+
+test("what an app sends as its tab is replaced does not keep it from taking the call back", async () => {
+  const [world, a, b] = empty();
+  const [first, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  first.call.on("ending", () => first.call.send("last word"));
+  await world.run(2000);
+  beside(world, a, ADMITTED);
+  await world.run(3000);
+  const again = new Tab(a, ADMITTED, first.storage);
+  again.call.send("back");
+  await world.run(5000);
+  assert.deepEqual([first.ended.unacknowledged, again.ended, other.bodies], [1, undefined, ["back"]]);
+});
+
+for (const [mailbox, claims] of Object.entries(MAILBOXES)) {
+  for (const hasMessage of [false, true]) {
+    test(`a new tab's reload finishes the hang-up that it made offline${hasMessage ? " after a message" : ""}, with ${mailbox}`, async () => {
+      const [world, a, b] = empty(claims);
+      const [, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+      await world.run(2000);
+      const offline = new Tab(a);
+      if (hasMessage) offline.call.send("unheard");
+      offline.call.hangUp();
+      const again = new Tab(a, ADMITTED, offline.storage);
+      await world.run(10_000);
+      assert.deepEqual([again.ended?.reason, other.ended?.reason], ["hung-up", "peer-hung-up"]);
+    });
+  }
+}

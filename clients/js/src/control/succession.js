@@ -31,6 +31,8 @@ export class Succession {
   #carriesGoodbye;
   /** It carries either, so its log may yet make it give up. It must not have replaced a live tab by then. */
   mayGiveUp;
+  /** @type {string | undefined} The writer that was judged last. */
+  #writer;
   #state;
 
   /** @param {import("../state.js").State} state */
@@ -50,6 +52,13 @@ export class Succession {
   /** Whether a later load may have begun while this one had no record, or since its storage was written. */
   get isDelayed() {
     return this.#standing === "delayed" || this.mayGiveUp;
+  }
+
+  /** Whether the storage's unheard goodbye is from this load, or from one that began after the log's last writer. */
+  get hasLatestGoodbye() {
+    const { id, saved } = this.#state;
+    const from = saved.pending.at(-1)?.from ?? "";
+    return hasUnheardGoodbye(saved) && (from === id || from > (this.#writer ?? from));
   }
 
   /** @param {string} name The latest load of this party that the other page knows. */
@@ -79,8 +88,9 @@ export class Succession {
   /** @param {string} writer @param {boolean} isClosed Its record has a hang-up. @returns {Verdict} */
   judge(writer, isClosed) {
     if (writer > this.#state.id && !this.outranks(writer)) return "yields";
+    this.#writer = writer;
     const isKnown = this.#knows(writer) || this.#standing === "recorded";
-    if (!isKnown && (this.#carriesMessages || (this.#carriesGoodbye && !isClosed))) return "gives-up";
+    if (!isKnown && (this.#carriesMessages || (this.#carriesGoodbye && !isClosed && !this.hasLatestGoodbye))) return "gives-up";
     if (!isKnown && this.#standing === "delayed") return "is-lost";
     this.#remember(writer);
     return "goes-on";
