@@ -54,8 +54,8 @@ pub struct Follower {
     former_urls: Vec<String>,
     /// A relay that is ready has shown that `held` is not out of date, or there is none to ask.
     is_confirmed: bool,
-    /// The relays of the first directory have been asked. None is named before.
-    knows_relays: bool,
+    /// The URLs that have yet to answer, of those asked in the first round with a directory. No relay is named before.
+    first_round: Option<BTreeSet<String>>,
     health: Health,
     /// The URLs from which a directory is awaited.
     sources: BTreeSet<String>,
@@ -76,7 +76,7 @@ impl Follower {
             first_urls,
             former_urls: Vec::new(),
             is_confirmed,
-            knows_relays: is_confirmed,
+            first_round: is_confirmed.then(BTreeSet::new),
             health: Health::new(),
             sources: BTreeSet::new(),
             answers: mpsc::channel(),
@@ -114,7 +114,8 @@ impl Follower {
     }
 
     fn mint(&self) -> Result<Mint, Problem> {
-        let Some((_, listing)) = self.held.clone().filter(|_| self.is_confirmed && self.knows_relays) else {
+        let Some((_, listing)) = self.held.clone().filter(|_| self.is_confirmed && self.knows_relays())
+        else {
             let remedy = "start the fleet, let this host reach its admin ports, and check publisher.pub";
             return Err(Problem::new("no relay that is ready has confirmed the directory yet", remedy));
         };
@@ -141,7 +142,7 @@ impl Follower {
         let mut urls = listed.chain(&self.first_urls).chain(&self.former_urls).peekable();
         // Beside relays, the file may be absent or a draft.
         if urls.peek().is_none() && self.config.relays.is_empty() {
-            (self.is_confirmed, self.knows_relays) = (true, true);
+            (self.is_confirmed, self.first_round) = (true, Some(BTreeSet::new()));
             news.send_replace(self.snapshot());
             std::thread::sleep(ROUND);
             return file;
@@ -149,6 +150,9 @@ impl Follower {
         let answers = self.answers.0.clone();
         let tell = move |url, state| _ = answers.send(Answer::Readiness(url, state));
         self.health.ask_some(urls, &self.config.relays, tell);
+        if self.held.is_some() {
+            self.first_round.get_or_insert_with(|| self.health.awaited_first_answers());
+        }
         news.send_replace(self.snapshot());
         self.handle_answers(news)
     }
@@ -156,15 +160,15 @@ impl Follower {
     /// Takes answers until the round ends, and asks the first few relays that are ready for a newer directory. One good
     /// answer to that is enough.
     fn handle_answers(&mut self, news: &watch::Sender<Arc<Snapshot>>) -> Result<(), Problem> {
-        let (end, had_directory, mut fetches) = (Instant::now() + ROUND, self.held.is_some(), 0);
+        let (end, mut fetches) = (Instant::now() + ROUND, 0);
         let remedy = "check the fleet, and the way to its admin ports";
         let mut outcome = Err(Problem::new("no relay that was asked is ready", remedy));
         while let Ok(answer) = self.answers.1.recv_timeout(end.saturating_duration_since(Instant::now())) {
-            let before = (self.version(), self.is_confirmed, self.knows_relays);
+            let before = (self.version(), self.is_confirmed, self.knows_relays());
             match answer {
                 Answer::Readiness(url, state) => {
                     self.health.note(&url, state);
-                    self.knows_relays |= had_directory && !self.health.awaits_a_first_answer();
+                    self.first_round.iter_mut().for_each(|it| _ = it.remove(&url));
                     fetches += usize::from(state == State::Ready && fetches < SOURCES && self.fetch(url));
                 }
                 Answer::Directory(url, file) => {
@@ -175,7 +179,7 @@ impl Follower {
                     outcome = outcome.or(taken);
                 }
             }
-            if before != (self.version(), self.is_confirmed, self.knows_relays) {
+            if before != (self.version(), self.is_confirmed, self.knows_relays()) {
                 news.send_replace(self.snapshot());
             }
         }
@@ -186,7 +190,7 @@ impl Follower {
     fn use_keys(&mut self, keys: Keys) {
         if let Some((_, former)) = self.held.take_if(|_| keys.publisher != self.keys.publisher) {
             self.former_urls = former.admin.values().cloned().collect();
-            (self.is_confirmed, self.knows_relays) = (false, false);
+            (self.is_confirmed, self.first_round) = (false, None);
         }
         self.keys = keys;
     }
@@ -224,6 +228,10 @@ impl Follower {
         self.former_urls.clear();
         info!("following directory {}", signed.version().serial);
         Ok(())
+    }
+
+    fn knows_relays(&self) -> bool {
+        self.first_round.as_ref().is_some_and(BTreeSet::is_empty)
     }
 
     fn version(&self) -> Version {

@@ -83,9 +83,9 @@ impl Health {
         self.asked.remove(url);
     }
 
-    /// Whether any relay has been asked for the first time, and its time to answer is not up.
-    pub fn awaits_a_first_answer(&self) -> bool {
-        self.asked.iter().any(|url| !self.states.contains_key(url))
+    /// The URLs that have been asked for the first time, and whose time to answer is not up.
+    pub fn awaited_first_answers(&self) -> BTreeSet<String> {
+        self.asked.iter().filter(|&url| !self.states.contains_key(url)).cloned().collect()
     }
 }
 

@@ -396,3 +396,27 @@ fn a_relay_that_hangs_holds_up_neither_a_denial_nor_a_new_key() {
     eventually("she is denied", || minter.send("post", "/v1/calls", &ada_calls_bob().to_string()).0 == 403);
     assert_eq!(held.try_iter().count(), 1);
 }
+
+/// A pass over them all takes 40 s.
+#[test]
+fn it_starts_without_waiting_for_thousands_of_silent_relays() {
+    let (fleet, silent) =
+        (crate::confirming::start(&["london"]), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut listing = fleet.listing();
+    let london = listing.directory.sites.values().next().unwrap().clone();
+    for site in (1..=20).map(wire::SiteId) {
+        let member = || {
+            wire::Member::new(
+                ipv4(),
+                &wire::Identity::new(&daemon::secrets::random()),
+                london.relays[&0].rate,
+            )
+        };
+        let relays = (0..=255).map(|index| (index, member())).collect();
+        listing.directory.sites.insert(site, wire::Site::new(format!("dark-{}", site.0), relays));
+        let url = |index| format!("http://{}/{}/{index}", silent.local_addr().unwrap(), site.0);
+        listing.admin.extend((0..=255).map(|index| (wire::RelayId { site, index }, url(index))));
+    }
+    listing.write(&fleet.shared("large.toml")).unwrap();
+    Minter::start(&fleet, &format!("--directory fleet/large.toml --relay {}", fleet.url("london/0")));
+}
