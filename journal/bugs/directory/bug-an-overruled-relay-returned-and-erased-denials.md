@@ -1,6 +1,6 @@
 # A relay that returned after `--serial` erased later denials
 
-Status: mended
+Status: mended, unless the relays that return run 0.2.0 or earlier
 
 **Found by** a tester.
 
@@ -8,13 +8,20 @@ Status: mended
 
 **Cause.** Relays take the greatest serial, and the command signed under any that it was given.
 
-**Fix.** An overruling leaps: its serial is at least the time in milliseconds, and a million more than any that is known. The time orders two overrulings that know nothing of each other. Relays of every version follow that.
+**Fix.** An overruling leaps: its serial is at least the time in microseconds, and a million more than any that is known. The time orders two overrulings that know nothing of each other. Relays of every version follow that.
 The leap alone would lose what only the returning relays had. So each overruling begins an *era* (`publish/eras.rs`), and the record says which directories of earlier eras have been merged.
 A relay sets aside one that has not, and reports it. The next command, or a running registrar, fetches it and merges its denials and removals.
 Refusing a low serial instead would have left the operator to guess a safe one.
 
-**What it cost.** Serials have 13 digits after an overruling. From then on each command makes one more request of each relay that it asks. A merge can bring back a denial that was undone meanwhile.
+**What the first fix got wrong.** A tester found three faults.
+The time was in milliseconds, so a second leap went 17 minutes ahead of the clock, and outranked a later overruling.
+A merged serial stood for all lower ones, so a denial that was confirmed after a restore was not set aside. Now it stands only for itself, except beside an operator's file.
+And a removed relay stayed listed if its cell was short of proxies, of which the registrar said nothing. Now it loses its place or its keys, and the registrar logs what it keeps.
+
+**What it cost.** Serials have 16 digits after an overruling. From then on each command makes one more request of each relay that it asks. A merge can bring back a denial that was undone meanwhile.
 
 **What is left.** Relays can't sign, so what only a returning relay had is not in force until a command reaches its admin port. A relay of 0.2.0 sets nothing aside, and nothing that a replaced publisher's key signed is merged.
+If two histories have each removed the other's only issuer, one stays, and the merge says so.
 
 **Tests.** `overruled_voters_that_return_erase_nothing_and_the_next_command_takes_what_only_they_had` and `a_registrar_takes_it_with_no_command` (fleet). The case is `directory/overruled_voters_return.py`.
+`an_overruling_outranks_…`, `a_denial_under_a_serial_…` and `a_merge_shuts_out_…` show those faults, as do `directory/overruled_twice.py twice` and `directory/merges.py`. Expected to fail: `directory/overruled_twice.py old-relays`.

@@ -44,6 +44,7 @@ impl Args {
             token,
             publish: |path, change| {
                 let outcome = publish::publish(path, change)?;
+                outcome.iter().flat_map(|it| &it.changes).for_each(|remark| info!("{remark}"));
                 Ok(outcome.inspect_err(|problem| warn!("{}", problem.in_full())).ok().map(|it| it.file))
             },
             log: |line| info!("{line}"),

@@ -203,3 +203,63 @@ fn two_histories_that_have_each_removed_the_others_issuer_stop_no_denial() {
         "{said:?}"
     );
 }
+
+/// Kills the relay that runs, and starts the `next`.
+fn swap(fleet: &mut Deployment, running: &str, next: &str) {
+    fleet.stop(running, SIGKILL);
+    fleet.spawn(next);
+    eventually("it runs", || fleet.admin(next).status().is_ok());
+}
+
+#[test]
+fn an_overruling_outranks_two_earlier_ones_that_it_has_not_seen() {
+    let mut fleet = start(&["london", "paris"]);
+    copy_the_folder(&fleet, "other");
+    fleet.stop("london/0", SIGKILL);
+    (0..2).for_each(|_| drop(fleet.run("deny --user eve --serial 1 --directory other/directory.toml")));
+    swap(&mut fleet, "paris/0", "london/0");
+    fleet.run("deny --user mallory --serial 1");
+    fleet.spawn("paris/0");
+    agree(&fleet, &RUNNING[..2]);
+    assert!(denies(in_force(&fleet, "paris/0"), "mallory"));
+}
+
+#[test]
+fn a_denial_under_a_serial_that_was_used_twice_outlasts_an_overruling() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    copy_the_folder(&fleet, "other");
+    // As if the relays' disks had gone back from this one.
+    daemon::publish::sign(&fleet.shared("directory.toml"), Some(7)).unwrap();
+    fleet.stop("rome/0", SIGKILL);
+    fleet.run("deny --user mallory --directory other/directory.toml");
+    fleet.stop("london/0", SIGKILL);
+    swap(&mut fleet, "paris/0", "rome/0");
+    fleet.run("publish --serial 1");
+    fleet.start();
+    eventually("it is set aside", || {
+        fleet.report("london/0").directory.problem.is_some_and(|it| it.contains("overruled"))
+    });
+    fleet.run("publish");
+    assert!(denies(in_force(&fleet, "rome/0"), "mallory"));
+}
+
+#[test]
+fn a_merge_shuts_out_a_removed_relay_though_it_is_a_cells_only_proxy() {
+    let mut fleet = start(&["oslo", "london", "paris"]);
+    let (mut listing, id) = (fleet.listing(), fleet.listing().relay("oslo/0").unwrap());
+    copy_the_folder(&fleet, "other");
+    daemon::publish::sign(&fleet.shared("../other/directory.toml"), Some(50)).unwrap();
+    listing.directory.retiring.insert(wire::CellId(0));
+    fleet.publish(&listing);
+    (listing.directory.cells, listing.directory.retiring, listing.directory.one_file) = Default::default();
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    remove(&fleet, "oslo");
+    fleet.stop("oslo/0", SIGKILL);
+
+    fleet.run("deny --user eve --serial 1 --directory other/directory.toml");
+    assert_ne!(
+        held(&fleet).member(id).unwrap().exchange_key,
+        listing.directory.member(id).unwrap().exchange_key
+    );
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+}

@@ -1,7 +1,7 @@
 //! Eras. Each overruling begins one, since the relays that it did not hear may have directories that it was not made from.
 //!
 //! An era is named by its first serial, and a fleet begins in era 0. The record lists the eras, and the directories of other
-//! eras whose denials and removals have been merged. That is a version vector (Parker et al., 1983). Its entries are only
+//! eras whose denials and removals have been merged. Its entries are only
 //! ever added, so two records can be joined in any order.
 
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -13,13 +13,13 @@ use super::preamble;
 const ERA: &str = "voters.era.";
 const MERGED: &str = "voters.merged.";
 
-/// More changes than a relay can have missed while it was listed as a voter.
+/// More changes than a relay can have missed while it was listed as a voter. As a time it is only a second.
 const LEAP: u64 = 1_000_000;
 
-/// The first serial of a new era, which must outrank all that silent relays hold. It is the time in milliseconds, so that it
+/// The first serial of a new era, which must outrank all that silent relays hold. It is the time in microseconds, so that it
 /// also outranks an earlier overruling that is not known here. A clock that is behind still leaps over the `known` serial.
 pub(super) fn first_serial(least: u64, known: u64) -> u64 {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
     least.max(known.saturating_add(LEAP)).max(now)
 }
 
@@ -41,12 +41,17 @@ pub(crate) fn of(file: &str) -> u64 {
     keys.filter_map(|key| key.strip_prefix(ERA)?.parse().ok()).filter(|&it| it <= serial).max().unwrap_or(0)
 }
 
-/// Whether `file` has overruled the `other`, and has yet to merge it.
+/// Whether `file` has overruled the `other`, and has yet to merge it. To have merged a later serial is not enough, since disks
+/// that go back use serials again.
 pub(crate) fn lacks(file: &str, other: &str) -> bool {
-    let (record, prefix) = (preamble::record(preamble::split(file).0), format!("{MERGED}{}.", of(other)));
-    let serial = |key: &String| key.strip_prefix(&prefix)?.split('.').next()?.parse::<u64>().ok();
     of(other) < of(file)
         && version_of(other).serial > 0
-        && !record.contains_key(&merged(other).0)
-        && record.keys().filter_map(serial).all(|it| it <= version_of(other).serial)
+        && !preamble::record(preamble::split(file).0).contains_key(&merged(other).0)
+}
+
+/// Whether `file` has merged a later serial of the `other`'s era.
+pub(super) fn has_merged_beyond(file: &str, other: &str) -> bool {
+    let (record, prefix) = (preamble::record(preamble::split(file).0), format!("{MERGED}{}.", of(other)));
+    let serial = |key: &String| key.strip_prefix(&prefix)?.split('.').next()?.parse::<u64>().ok();
+    record.keys().filter_map(serial).any(|it| it > version_of(other).serial)
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use wire::{PublicKey, RelayId};
+use wire::{PublicKey, RelayId, Secret};
 
 use super::survey::{Office, Survey};
 use super::{Change, Edition, eras, preamble};
@@ -85,11 +85,7 @@ impl<'a> Exclusions<'a> {
         let denials = "The fleet keeps denials that the file lacked. `meshline deny --undo` takes them away.";
         let removals = if kept == base.listing { Vec::new() } else { kept.changes_from(&base.listing) };
         let removals = removals.into_iter().map(|it| format!("Kept from another directory: {it}"));
-        let left = self.others.iter().flat_map(|other| {
-            let relays =
-                self.removed_relays(&kept, other).into_iter().map(|id| kept.directory.relay_name(id));
-            relays.chain(self.removed_issuers(&kept, other).into_iter().map(String::from))
-        });
+        let left = self.others.iter().flat_map(|other| self.removed_issuers(&kept, other)).map(String::from);
         let left = left.map(|name| {
             format!("Another directory has removed {name}. It is STILL listed, since the fleet needs it: take it out")
         });
@@ -113,14 +109,23 @@ impl<'a> Exclusions<'a> {
             .collect()
     }
 
-    /// The `listing` without such a relay. One that it can't do without gets the keys that it has in the `other`, if any.
+    /// The `listing` without such a relay. A cell's only proxy must stay listed, so it gets the keys that it has in the
+    /// `other`, or else keys that nobody holds.
     fn without(&self, mut listing: Listing, id: RelayId, other: &Edition) -> Listing {
+        for cell in listing.directory.cells.values_mut().filter(|it| it.proxies.len() > 1) {
+            cell.proxies.retain(|&it| it != id);
+        }
         if let Ok(rest) = fleet::without_relay(&listing, id, self.out) {
             return rest;
         }
-        let own = listing.directory.sites.get_mut(&id.site).and_then(|site| site.relays.get_mut(&id.index));
-        if let Some((own, theirs)) = own.zip(other.listing.directory.member(id)) {
-            (own.exchange_key, own.signing_key) = (theirs.exchange_key, theirs.signing_key);
+        if let Some(own) =
+            listing.directory.sites.get_mut(&id.site).and_then(|site| site.relays.get_mut(&id.index))
+        {
+            let unheld = [own.exchange_key, own.signing_key]
+                .map(|it| PublicKey(Secret(it.0).derive(b"meshline removed").0));
+            let theirs = other.listing.directory.member(id);
+            [own.exchange_key, own.signing_key] =
+                theirs.map_or(unheld, |it| [it.exchange_key, it.signing_key]);
         }
         listing
     }

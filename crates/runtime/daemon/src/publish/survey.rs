@@ -134,7 +134,9 @@ impl<'a> Office<'a> {
             let client = Client::new(&answers.urls[&vote.relay], None).with_timeout(FILE_TIMEOUT);
             if vote.held.serial < era { client.newest_directory() } else { client.overruled_directory() }
         });
-        let files = BTreeSet::from_iter(files.into_iter().flatten().chain([self.draft.file.clone()]));
+        // A folder is often just old, and would then bring back every denial that has been undone since.
+        let own = Some(self.draft.file.clone()).filter(|it| !eras::has_merged_beyond(&newest.file, it));
+        let files = BTreeSet::from_iter(files.into_iter().flatten().chain(own));
         let keys =
             if Signed::open(&newest.file, &self.keys[..1]).is_ok() { &self.keys[..1] } else { &self.keys };
         let is_news = |file: &String| eras::lacks(&newest.file, file) && Signed::open(file, keys).is_ok();
