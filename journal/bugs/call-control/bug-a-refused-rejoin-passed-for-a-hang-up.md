@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A run without a ticket took any refusal for final, and wrote it as its party's goodbye. A party with a ticket ignored the refusal in a goodbye, and so took it for a hang-up.
 
-**Fix.** If an earlier run has joined, and so has the other party, the call may have been admitted. The run then asks again every 2 s for a minute, unless the other party was refused too. One that is refused before the mailbox's first answer ends `refused`, but takes its goodbye back, so it may join again. A goodbye with a refusal is always reported as one.
+**Fix.** If an earlier run has joined, and so has the other party, the call may have been admitted. The run then asks again every 2 s for a minute, unless the other party was refused too. The refusal stands if it is not admitted by then. One that is refused before the mailbox's first answer ends `refused`, but takes its goodbye back, so it may join again. A goodbye with a refusal is always reported as one.
 
 **Not taken.** A mark in the record would cost two more writes for each call, and be missing just after admission, which is when this showed.
 

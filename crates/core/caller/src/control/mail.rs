@@ -310,6 +310,10 @@ impl Control {
                 .incoming
                 .adopt(&self.goodbyes.vet(theirs.delivered, theirs.goodbye.is_some()).into(), events);
             self.receiver.incoming.recall(&theirs.passed);
+            if theirs.origin != 0 && theirs.replaced.is_empty() {
+                self.receiver.incoming.counted_through =
+                    self.receiver.incoming.counted_through.max(theirs.stream);
+            }
             if let Some(cursor) = theirs.goodbye.and_then(|it| it.ended_at) {
                 self.handle_receipt(now, (theirs.stream, cursor), &[], false, events);
             }

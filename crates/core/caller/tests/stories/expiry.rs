@@ -86,6 +86,28 @@ fn nothing_is_lost_if_a_later_run_brings_the_message_again() {
 }
 
 #[test]
+fn nor_if_that_was_the_first_message_of_a_run_that_had_resumed() {
+    let mut world = World::with_mailbox(OneCopy, 1);
+    world.apps.iter_mut().for_each(|app| app.durable = true);
+    let mut world = world.joined();
+    world.send(A, b"one");
+    world.run(ms(1_000));
+    world.join(A);
+    world.run(ms(2_000));
+    world.apps[B].caller = None;
+    world.send(A, b"two");
+    world.run(ms(5_000));
+    expire(&mut world);
+    let mut world = world.joined();
+    world.run(ms(5_000));
+    world.hang_up(A);
+    world.run(ms(5_000));
+    assert_eq!(world.apps[B].messages(), [b"one", b"two"]);
+    assert!(world.apps[B].saw(&Event::PeerHungUp));
+    assert_eq!(end_of_b(&world), Some((EndReason::PeerHungUp, true)));
+}
+
+#[test]
 fn nor_if_only_the_goodbyes_of_earlier_runs_have_expired() {
     for is_durable in [true, false] {
         let mut world = World::new(2, true, 1);

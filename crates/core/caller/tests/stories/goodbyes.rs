@@ -270,6 +270,14 @@ fn a_refusal_that_lasts_is_not_reported_as_a_hang_up() {
 }
 
 #[test]
+fn one_that_was_put_off_is_told_if_no_admission_follows() {
+    let mut world = refused_on_rejoining(500);
+    set_mood_at_a(&mut world, Mood::Undecided);
+    world.run(ms(70_000));
+    assert_eq!(reasons(&world), [Some(EndReason::Refused); 2]);
+}
+
+#[test]
 fn an_admitted_call_that_resumes_offline_is_lost_and_not_refused() {
     let mut world = World::new(2, true, 1);
     world.apps[A].durable = true;

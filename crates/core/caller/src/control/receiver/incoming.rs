@@ -55,11 +55,13 @@ impl Progress {
         self.gap.filter(|it| !it.is_filled)
     }
 
-    /// Closes the gap, if the message `id` that comes next is sure to be the first that was missing.
-    fn fill_gap(&mut self, MessageId(mark, seq): MessageId) {
-        let (is_next, last) = (seq == self.last_by(mark) + 1, self.cursor.last);
-        if let Some(gap) = self.gap.as_mut().filter(|it| is_next && it.after == last) {
-            gap.is_filled |= mark == last.0 || slot::is_mark(slot::writer(gap.at), mark);
+    /// Closes the gap, if the message that comes next is sure to be the first that was missing. The streams up to
+    /// `counted_through` number their messages as one.
+    fn fill_gap(&mut self, MessageId(mark, seq): MessageId, counted_through: Slot) {
+        let (is_writers_next, last) = (seq == self.last_by(mark) + 1, self.cursor.last);
+        if let Some(gap) = self.gap.as_mut().filter(|it| it.after == last) {
+            let is_next = is_writers_next || seq == last.1 + 1 && slot::stream_of(gap.at) <= counted_through;
+            gap.is_filled |= is_next && (mark == last.0 || slot::is_mark(slot::writer(gap.at), mark));
         }
     }
 
@@ -159,6 +161,8 @@ pub struct Incoming {
     has_read_goodbye: bool,
     /// The highest number that the mailbox may have acknowledged. No other message follows [`Event::PeerHungUp`].
     pub acknowledged_through: u64,
+    /// Up to this stream, the sender's record has shown that it never lost its state.
+    pub counted_through: Slot,
 }
 
 impl Incoming {
@@ -182,6 +186,7 @@ impl Incoming {
             expected: MessageId::default(),
             has_read_goodbye: false,
             acknowledged_through: 0,
+            counted_through: 0,
         }
     }
 
@@ -414,7 +419,7 @@ impl Incoming {
                 None => false,
             };
             if is_new {
-                self.read.fill_gap(id);
+                self.read.fill_gap(id, self.counted_through);
             }
             let body: Vec<_> = self.held.range(..=end).flat_map(|(_, it)| &it.text).copied().collect();
             let fragments = (end - std::mem::replace(&mut self.read.cursor.slot, end)) as u64;
