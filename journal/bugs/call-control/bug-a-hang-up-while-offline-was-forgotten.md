@@ -1,6 +1,6 @@
 # A hang-up while offline was forgotten, and the next run rang
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
