@@ -13,7 +13,8 @@ Relays that went back to `61ee3f41` together lost one too. And, by reading, dama
 A relay also stores its directory again if the file is damaged or replaced by an older one while it runs. It leaves a file that another publisher signed, which is how a thief's directory is replaced.
 Keeping patches would have needed a check of the whole base at each write, a rewrite at each change of `publishers`, and a format that earlier programs refuse. That was not built.
 
-**What it cost.** Each denial or drain writes the whole file at each relay: about 1.8 MB with 8,400 relays.
+**What it cost.** Each denial or drain writes the whole file at each relay: about 1.8 MB with 8,400 relays. The time that this takes has not been measured.
+So [P225](../../../tests/outside/PROMISES.md), that a denial costs no pass over the whole directory, is broken for the disk. A relay still fetches and parses only what has changed.
 
 **What is left.** Going from 0.2.0 straight back to `61ee3f41` still drops a patch, since neither program can be changed. Start this version once in between.
 
