@@ -343,7 +343,8 @@ fn nor_is_one_of_two_audio_tracks() {
 fn nor_is_video_whose_steps_are_like_those_of_opus() {
     let tracks = [OPUS, Track { every_ms: 32, bytes: 400, ..VIDEO }];
     for agent in AGENTS {
-        Story { up: Fault::Stall(5_000..6_500, 0), ..Story::new(agent, &tracks) }.assert_sound();
+        let (up, down) = (Fault::Stall(5_000..6_500, 0), Fault::Stall(5_000..6_500, 0));
+        Story { up, down, ..Story::new(agent, &tracks) }.assert_sound();
     }
 }
 
