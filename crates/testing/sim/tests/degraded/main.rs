@@ -114,14 +114,14 @@ fn known_issue_a_link_that_was_lossy_stays_overbooked() {
 #[test]
 #[should_panic(expected = "admission did not hold")]
 fn known_issue_video_has_a_gap_seconds_after_a_relay_has_stopped_losing_packets() {
-    holds("admission", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 136), 500);
+    holds("admission", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 194), 500);
 }
 
 /// One seed in several hundred shows it.
 #[test]
 #[should_panic(expected = "recovery did not hold")]
 fn known_issue_media_stops_while_a_sites_only_relay_loses_a_third_of_its_packets() {
-    holds("recovery", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 479), 500);
+    holds("recovery", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 346), 500);
 }
 
 /// About one seed in thirty showed it, of which the first was 10.

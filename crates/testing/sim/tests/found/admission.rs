@@ -314,7 +314,7 @@ fn a_call_without_a_reservation_does_not_stay_on_a_path_that_is_too_slow() {
 #[test]
 #[should_panic(expected = "admission did not hold")]
 fn known_issue_a_call_is_slowed_on_some_seeds_of_that_world() {
-    let world = include_str!("stranded-on-a-slow-path.toml").replace("seed = 7200260", "seed = 41");
+    let world = include_str!("stranded-on-a-slow-path.toml").replace("seed = 7200260", "seed = 119");
     for report in on_more_seeds(&world, 300) {
         assert_eq!(report.promises.admission, Verdict::Held, "admission did not hold: {report}");
     }
