@@ -1032,3 +1032,56 @@ for (const [mailbox, claims] of Object.entries(MAILBOXES)) {
     });
   }
 }
+
+/** A's laptop does something offline. A goes on from a phone, which then is out of reach. */
+async function besideSilentPhone(act) {
+  const [world, a, b] = empty();
+  const [laptop, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  [a.isAway, laptop.page] = [true, { send() {} }];
+  act(laptop.call);
+  const phone = beside(world, a, ADMITTED);
+  await world.run(3000);
+  phone.page.isAway = true;
+  await world.run(8000);
+  return { world, phone, other, reload: () => new Tab(a, ADMITTED, laptop.storage) };
+}
+
+test("old storage with a hang-up is not superseded once the other party has hung up too", async () => {
+  const { world, other, reload } = await besideSilentPhone((call) => call.hangUp());
+  other.call.hangUp();
+  await world.runUntil(() => other.ended);
+  const old = reload();
+  await world.runUntil(() => old.ended);
+  assert.deepEqual([old.ended.reason, old.ended.isSettled], ["hung-up", true]);
+});
+
+test("known_issue_old_storage_ends_a_silent_tab_and_itself_while_the_mailbox_is_down", async () => {
+  const { world, phone, reload } = await besideSilentPhone((call) => call.send("unheard"));
+  const old = reload();
+  for ([world.isStoreDown, phone.page.isAway] of [[true, true], [true, false], [false, false]]) await world.run(5000);
+  assert.equal(old.ended.reason, "superseded");
+  assert.throws(() => assert.equal(phone.ended, undefined, "one tab goes on"), /one tab goes on/);
+});
+
+test("known_issue_new_tabs_of_an_admitted_call_are_refused_while_the_mailbox_is_down", async () => {
+  const [world, a, b] = empty();
+  [a, b].forEach((page) => new Tab(page, ADMITTED));
+  await world.run(2000);
+  world.isStoreDown = true;
+  const [tab] = [a, b].map((page) => new Tab(page, () => ({ refusal: { reason: "capacity" } })));
+  await world.run(15_000);
+  assert.throws(() => assert.equal(tab.refusal, undefined, "it tries again"), /it tries again/);
+});
+
+test("known_issue_a_copy_of_the_storage_with_an_expired_token_ends_a_ringing_tab_in_another_browser", async () => {
+  const [world, a] = empty({ one_file: true });
+  const ringing = new Tab(a);
+  ringing.call.send("ring");
+  await world.run(3000);
+  locks.clear();
+  const late = beside(world, a, EXPIRED, new Map(ringing.storage), { exp: 0 });
+  await world.run(15_000);
+  assert.equal(late.refusal, "expired");
+  assert.throws(() => assert.equal(ringing.ended, undefined, "it rings on"), /it rings on/);
+});

@@ -85,7 +85,7 @@ export class Succession {
     return this.#standing === "fresh" && timeOf(name) > Date.now();
   }
 
-  /** @param {string} writer @param {boolean} isClosed Its record has a hang-up. @returns {Verdict} */
+  /** @param {string} writer @param {boolean} isClosed It has hung up, or the other party has. @returns {Verdict} */
   judge(writer, isClosed) {
     if (writer > this.#state.id && !this.outranks(writer)) return "yields";
     this.#writer = writer;
