@@ -16,5 +16,6 @@ It orders a second one before it asks, since a node that lacks the hash of its *
 With two million keys on five shared cores, no message waited over 0.13 s during a rejoin, or 0.05 s after a restart (one run each).
 
 **What is left.** etcd 3.4.23 keeps no hashes, so a large cell on it still stalls. That branch was not run.
+A comparison's entries end etcd's refusal of writes after a snapshot, so [two tests hardly meet that](../tests/bug-two-tests-hardly-meet-a-refusal-of-writes.md).
 
 **Tests.** `a_comparison_holds_up_no_write` (store), and the cases of `databases/hash_stall.py`.
