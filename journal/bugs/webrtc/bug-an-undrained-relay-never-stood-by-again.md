@@ -13,4 +13,4 @@ Status: mended
 
 **Not changed.** A relay that has sent a party away is no last resort for it while the drain lasts.
 
-**Tests.** `relays_that_were_drained_as_a_call_began_stand_by_once_they_are_put_back`, in `crates/testing/attack/tests/sidecar/faults.rs`. The cases are in `undrained.py`.
+**Tests.** `relays_that_were_drained_as_a_call_began_stand_by_once_they_are_put_back`, in `crates/testing/attack/tests/sidecar/faults.rs`. The cases are in `ages/undrained.py`.

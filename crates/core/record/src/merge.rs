@@ -67,12 +67,17 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
 /// The stretches of one `party` that tell something new, earliest first.
 fn in_order<'a>(stretches: &[&'a Stretch], party: Party) -> Vec<&'a Stretch> {
     let mut stretches = Vec::from_iter(stretches.iter().copied().filter(|it| it.party == party));
-    // Only the time orders two incarnations. Of two that began in one second, the one that was left ended first.
+    // Only the time orders two incarnations.
     let mut spans = BTreeMap::new();
     for Stretch { epoch, began, ended, ending, .. } in &stretches {
         let end = (*ended, ending.is_final());
         let (first, last) = spans.entry(epoch.incarnation).or_insert((*began, end));
         (*first, *last) = (*began.min(first), end.max(*last));
+    }
+    // One that was left as another began comes before it, though dates in whole seconds may say that it began later.
+    let beginnings = Vec::from_iter(spans.values().map(|&(began, _)| began));
+    for (began, (ended, _)) in spans.values_mut().filter(|(_, (_, is_final))| !is_final) {
+        *began = beginnings.iter().copied().filter(|it| ended.abs_diff(*it) <= 1).fold(*began, u64::min);
     }
     let name = |it: &'a Stretch| {
         let wire::access::Epoch { incarnation, moves } = it.epoch;

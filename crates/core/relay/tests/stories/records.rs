@@ -542,9 +542,11 @@ fn an_edge_that_lost_a_party_in_its_first_second_does_not_give_its_ending() {
     hang_up(&mut world, phones[0]);
     world.run(Span::from_secs(4));
     let real = world.stretches.iter().find(|it| it.written_by.is_none()).unwrap();
-    for incarnation in [0, !0] {
+    for (incarnation, later) in [(0, 0), (!0, 0), (0, 1)] {
         let mut rival = real.clone();
-        (rival.epoch.incarnation, rival.ended, rival.ending) = (incarnation, real.began, Ending::Moved);
+        (rival.epoch.incarnation, rival.ended, rival.ending) =
+            (incarnation, real.began + later, Ending::Moved);
+        rival.began += later;
         let record = merge(world.stretches.iter().chain([&rival])).pop().unwrap();
         assert!(record.is_complete, "{record:#?}");
     }
