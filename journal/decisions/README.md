@@ -46,6 +46,7 @@
 - [A service that mints](clients/a-service-that-mints.md)
 - [A sidecar for media servers](clients/a-sidecar-for-servers.md)
 - [A stalled TCP connection: stop writing, and do not reset it](clients/a-stalled-tcp-connection.md)
+- [A wait is forgiven only on evidence](clients/a-wait-is-forgiven-only-on-evidence.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
 - [One reader of RTP, for ICE and TURN](clients/one-reader-of-rtp.md)

@@ -14,6 +14,7 @@
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
+- [A hang-up while offline was forgotten, and the next run rang](bug-a-hang-up-while-offline-was-forgotten.md)
 - [A message came after `peer_hung_up`](bug-a-message-after-a-hang-up.md)
 - [A party's own hang-up came back as the other's, or is forgotten](bug-a-partys-own-hang-up-came-back.md)
 - [A message can come again without its mark](bug-repeats-without-a-mark.md)
@@ -46,7 +47,6 @@
 - [A page had a message acknowledged after the other had hung up and settled](bug-a-hang-up-on-a-piece-was-missed.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
 - [A call that had been hung up was reported as denied](bug-a-hang-up-was-reported-as-a-denial.md)
-- [A hang-up while offline was forgotten, and the next run rang](bug-a-hang-up-while-offline-was-forgotten.md)
 - [A restarted sender's messages overtook its earlier ones](bug-a-later-stream-overtook.md)
 - [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
 - [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)

@@ -1,5 +1,10 @@
 # Bugs: Directory
 
+## Open
+
+- [A crashed ephemeral host that returns with another site is refused](bug-an-ephemeral-host-can-not-change-its-site.md)
+- [After a join during a typo, `fleet` calls the new relay removed](bug-fleet-calls-a-joined-relay-removed.md)
+
 ## Mended
 
 - [A relay that has not caught up gives backends its old directory](bug-a-backend-is-given-an-old-directory.md)

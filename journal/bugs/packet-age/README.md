@@ -3,6 +3,7 @@
 ## Open
 
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
+- [The last frame of a stream can straggle past its audio, and come late](bug-a-last-frame-straggles-beside-audio.md)
 
 ## Partly mended
 
@@ -21,16 +22,20 @@
 
 ## Mended
 
+- [A backlog that came in bursts was delivered seconds late](bug-a-backlog-in-bursts-was-forgiven.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
 - [A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
 - [A pause within a turn sent expired packets](bug-a-pause-within-a-turn-sent-expired-packets.md)
 - [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
+- [Once its stream had stopped, a resent packet came again and again](bug-a-resent-packet-came-again-and-again.md)
 - [After a step of a clock, a failover on a full link cuts admitted video](bug-a-stepped-clock-makes-tickets-lapse.md)
 - [A stream whose numbers or timestamps seemed to have gone back was no longer timed](bug-a-stream-that-seemed-to-go-back-was-no-longer-timed.md)
 - [On AF_XDP in a time namespace, WebRTC calls were silent](bug-af-xdp-dated-frames-by-the-hosts-clock.md)
 - [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
 - [Audio that was once taken for Opus fell silent](bug-audio-taken-for-opus-fell-silent.md)
+- [With BBR, a stock client on TCP got late media with no fault](bug-bbr-held-media-in-the-kernel.md)
+- [Packets that grew late while they waited for a client's TCP were not counted](bug-drops-before-tcp-were-not-counted.md)
 - [A long link with jitter counted twice, and its packets were dropped as late](bug-jittery-link-counted-twice.md)
 - [Packets were late after a right clock was stepped, or with a wrong position](bug-late-after-a-clock-was-stepped.md)
 - [A paused or starved relay sent stock clients late packets](bug-late-after-a-relays-pause.md)
@@ -40,6 +45,9 @@
 - [Video frames that are sent out of order can come late after a stall](bug-reordered-frames-come-late-after-a-stall.md)
 - [Calls went silent some minutes after their link's route had grown longer](bug-silent-after-a-longer-route.md)
 - [A TURN client's timestamps that went back hid its queue](bug-timestamps-that-went-back-hid-a-queue.md)
+- [A clock rate that was judged too high let packets come late or twice](bug-too-high-a-rate-made-packets-young.md)
+- [With two audio tracks, a TURN client's packets were never dated](bug-two-audio-tracks-were-never-dated.md)
+- [Video was taken for Opus for good, and delivered late](bug-video-was-taken-for-opus.md)
 - [Video whose timestamps never moved was dropped after each pause](bug-video-without-a-clock-was-taken-for-late.md)
 
 <!-- Written by scripts/journal_index.py. -->

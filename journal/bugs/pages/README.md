@@ -2,11 +2,15 @@
 
 ## Open
 
+- [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
+- [While the other party sends nothing, a change of network costs Chromium up to 3 s](bug-chromium-is-slow-to-take-a-quiet-path.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](bug-pages-without-their-issuer-die-with-the-fleet.md)
+- [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
 - [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
 
 ## Partly mended
 
+- [While the other party was muted, a page missed failures](bug-a-mute-hid-a-failed-edge.md)
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
 - [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
@@ -23,18 +27,19 @@
 - [A page whose storage was nearly full was handed a message twice](bug-a-full-storage-repeated-a-message.md)
 - [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
 - [In Chromium, a call that was put on hold never resumed](bug-a-held-call-never-resumed.md)
+- [A page whose app sent at `ending` could never take its call back](bug-a-last-word-kept-a-tab-out.md)
 - [A listener whose answer found no room held up a page's messages](bug-a-listener-without-room-held-up-messages.md)
 - [A page that was alone stored no message in its first 5 s](bug-a-lone-pages-first-message-waited.md)
 - [Without its issuer, a call that was lost could not come back](bug-a-lost-call-was-taken-for-a-hang-up.md)
 - [A page that had been offline hung up a call that went on elsewhere](bug-a-lost-page-hung-up-a-live-call.md)
 - [A lost page never ended while the other sent messages](bug-a-lost-page-never-ended.md)
 - [A page that was lost gave a dropped message's number to a later one](bug-a-lost-page-reused-numbers.md)
-- [While the other party was muted, a page missed failures](bug-a-mute-hid-a-failed-edge.md)
 - [A new module of the pages' package blanked the dashboard](bug-a-new-module-blanked-the-dashboard.md)
 - [A new tab can name the wrong party as having hung up](bug-a-new-tab-names-the-wrong-party.md)
 - [An app that dropped repeats by their `seq` lost acknowledged messages](bug-a-new-tab-numbered-messages-from-one.md)
 - [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
 - [A new tab's `ending` named the wrong party](bug-a-new-tabs-ending-named-the-wrong-party.md)
+- [A new tab's hang-up was dropped at its reload](bug-a-new-tabs-hang-up-was-dropped.md)
 - [A new tab's refusal ended an admitted call](bug-a-new-tabs-refusal-ended-an-admitted-call.md)
 - [A page was told `acked` for a message that was on no disk](bug-a-page-acknowledged-a-message-that-was-gone.md)
 - [An upgraded web app does not collect the mail of its earlier pages](bug-a-page-can-not-read-its-former-mail.md)
@@ -62,6 +67,7 @@
 - [The other page's reload ended Chromium's simulcast and data channels](bug-a-reload-ended-simulcast-and-data.md)
 - [A replaced tab that joined again ended both itself and the live tab](bug-a-replaced-tab-ended-both-tabs.md)
 - [A replaced tab's hang-up ended the live call when that tab joined again](bug-a-replaced-tabs-hang-up-ended-a-live-call.md)
+- [After offers had crossed, Firefox refused Chromium's next](bug-a-second-offer-used-a-number-twice.md)
 - [`joinServer` ignored `online`](bug-a-server-call-ignored-a-new-network.md)
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
@@ -74,6 +80,7 @@
 - [A second tab with an expired token ended the tab that was ringing](bug-an-expired-tab-ended-the-ringing-one.md)
 - [A tab with an expired token ended `superseded` at every load](bug-an-expired-tab-never-collected.md)
 - [A call of pages that had outlasted its token did not survive a restart of the whole fleet](bug-an-old-call-of-pages-died-with-the-fleet.md)
+- [Old storage with a hang-up ended `superseded` again and again](bug-an-old-hang-up-was-superseded-again-and-again.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [Firefox did not leave a failed edge while its offer was open](bug-an-open-offer-held-up-failover.md)
 - [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)

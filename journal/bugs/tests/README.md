@@ -2,6 +2,8 @@
 
 ## Open
 
+- [Two tests failed on an overloaded machine](bug-two-tests-failed-on-an-overloaded-machine.md)
+- [Two tests hardly meet the refusal of writes that they are about](bug-two-tests-hardly-meet-a-refusal-of-writes.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)

@@ -9,6 +9,7 @@
 ## Partly mended
 
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
+- [RTCP that was first in a TURN client's stalled uplink came late](bug-a-report-first-in-a-stall-came-late.md)
 - [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
 
@@ -20,6 +21,8 @@
 - [A reload of `rules.realm` ends allocations whose credentials have expired](bug-a-new-realm-ends-an-allocation.md)
 - [A denied TURN user kept its allocation by refreshing it often](bug-a-refresh-revived-a-denied-allocation.md)
 - [A TURN client that only listens is silenced by its own Refresh](bug-a-renewed-credential-silences-a-turn-client.md)
+- [One lost Allocate left a long TURN call admitted and silent](bug-a-retransmitted-allocate-silenced-a-call.md)
+- [A second of loss ended a TURN client's challenges for good](bug-a-second-of-loss-ended-a-clients-challenges.md)
 - [A stranger made a TURN server refuse all allocations](bug-a-stranger-cost-a-turn-server-its-lease.md)
 - [Over TCP, a TURN request was never answered if the client's downlink was held up](bug-a-turn-answer-was-dropped-behind-media.md)
 - [A TURN call over long last miles was admitted, and not heard](bug-a-turn-call-was-admitted-into-silence.md)
@@ -27,6 +30,7 @@
 - [Packets are late on a TURN client's second pair, if that has carried any data](bug-a-used-turn-pair-takes-a-queue-for-fresh.md)
 - [An admitted TURN call was refused as a new one](bug-an-admitted-turn-call-was-refused-as-new.md)
 - [TURN passed on the copies of a data channel in DTLS 1.3](bug-copies-of-dtls-1-3-passed-turn.md)
+- [TURN passed copies of a datagram with two DTLS records, and of a sparse stream](bug-copies-of-two-dtls-records-passed-turn.md)
 - [Dead pieces of video kept out a TURN call's large datagrams](bug-dead-pieces-kept-out-large-datagrams.md)
 - [A TURN client's queued packets were late once its media had moved to another pair](bug-late-on-a-turn-clients-second-pair.md)
 - [A TURN client's repeated messages were taken for copies](bug-repeated-messages-were-taken-for-copies.md)

@@ -15,6 +15,7 @@
 ## Partly mended
 
 - [A browser stayed away from home although its video had stopped](bug-a-browser-stayed-away-without-video.md)
+- [A data channel's packets came twice, and up to a second old](bug-a-data-channels-packets-came-twice.md)
 - [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [Two WebRTC calls were crossed when a NAT gave one party the other's port](bug-a-newcomer-followed-another-calls-media.md)
 - [A party without checks was dropped](bug-a-party-without-checks-was-dropped.md)
@@ -66,8 +67,10 @@
 - [A WebRTC party was sent some packets twice](bug-duplicates-to-a-stock-client.md)
 - [Two libraries are refused as `incompatible` after browsers have left their call](bug-libraries-are-refused-after-browsers.md)
 - [News of a browser's move could cross two calls](bug-news-of-a-move-crossed-two-calls.md)
+- [By ICE over UDP, every packet over the MTU was lost](bug-packets-over-the-mtu-were-lost.md)
 - [Resets silence a browser on TCP whose downlink loses many segments](bug-resets-silence-a-lossy-tcp-client.md)
 - [Two WebRTC calls with one SSRC were crossed when their NAT restarted](bug-two-calls-with-one-ssrc-were-crossed.md)
+- [A party on TCP went home after a cut, and was unheard for as long again](bug-unheard-on-its-way-home-over-tcp.md)
 - [A WebRTC call was admitted onto a path on which all its packets were dropped](bug-webrtc-admitted-into-silence.md)
 - [Relays took a WebRTC party from each other when it came back online, or its home did](bug-webrtc-bidders-fight.md)
 - [Nobody moved a WebRTC party whose own path to a live edge failed](bug-webrtc-own-path-fails.md)
