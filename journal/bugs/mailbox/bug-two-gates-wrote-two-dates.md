@@ -14,3 +14,5 @@ That keeps the count of losses and the mark for shelves, which a damaged date us
 **Not done.** A gate that reads a damaged history still says `serving`. One node with a flipped bit reads the same, and a cold start may need its vote.
 
 **Tests.** `two_gates_that_record_a_loss_at_once_leave_a_sound_history` (mailbox), `a_history_that_is_damaged_on_every_node_is_shown_and_then_ends_as_a_loss` (store), and the case `databases/two_dates.py restore`.
+
+**A race in that repair.** A store noted its comparison as done, which takes a sync, and only then looked at the history. The test's damage once fell in between, and was mended before a proxy had seen it. The note now comes last.

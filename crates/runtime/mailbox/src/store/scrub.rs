@@ -85,11 +85,11 @@ impl Scrubber {
             let all = [&self.own, &self.others[0], &self.others[1]];
             if let Some(hashes @ [own, one, other]) = self.compare(all).await {
                 if own == one && one == other {
+                    self.mend_history().await;
                     if *snapshots.borrow() == received {
                         _ = note::update(&self.copy_note(), [received, received]);
                         self.report.send_modify(|report| report.is_copy = false);
                     }
-                    self.mend_history().await;
                     // Until the proxies have checked the cell, a disk may have mail that no log shows to be missing.
                     while !self.config.disks_aside().is_empty() && checked_date(&self.own).await.is_none() {
                         sleep(self.config.election()).await;
