@@ -890,6 +890,16 @@ fn a_client_without_ice_that_is_held_up_before_it_has_kept_any_pace_is_not_deliv
     }
 }
 
+/// Its rate is measured over up to three periods of 300 ms, and until then it counts as behind.
+#[test]
+#[should_panic(expected = "packets that were in time were dropped")]
+fn known_issue_such_a_client_is_not_heard_within_twenty_packets_of_its_backlog() {
+    for ticks in [160, 320, 441, 640, 882, 960, 1_024] {
+        let [.., after] = heard_of(ticks, [(1, 20), (1, 1_020), (50, 0), (20, 20), (100, 20)]);
+        assert_eq!(after, 100, "packets that were in time were dropped: {ticks}");
+    }
+}
+
 /// No codec has these rates: 10, 14, 20, 28 and 38 kHz.
 #[test]
 fn nor_is_one_whose_rate_is_none_of_the_usual() {

@@ -1,0 +1,13 @@
+# A stall in its first moments costs a TURN client without ICE up to 0.9 s more
+
+Status: open
+
+**Found by** a second reader of the tests that [forgiving a wait only on evidence](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md) changed.
+
+**How it shows.** The uplink stops for a second before the stream's clock rate is known. Once the backlog has gone, packets that are in time are dropped for up to 0.9 s. Two tests had allowed 20 packets, and now allow that time.
+
+**Cause.** The rate is measured over up to three periods of 300 ms, and the highest counts until then. The earlier code forgave the wait after 100 ms, and so delivered late packets.
+
+**Tried.** Nothing.
+
+**Test.** `known_issue_such_a_client_is_not_heard_within_twenty_packets_of_its_backlog` keeps the earlier limit.
