@@ -11,8 +11,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Directory](directory/README.md) | 2 | 0 | 0 | 108 |
 | [Failover](failover/README.md) | 2 | 11 | 0 | 28 |
 | [Mailbox](mailbox/README.md) | 0 | 4 | 2 | 102 |
-| [Packet age](packet-age/README.md) | 3 | 5 | 4 | 27 |
-| [Pages](pages/README.md) | 5 | 6 | 0 | 92 |
+| [Packet age](packet-age/README.md) | 4 | 5 | 4 | 27 |
+| [Pages](pages/README.md) | 5 | 6 | 0 | 93 |
 | [Records](records/README.md) | 4 | 2 | 0 | 39 |
 | [Security](security/README.md) | 0 | 6 | 3 | 28 |
 | [Tests](tests/README.md) | 6 | 2 | 1 | 20 |
@@ -48,6 +48,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [The last frame of a stream can straggle past its audio, and come late](packet-age/bug-a-last-frame-straggles-beside-audio.md)
 - [A stall in its first moments costs a TURN client without ICE up to 0.9 s more](packet-age/bug-a-stall-before-a-rate-is-known.md)
+- [A stream that begins again a few seconds back may be dropped for up to 10 s](packet-age/bug-a-stream-that-begins-again-soon-waits.md)
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
 - [While the other party sends nothing, a change of network costs Chromium up to 3 s](pages/bug-chromium-is-slow-to-take-a-quiet-path.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)

@@ -26,6 +26,8 @@ export class Negotiation {
   #proposal;
   /** ICE has been restarted under the open offer. The other party does not know that, and will answer. */
   #isWithdrawn = false;
+  /** The open offer is the first to the other page's new connection. */
+  #isMeeting = false;
   /** Whether a transceiver's direction differs from that of the last description that was sent. */
   #hasNewDirection = () => false;
   #work = Promise.resolve();
@@ -66,7 +68,7 @@ export class Negotiation {
   meet(peerIncarnation, { own, peer }) {
     this.#queue(async () => {
       this.#peerIncarnation = peerIncarnation;
-      [this.#proposal, this.#isWithdrawn] = [undefined, false];
+      [this.#proposal, this.#isWithdrawn, this.#isMeeting] = [undefined, false, own];
       if (own) await this.#offer({ iceRestart: IS_FIREFOX });
       else if (!peer && this.#credential.party === "a") await this.#offer();
     });
@@ -80,7 +82,7 @@ export class Negotiation {
       const isOffering = this.#isWithdrawn || this.#peer.signalingState === "have-local-offer";
       if (type === "offer" && isOffering && this.#credential.party === "a") return;
       const [proposal, isWithdrawn] = [this.#proposal, this.#isWithdrawn];
-      [this.#proposal, this.#isWithdrawn] = [undefined, false];
+      [this.#proposal, this.#isWithdrawn, this.#isMeeting] = [undefined, false, false];
       if (type === "offer") return this.#answer(sdp);
       if (isWithdrawn) return this.#takeLateAnswer(sdp);
       if (proposal) await this.#peer.setLocalDescription(proposal);
@@ -90,14 +92,15 @@ export class Negotiation {
 
   /**
    * Restarts ICE without the other party, which is possible because the far end of ICE is an edge.
-   * An open offer is withdrawn, since its answer may be long in coming.
+   * An open offer is withdrawn, since its answer may be long in coming. The first to a new connection is awaited instead:
+   * no media can flow before its answer, which begins DTLS anew and so can't be set as an offer.
    * @param {string[]} candidates
    * @param {string[]} later More, for libwebrtc. It checks all that it has from one interface, before it tries the next.
    */
   restartAlone(candidates, later = []) {
     return this.#queue(async () => {
       const remote = this.#peer.currentRemoteDescription;
-      if (!remote) return;
+      if (!remote || (this.#isMeeting && this.isOffering)) return;
       // Given the choice, Firefox would now answer as the DTLS client, though it may be the server.
       const isServer = /^a=setup:passive/m.test(this.#peer.currentLocalDescription?.sdp ?? "");
       const sdp = IS_FIREFOX && isServer ? remote.sdp.replaceAll("a=setup:actpass", "a=setup:active") : remote.sdp;

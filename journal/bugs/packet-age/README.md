@@ -5,6 +5,7 @@
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [The last frame of a stream can straggle past its audio, and come late](bug-a-last-frame-straggles-beside-audio.md)
 - [A stall in its first moments costs a TURN client without ICE up to 0.9 s more](bug-a-stall-before-a-rate-is-known.md)
+- [A stream that begins again a few seconds back may be dropped for up to 10 s](bug-a-stream-that-begins-again-soon-waits.md)
 
 ## Partly mended
 

@@ -67,6 +67,7 @@
 - [The other page's reload ended Chromium's simulcast and data channels](bug-a-reload-ended-simulcast-and-data.md)
 - [A replaced tab that joined again ended both itself and the live tab](bug-a-replaced-tab-ended-both-tabs.md)
 - [A replaced tab's hang-up ended the live call when that tab joined again](bug-a-replaced-tabs-hang-up-ended-a-live-call.md)
+- [A restart of ICE withdrew the offer to a reloaded page, and the call stayed silent](bug-a-restart-withdrew-the-offer-to-a-reloaded-page.md)
 - [After offers had crossed, Firefox refused Chromium's next](bug-a-second-offer-used-a-number-twice.md)
 - [`joinServer` ignored `online`](bug-a-server-call-ignored-a-new-network.md)
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)

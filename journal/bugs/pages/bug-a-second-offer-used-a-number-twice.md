@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** the random calls in browsers.
+
 **How it showed.** In the random call of seed 5, both pages added video at once, Chromium by `addTransceiver`. Firefox reported "duplicate extension id 6", and never got that track. Version 0.2.0 loses it too, and plain connections lose all media.
 
 **Cause.** libwebrtc keeps the numbers of header extensions even from [an offer that was never set](bug-crossed-offers-lose-a-track.md). Its next offer had one of those beside Firefox's use of the same number.

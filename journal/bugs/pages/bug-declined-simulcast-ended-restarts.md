@@ -2,6 +2,8 @@
 
 Status: mended
 
+**Found by** the random calls in browsers.
+
 **How it showed.** In the first random call of `clients/js/test/changes.mjs`, Chromium offered simulcast to Firefox, which takes one stream. Chromium's next restart failed with "negotiates simulcast but does not negotiate the RID RTP header extension".
 
 **Cause.** A restart makes the page the answerer. libwebrtc answers with simulcast whatever was offered, and refuses that answer if it lacks the extension.

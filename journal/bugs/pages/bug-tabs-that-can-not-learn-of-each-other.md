@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** reading the fixes for second tabs.
+
 **How it showed.** Each of these is left by a fix, and shows in virtual time. None was tried in a browser, and no fix was tried.
 
 | case | cause |
