@@ -9,14 +9,16 @@ Relays that went back to `61ee3f41` together lost one too. And, by reading, dama
 
 **Cause.** A small change was stored as a patch on an older file. That file had to be sound and signed by a present publisher, and the earlier program read it alone.
 
-**Fix.** Patches are no longer written. Those of 0.2.0 are still read, whoever signed the file under them, since the patch's own head covers each piece. The first start replaces them by the whole file.
-A relay also stores its directory again if the file is damaged or replaced by an older one while it runs. It leaves a file that another publisher signed, which is how a thief's directory is replaced.
-Keeping patches would have needed a check of the whole base at each write, a rewrite at each change of `publishers`, and a format that earlier programs refuse. That was not built.
+**Fix.** A patch is written only on a file that the relay has written or checked, that has not changed since, and that the same key signed. Otherwise the directory is written whole.
+So 0.2.0 can read every patch, even after a crash. A patch is read whoever signed the file under it, since its own head covers each piece.
+A relay joins the two when it stops and when it starts, and writes no patch while the fleet has relays of `61ee3f41`.
+It stores its directory again if either file is damaged, deleted or replaced by an older one, and reads both every ten minutes. It leaves a file that another publisher signed, which is how a thief's directory is replaced.
 
-**What it cost.** Each denial or drain writes the whole file at each relay: about 1.8 MB with 8,400 relays. The time that this takes has not been measured.
-So [P225](../../../tests/outside/PROMISES.md), that a denial costs no pass over the whole directory, is broken for the disk. A relay still fetches and parses only what has changed.
+**What the first fix got wrong.** It wrote no patches at all. Each denial then wrote about 1.8 MB at each of 8,400 relays, which broke [P225](../../../tests/outside/PROMISES.md).
+A format that earlier programs refuse would not do either: they then start from the fleet's first directory, beside their configuration, and lose more.
 
-**What is left.** Going from 0.2.0 straight back to `61ee3f41` still drops a patch, since neither program can be changed. Start this version once in between.
+**What is left.** `61ee3f41` reads no patch, and can't be changed. Before going back so far, stop a relay of this version with SIGTERM, and see that no `directory.toml.patch` is left.
 
-**Tests.** In `cli/tests/fleet`: `a_patch_of_cc437d93_on_a_former_publishers_file_opens_and_is_stored_whole`, `a_large_directory_is_stored_whole_with_each_denial_and_every_relay_restarts_with_it` and `so_does_one_whose_directory_is_damaged_or_replaced_by_an_older_one`.
+**Tests.** In `cli/tests/fleet`: `a_denial_or_a_drain_does_not_write_a_large_directory_again_until_its_relay_stops`, `a_patch_never_rests_on_a_former_publishers_file_and_is_replaced_if_it_is_lost`,
+`a_patch_of_cc437d93_on_a_former_publishers_file_opens_and_is_stored_whole`, `a_large_directory_that_is_damaged_is_stored_whole_and_every_relay_restarts_with_it` and `so_does_one_whose_directory_is_damaged_or_replaced_by_an_older_one`.
 The cases are `directory/patch_on_a_former_publishers_file.py` and `upgrades/going_back.py patch`.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use wire::{Identity, PublicKey};
 
 use crate::fetch::Fetch;
@@ -23,7 +23,7 @@ pub struct Signed {
 }
 
 /// A directory, as its differences from another.
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Patch {
     head: Head,
     pieces: Vec<Vec<u8>>,
@@ -97,7 +97,13 @@ impl Signed {
         BTreeMap::from_iter(beyond).into_values().map(|piece| &**piece)
     }
 
-    /// The directory that a `patch` of 0.2.0 makes of the `base` file, if it fits and one of `publishers` signed it. The base
+    /// Its head and those pieces, to be stored beside the file of `base`.
+    pub fn patch_for(&self, base: &Self) -> Vec<u8> {
+        let pieces = self.pieces_beyond(base).map(Vec::from).collect();
+        wire::encode(&Patch { head: self.head.clone(), pieces })
+    }
+
+    /// The directory that such a `patch` makes of the `base` file, if it fits and one of `publishers` signed it. The base
     /// need not be verified, since the patch's head covers each piece that is taken from it.
     pub fn patched(base: &str, patch: &[u8], publishers: &[PublicKey]) -> Option<Self> {
         let Patch { head, pieces } =

@@ -2,11 +2,14 @@
 
 use std::fs;
 
-use daemon::Listing;
-use nix::sys::signal::Signal::SIGKILL;
+use daemon::{Config, Listing};
+use directory::Signed;
+use nix::sys::signal::Signal::{SIGKILL, SIGTERM};
 
+use crate::amending::file;
 use crate::confirming::{denies, in_force, start};
-use crate::deployment::eventually;
+use crate::deployment::{Deployment, eventually};
+use crate::overruling::{add_a_publisher, believe};
 
 #[test]
 fn relays_links_and_sites_are_drained_and_put_back() {
@@ -27,22 +30,69 @@ fn relays_links_and_sites_are_drained_and_put_back() {
     assert_eq!(held().directory.drained, Default::default());
 }
 
-#[test]
-fn a_large_directory_is_stored_whole_with_each_denial_and_every_relay_restarts_with_it() {
-    let mut fleet = start(&["london", "paris", "rome"]);
+fn start_with_a_large_directory(sites: &[&str]) -> Deployment {
+    let fleet = start(sites);
     let (path, padding) =
         (fleet.shared("directory.toml"), (0..9_000).map(|n| format!("# {:x}\n", wire::mix(n, 0))));
     fs::write(&path, fs::read_to_string(&path).unwrap() + &String::from_iter(padding)).unwrap();
     fleet.run("publish");
+    fleet
+}
+
+/// What 0.2.0 would start with. It takes a patch only if a present publisher has signed the file under it.
+fn as_released(fleet: &Deployment, relay: &str) -> String {
+    let publishers = Config::read(&fleet.file(relay, "relay.toml")).unwrap().publishers;
+    let whole = fs::read_to_string(fleet.file(relay, "directory.toml")).unwrap();
+    Signed::open(&whole, &publishers).unwrap();
+    let patch = fs::read(fleet.file(relay, "directory.toml.patch"));
+    patch.ok().and_then(|it| Signed::patched(&whole, &it, &publishers)).map_or(whole, |it| it.file())
+}
+
+#[test]
+fn a_denial_or_a_drain_does_not_write_a_large_directory_again_until_its_relay_stops() {
+    let mut fleet = start_with_a_large_directory(&["london"]);
+    let copy = fleet.file("london/0", "directory.toml");
+    for (user, signal) in [("eve", SIGKILL), ("mallory", SIGTERM), ("trudy", SIGTERM)] {
+        let whole = file(&fleet);
+        eventually("it is stored whole", || fs::read_to_string(&copy).unwrap() == whole);
+        for command in ["drain --site london", "drain --undo --site london", &format!("deny --user {user}")] {
+            fleet.run(command);
+            assert!(fs::read_to_string(&copy).unwrap() == whole, "`{command}` wrote the whole directory");
+            assert!(as_released(&fleet, "london/0") == file(&fleet));
+        }
+        fleet.stop("london/0", signal);
+        assert_eq!(fs::read_to_string(&copy).unwrap() == file(&fleet), signal == SIGTERM);
+        fleet.start();
+        assert!(!fleet.admits("london/0", user));
+    }
+}
+
+#[test]
+fn a_patch_never_rests_on_a_former_publishers_file_and_is_replaced_if_it_is_lost() {
+    let fleet = start_with_a_large_directory(&["london"]);
+    fleet.run("deny --user eve");
+    let key = add_a_publisher(&fleet, &["london/0"]);
+    fs::rename(fleet.shared("next.key"), fleet.shared("publisher.key")).unwrap();
+    ["publish", "deny --user mallory"].iter().for_each(|command| drop(fleet.run(command)));
+    believe(&fleet, &["london/0"], |keys| *keys = vec![key]);
+    assert!(as_released(&fleet, "london/0") == file(&fleet));
+    fs::remove_file(fleet.file("london/0", "directory.toml.patch")).unwrap();
+    eventually("it is stored again", || as_released(&fleet, "london/0") == file(&fleet));
+}
+
+#[test]
+fn a_large_directory_that_is_damaged_is_stored_whole_and_every_relay_restarts_with_it() {
+    let mut fleet = start_with_a_large_directory(&["london", "paris", "rome"]);
     let (copy, whole) = (fleet.file("rome/0", "directory.toml"), in_force(&fleet, "rome/0"));
     eventually("it is stored", || fs::read_to_string(&copy).unwrap() == whole);
     fleet.run("deny --user eve");
     // Damage to the file does not outlast a change.
     fs::write(&copy, &whole[..whole.len() / 2]).unwrap();
     fleet.run("deny --user mallory");
-    eventually("it is stored", || fs::read_to_string(&copy).unwrap() == in_force(&fleet, "rome/0"));
+    eventually("it is written again", || fs::read_to_string(&copy).unwrap().len() > whole.len());
+    eventually("it is stored", || as_released(&fleet, "rome/0") == in_force(&fleet, "rome/0"));
     fleet.names().iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
-    assert!(fs::read_to_string(&copy).unwrap() == fs::read_to_string(&path).unwrap());
+    assert!(as_released(&fleet, "rome/0") == file(&fleet));
 
     // One disk is old, and has a damaged patch.
     fs::write(&copy, whole).unwrap();

@@ -103,7 +103,7 @@ pub(crate) fn with_leases(file: &str, is_upgraded: bool) -> String {
 }
 
 /// What [`UPGRADED`] says. The commands of `61ee3f41` wrote [`HAVE_LEASES`] without it.
-pub(super) fn is_upgraded(file: &str) -> bool {
+pub(crate) fn is_upgraded(file: &str) -> bool {
     let record = record(split(file).0);
     record.get(UPGRADED).map_or(!record.contains_key(HAVE_LEASES), |it| it == "true")
 }

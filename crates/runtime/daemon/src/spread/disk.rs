@@ -1,21 +1,81 @@
 //! The relay's copy of the directory on disk, with which it can find its neighbours when it starts.
 //!
-//! It is always written whole, so that reading it depends on no earlier file.
+//! A small change of a large directory is stored as a patch beside the file. The two are joined when the relay stops or starts.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use directory::{Ballot, Head, Signed};
 use wire::{CellId, PublicKey};
 
+use super::Published;
 use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
-use crate::publish::eras;
+use crate::publish::{eras, preamble};
+use crate::reload::{Stamp, stamp};
 use crate::{Config, Problem};
 
 /// What `meshline join` leaves beside the configuration if the fleet has yet to confirm the directory that lists the host.
 pub const PROVISIONAL_FILE: &str = "provisional.toml";
+
+/// A shorter directory is always written whole, which costs no more than the sync.
+const SHORTEST_TO_PATCH: usize = 64 << 10;
+
+/// A patch is at most this fraction of the directory.
+const PATCH_DIVISOR: usize = 8;
+
+/// Held while the relay's copies are written.
+static WRITING: Mutex<()> = Mutex::new(());
+
+/// What is known of the relay's copy.
+#[derive(Clone)]
+pub struct Known {
+    /// What its file was last known to hold, without the patch.
+    base: Arc<Signed>,
+    /// Those of the file and of the patch, when they were last written or found sound.
+    stamps: [Stamp; 2],
+}
+
+impl Known {
+    /// A copy that may hold `base`, and has yet to be checked.
+    pub fn unchecked(base: Arc<Signed>) -> Self {
+        Self { base, stamps: Default::default() }
+    }
+
+    /// Has it checked again.
+    pub fn doubt(&mut self) {
+        self.stamps = Default::default();
+    }
+
+    /// Whether the `stored` directory has been lost. It is read only if its files seem to have changed.
+    pub fn has_lost(&mut self, config: &Config, stored: &Head) -> bool {
+        let found = stamps(&config.directory);
+        let is_lost = found != self.stamps && has_lost(config, stored);
+        self.stamps = if is_lost { Default::default() } else { found };
+        is_lost
+    }
+
+    /// The patch for `next`, if a restart could read that, also as 0.2.0. The file under it must be sound, and have the same
+    /// publisher, since any other may be taken out. `61ee3f41` reads no patch, so a fleet that has such relays gets none.
+    fn patch_for(&self, next: &Published, config: &Config) -> Option<Vec<u8>> {
+        let (path, base) = (&config.directory, &self.base);
+        let signs_both =
+            |&key: &PublicKey| [base.head(), next.head()].iter().all(|it| it.is_signed_by(&[key]));
+        let can_patch = base.text_len() >= SHORTEST_TO_PATCH
+            && stamps(path) == self.stamps
+            && head_of(path).as_ref() == Some(base.head())
+            && config.publishers.iter().any(signs_both)
+            && eras::of(next.top()) <= base.version().serial
+            && preamble::is_upgraded(next.top());
+        can_patch.then(|| next.patch_for(base)).filter(|it| it.len() <= base.text_len() / PATCH_DIVISOR)
+    }
+}
+
+fn stamps(path: &Path) -> [Stamp; 2] {
+    [stamp(path), stamp(&patch_file(path))]
+}
 
 /// The provisional directory, for a relay whose own copy does not list it as it is now.
 pub fn read_provisional(path: &Path) -> Option<Signed> {
@@ -51,14 +111,35 @@ pub fn open(path: &Path, publishers: &[PublicKey]) -> Result<Signed, String> {
     patched.filter(|it| Some(it.version()) > whole.as_ref().ok().map(Signed::version)).map_or(whole, Ok)
 }
 
-/// Where 0.2.0 stored the pieces in which a large directory differed from the file at `path`.
+/// Where the pieces are in which a large directory differs from the file at `path`.
 pub fn patch_file(path: &Path) -> PathBuf {
     path.with_added_extension("patch")
 }
 
-/// Stores `signed`. If that has overruled the present copy unseen, the copy is set aside, since it may be the last with some
+/// Stores `next` in place of the `known` copy.
+pub fn write(config: &Config, next: &Published, known: Known) -> Result<Known, Problem> {
+    let (_turn, path) = (WRITING.lock(), &config.directory);
+    let Some(patch) = known.patch_for(next, config) else {
+        return write_whole(config, next).map(|()| Known { base: next.tree.clone(), stamps: stamps(path) });
+    };
+    let file = patch_file(path);
+    document::replace(&file, patch, 0o666).map_err(|error| Problem::io("write", &file, &error))?;
+    Ok(Known { stamps: [known.stamps[0], stamp(&file)], ..known })
+}
+
+/// Joins any patch with its file, so that every version can read what a relay that has stopped leaves.
+pub fn compact(config: &Config) -> Result<(), Problem> {
+    let (_turn, path) = (WRITING.lock(), &config.directory);
+    // A file that another publisher signed is the operator's, for the next start.
+    let is_due =
+        patch_file(path).exists() && head_of(path).is_some_and(|it| it.is_signed_by(&config.publishers));
+    let stored = is_due.then(|| open(path, &config.publishers).ok()).flatten();
+    stored.map_or(Ok(()), |it| write_whole(config, &it))
+}
+
+/// If `signed` has overruled the present copy unseen, the copy is set aside, since it may be the last with some
 /// confirmed denial.
-pub fn write(config: &Config, signed: &Signed) -> Result<(), Problem> {
+fn write_whole(config: &Config, signed: &Signed) -> Result<(), Problem> {
     let (path, file) = (&config.directory, signed.file());
     if head_of(path).is_some_and(|it| it.version.serial < eras::of(&file))
         && let Ok(old) = open(path, &config.publishers)
@@ -76,10 +157,10 @@ pub fn write(config: &Config, signed: &Signed) -> Result<(), Problem> {
 }
 
 /// The newest copy that was set aside, and that the `present` directory has yet to merge.
-pub fn read_overruled(config: &Config, present: &Signed) -> Option<String> {
-    let (entries, present) = (fs::read_dir(overruled_folder(config)).ok()?, present.file());
+pub fn read_overruled(config: &Config, present: &Published) -> Option<String> {
+    let entries = fs::read_dir(overruled_folder(config)).ok()?;
     let files = entries.flatten().filter_map(|it| fs::read_to_string(it.path()).ok());
-    let lacking = files.filter(|it| eras::lacks(&present, it));
+    let lacking = files.filter(|it| eras::lacks(present.top(), it));
     let newest =
         lacking.filter_map(|it| Signed::open(&it, &config.publishers).ok()).max_by_key(Signed::version);
     newest.map(|it| it.file())
@@ -91,10 +172,11 @@ fn overruled_folder(config: &Config) -> PathBuf {
 
 /// Whether the `stored` directory has been deleted, damaged, or replaced by an older one. A copy that another publisher
 /// signed is left alone, since that is how an operator replaces a thief's directory.
-pub fn has_lost(config: &Config, stored: &Head) -> bool {
+fn has_lost(config: &Config, stored: &Head) -> bool {
     let is_foreign = |head: &Head| !head.is_signed_by(&config.publishers);
-    let is_readable =
-        open(&config.directory, &config.publishers).is_ok_and(|it| it.version() >= stored.version);
+    let (path, keys) = (&config.directory, &config.publishers);
+    let is_readable = document::read_text(path).is_ok_and(|file| Signed::open(&file, keys).is_ok())
+        && open(path, keys).is_ok_and(|it| it.version() >= stored.version);
     !is_readable && head_of(&config.directory).is_none_or(|it| !is_foreign(&it) && !is_foreign(stored))
 }
 

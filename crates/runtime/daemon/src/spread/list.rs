@@ -61,6 +61,11 @@ impl Published {
         (Self { tree, voters, top, bytes: OnceLock::new() }.into(), listing)
     }
 
+    /// Its file, up to the first table.
+    pub(crate) fn top(&self) -> &str {
+        &self.top
+    }
+
     /// Whether its record has this `key`, as that of a relay which was removed.
     pub(crate) fn has_removed(&self, key: wire::PublicKey) -> bool {
         self.top.contains(&format!(".{} = ", preamble::fingerprint(key)))

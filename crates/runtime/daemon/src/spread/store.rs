@@ -5,13 +5,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::error;
 
-use super::disk;
+use super::disk::{self, Known};
 use crate::node::Node;
 use crate::problem::off_thread;
-use crate::reload::{self, Stamp};
 use crate::{Config, Problem};
 
 /// A write that takes this long is reported.
@@ -23,31 +22,36 @@ const RETRY: Duration = Duration::from_millis(500);
 /// How often it checks that the directory is still there.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
+/// How often it reads the directory though its files seem unchanged. A patch is no better than the file under it.
+const SCRUB_EVERY: Duration = Duration::from_secs(600);
+
 pub(crate) async fn run(node: Arc<Node>) {
     let spread = &node.spread;
     let mut place = node.settings().config.directory.clone();
-    // The file's stamp when it was last found sound.
-    let mut stamp = None;
+    let (mut known, mut scrubbed) = (Known::unchecked(node.settings().signed.tree.clone()), Instant::now());
     loop {
+        if scrubbed.elapsed() >= SCRUB_EVERY {
+            scrubbed = Instant::now();
+            known.doubt();
+        }
         let former = std::mem::replace(&mut place, node.settings().config.directory.clone());
-        if former != place || has_lost_file(&node, &mut stamp).await {
+        if former != place || has_lost_file(&node, &mut known).await {
             // The next start will read only what is there.
             spread.state().forget_disk();
         }
         let (promised, valid, stored) = {
             let state = spread.state();
             let promised = state.has_unstored_promise().then(|| state.replica.promised().clone());
-            (promised, state.valid.tree.clone(), state.stored)
+            (promised, state.valid.clone(), state.stored)
         };
         let outcome = if valid.version() != stored {
-            let version = valid.version();
+            let (version, before) = (valid.version(), known.clone());
             let write = move |config: &Config| {
-                disk::write(config, &valid)?;
-                Ok((reload::stamp(&config.directory), disk::read_overruled(config, &valid)))
+                Ok((disk::write(config, &valid, before)?, disk::read_overruled(config, &valid)))
             };
             on_disk(&node, write).await.map(|(written, overruled)| {
                 let mut state = spread.state();
-                (state.stored, state.overruled, stamp) = (version, overruled.map(Into::into), written);
+                (state.stored, state.overruled, known) = (version, overruled.map(Into::into), written);
                 state.note_kept();
             })
         } else if let Some(promised) = promised {
@@ -69,18 +73,14 @@ pub(crate) async fn run(node: Arc<Node>) {
     }
 }
 
-/// Whether the stored directory has been lost. It is read only if it no longer has this `stamp`.
-async fn has_lost_file(node: &Node, stamp: &mut Stamp) -> bool {
-    let (head, known) = (node.spread.state().valid.head().clone(), *stamp);
+async fn has_lost_file(node: &Node, known: &mut Known) -> bool {
+    let (head, mut checked) = (node.spread.state().valid.head().clone(), known.clone());
     if node.spread.state().stored != head.version {
         return false;
     }
-    let look = move |config: &Config| {
-        let found = reload::stamp(&config.directory);
-        Ok((found, found != known && disk::has_lost(config, &head)))
-    };
-    let is_lost;
-    (*stamp, is_lost) = on_disk(node, look).await.unwrap_or((known, false));
+    let look = move |config: &Config| Ok((checked.has_lost(config, &head), checked));
+    let Ok((is_lost, checked)) = on_disk(node, look).await else { return false };
+    *known = checked;
     is_lost
 }
 
