@@ -1,6 +1,6 @@
 # A stolen key was listed again, around an upgrade
 
-Status: mended, but for a key of which no trace is left, for which no fix is possible
+Status: mended
 
 **Found by** a tester.
 
@@ -14,9 +14,9 @@ And a host that joins says whether its own files show that its key has been publ
 
 Without `hosts.applied`, any line with no relay is refused until a run without it has noted the list. Only in a fleet that has no record yet is it let in, if it would get a new key. The first run records the keys that the folders of unlisted relays show to be gone.
 
-**What is left.** A key can join again if the directory's record has been dropped, the operator's folder never saw it, and the host has an earlier `join` or has kept only its key. Nothing then shows that it was ever listed.
+A host that had kept only its key could still join with it. Now `join` marks a key that it has made (`relay.key.unlisted`) until that is admitted. Any other key with no configuration counts as having been published.
+
+**What is left.** The registrar takes the host's word for that. An earlier or altered `join` can bring back a key that `857a11e` or earlier removed. It needs the token, with which it could list a new key anyway.
 
 **Tests.** In `cli/tests/fleet`: `a_removed_host_does_not_join_with_its_key_though_the_record_is_gone`, `a_line_whose_past_is_not_known_brings_no_relay_back` and `a_key_that_an_earlier_version_removed_is_learnt_from_its_folder`. Among [the findings' cases](../../../tests/outside/findings/README.md): `fleet/amendments.py old-tool`.
-Expected to fail: `known_issue_a_removed_host_that_has_kept_only_its_key_joins_once_the_record_is_gone`.
-
-**Since `61ee3f41`.** No command that drops the record may be used any more, so its cases were deleted. What is left is a key that `857a11e` or earlier removed, and that no folder shows.
+`a_removed_host_that_has_kept_only_its_key_does_not_join_though_the_record_is_gone` shows the last way.

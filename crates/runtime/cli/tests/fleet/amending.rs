@@ -286,8 +286,7 @@ fn remove_a_host_and_drop_the_record() -> (Deployment, String) {
 }
 
 #[test]
-#[should_panic(expected = "a removed key stays out")]
-fn known_issue_a_removed_host_that_has_kept_only_its_key_joins_once_the_record_is_gone() {
+fn a_removed_host_that_has_kept_only_its_key_does_not_join_though_the_record_is_gone() {
     let (fleet, line) = remove_a_host_and_drop_the_record();
     let home = fleet.folder.path().join("bare");
     fs::create_dir(&home).unwrap();

@@ -1,5 +1,6 @@
 //! The new host's side of a join.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ use crate::{Config, Problem, document, secrets};
 
 /// The file in which a host keeps the URL at which it joined.
 const REGISTRAR_FILE: &str = "registrar.url";
+
+/// Beside a key that `join` has made and that has yet to be admitted, this file holds its public half.
+const NEW_KEY_FILE: &str = "relay.key.unlisted";
 
 /// A host may wait for several changes that take their full time to fail.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -100,7 +104,7 @@ fn apply(
         line.split_first().ok_or_else(|| Problem::new("no host is named", hosts::SHAPE))?;
     let address = hosts::resolve(address).map_err(|what| Problem::new(what, hosts::SHAPE))?;
     make_folder(out)?;
-    let identity = Identity::new(&secrets::read_or_create(&out.join("relay.key"))?);
+    let identity = own_identity(out)?;
     let keys = [identity.exchange_key(), identity.signing_key()];
     let unanswered = |why: String| {
         Problem::new(
@@ -118,7 +122,7 @@ fn apply(
         state,
         replaces,
         is_ephemeral,
-        was_published: was_published(out, keys[0]).unwrap_or_default(),
+        was_published: was_published(out, keys[0]).unwrap_or_else(|| !is_new(out, keys[0])),
         challenge,
         ephemeral: own.public(),
     };
@@ -134,9 +138,28 @@ fn apply(
             others.into_iter().try_for_each(|(file, text)| write(&out.join(file), text))?;
             directory.into_iter().try_for_each(|(_, text)| write_directory(out, text, is_published))?;
             write(&out.join(REGISTRAR_FILE), &format!("{url}\n"))?;
+            std::fs::remove_file(out.join(NEW_KEY_FILE)).ok();
             Ok((name, is_published))
         }
     }
+}
+
+/// That of the key in `out`, which is made if there is none.
+fn own_identity(out: &Path) -> Result<Identity, Problem> {
+    let path = out.join("relay.key");
+    // An empty file is what a command leaves that is killed as it makes one.
+    if path.metadata().map_or_else(|error| error.kind() == ErrorKind::NotFound, |it| it.len() == 0) {
+        let key = secrets::random();
+        write(&out.join(NEW_KEY_FILE), &String::from(Identity::new(&key).exchange_key()))?;
+        std::fs::remove_file(&path).ok();
+        secrets::write(&path, &key)?;
+    }
+    secrets::read(&path).map(|key| Identity::new(&key))
+}
+
+/// Whether a join has made this `key`. Any other may have been removed by a version that kept no record of that.
+fn is_new(out: &Path, key: PublicKey) -> bool {
+    document::read_text(&out.join(NEW_KEY_FILE)).is_ok_and(|it| it == String::from(key))
 }
 
 /// Whether the relay in `out` has had a published directory that lists its `key`. One that has heard of its removal may
