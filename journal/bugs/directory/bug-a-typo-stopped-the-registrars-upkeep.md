@@ -8,6 +8,8 @@ Status: mended
 
 **Fix.** The registrar remembers the last valid file, and goes by that while the present one can't be read. It logs the mistake, and leaves the file alone. The fleet's own directory would not do in its place: it lacks the operator's tunnels, and the names of unpublished relays.
 
-**Cost.** The corrected file lacks what the registrar has changed meanwhile, so `publish` refuses it and says to start from a relay's copy. A registrar that starts with the typo has no valid file: it logs the mistake, refuses joins with it, and replaces no voter until it is corrected.
+**Cost.** The corrected file lacks what the registrar has changed meanwhile, so `publish` refuses it and says to start from a relay's copy.
 
-**Test.** `a_typo_in_the_operators_file_stops_no_upkeep_and_no_join`, in `crates/runtime/cli/tests/fleet/upkeep.rs`, and `tests/outside/findings/operations/typed_files.py typo`.
+**What the first fix left.** A registrar that started with the typo had no valid file, and did nothing. Each command that writes the operator's file now keeps a copy, `directory.toml.last-valid`, from which it starts.
+
+**Test.** `a_typo_in_the_operators_file_stops_no_upkeep_and_no_join` and `a_registrar_that_starts_with_a_typo_keeps_the_fleet_up_and_lets_hosts_join`, in `crates/runtime/cli/tests/fleet/upkeep.rs`, and `tests/outside/findings/operations/typed_files.py typo`.

@@ -1,13 +1,13 @@
 # A crashed ephemeral host that returns with another site is refused
 
-Status: open
+Status: mended
 
 **Found by** a tester, on real processes. `cc437d93` has it too.
 
-**How it shows.** `join --ephemeral` at the same address, with another site, says "listed already".
+**How it showed.** `join --ephemeral` at the same address, with another site, said "listed already".
 
-**Cause.** The registrar compares the address and the settings, but not the site.
+**Cause.** The registrar compared the address and the settings, but not the site.
 
-**Tried.** Nothing.
+**Fix.** Another site counts as a change too. The host gets a new key and name, and its old entry is taken out.
 
-**Test.** Expected to fail: `operations/ephemeral_site.py site`.
+**Tests.** `an_ephemeral_host_returns_at_its_address_with_another_site` (fleet), and the case `operations/ephemeral_site.py site`.

@@ -11,7 +11,7 @@ use wire::{Member, Rate};
 
 use crate::amending::{edit, file};
 use crate::churn::join_all;
-use crate::confirming::start;
+use crate::confirming::{in_force, start};
 use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
 use crate::joining::Registrar;
 
@@ -99,6 +99,51 @@ fn a_typo_in_the_operators_file_stops_no_upkeep_and_no_join() {
     // The corrected file lacks those changes, and must not undo them.
     edit(&fleet, "2,000", "2000");
     assert!(String::from_utf8(fleet.attempt("publish").stderr).unwrap().contains("newer"));
+}
+
+#[test]
+fn fleet_takes_no_join_during_a_typo_for_a_removal_and_no_departure_for_a_missing_line() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let (registrar, _) = logging_registrar(&fleet);
+    let join = |out| fleet.run(&format!("{} --out {out} {} paris", registrar.1, ipv4()));
+    join("leaver");
+    edit(&fleet, "link_mbps = 1000.0", "link_mbps = 2,000");
+    let joiner = join("joiner");
+    fleet.run("leave --config leaver/relay.toml");
+    edit(&fleet, "2,000", "2000");
+    let notes = || String::from_utf8(fleet.attempt("fleet hosts").stderr).unwrap();
+    let said = notes();
+    assert!(said.contains("behind") && !said.contains("removed") && !said.contains("LISTED"), "{said}");
+
+    fs::write(fleet.shared("directory.toml"), in_force(&fleet, "london/0")).unwrap();
+    assert!(!notes().contains("behind"));
+    fleet.run("publish");
+    assert_eq!(fleet.names(), ["london/0", "paris/0", joiner.trim(), "rome/0"]);
+}
+
+#[test]
+fn a_registrar_that_starts_with_a_typo_keeps_the_fleet_up_and_lets_hosts_join() {
+    let (mut fleet, dead) = start_with_an_ephemeral(&["london", "paris", "rome"], "");
+    let witness = fleet.admin("rome/0");
+    let in_force = || witness.directory(Default::default()).unwrap().unwrap();
+    edit(&fleet, "link_mbps = 1000.0", "link_mbps = 2,000");
+    let (saved, (registrar, log)) = (file(&fleet), logging_registrar(&fleet));
+    fleet.stop(&dead, SIGKILL);
+    let lists = |name| Listing::parse("directory", in_force()).unwrap().relay(name).is_ok();
+    eventually("the ephemeral relay is taken out", || !lists(&dead));
+    let name = fleet.run(&format!("{} --out new {} paris", registrar.1, ipv4()));
+    assert!(lists(name.trim()) && file(&fleet) == saved);
+    assert!(log().contains("directory.toml:"), "{}", log());
+}
+
+#[test]
+fn an_ephemeral_host_returns_at_its_address_with_another_site() {
+    let (mut fleet, name) = start_with_an_ephemeral(&["london", "paris", "rome"], "");
+    let (address, home) = (member(&fleet, &name).address, fleet.move_home(&name));
+    fleet.stop(&name, SIGKILL);
+    let registrar = Registrar::with(&fleet, "");
+    fleet.run(&format!("{} --ephemeral --out {} {address} london", registrar.1, home.display()));
+    assert_eq!(fleet.names(), ["london/0", "london/1", "paris/0", "rome/0"]);
 }
 
 /// Kills the relay `name`, and starts its host again as deploy.md says. Returns the name that it then has.

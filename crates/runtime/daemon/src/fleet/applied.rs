@@ -19,7 +19,7 @@ use super::hosts::{self, Host};
 use super::record::{Defaults, Record};
 use super::{at_address, folder, list_serial, with_key};
 use crate::document::{self, Document};
-use crate::publish::{Edition, preamble};
+use crate::publish::{Edition, preamble, version_of};
 use crate::{Listing, Problem};
 
 pub(super) const FILE: &str = "hosts.applied";
@@ -39,6 +39,9 @@ pub(super) struct Applied {
     serial: u64,
     #[serde(default)]
     confirmed_serial: u64,
+    /// The serial of the directory that has the last join or departure among its lines.
+    #[serde(default)]
+    amended_serial: u64,
     /// What `--link-mbps` said.
     pub link: Option<Word>,
     pub lines: Vec<Line>,
@@ -232,6 +235,16 @@ impl Applied {
         self.confirmed_serial = self.serial;
     }
 
+    /// Notes that the fleet's directory of this `version` has the joins and departures that have been made in the list.
+    pub fn note_amended(&mut self, version: Version) {
+        self.amended_serial = version.serial;
+    }
+
+    /// Whether an operator's file with this `version` may lack some of those. Its differences from the list are then no edits.
+    pub fn is_ahead_of(&self, version: Version) -> bool {
+        version.serial < self.amended_serial
+    }
+
     /// Renames the folder of each unpublished relay whose name the `directory` gives to another host.
     pub fn set_aside_overtaken_folders(&self, directory: &Directory, out: &Path) -> Result<(), Problem> {
         for line in self.lines.iter().filter(|it| it.unpublished == Some(Step::Addition)) {
@@ -372,6 +385,8 @@ pub fn note_published(path: &Path, file: &str) -> Result<(), Problem> {
     let Some(mut applied) = Applied::stored(out)? else { return Ok(()) };
     let (directory, record) = (Listing::parse(path, file.into())?.directory, Record::read(file)?);
     applied.remember_removals(file);
+    // Serials go back after a theft.
+    applied.amended_serial = applied.amended_serial.min(version_of(file).serial);
     applied.forget_undone(&directory, &record);
     let waiting = |it: &Applied| it.lines.iter().filter(|line| !line.is_settled()).count();
     let before = waiting(&applied);

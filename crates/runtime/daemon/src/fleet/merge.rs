@@ -13,6 +13,8 @@ use super::{DEFAULT_RATE, Options, cells, numbering, sites, with_key};
 use crate::document::Document;
 use crate::{Listing, Problem, secrets};
 
+const BEHIND: &str = "directory.toml is behind the fleet, which hosts have joined or left since: keep their lines as they are, fetch a relay's /v1/directory, and run this again.";
+
 /// One run of `meshline fleet`.
 pub(super) struct Merge<'a> {
     pub list: &'a Document,
@@ -22,6 +24,8 @@ pub(super) struct Merge<'a> {
     /// The fleet's options, before this run and after it.
     pub defaults: [&'a Defaults; 2],
     pub listing: &'a mut Listing,
+    /// Whether that may lack joins and departures which the list has.
+    pub is_behind: bool,
     /// The new relays, each with its private key unless the host has made its own.
     pub newcomers: Vec<(RelayId, Option<Secret>)>,
     /// Where the list and the directory differ, and are left so.
@@ -53,25 +57,34 @@ impl Merge<'_> {
         self.put_back_links(&before, &applied.before_removals);
         for line in earlier.into_values() {
             let id = line.find(&before);
+            if id.is_none() && self.is_behind && line.unpublished.is_none() {
+                self.note_difference(BEHIND.into());
+            }
             if id.is_none_or(|id| !lined.contains(&id)) {
                 id.into_iter().for_each(|id| remove(&mut self.listing.directory, id));
                 applied.lines.push(Line { unpublished: Some(Step::Removal), ..line });
             }
         }
         let directory = &self.listing.directory;
-        for id in before
-            .relays()
-            .filter(|&id| !lined.contains(&id) && directory.member(id).is_some_and(|it| !it.is_ephemeral))
-        {
+        let lasts = |id: &RelayId| directory.member(*id).is_some_and(|it| !it.is_ephemeral);
+        for id in Vec::from_iter(before.relays().filter(|id| !lined.contains(id)).filter(lasts)) {
             let (name, Host { address, site, .. }) = (before.relay_name(id), Host::of(&before, id));
             let remedy = format!("add the line `{address} {site}`, or take the relay out of directory.toml");
             if !applied.is_whole {
                 return Err(Problem::new(format!("{name} has no line, and may never have had one"), remedy));
             }
-            self.notes.push(format!("{name} has had no line, and is STILL LISTED: {remedy}."));
+            self.note_difference(format!("{name} has had no line, and is STILL LISTED: {remedy}."));
         }
         applied.is_whole = true;
         self.apply_link_rate(&mut applied.link)
+    }
+
+    /// Gives `advice` on a relay that only the list or only the file has, unless the file is too old to go by.
+    fn note_difference(&mut self, advice: String) {
+        let note = if self.is_behind { BEHIND.into() } else { advice };
+        if !self.notes.contains(&note) {
+            self.notes.push(note);
+        }
     }
 
     /// Lists the relay of `line` as it was, if one of the runs that began with the directories `before` removed it.
@@ -182,7 +195,7 @@ impl Merge<'_> {
             }
             (None, Some(line)) if is_gone(&line) => {
                 let (relay, host) = (&line.relay, &host.name);
-                self.notes.push(format!(
+                self.note_difference(format!(
                     "{relay} was removed from the directory, and stays so: take out the line of {host}."
                 ));
                 Ok(line)

@@ -111,6 +111,6 @@ impl Edition {
     }
 }
 
-pub(super) fn version_of(file: &str) -> Version {
+pub(crate) fn version_of(file: &str) -> Version {
     Head::split(file).0.map(|head| head.version).unwrap_or_default()
 }

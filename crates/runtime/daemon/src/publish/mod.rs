@@ -11,6 +11,7 @@
 //! - `guards`: changes that are refused
 //! - `rotation`: which secrets the fleet has
 //! - `unconfirmed`: the directories that were sent from the file since
+//! - `last_valid`: a copy of the file from before any typo
 //! - `upgrade`: how long to wait for relays of the first release
 //! - `preamble`: what a directory says of the one before it, and of who votes
 
@@ -18,6 +19,7 @@ mod edition;
 pub(crate) mod eras;
 mod exclusions;
 mod guards;
+pub(crate) mod last_valid;
 pub(crate) mod preamble;
 mod proposal;
 pub(crate) mod rotation;
@@ -36,6 +38,7 @@ use directory::{Head, Signed, Version, Voters};
 use wire::{Identity, PublicKey, RelayId};
 
 pub use self::edition::Edition;
+pub(crate) use self::edition::version_of;
 use self::exclusions::Exclusions;
 use self::proposal::{Attempt, Proposal};
 pub use self::voting::Poll;

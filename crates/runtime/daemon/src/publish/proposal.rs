@@ -11,7 +11,9 @@ use wire::{PublicKey, RelayId};
 use super::exclusions::Exclusions;
 use super::survey::{FILE_TIMEOUT, Office, Survey, VOTE_TIMEOUT};
 use super::voting::Poll;
-use super::{Change, Confirmed, Edition, Unreached, eras, guards, preamble, rotation, unconfirmed, upgrade};
+use super::{
+    Change, Confirmed, Edition, Unreached, eras, guards, last_valid, preamble, rotation, unconfirmed, upgrade,
+};
 use crate::admin::{Client, in_parallel};
 use crate::{Listing, Problem, document};
 
@@ -361,7 +363,7 @@ impl<'a> Proposal<'a> {
                 .filter(|it| it.continues(&self.office.draft));
             let amended =
                 draft.and_then(|it| self.exclusions().kept_in(&it).amended(self.change, fleet).ok());
-            Ok(amended.map(|it| stamped(it.file)))
+            Ok(amended.map(|it| stamped(it.file)).inspect(|it| last_valid::keep(self.office.path, it)))
         })
     }
 

@@ -304,6 +304,7 @@ fn has_changed(host: &Host, directory: &Directory, id: RelayId) -> bool {
     let Some(member) = directory.member(id).filter(|it| it.is_ephemeral) else { return false };
     let listed = Vec::from_iter(Host::of(directory, id).words());
     member.address != host.address
+        || directory.site_name(id.site) != host.site
         || returning(host, member).words().any(|it| !it.1.is_empty() && !listed.contains(&it))
 }
 

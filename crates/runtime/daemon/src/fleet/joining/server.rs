@@ -55,7 +55,7 @@ impl Registrar {
     pub fn serve(self, listener: TcpListener, longest_silence: Duration) -> Result<(), Problem> {
         let (queue, requests) = mpsc::channel();
         let desk = Arc::new(Desk {
-            last_valid_file: Edition::read(&self.out.join(DIRECTORY_FILE)).ok().map(Arc::new).into(),
+            last_valid_file: publish::last_valid::read(&self.out.join(DIRECTORY_FILE)).map(Arc::new).into(),
             registrar: self,
             queue,
             challenges: Challenges::new().into(),
