@@ -1,6 +1,6 @@
 # A hang-up while offline was forgotten, and the next run rang
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -10,6 +10,9 @@ Status: partly mended
 
 **Fix.** The checkpoint keeps it as said from outside, as it does messages. It counts once an edge lets a run in, and is dropped when the edges say that the token has expired. A run that ends `superseded` drops an unanswered hang-up too, or the same command would then hang up its successor's call. The library syncs the state before it reports an end as `hung_up`, `refused` or `superseded`.
 
-**Cost.** A device that has ended `hung_up` while offline hangs up the call when it is run again, even if its party has gone on elsewhere (`restarts/saved_hang_up.py offline`). That sync, and a field in the state. 0.2.0 ignores it, and so forgets such a hang-up as before.
+**What that broke.** A tester's device ended `hung_up` while offline, and its party went on from another. Run again, the first device ended that call.
+Now a run that inherits a hang-up which nobody has heard is no fresh start. If the record names a run that began after the one that hung up, it ends `superseded` and drops the hang-up (`Control::review_hang_up`).
 
-**Tests.** `a_hang_up_while_offline_holds_for_the_next_run` and `nor_does_a_replaced_devices_hang_up_count_…` (the caller's stories), and `restarts/hang_ups.py offline` and `ringing` among [the findings' cases](../../../tests/outside/findings/README.md).
+**Cost.** That sync, and two fields in the state. If the device that hung up had never written the record, the two devices' clocks say which run was the later.
+
+**Tests.** `a_hang_up_while_offline_holds_for_the_next_run` and `nor_does_a_replaced_devices_hang_up_count_…` with the two after it (the caller's stories), and `restarts/saved_hang_up.py`, `restarts/hang_ups.py offline` and `ringing` among [the findings' cases](../../../tests/outside/findings/README.md).

@@ -65,6 +65,9 @@ pub struct Checkpoint {
     /// See [`super::farewell::Farewell::answered`].
     #[serde(default)]
     pub(crate) answered: MessageId,
+    /// See [`super::closing::Goodbyes::unheard_hang_up`].
+    #[serde(default)]
+    pub(crate) unheard_hang_up: Option<u64>,
 }
 
 /// A checkpoint of another format does not decode.
@@ -73,6 +76,8 @@ enum Format {
     /// Its slots name their writers by tags alone.
     Lineage,
     WholeMarks,
+    /// It may hold a gap, or a hang-up from outside. 0.2.0 would forget those.
+    Farewells,
 }
 
 /// The sender's part of a [`Checkpoint`].
@@ -104,7 +109,7 @@ impl Checkpoint {
     pub(crate) fn blank(leg: Leg) -> Self {
         let (ticket, sent, received, refusal, lineage, slot, peer_origin, predecessor) = Default::default();
         Self {
-            format: Format::WholeMarks,
+            format: Format::Farewells,
             leg,
             ticket,
             sent,
@@ -125,6 +130,7 @@ impl Checkpoint {
             generation: 0,
             has_hung_up_outside: false,
             answered: MessageId::default(),
+            unheard_hang_up: None,
         }
     }
 
@@ -164,6 +170,23 @@ impl Checkpoint {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_released_versions_refuse_a_checkpoint_of_this_one() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        enum ReleasedFormat {
+            Lineage,
+            WholeMarks,
+        }
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Released {
+            format: ReleasedFormat,
+        }
+        let read = |it: &Checkpoint| wire::decode::<Released>(&wire::encode(it)).ok();
+        let blank = Checkpoint::blank(Leg { call: wire::CallId(7), party: wire::Party::A });
+        assert_eq!((read(&blank), Checkpoint::decode_former(&wire::encode(&blank))), (None, None));
+        assert!(read(&Checkpoint { format: Format::WholeMarks, ..blank }).is_some());
+    }
 
     /// A field that is removed or moved makes other versions refuse the file.
     #[test]

@@ -45,6 +45,9 @@ pub struct Goodbyes {
     pub answered: MessageId,
     /// An earlier incarnation said it, and may have ended settled. See [`super::fragment::Receipt::is_late`].
     pub is_late: bool,
+    /// Present if it is a hang-up that no record is known to have. It does not bind an incarnation of another lineage that
+    /// started at or after this time, in milliseconds since 1970.
+    pub unheard_hang_up: Option<u64>,
     /// It is a refusal that came before the mailbox's first answer.
     is_hasty: bool,
     /// Edges pass on nothing but this party's goodbye and its fetches.
@@ -59,7 +62,14 @@ impl Goodbyes {
     pub fn new(checkpoint: &Checkpoint) -> Self {
         let has_goodbye = checkpoint.sent.closed || checkpoint.has_hung_up_outside;
         let cause = has_goodbye.then(|| Cause::of(checkpoint.refusal, checkpoint.is_answer));
-        Self { cause, answered: checkpoint.answered, is_late: checkpoint.sent.closed, ..Self::default() }
+        let unheard_hang_up = checkpoint.unheard_hang_up.filter(|_| cause == Some(Cause::HungUp));
+        Self {
+            cause,
+            unheard_hang_up,
+            answered: checkpoint.answered,
+            is_late: checkpoint.sent.closed,
+            ..Self::default()
+        }
     }
 
     /// Whether this party can store no fragment, or the other could not use one.
@@ -115,6 +125,8 @@ impl Control {
             self.outside.iter_mut().chain(&mut self.on_trial).for_each(|it| it.has_hung_up = true);
             self.goodbyes.cause = Some(Cause::of(refusal, self.peer_has_hung_up()));
             self.goodbyes.answered = self.receiver.incoming.expected;
+            let since_ms = if self.succession.was_recorded() { 0 } else { self.succession.started_ms() };
+            self.goodbyes.unheard_hang_up = (self.goodbyes.cause == Some(Cause::HungUp)).then_some(since_ms);
             self.goodbyes.is_hasty = refusal.is_some() && !self.store.findings.is_read;
         }
         self.write_goodbye(now, events);
@@ -160,6 +172,7 @@ impl Control {
     /// Copies the goodbye that an earlier incarnation said.
     pub(super) fn adopt_goodbye(&mut self, now: Instant, farewell: Farewell, events: &mut Events) {
         (self.goodbyes.cause, self.goodbyes.is_hasty) = (Some(farewell.cause), false);
+        self.goodbyes.unheard_hang_up = None;
         (self.sender.outgoing.last, self.goodbyes.answered) = (farewell.last, farewell.answered);
         self.receiver.incoming.expect_message(farewell.answered);
         if self.sender.outgoing.stream.is_none() {
@@ -178,13 +191,29 @@ impl Control {
         }
     }
 
-    /// Whether its app's hang-up has had no answer, and the call is a later incarnation's. If it was recorded in time, that
-    /// one has it.
+    /// See [`Goodbyes::unheard_hang_up`]. It is absent once the other party has said goodbye too.
+    pub(super) fn unheard_hang_up(&self) -> Option<u64> {
+        self.goodbyes.unheard_hang_up.filter(|_| !self.peer_has_hung_up() && !self.is_peer_closed())
+    }
+
+    /// Keeps a hang-up from ending a call that has moved elsewhere. An incarnation that has inherited one is no fresh start:
+    /// it only finishes the work of the one that hung up, and has no better right to the record.
+    pub(super) fn review_hang_up(&mut self) {
+        if self.store.recorder.stored.as_ref().is_some_and(|it| it.goodbye.is_some()) {
+            self.goodbyes.unheard_hang_up = None;
+        } else if self.sender.outgoing.stream.is_none() && self.is_hang_up_void() {
+            self.succession.supersede();
+        }
+    }
+
+    /// Whether nobody has heard its app's hang-up, and the call is a later incarnation's.
     pub(super) fn is_hang_up_void(&self) -> bool {
-        self.yielded() == Some(EndReason::Superseded)
-            && self.goodbyes.cause == Some(Cause::HungUp)
-            && !self.goodbyes.is_late
-            && !self.peer_has_hung_up()
+        let rival =
+            self.store.recorder.stored.as_ref().filter(|it| !self.succession.lineage.contains(&it.mark));
+        self.unheard_hang_up().is_some_and(|since_ms| {
+            self.yielded() == Some(EndReason::Superseded)
+                || !self.succession.was_recorded() && rival.is_some_and(|it| it.writer.started_ms >= since_ms)
+        })
     }
 
     /// Why this party said goodbye, if any of its incarnations has.

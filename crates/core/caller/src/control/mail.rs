@@ -337,8 +337,7 @@ impl Control {
             self.release(now, events);
         }
         if storing::is_audit(&self.sender.outgoing, snapshot.from) {
-            let has_gap = snapshot.theirs.as_ref().is_some_and(|it| it.received.open_gap().is_some());
-            self.sender.outgoing.close_earlier(!self.store.findings.may_have_lost() && !has_gap);
+            self.sender.outgoing.close_earlier(!self.store.findings.may_have_lost());
         } else if snapshot.is_ours || snapshot.is_vacant {
             let theirs = snapshot.theirs.as_ref().map(|it| it.stream);
             self.sender.check.handle_answer(&mut self.sender.outgoing, snapshot.from, theirs);
@@ -398,7 +397,10 @@ impl Control {
         if is_expired && !is_former && reading < recorded {
             let is_goodbye =
                 goodbye.and_then(|it| it.earlier_end).is_some_and(|end| end < slot::stored(wanted));
-            is_gone = is_goodbye || self.record_gap(events);
+            if !is_goodbye {
+                self.receiver.incoming.note_gap();
+            }
+            is_gone = true;
         } else if lacks_base || is_expired {
             let will_resend = !former::contains(wanted)
                 && now < self.peer.present_until
@@ -439,16 +441,6 @@ impl Control {
             };
             self.receiver.incoming.close(after, goodbye.farewell(), events);
         }
-    }
-
-    /// Prepares to leave a stream at a fragment that has expired, and returns whether it may. The record must have the gap
-    /// first, or a receipt from beyond it would pass for one of all before it.
-    fn record_gap(&mut self, events: &mut Events) -> bool {
-        self.receiver.collecting.resume();
-        self.receiver.incoming.note_gap(events);
-        events.extend(self.durable.then_some(Event::Save));
-        let recorded = self.own_record().and_then(|it| it.received.open_gap());
-        recorded == self.receiver.incoming.open_gap() || !self.store.keeps_record()
     }
 
     /// Whether no more messages can come from the mailbox, because the next is gone.

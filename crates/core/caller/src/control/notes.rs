@@ -313,6 +313,7 @@ impl Control {
             stored: self.sender.outgoing.put_through,
             origin: self.succession.lineage[0] ^ self.sender.outgoing.mark,
         };
+        self.notes.echoed = note.delivered;
         let is_shortened = note.shorten();
         post.note(now, &note, note.leaving.and(self.farewell()).map(Farewell::details));
         if !post.seal.is_known() {
@@ -320,7 +321,7 @@ impl Control {
                 .greeting
                 .tried(now, if post.attachment.admission.is_waiting() { RINGING } else { GREETING });
         }
-        (self.notes.spoke, self.notes.noted, self.notes.echoed) = (now, now, note.delivered);
+        (self.notes.spoke, self.notes.noted) = (now, now);
         self.notes.owed = if is_shortened { Owed::Note } else { Owed::Nothing };
     }
 }

@@ -134,6 +134,7 @@ impl Control {
     /// Takes part, without what was said from outside.
     pub fn collect_only(&mut self, now: Instant, events: &mut Events) {
         let Some(outside) = self.outside.take() else { return };
+        self.goodbyes.unheard_hang_up = None;
         if outside.has_hung_up {
             self.goodbyes.cause =
                 self.store.recorder.stored.as_ref().and_then(|it| Some(it.goodbye?.cause()));

@@ -100,8 +100,8 @@ impl Control {
             || passes_stored
             || passes_end
             || took_stored
-            || record.received.gap != self.receiver.incoming.saved.gap
-                && self.receiver.incoming.latest_saved(Some(&record.received)).gap != record.received.gap
+            || record.received.cursor.gap != self.receiver.incoming.saved.cursor.gap
+                && record.received.cursor.slot < self.receiver.incoming.saved.cursor.slot
             || self.former.owes_verdict
                 && record.received.cursor.slot < self.receiver.incoming.saved.cursor.slot
             || self.has_receipt_to_record()

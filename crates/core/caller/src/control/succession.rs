@@ -177,6 +177,11 @@ impl Succession {
         }
     }
 
+    /// Leaves the call to a later incarnation.
+    pub fn supersede(&mut self) {
+        self.standing = Standing::Yielded(EndReason::Superseded);
+    }
+
     /// The stream to ask for. Its turn tells the other party whether an earlier incarnation `was_recorded`,
     /// or has left mail without a record.
     ///

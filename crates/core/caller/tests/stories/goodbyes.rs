@@ -1,6 +1,6 @@
 //! A goodbye is final and true, whichever incarnations say it and hear it.
 
-use meshline_caller::{EndReason, Event, SendError};
+use meshline_caller::{Checkpoint, EndReason, Event, SendError};
 use wire::access::Reason;
 use wire::mail::Assurance::{self, OneCopy, Replicated};
 
@@ -217,6 +217,51 @@ fn nor_does_a_replaced_devices_hang_up_count_when_that_is_run_again() {
         world.run(ms(5_000));
         assert_eq!((reasons(&world), world.apps[A].messages().len()), ([None; 2], 1));
     }
+}
+
+/// A's device ends as `HungUp` while it is offline. Returns its state.
+fn hang_up_offline(world: &mut World) -> Option<Checkpoint> {
+    world.apps[A].offline = true;
+    world.hang_up(A);
+    world.run(ms(4_000));
+    assert_eq!(reasons(world), [Some(EndReason::HungUp), None]);
+    world.apps[A].pause().disk
+}
+
+#[test]
+fn nor_if_it_had_ended_while_still_offline() {
+    for case in 0..4 {
+        let [has_joined, is_cell] = [1, 2].map(|bit| case & bit > 0);
+        let mut world = World::with_mailbox(if is_cell { Replicated } else { OneCopy }, 1);
+        (world.apps[A].durable, world.apps[A].offline, world.options.linger) = (true, !has_joined, ms(3_000));
+        // One that has had the record needs no clock.
+        world.apps[A].clock += ms(if has_joined { 60_000 } else { 0 });
+        let mut world = world.joined();
+        let state = hang_up_offline(&mut world);
+        world.apps[A].talks = false;
+        world.join(A);
+        world.run(ms(3_000));
+        let second = world.apps[A].pause();
+        world.replaced.push(second);
+        (world.apps[A].durable, world.apps[A].disk) = (true, state);
+        world.join(A);
+        world.run(ms(5_000));
+        assert_eq!(reasons(&world), [Some(EndReason::Superseded), None], "case {case}");
+        world.apps[A] = world.replaced.remove(0);
+        world.apps[A].talks = true;
+        assert_the_call_goes_on(&mut world);
+    }
+}
+
+#[test]
+fn but_it_counts_if_the_other_device_was_the_earlier() {
+    let mut world = World::talking(2);
+    (world.apps[A].durable, world.options.linger) = (true, ms(3_000));
+    world.join(A);
+    (world.apps[A].disk, world.apps[A].durable) = (hang_up_offline(&mut world), true);
+    world.join(A);
+    world.run(ms(5_000));
+    assert_eq!(reasons(&world), A_HUNG_UP);
 }
 
 #[test]

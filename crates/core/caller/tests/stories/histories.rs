@@ -363,6 +363,13 @@ impl History {
             // Only a run that is refused as expired, and lacks the latest state of the record's writer, waits for the lease.
             let lease = if self.world.is_expired(party) && !is_heir { 65_000 } else { 0 };
             self.run(lease + 5_000 + 500 * self.sent.len() as u64);
+            // Another incarnation's first write may have been on its way as this one started.
+            let newcomer = self.world.store.records[party].as_ref().map(|it| it.1).filter(|&it| Some(it) != writer);
+            let disk = self.world.apps[party].disk.as_ref();
+            let is_outdated = newcomer.zip(disk).is_some_and(|(mark, disk)| !disk.is_from(mark));
+            if self.world.is_expired(party) && is_heir && is_outdated {
+                self.run(65_000);
+            }
             let got: Vec<_> = self.lives.iter().flat_map(Life::got).map(|it| it.1).collect();
             for (at, id) in acked {
                 assert!(got.contains(&id) || self.may_have_lost(id, at), "message {id} can't be collected");
@@ -944,6 +951,11 @@ fn history_in_doubt(seed: u64, is_loud: bool) -> History {
 #[test]
 fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
     play_each("0..1000", 3, play_with_expiries);
+}
+
+#[test]
+fn a_state_that_a_write_in_flight_outdates_collects_after_the_lease() {
+    play_with_expiries(22_000_555, false);
 }
 
 /// Its own goodbye is not in its record, and the other party's follows messages that never come.

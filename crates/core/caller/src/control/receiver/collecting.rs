@@ -202,11 +202,6 @@ impl Collecting {
         }
     }
 
-    /// Goes on after an expiry, since a later stream has begun.
-    pub fn resume(&mut self) {
-        self.expiry = Expiry::Absent;
-    }
-
     /// Whether the owner has been told that the next fragment is gone.
     pub fn has_given_up(&self, incoming: &Incoming) -> bool {
         self.expiry == Expiry::Reported(incoming.wanted())

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::access::Refusal;
 
 use super::window::Window;
+use crate::control::cursor::Position;
 use crate::control::farewell::{Cause, Farewell};
 use crate::control::former;
 use crate::control::fragment::{Cursor, MessageFragment, MessageId, MessageStreamId, Receipt, Role};
@@ -27,20 +28,6 @@ pub struct Progress {
     pub cursor: Cursor,
     /// The last message of each incarnation before that of `cursor.last`, the latest last.
     pub earlier: Vec<MessageId>,
-    /// The first gap that is not filled, or else the last.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub gap: Option<Gap>,
-}
-
-/// A fragment that had expired, and at which the receiver left a stream for a later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gap {
-    #[serde(with = "slot")]
-    pub at: Slot,
-    /// The last message before it.
-    pub after: MessageId,
-    /// A later stream has brought its message again, and so holds all that followed it too.
-    pub is_filled: bool,
 }
 
 impl From<Cursor> for Progress {
@@ -50,19 +37,15 @@ impl From<Cursor> for Progress {
 }
 
 impl Progress {
-    /// The gap in which messages were lost, if there is one.
-    pub fn open_gap(&self) -> Option<Gap> {
-        self.gap.filter(|it| !it.is_filled)
-    }
-
     /// Closes the gap, if the message that comes next is sure to be the first that was missing. The streams up to
     /// `counted_through` number their messages as one.
     fn fill_gap(&mut self, MessageId(mark, seq): MessageId, counted_through: Slot) {
         let (is_writers_next, last) = (seq == self.last_by(mark) + 1, self.cursor.last);
-        if let Some(gap) = self.gap.as_mut().filter(|it| it.after == last) {
-            let is_next = is_writers_next || seq == last.1 + 1 && slot::stream_of(gap.at) <= counted_through;
-            gap.is_filled |= is_next && (mark == last.0 || slot::is_mark(slot::writer(gap.at), mark));
-        }
+        self.cursor.gap.take_if(|gap| {
+            let is_next =
+                is_writers_next || seq == last.1 + 1 && slot::stream_of(gap.slot) <= counted_through;
+            gap.last == last && is_next && (mark == last.0 || slot::is_mark(slot::writer(gap.slot), mark))
+        });
     }
 
     fn marks(&self) -> impl Iterator<Item = MessageId> {
@@ -110,9 +93,9 @@ impl Progress {
             let later = std::mem::replace(self, other.clone());
             self.merge(&later);
         }
-        self.cursor.slot = self.cursor.slot.max(other.cursor.slot);
+        (self.cursor.slot, self.cursor.gap) =
+            (self.cursor.slot, self.cursor.gap).max((other.cursor.slot, other.cursor.gap));
         self.cursor.closed |= other.cursor.closed;
-        self.gap = self.gap.into_iter().chain(other.gap).max_by_key(|it| (slot::stored(it.at), it.is_filled));
     }
 }
 
@@ -223,7 +206,7 @@ impl Incoming {
 
     /// Skips what another incarnation of this party has dealt with.
     pub fn adopt(&mut self, progress: &Progress, events: &mut Events) {
-        let (before, gap) = (self.read.cursor, self.read.gap);
+        let before = self.read.cursor;
         self.read.merge(progress);
         let Cursor { closed, last, .. } = self.read.cursor;
         // Two incarnations may each have gone on from the same message, and then nothing says which did so first.
@@ -233,7 +216,7 @@ impl Incoming {
         if last != before.last && (!std::mem::replace(&mut self.has_skipped, true) || is_later) {
             events.push_back(Event::ControlFailed(ControlError::AlreadyDelivered { seq: last.1 }));
         }
-        if self.read.cursor != before || self.read.gap != gap {
+        if self.read.cursor != before {
             self.moved((closed && !before.closed).then_some(Event::PeerHungUp), 0, events);
         }
     }
@@ -271,16 +254,13 @@ impl Incoming {
     }
 
     /// Notes that the next fragment has expired, and that its stream is to be left.
-    pub fn note_gap(&mut self, events: &mut Events) {
-        if self.open_gap().is_none() {
-            self.read.gap = Some(Gap { at: self.wanted(), after: self.read.cursor.last, is_filled: false });
-            self.moved(None, 0, events);
-        }
+    pub fn note_gap(&mut self) {
+        self.read.cursor.gap = self.open_gap().or(Some(self.read.cursor.position()));
     }
 
-    /// See [`Progress::open_gap`].
-    pub fn open_gap(&self) -> Option<Gap> {
-        self.read.open_gap()
+    /// See [`Cursor::gap`].
+    pub fn open_gap(&self) -> Option<Position> {
+        self.read.cursor.gap
     }
 
     /// Notes what the other party's goodbye says, though its turn may not have come.
@@ -537,7 +517,7 @@ mod tests {
 
     #[test]
     fn news_of_an_earlier_writer_leaves_the_last_message_the_last() {
-        let cursor = Cursor { slot: slot::stream(3, 7) + 5, closed: false, last: MessageId(7, 5) };
+        let cursor = Cursor { slot: slot::stream(3, 7) + 5, closed: false, last: MessageId(7, 5), gap: None };
         let (mut incoming, mut events) =
             (Incoming::new(Progress::default(), false, false), Events::default());
         incoming.adopt(&cursor.into(), &mut events);
@@ -554,7 +534,7 @@ mod tests {
             (Incoming::new(Progress::default(), false, false), Events::default());
         for (slot, last) in [(slot::stream(3, 4) + 1, MessageId(4, 2)), (slot::stream(5, 7), MessageId(1, 1))]
         {
-            let cursor = Cursor { slot, closed: false, last };
+            let cursor = Cursor { slot, closed: false, last, gap: None };
             incoming.adopt(&cursor.into(), &mut events);
         }
         assert_eq!(events.len(), 1, "`AlreadyDelivered` does not go back");

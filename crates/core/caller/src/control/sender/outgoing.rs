@@ -410,7 +410,7 @@ impl Outgoing {
         let Some(number) = number else { return };
         self.ack_through(number);
         if self.earlier == Earlier::Unread {
-            let MessageId(mark, seq) = cursor.last;
+            let MessageId(mark, seq) = cursor.before_gap().last;
             self.earlier = Earlier::Named(if lineage.contains(&mark) { seq } else { 0 });
         }
         self.delivered.seq = self.delivered.seq.max(self.acked_before);

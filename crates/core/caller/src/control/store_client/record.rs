@@ -196,7 +196,9 @@ impl Record {
 
     fn slots(&mut self) -> impl Iterator<Item = &mut Slot> {
         let after = self.goodbye.as_mut().map(|it| &mut it.after);
-        [&mut self.stream, &mut self.delivered.slot, &mut self.received.cursor.slot].into_iter().chain(after)
+        [&mut self.stream, self.delivered.first_slot_mut(), self.received.cursor.first_slot_mut()]
+            .into_iter()
+            .chain(after)
     }
 
     /// Whether an honest party could have written it.
