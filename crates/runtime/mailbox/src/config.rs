@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use wire::access::LONGEST_CALL_S;
 
 use crate::{Error, Tls};
 
@@ -48,6 +49,7 @@ pub enum Backend {
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// A fragment is kept at least this long after it was last acknowledged, and after its sender's token has expired.
+    /// Unless this is below the default, it is also kept for the day in which its receiver may still collect it.
     pub retention_s: u64,
     /// For this long after a sender's last fragment expires, a fetch is told which fragments are gone.
     /// An admitted call can go on for a day after its tokens expire.
@@ -71,6 +73,13 @@ impl Limits {
     /// These limits, for a sender whose token lasts `token_s`.
     pub(crate) fn outlasting(self, token_s: u64) -> Self {
         Self { retention_s: self.retention_s + token_s, ..self }
+    }
+
+    /// How much longer fragments are kept for a party that comes after its token has expired, as it may for a day. A cell
+    /// whose retention is set below the default has given that up for space.
+    pub(crate) fn collection_s(self) -> u64 {
+        let beyond_default = self.retention_s.checked_sub(Self::default().retention_s);
+        beyond_default.map_or(0, |it| LONGEST_CALL_S.saturating_sub(it))
     }
 
     pub(crate) fn fragment_lifetime(self) -> Duration {

@@ -175,7 +175,11 @@ impl Embedded {
             wanted = records.len();
             asked = records.into_iter().chain(others).collect();
         }
-        let posting = |job| Some((Job::put(job)?, self.limits.outlasting(job.token_s())));
+        let limits = |job: &Job| Limits {
+            quota: job.quota(self.limits),
+            ..self.limits.outlasting(job.mail_s(self.limits))
+        };
+        let posting = |job| Some((Job::put(job)?, limits(job)));
         let puts: Vec<_> = asked.iter().filter_map(|job| posting(job)).collect();
         // The file was made in the past, whatever a wrong clock said then.
         let made = Some(crate::unix_time()).filter(|&now| self.made > date_of_loss(now)).unwrap_or(self.made);
@@ -377,6 +381,26 @@ mod tests {
         };
         file.store(&mut calls.map(job).collect::<Vec<_>>());
         tally.stored.load(std::sync::atomic::Ordering::Relaxed) > 0
+    }
+
+    #[test]
+    fn mail_waits_for_the_day_in_which_it_may_be_collected_and_leaves_a_long_call_its_quota() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut file =
+            Embedded::open(&dir.path().join("mail.redb"), Limits { quota: 1, ..Limits::default() });
+        let takes = |file: &mut Embedded, number, overdue_s| {
+            let (leg, tally) = (Leg { call: CallId(1), party: Party::A }, std::sync::Arc::default());
+            let token = Some(wire::mail::Validity { since: 1, lasts_s: 3_600, overdue_s });
+            let put = Request::put(MessageFragment { number, body: vec![7] });
+            let mut jobs = [Job::new(leg, wire::Numbering::First, token, put, tally, Box::new(drop))];
+            file.store(&mut jobs);
+            jobs[0].tally.stored.load(std::sync::atomic::Ordering::Relaxed) > 0
+        };
+        assert!(takes(&mut file, 1, 0));
+        file.origin.0 += (3_600 + 86_400) * 1_000;
+        // Each put also sweeps what has expired.
+        assert!(!takes(&mut file, 2, 0) && !takes(&mut file, 2, 0), "the first is still there");
+        assert!(takes(&mut file, 2, 1) && !takes(&mut file, 3, 1));
     }
 
     /// A new file, on a disk that lasts until the process's input is closed.

@@ -9,7 +9,7 @@ use wire::mail::{Claim, MessageFragment, RECORD, Reply, Request, Validity};
 use wire::{Leg, Numbering};
 
 use crate::etcd::history::date_of_loss;
-use crate::unix_time;
+use crate::{Limits, unix_time};
 
 /// Request timeout. It outlasts a leader election, and requesters have retried by then.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -106,6 +106,18 @@ impl Job {
             (u64::from(token.lasts_s) + ahead_s.min(u32::MAX.into())).next_power_of_two()
         };
         self.validity.map_or(0, lifetime)
+    }
+
+    /// The same, for a sender that has stored fragments. Those wait for as long as their receiver may come.
+    pub fn mail_s(&self, limits: Limits) -> u64 {
+        self.validity.map_or(0, |_| self.token_s() + limits.collection_s())
+    }
+
+    /// How many fragments the requester may have waiting. Those that are kept only for a late receiver must not use that up,
+    /// so a long call gets the quota again for each retention.
+    pub fn quota(&self, limits: Limits) -> u64 {
+        let overdue_s = self.validity.map_or(0, |it| it.overdue_s).min(limits.collection_s());
+        limits.quota.saturating_mul(1 + overdue_s.div_ceil(limits.outlasting(self.token_s()).retention_s))
     }
 
     /// Whether it replaces its party's record.

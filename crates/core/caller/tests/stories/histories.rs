@@ -364,7 +364,8 @@ impl History {
             let lease = if self.world.is_expired(party) && !is_heir { 65_000 } else { 0 };
             self.run(lease + 5_000 + 500 * self.sent.len() as u64);
             // Another incarnation's first write may have been on its way as this one started.
-            let newcomer = self.world.store.records[party].as_ref().map(|it| it.1).filter(|&it| Some(it) != writer);
+            let newcomer =
+                self.world.store.records[party].as_ref().map(|it| it.1).filter(|&it| Some(it) != writer);
             let disk = self.world.apps[party].disk.as_ref();
             let is_outdated = newcomer.zip(disk).is_some_and(|(mark, disk)| !disk.is_from(mark));
             if self.world.is_expired(party) && is_heir && is_outdated {

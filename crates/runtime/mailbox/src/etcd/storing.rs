@@ -105,11 +105,12 @@ impl Proxy {
                 },
             };
             let put = job.put().expect("puts and fetches are batched apart");
-            if let Err(why) = draft.admit(put, &found, self.limits.quota) {
+            if let Err(why) = draft.admit(put, &found, job.quota(self.limits)) {
                 refusals.push(Refusal { task: place, replies: receipt(put.1, Err(why)), grounds: found });
                 continue;
             }
-            draft.token_s = draft.token_s.max(job.token_s());
+            let has_mail = draft.kept.ledger.lists_from(1);
+            draft.token_s = draft.token_s.max(if has_mail { job.mail_s(self.limits) } else { job.token_s() });
             draft.kept.lifetimes = draft.kept.lifetimes.max(Some(Lifetimes::new(self.limits, draft.token_s)));
             let token = job.validity.filter(|token| token.since != Validity::UNDATED);
             draft.since = draft.since.max(token.map_or(history::date_of_loss(unix_time()), |it| it.since));

@@ -68,6 +68,30 @@ async fn a_ledger_that_was_stored_without_its_record_gets_it_back_from_the_copy(
 }
 
 #[tokio::test]
+async fn mail_is_kept_for_the_day_in_which_it_may_be_collected_and_a_record_alone_is_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, proxy) = cell(&dir);
+    let leg = Leg { call: CallId(1), party: Party::A };
+    let kept_s = async |number| {
+        let put =
+            Request::Put(MessageFragment { number, body: vec![0, 1] }, Some(Claim { stream: 7, after: 0 }));
+        insist(async || {
+            let (sender, replies) = tokio::sync::oneshot::channel();
+            let token = Validity { since: unix_time(), lasts_s: 3_600, overdue_s: 0 };
+            proxy.ask(leg, Numbering::First, Some(token), put.clone(), |replies| _ = sender.send(replies));
+            replies.await.ok()?.pop()
+        })
+        .await;
+        let ledger =
+            insist(async || client.range(Range::of(keys::ledger(leg))).await.ok()?.found.pop()).await;
+        kept::Kept::decode(leg, &ledger.value).unwrap().lifetimes.unwrap().mail_s
+    };
+    assert!(kept_s(RECORD).await < 6_000 && kept_s(1 << 44).await > 90_000);
+    let countdowns = insist(async || expiry::list(&client, keys::countdowns(), 0).await.ok()).await;
+    assert!(expiry::time_left(&countdowns[0].value).unwrap().as_secs() > 90_000);
+}
+
+#[tokio::test]
 async fn a_new_proxy_judges_a_call_by_the_memory_that_its_ledger_was_written_under() {
     let dir = tempfile::tempdir().unwrap();
     let stores = store::Config::local(dir.path());
