@@ -199,21 +199,27 @@ impl Control {
     /// Keeps a hang-up from ending a call that has moved elsewhere. An incarnation that has inherited one is no fresh start:
     /// it only finishes the work of the one that hung up, and has no better right to the record.
     pub(super) fn review_hang_up(&mut self) {
+        let is_inherited = self.goodbyes.unheard_hang_up != Some(self.succession.started_ms());
         if self.store.recorder.stored.as_ref().is_some_and(|it| it.goodbye.is_some()) {
             self.goodbyes.unheard_hang_up = None;
-        } else if self.sender.outgoing.stream.is_none() && self.is_hang_up_void() {
+        } else if is_inherited && self.sender.outgoing.stream.is_none() && self.has_moved_since_hang_up() {
             self.succession.supersede();
         }
     }
 
-    /// Whether nobody has heard its app's hang-up, and the call is a later incarnation's.
-    pub(super) fn is_hang_up_void(&self) -> bool {
-        let rival =
-            self.store.recorder.stored.as_ref().filter(|it| !self.succession.lineage.contains(&it.mark));
-        self.unheard_hang_up().is_some_and(|since_ms| {
-            self.yielded() == Some(EndReason::Superseded)
-                || !self.succession.was_recorded() && rival.is_some_and(|it| it.writer.started_ms >= since_ms)
+    /// Whether the record names an incarnation that an unheard hang-up does not bind.
+    fn has_moved_since_hang_up(&self) -> bool {
+        self.unheard_hang_up().zip(self.store.recorder.stored.as_ref()).is_some_and(|(since_ms, record)| {
+            !self.succession.lineage.contains(&record.mark) && record.writer.started_ms >= since_ms
         })
+    }
+
+    /// Whether nobody has heard its app's hang-up, and it has left the call to a later incarnation.
+    pub(super) fn is_hang_up_void(&self) -> bool {
+        match self.yielded() {
+            Some(EndReason::Superseded) => self.unheard_hang_up().is_some(),
+            reason => reason.is_some() && self.has_moved_since_hang_up(),
+        }
     }
 
     /// Why this party said goodbye, if any of its incarnations has.

@@ -265,6 +265,19 @@ fn but_it_counts_if_the_other_device_was_the_earlier() {
 }
 
 #[test]
+fn and_a_fresh_starts_hang_up_counts_whatever_its_predecessors_clock() {
+    let mut world = World::new(2, true, 1);
+    let right = world.apps[A].clock;
+    world.apps[A].clock += ms(60_000);
+    let mut world = world.joined();
+    world.apps[A].clock = right;
+    world.join(A);
+    world.hang_up(A);
+    world.run(ms(5_000));
+    assert_eq!(reasons(&world), A_HUNG_UP);
+}
+
+#[test]
 fn but_a_partys_only_run_can_hang_up_without_the_mailbox() {
     let mut world = World::talking(2);
     world.store.down = true;
