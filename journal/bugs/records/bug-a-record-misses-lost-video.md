@@ -1,13 +1,17 @@
-# A call that lost most of its video is recorded as usable
+# A call that lost most of its video was recorded as usable
 
-Status: open
+Status: mended
 
 **Found by** a tester, on real processes, at `cc437d93`.
 
-**How it shows.** A WebRTC party lost 3,756 of 4,955 packets of video in one outage, and the record says 0%. So it does for the loss of a second stream.
+**How it showed.** A WebRTC party lost 3,756 of 4,955 packets of video in one outage, and the record said 0%. So it did for the loss of a second stream.
 
-**Cause.** The meter takes a step of 3,000 numbers for a new stream, and follows one stream of each kind.
+**Cause.** The meter took a step of 3,000 numbers for a new stream, and followed one stream of each kind.
 
-**Tried.** Nothing. Each edge could count what it took and gave, in place of inferring it.
+**Fix.** A larger step is a loss if the stream could have sent so many meanwhile, at four times its mean rate. The meter follows up to 18 streams, and adds up those of a kind. The record now has 3,755 of those 3,756 packets.
 
-**Test.** Expected to fail: `reports/records_misjudge_streams.py video-outage` and `second-stream`.
+Counting at both edges and subtracting would not have shown these: the packets were lost before any edge.
+
+**Cost.** A stream of retransmissions counts as video too.
+
+**Tests.** `a_long_outage_is_lost_and_a_leap_in_the_numbers_is_not`, `each_stream_is_metered`, and `reports/records_misjudge_streams.py video-outage` and `second-stream`.

@@ -153,7 +153,16 @@ pub fn sample(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Sample> {
     let (packet, bytes) = crate::pieces::start_of(packet);
     let header @ Header { ssrc: source, sequence, timestamp, .. } = Header::of(packet)?;
     let khz = if kind == Kind::Audio { header.usual_khz() } else { VIDEO_KHZ };
-    Some(Sample { kind, source, sequence, clock: (timestamp, khz as u32), sent_at, bytes })
+    Some(Sample {
+        kind,
+        source,
+        sequence: sequence.into(),
+        bits: 16,
+        clock: Some((timestamp, khz as u32)),
+        made: sent_at,
+        sent_at,
+        bytes,
+    })
 }
 
 #[cfg(test)]
@@ -167,16 +176,43 @@ mod tests {
     }
 
     #[test]
-    fn rtp_is_timed_by_its_own_clock_and_rtcp_and_other_streams_are_left_out() {
+    fn a_stall_of_rtp_is_a_gap_and_rtcp_is_left_out() {
         let mut meter = Meter::default();
         let mut note = |ms, kind: u8, sequence: u8, ticks: u32, ssrc| {
             let packet = [&[0x80, kind, 0, sequence][..], &ticks.to_be_bytes(), &[0, 0, 0, ssrc]].concat();
-            sample(Kind::Audio, at(ms), &packet).is_some_and(|sample| meter.note(at(ms), sample))
+            let sent_at = at((ticks / 48).into());
+            sample(Kind::Audio, sent_at, &packet).is_some_and(|sample| meter.note(at(ms), sample))
         };
         let counted =
             [note(0, 111, 1, 0, 7), note(9, 200, 2, 0, 7), note(9, 111, 2, 0, 8), note(250, 111, 2, 960, 7)];
-        assert_eq!(counted, [true, false, false, true]);
+        assert_eq!(counted, [true, false, true, true]);
         assert_eq!(meter.reception().audio.worst_gap_ms, 250);
+    }
+
+    #[test]
+    fn each_stream_is_metered() {
+        let mut meter = Meter::default();
+        for (sequence, ssrc) in (0..200).flat_map(|it| [(it, 7), (it, 8)]) {
+            let ms = u32::from(sequence) * 20;
+            let packet = [&[0x80, 96, 0, sequence][..], &(ms * 90).to_be_bytes(), &[0, 0, 0, ssrc]].concat();
+            if ssrc == 7 || !(50..150).contains(&sequence) {
+                meter.note(at(ms.into()), sample(Kind::Video, at(ms.into()), &packet).unwrap());
+            }
+        }
+        let video = meter.reception().video;
+        assert_eq!((video.received, video.lost, video.worst_gap_ms), (300, 100, 2_020));
+    }
+
+    #[test]
+    fn a_mute_leaves_no_gap_whatever_its_timestamps_do() {
+        for ticks in [960_u32, 16 * 3_000] {
+            let mut meter = Meter::default();
+            for (sequence, ticks, ms) in [(1, 0, 0), (2, ticks, 3_000)] {
+                let packet = [&[0x80, 111, 0, sequence][..], &ticks.to_be_bytes(), &[0; 4]].concat();
+                meter.note(at(ms), sample(Kind::Audio, at(ms), &packet).unwrap());
+            }
+            assert_eq!(meter.reception().audio.worst_gap_ms, PACKET_MS);
+        }
     }
 
     #[test]

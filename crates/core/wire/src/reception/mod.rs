@@ -2,8 +2,11 @@
 //!
 //! Loss is found from sequence numbers, as in RTCP's receiver reports (RFC 3550). Nothing needs decrypting.
 
+mod series;
+
 use serde::{Deserialize, Serialize};
 
+use self::series::Series;
 use crate::{Instant, Kind, LIFETIME, Span};
 
 /// A stream is usable if it had no gap this long, lost at most 1% or 5 packets, and had at most 1% take `SLOW`.
@@ -13,13 +16,10 @@ const SLOW: Span = Span::from_millis(300);
 /// The usual time between two packets of a stream that is being sent. Any more is a pause of the sender's.
 pub const PACKET_MS: u32 = 20;
 
-/// A larger step in sequence numbers is a new stream, and not a loss: RFC 3550's `MAX_DROPOUT`.
-const MAX_DROPOUT: i32 = 3_000;
+/// How many series a meter follows, besides the latest of each kind.
+const MOST_OTHERS: usize = 16;
 
-/// A meter follows one stream, and changes to another only after this long without it.
-const ABANDONED: Span = Span::from_secs(1);
-
-/// What has arrived of one stream.
+/// What has arrived of all the streams of one kind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     /// The bytes of the packets received, as their sender encrypted them.
@@ -128,12 +128,16 @@ impl From<Vec<u64>> for Packed {
 pub struct Sample {
     /// Audio or video.
     pub kind: Kind,
-    /// The stream, of which a meter follows one for each kind.
+    /// The stream, if the packet names it.
     pub source: u32,
-    /// Only its low 14 bits are used.
-    pub sequence: u16,
-    /// When its sender made it, and the ticks of that clock in a millisecond.
-    pub clock: (u32, u32),
+    /// Its number in that stream.
+    pub sequence: u32,
+    /// How many of that number's low bits it shows.
+    pub bits: u8,
+    /// Its own timestamp, if it shows one, and the ticks of that clock in a millisecond.
+    pub clock: Option<(u32, u32)>,
+    /// The earliest that it can have been sent, by the meter's clock.
+    pub made: Instant,
     /// When it was sent, by the meter's clock.
     pub sent_at: Instant,
     /// Its length.
@@ -151,114 +155,111 @@ pub fn has_more_pieces(kind: Kind, packet: &[u8]) -> bool {
 impl Sample {
     /// Of media that the caller library has sealed. Its short form has the sequence number in its first two bytes.
     pub fn sealed(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Self> {
-        let sample = Self::numbered(kind, sent_at, packet)?;
-        Some(match *packet {
-            [high @ ..0x40, low, ..] => Self { sequence: u16::from_be_bytes([high, low]), ..sample },
-            _ => sample,
+        let sample = Self { source: 0, bits: 29, ..Self::numbered(kind, sent_at, packet)? };
+        let is_short = sample.sequence >> 30 == 0;
+        Some(if is_short { Self { sequence: sample.sequence >> 16, bits: 14, ..sample } } else { sample })
+    }
+
+    /// Of media that begins with a sequence number of four bytes, and then two that name its sender's run.
+    pub fn numbered(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Self> {
+        let (&number, rest) = packet.split_first_chunk().filter(|_| kind.is_media())?;
+        Some(Self {
+            kind,
+            source: rest.first_chunk().map_or(0, |&run| u16::from_be_bytes(run).into()),
+            sequence: u32::from_be_bytes(number),
+            bits: 16,
+            clock: None,
+            made: sent_at,
+            sent_at,
+            bytes: packet.len(),
         })
     }
 
-    /// Of media that begins with a sequence number of four bytes.
-    pub fn numbered(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Self> {
-        let &[_, _, high, low, ..] = packet else { return None };
-        let (sequence, clock) = (u16::from_be_bytes([high, low]), ((sent_at.0 / 1_000) as u32, 1));
-        kind.is_media().then_some(Self { kind, source: 0, sequence, clock, sent_at, bytes: packet.len() })
+    fn is_video(&self) -> bool {
+        self.kind != Kind::Audio
     }
 }
 
 /// Measures one party's audio and video as they pass.
 #[derive(Debug, Default)]
-pub struct Meter(Option<[StreamMeter; 2]>);
+pub struct Meter {
+    /// Of audio, and of video.
+    tallies: [Tally; 2],
+    /// The series of each kind that was heard last.
+    latest: [Series; 2],
+    others: Vec<Series>,
+    last_arrival: Option<Instant>,
+    final_silence: Span,
+}
 
 impl Meter {
     /// A meter that goes on from the totals of an `earlier` one.
     pub fn after(earlier: Reception) -> Self {
-        let stream = |tally| StreamMeter { tally, ..StreamMeter::default() };
-        Self((earlier != Reception::default()).then(|| [earlier.audio, earlier.video].map(stream)))
+        Self { tallies: [earlier.audio, earlier.video], ..Self::default() }
     }
 
     /// Notes an arrival. Returns whether it counted, which a duplicate or a late packet does not.
     pub fn note(&mut self, now: Instant, sample: Sample) -> bool {
-        now - sample.sent_at <= LIFETIME && self.stream(sample.kind).note(now, sample)
+        if now - sample.sent_at > LIFETIME {
+            return false;
+        }
+        let (kind, is_followed) = (usize::from(sample.is_video()), self.turn_to_series_of(now, &sample));
+        let tally = &mut self.tallies[kind];
+        if is_followed && !self.latest[kind].note(now, &sample, tally) {
+            return false;
+        }
+        let slow = u32::from(now - sample.sent_at >= SLOW);
+        *tally = tally.then(Tally { bytes: sample.bytes as u64, received: 1, slow, ..Tally::default() });
+        self.last_arrival = Some(now);
+        true
+    }
+
+    /// Makes the series that is nearest to a packet the latest. Returns false if the packet has to begin a new one.
+    fn turn_to_series_of(&mut self, now: Instant, sample: &Sample) -> bool {
+        let latest = &mut self.latest[usize::from(sample.is_video())];
+        let distance = latest.distance_to(now, sample);
+        if distance == Some(0) {
+            return true;
+        }
+        let candidates = self.others.iter_mut().filter_map(|it| Some((it.distance_to(now, sample)?, it)));
+        let nearer = candidates.filter(|(other, _)| distance.is_none_or(|it| *other < it));
+        if let Some((_, nearest)) = nearer.min_by_key(|(distance, it)| (*distance, now - it.arrived)) {
+            std::mem::swap(latest, nearest);
+            return true;
+        }
+        if distance.is_none() {
+            let former = std::mem::replace(latest, Series::beginning_with(now, sample));
+            if self.others.len() < MOST_OTHERS {
+                self.others.extend(Some(former).filter(|it| !it.is_empty()));
+            } else if let Some(oldest) = self.others.iter_mut().min_by_key(|it| it.arrived) {
+                *oldest = former;
+            }
+        }
+        distance.is_some()
     }
 
     /// Starts again from the next packet, so that nothing until then counts as a gap or a loss.
     pub fn skip(&mut self) {
-        self.0.iter_mut().flat_map(|streams| streams.iter_mut()).for_each(|stream| stream.window = 0);
+        self.latest = Default::default();
+        self.others.clear();
     }
 
     /// Notes a silence that lasted until the call ended.
     pub fn note_silence(&mut self, silence: Span) {
-        self.stream(Kind::Audio).final_silence = silence;
+        self.final_silence = silence;
     }
 
     /// For how long nothing has counted, if anything has.
     pub fn idle(&self, now: Instant) -> Option<Span> {
-        self.0.as_ref()?.iter().map(|it| now - it.last_arrival).min()
+        self.last_arrival.map(|at| now - at)
     }
 
     /// The totals so far.
     pub fn reception(&self) -> Reception {
-        let totals = |[audio, video]: &[StreamMeter; 2]| {
-            let mut totals = Reception { audio: audio.tally, video: video.tally, final_silence_ms: 0 };
-            totals.note_silence(audio.final_silence);
-            totals
-        };
-        self.0.as_ref().map(totals).unwrap_or_default()
-    }
-
-    fn stream(&mut self, kind: Kind) -> &mut StreamMeter {
-        &mut self.0.get_or_insert_default()[usize::from(kind != Kind::Audio)]
-    }
-}
-
-#[derive(Debug, Default)]
-struct StreamMeter {
-    source: u32,
-    /// The highest sequence number seen, and that packet's clock.
-    highest: u16,
-    clock: u32,
-    /// Bit `n` is set if the packet `n` before the highest has been counted. None is, until a stream is followed.
-    window: u128,
-    last_arrival: Instant,
-    final_silence: Span,
-    tally: Tally,
-}
-
-impl StreamMeter {
-    fn note(&mut self, now: Instant, sample: Sample) -> bool {
-        let (step, idle) =
-            ((sample.sequence.wrapping_sub(self.highest) << 2).cast_signed() >> 2, now - self.last_arrival);
-        let (step, (clock, ticks_per_ms), tally) = (i32::from(step), sample.clock, &mut self.tally);
-        let is_same_stream = sample.source == self.source && (-127..MAX_DROPOUT).contains(&step);
-        let (distance, mut gap_ms) = (step.unsigned_abs(), millis(idle));
-        if self.window == 0 || !is_same_stream && idle >= ABANDONED {
-            (self.source, self.highest, self.clock, self.window) =
-                (sample.source, sample.sequence, clock, !0);
-            gap_ms = 0;
-        } else if is_same_stream && step > 0 {
-            let sending_ms =
-                clock.wrapping_sub(self.clock).cast_signed().max(0).cast_unsigned() / ticks_per_ms;
-            gap_ms = gap_ms.saturating_sub(sending_ms.saturating_sub(distance * PACKET_MS));
-            (self.highest, self.clock) = (sample.sequence, clock);
-            self.window = self.window.unbounded_shl(distance) | 1;
-            tally.lost = tally.lost.saturating_add(distance - 1);
-        } else if is_same_stream && self.window >> distance & 1 == 0 {
-            self.window |= 1 << distance;
-            tally.lost -= 1;
-        } else {
-            return false;
-        }
-        let slow = u32::from(now - sample.sent_at >= SLOW);
-        *tally = tally.then(Tally {
-            bytes: sample.bytes as u64,
-            received: 1,
-            lost: 0,
-            slow,
-            worst_gap_ms: gap_ms,
-        });
-        self.last_arrival = now;
-        true
+        let [audio, video] = self.tallies;
+        let mut totals = Reception { audio, video, final_silence_ms: 0 };
+        totals.note_silence(self.final_silence);
+        totals
     }
 }
 
@@ -301,6 +302,42 @@ mod tests {
     #[test]
     fn a_sender_that_restarts_has_lost_nothing() {
         assert_eq!(audio(&[(900, 0, 50), (0, 2_000, 2_050), (1, 2_020, 2_070)]), [3, 0, 20]);
+    }
+
+    /// The tally of the library's packets of one `kind`, given each one's number and when it was sent.
+    fn sealed(kind: Kind, packets: impl Iterator<Item = (u32, u64)>) -> [u32; 3] {
+        let mut meter = Meter::default();
+        for (number, sent) in packets {
+            let is_short = kind == Kind::Audio && number > 32 && number % 32 != 0;
+            let head = if is_short { (number & 0x3fff) << 16 } else { 1 << 30 | number };
+            meter.note(at(sent + 50), Sample::sealed(kind, at(sent), &head.to_be_bytes()).unwrap());
+        }
+        let Tally { received, lost, worst_gap_ms, .. } = meter.tallies[usize::from(kind == Kind::Video)];
+        [received, lost, worst_gap_ms]
+    }
+
+    #[test]
+    fn a_restart_is_no_loss_after_any_number_of_packets() {
+        for kind in [Kind::Audio, Kind::Video] {
+            for count in [1_000, 13_385, 14_000, 16_383, 16_384, 63_000] {
+                let packets = (0..count).chain(0..500).zip((0..).step_by(20));
+                assert_eq!(sealed(kind, packets), [count + 500, 0, 20], "{kind:?} {count}");
+            }
+        }
+    }
+
+    #[test]
+    fn two_runs_that_send_at_once_lose_nothing() {
+        let packets = (0..400).flat_map(|it| [(it + 700, u64::from(it) * 20), (it, u64::from(it) * 20 + 5)]);
+        assert_eq!(sealed(Kind::Audio, packets), [800, 0, 20]);
+    }
+
+    #[test]
+    fn a_long_outage_is_lost_and_a_leap_in_the_numbers_is_not() {
+        let outage = (0..500).chain(4_500..5_000).map(|it| (it, u64::from(it) * 5));
+        assert_eq!(sealed(Kind::Video, outage), [1_000, 4_000, 20_005]);
+        let leap = (0..500).chain(20_500..21_000).zip((0..).step_by(5));
+        assert_eq!(sealed(Kind::Video, leap), [1_000, 0, 5]);
     }
 
     #[test]

@@ -1,0 +1,112 @@
+//! A series: the packets that one sender has numbered in a row. Each stream is one, and begins another if it is renumbered.
+
+use super::{PACKET_MS, Sample, Tally, millis};
+use crate::Instant;
+
+/// A larger step in the numbers is a loss only if there was time to send so many: RFC 3550's `MAX_DROPOUT`.
+const MAX_DROPOUT: u64 = 3_000;
+
+/// A series may have been sent at this many times its mean rate while nothing came.
+const MOST_SPEED_UP: u64 = 4;
+
+/// A packet can be told from a repeat if it is less than this far behind the highest.
+const WINDOW: i32 = u128::BITS.cast_signed();
+
+/// What a meter remembers of a series. The default one has no packets, and takes none.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Series {
+    pub is_video: bool,
+    source: u32,
+    /// The highest number seen, and how many of its bits are known.
+    highest: u32,
+    bits: u8,
+    /// That packet's clock, and the earliest that it was sent.
+    clock: u32,
+    made_ms: u32,
+    /// Bit `n` is set if the packet `n` before the highest has been counted.
+    window: u128,
+    /// When a packet was last counted.
+    pub arrived: Instant,
+    /// How far its numbers have advanced, and in how long.
+    advance: u32,
+    lasted_ms: u32,
+}
+
+impl Series {
+    pub fn beginning_with(now: Instant, sample: &Sample) -> Self {
+        Self {
+            is_video: sample.is_video(),
+            source: sample.source,
+            highest: sample.sequence,
+            bits: sample.bits,
+            clock: sample.clock.unwrap_or_default().0,
+            made_ms: wrapping_ms(sample.made),
+            window: !0,
+            arrived: now,
+            advance: 0,
+            lasted_ms: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.window == 0
+    }
+
+    /// How far a packet is beyond this series' window, if it can be of this series.
+    pub fn distance_to(&self, now: Instant, sample: &Sample) -> Option<u32> {
+        if self.is_empty() || (self.is_video, self.source) != (sample.is_video(), sample.source) {
+            return None;
+        }
+        let step = self.step_to(sample);
+        let Ok(ahead) = u64::try_from(step) else { return (step > -WINDOW).then_some(0) };
+        let expected = || {
+            u64::from(self.advance) * u64::from(millis(now - self.arrived)) / u64::from(self.lasted_ms.max(1))
+        };
+        (ahead < MAX_DROPOUT || ahead / MOST_SPEED_UP <= expected())
+            .then(|| (step - WINDOW).max(0).cast_unsigned())
+    }
+
+    /// Adds the loss and the gap that a packet of this series shows to `tally`. Returns false for a repeat.
+    pub fn note(&mut self, now: Instant, sample: &Sample, tally: &mut Tally) -> bool {
+        let (step, idle_ms) = (self.step_to(sample), millis(now - self.arrived));
+        let distance = step.unsigned_abs();
+        let pause_ms = if step > 0 {
+            // Either can understate a pause: a sender's clock may stand still in one, and a packet may be taken for older than it is.
+            let by_clock = sample
+                .clock
+                .map_or(0, |(clock, ticks_per_ms)| move_on(&mut self.clock, clock) / ticks_per_ms);
+            let sending_ms = by_clock.max(move_on(&mut self.made_ms, wrapping_ms(sample.made)));
+            self.highest =
+                if sample.bits > self.bits { sample.sequence } else { self.highest.wrapping_add(distance) };
+            self.bits = self.bits.max(sample.bits);
+            self.window = self.window.unbounded_shl(distance) | 1;
+            self.advance = self.advance.saturating_add(distance);
+            tally.lost = tally.lost.saturating_add(distance - 1);
+            sending_ms.saturating_sub(distance.saturating_mul(PACKET_MS))
+        } else if self.window >> distance & 1 == 0 {
+            self.window |= 1 << distance;
+            tally.lost = tally.lost.saturating_sub(1);
+            0
+        } else {
+            return false;
+        };
+        tally.worst_gap_ms = tally.worst_gap_ms.max(idle_ms.saturating_sub(pause_ms));
+        self.arrived = now;
+        self.lasted_ms = self.lasted_ms.saturating_add(idle_ms.saturating_sub(pause_ms));
+        true
+    }
+
+    fn step_to(&self, sample: &Sample) -> i32 {
+        let unknown = u32::BITS - u32::from(self.bits.min(sample.bits));
+        (sample.sequence.wrapping_sub(self.highest) << unknown).cast_signed() >> unknown
+    }
+}
+
+fn wrapping_ms(time: Instant) -> u32 {
+    (time.0 / 1_000) as u32
+}
+
+/// Sets a `clock` that wraps to a later `reading`, and returns how far that has advanced it.
+fn move_on(clock: &mut u32, reading: u32) -> u32 {
+    reading.wrapping_sub(std::mem::replace(clock, reading)).cast_signed().max(0).cast_unsigned()
+}
