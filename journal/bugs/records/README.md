@@ -1,19 +1,13 @@
 # Bugs: Records
 
-## Open
-
-- [A muted WebRTC sender can be recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)
-- [A call that lost most of its video is recorded as usable](bug-a-record-misses-lost-video.md)
-- [A party's restart is recorded as up to 3,000 lost packets](bug-a-restart-is-recorded-as-loss.md)
-- [`route` shows a path for a site that is full](bug-route-shows-a-path-for-a-full-site.md)
-
 ## Partly mended
 
-- [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)
 - [The library dropped large packets that its edge would have carried](bug-key-frames-of-large-packets-were-dropped.md)
 
 ## Mended
 
+- [A call whose relays died had no record, or one that said usable](bug-a-call-whose-relays-died-had-no-record.md)
+- [Commands panicked when their reader had seen enough](bug-a-closed-pipe-made-commands-panic.md)
 - [A restart while a party was closing logged its call twice](bug-a-closing-party-was-logged-again.md)
 - [`trace --log` read bzip2 and zip as an empty log](bug-a-compressed-log-read-as-empty.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
@@ -25,8 +19,12 @@
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
 - [A finished WebRTC call was recorded as `moved`](bug-a-finished-call-was-recorded-as-moved.md)
 - [A WebRTC call that failed over past a live sibling was recorded as usable](bug-a-move-past-a-live-sibling-left-no-gap.md)
+- [A muted WebRTC sender was recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)
+- [A call that lost most of its video was recorded as usable](bug-a-record-misses-lost-video.md)
 - [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
+- [A party's restart was recorded as up to 3,000 lost packets](bug-a-restart-is-recorded-as-loss.md)
 - [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
+- [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)
 - [The crash of an edge that comes back is blamed on the last mile](bug-a-restarted-edge-is-not-blamed.md)
 - [A silent G.711 sender made its call unusable in the record](bug-a-silent-telephone-was-a-gap.md)
 - [A stand-in keeper gave up its half, and the call had no record](bug-a-stand-in-gave-up-its-half.md)
@@ -46,6 +44,7 @@
 - [A relay that started no calls passed `/readyz`, and counted no refusal](bug-ready-without-a-lease.md)
 - [A rolling restart loses call records, and a party that joins again shortens one](bug-records-are-lost-or-shortened.md)
 - [Records blamed the overlay for a party that was offline](bug-records-blamed-the-overlay-for-an-absence.md)
+- [`route` showed a path for a site that was full](bug-route-shows-a-path-for-a-full-site.md)
 - [The dashboard said of a live call that no relay had it, or that it had ended](bug-the-dashboard-called-a-live-call-ended.md)
 - [The dashboard counted a link between two dark sites as up](bug-the-dashboard-counted-an-unknown-link-as-up.md)
 - [The dashboard stayed empty, for want of a file of the package](bug-the-dashboard-lacked-a-file-of-the-package.md)

@@ -1,13 +1,16 @@
-# `route` shows a path for a site that is full
+# `route` showed a path for a site that was full
 
-Status: open
+Status: mended
 
 **Found by** a tester, on real processes, at `cc437d93`.
 
-**How it shows.** It shows a path and exits with 0, and the next audio call is refused.
+**How it showed.** It showed a path and exited with 0, and the next audio call was refused.
 
-**Cause.** `Relay::route_to` takes nothing for full. Only the sites' leaders know what is.
+**Cause.** `Relay::route_to` took nothing for full. Only the sites' leaders know what is.
 
-**Tried.** Nothing. The command could ask them for their ledgers.
+**Fix.** The command rehearses an admission. It asks each leader on the route, whose ledgers grant the real request and take it back, and tries again round what was full. `plan` shares that code.
+If a leader does not answer, the command names its site.
 
-**Test.** Expected to fail: `reports/a_drained_relay_counts_as_room.py route`.
+**Limit.** It does not know which edge a call would come to, and so leaves out that edge's processor time.
+
+**Tests.** `route_shows_a_path_only_while_a_new_call_is_admitted` and `reports/a_drained_relay_counts_as_room.py route`.

@@ -73,7 +73,7 @@ What the check found, and what each fix was for:
 
 ## What is left
 
-- A call has no record if every relay that knows of it dies: both TURN servers, or the shared edge of two library parties that die with it.
+- A call's record [says only that it was admitted](../../bugs/records/bug-a-call-whose-relays-died-had-no-record.md) if every relay that knows of it dies: both TURN servers, or the shared edge of two library parties that die with it.
 - A TURN call whose far server dies, and whose client releases its allocation within 1.2 s, is recorded as usable. No note is overdue by then.
 - If a WebRTC party leaves, the other talks on for a second, and the first one's edge dies within about 2 s, the call is recorded as having died with it.
 - A WebRTC party's gap at a failover is an estimate, so a call near the bar of 200 ms can fall on either side.

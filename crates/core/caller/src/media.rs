@@ -115,11 +115,14 @@ impl Caller {
         let deadline = self.media_deadline();
         let sample = Sample::sealed(kind, deadline.sending_time(sent_at), body);
         if let Some(sample) = sample.filter(|_| is_new && !is_late) {
-            // Harm is saved at once, and not with the next ticket.
+            // Harm is saved and reported at once, and not with the next ticket.
             let is_usable = |meter: &Meter| meter.reception().harm() < 1.0;
-            let was_usable = self.durable && is_usable(&self.attachment.meter);
+            let was_usable = is_usable(&self.attachment.meter);
             self.attachment.meter.note(now, deadline.for_meter(Sample { sent_at: sent_at.at, ..sample }));
-            self.events.extend((was_usable && !is_usable(&self.attachment.meter)).then_some(Event::Save));
+            if was_usable && !is_usable(&self.attachment.meter) {
+                self.events.extend(self.durable.then_some(Event::Save));
+                self.attachment.admission.report_harm(now);
+            }
         }
         match stream {
             Stream::Video if is_new => self.reception.note_video(sequence, !is_late),

@@ -175,6 +175,7 @@ impl CallLeg {
                 if !self.recorder.history.moves.is_empty() {
                     return;
                 }
+                cx.out.events.push_back(forward::Event::Admission(self.pass.leg, self.pass.user));
                 Cause::Admitted
             }
         };

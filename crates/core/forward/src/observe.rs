@@ -20,6 +20,8 @@ pub enum Event {
     Directory(RelayId, wire::Channel, Vec<u8>),
     /// A line for the log, from which the call's record is made.
     Stretch(Box<Stretch>),
+    /// This edge has admitted a party.
+    Admission(Leg, Option<UserId>),
     /// A party with an authentic credential was refused. A lane gives a bounded number of these.
     Refusal(Leg, Option<UserId>, Trouble),
     /// This edge has had a call admitted, so long after it began to seek a route for its two parties.

@@ -292,6 +292,18 @@ impl Leader {
         }
     }
 
+    /// What is too full here for a `request`, if this relay leads and its ledgers are whole. Nothing is granted.
+    pub fn rehearse(
+        &mut self,
+        now: Instant,
+        view: &View,
+        request: &ReservationRequest,
+    ) -> Option<Vec<routing::Shortage>> {
+        let is_whole = !self.is_resync(now) && !self.is_cold();
+        let term = self.term.as_mut().filter(|_| is_whole)?;
+        Some(term.reservation_table.rehearse(request, view.me.site, &view.directory, &view.table))
+    }
+
     /// One of this site's links has failed, or has come back.
     pub fn on_topology_change(&mut self, now: Instant, cx: &Control, from: SiteId, to: SiteId) {
         if let Some(term) = &mut self.term {

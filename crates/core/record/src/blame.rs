@@ -22,7 +22,7 @@ pub enum Blame {
     Overlay,
     /// This party's own network or device.
     LastMile(Party),
-    /// The overlay or the sender's last mile. There is no stretch of the sender.
+    /// Only a stretch that is missing could tell whether there was harm, or whose it was.
     Unknown,
 }
 

@@ -26,7 +26,7 @@ pub use self::ending::Ending;
 pub use self::half::Half;
 pub use self::history::{History, Move};
 pub use self::merge::merge;
-pub use self::report::{CallReport, Line, RefusalRecord, reports};
+pub use self::report::{AdmissionRecord, CallReport, Line, RefusalRecord, reports};
 pub use self::round_trips::{RoundTripMeter, RoundTrips};
 pub use self::stretch::{Media, Stretch};
 
@@ -49,7 +49,7 @@ pub struct CallRecord {
     /// The longer of its parties' deadlines.
     #[serde(default, rename = "deadline_ms", skip_serializing_if = "Deadline::is_usual")]
     pub deadline: Deadline,
-    /// Both parties, or one if there is no stretch of the other.
+    /// The parties that have a stretch.
     pub parties: Vec<PartyRecord>,
 }
 

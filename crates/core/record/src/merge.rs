@@ -8,7 +8,7 @@ use wire::reception::{PACKET_MS, Reception};
 use wire::{Party, Span};
 
 use super::blame::{judge, packets, was_silenced};
-use super::{CallRecord, Cause, Media, Placement, RoundTrips, Stretch};
+use super::{Blame, CallRecord, Cause, Media, Placement, RoundTrips, Stretch};
 use crate::Ending;
 
 /// A name that has had no leg for this many seconds is another call's when it comes again. No ticket lasts longer.
@@ -34,7 +34,12 @@ pub fn merge<'a>(stretches: impl IntoIterator<Item = &'a Stretch>) -> Vec<CallRe
             _ => calls.push((stretch.ended, vec![stretch])),
         }
     }
-    calls.iter().map(|(_, call)| record_of(call)).collect()
+    let mut records = Vec::from_iter(calls.iter().map(|(_, call)| record_of(call)));
+    // What one party received says nothing of the other direction.
+    for record in records.iter_mut().filter(|it| it.parties.len() < 2) {
+        record.blame.get_or_insert(Blame::Unknown);
+    }
+    records
 }
 
 /// The record of one call, which has at least one stretch.

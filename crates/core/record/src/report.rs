@@ -1,13 +1,13 @@
 //! The kinds of line that relays log about calls, and all that such lines tell of each call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use wire::{Leg, Party, Trouble, UserId};
 
 use crate::merge::ANOTHER_CALL_S;
-use crate::{CallRecord, Stretch, merge};
+use crate::{Blame, CallRecord, Stretch, merge};
 
 /// One line about a call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ use crate::{CallRecord, Stretch, merge};
 pub enum Line {
     /// An edge has ceased to carry a party.
     Stretch(Box<Stretch>),
+    /// It has admitted one.
+    Admission(AdmissionRecord),
     /// A relay has refused one.
     Refusal(RefusalRecord),
     /// A whole record, as release `61ee3f41` logged it.
@@ -26,6 +28,7 @@ impl Line {
     pub fn ids(&self) -> (&str, Option<&str>) {
         match self {
             Self::Stretch(it) => (&it.call, it.user.as_deref()),
+            Self::Admission(it) => (&it.call, it.user.as_deref()),
             Self::Refusal(it) => (&it.call, it.user.as_deref()),
             Self::Record(it) => (&it.call, None),
         }
@@ -35,8 +38,46 @@ impl Line {
     pub fn period(&self) -> RangeInclusive<u64> {
         match self {
             Self::Stretch(it) => it.admitted..=it.ended,
+            Self::Admission(it) => it.at..=it.at,
             Self::Refusal(it) => it.at..=it.at,
             Self::Record(it) => it.began..=it.began.saturating_add(it.seconds),
+        }
+    }
+}
+
+/// An edge's admission of a party. It is all that is left of a leg whose relays all die.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AdmissionRecord {
+    /// The call's identifier, in hexadecimal.
+    pub call: String,
+    /// When, in seconds since 1970.
+    pub at: u64,
+    /// Which end.
+    pub party: Party,
+    /// The hash of its user's name, in hexadecimal, if its credential has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user: Option<String>,
+    /// The edge.
+    pub edge: String,
+}
+
+impl AdmissionRecord {
+    /// That of a `leg`.
+    pub fn new(leg: Leg, user: Option<UserId>, edge: String, at: u64) -> Self {
+        Self { call: leg.call.to_string(), at, party: leg.party, user: user.map(|it| it.to_string()), edge }
+    }
+
+    /// The record of a call of which no more is known.
+    fn record(&self) -> CallRecord {
+        CallRecord {
+            call: self.call.clone(),
+            began: self.at,
+            seconds: 0,
+            is_complete: false,
+            is_hit: false,
+            blame: Some(Blame::Unknown),
+            deadline: wire::Deadline::USUAL,
+            parties: Vec::new(),
         }
     }
 }
@@ -86,6 +127,8 @@ pub struct CallReport {
     pub period: RangeInclusive<u64>,
     /// Its record, if it was admitted.
     pub record: Option<CallRecord>,
+    /// The admissions of its parties that have no stretch, earliest first.
+    pub unlogged: Vec<AdmissionRecord>,
     /// Its refusals, earliest first.
     pub refusals: Vec<RefusalRecord>,
 }
@@ -106,6 +149,12 @@ impl CallReport {
         self.period = start.min(*self.period.start())..=end.max(*self.period.end());
         match line {
             Line::Refusal(refusal) => self.refusals.push(refusal),
+            Line::Admission(admission) => {
+                let record = self.record.get_or_insert_with(|| admission.record());
+                if record.parties.iter().all(|it| it.party != admission.party) {
+                    self.unlogged.push(admission);
+                }
+            }
             // During an upgrade, a call can be logged in both forms.
             Line::Record(new)
                 if self.record.as_ref().is_none_or(|it| it.parties.len() < new.parties.len()) =>
@@ -120,10 +169,12 @@ impl CallReport {
 /// The report of each call that has a line among these, by identifier and then by time. Repeats make no difference.
 pub fn reports(lines: impl IntoIterator<Item = Line>) -> Vec<CallReport> {
     let (mut stretches, mut refusals, mut records) = (Vec::new(), Vec::new(), Vec::new());
+    let mut admissions = BTreeSet::new();
     for line in lines {
         match line {
             Line::Stretch(stretch) => stretches.push(stretch),
             Line::Refusal(refusal) => refusals.push(refusal),
+            Line::Admission(admission) => _ = admissions.insert(admission),
             Line::Record(_) => records.push(line),
         }
     }
@@ -131,13 +182,20 @@ pub fn reports(lines: impl IntoIterator<Item = Line>) -> Vec<CallReport> {
     refusals.dedup();
     let merged =
         merge(stretches.iter().map(Box::as_ref)).into_iter().map(|it| (Line::Record(it.into()), true));
+    records.extend(admissions.into_iter().map(Line::Admission));
     let others = records.into_iter().chain(refusals.into_iter().map(Line::Refusal)).map(|it| (it, false));
     let mut calls = BTreeMap::<String, Vec<CallReport>>::new();
     for (line, is_new_call) in merged.chain(others) {
         let call = line.ids().0.to_owned();
         let namesakes = calls.entry(call.clone()).or_default();
         let index = namesakes.iter().position(|it| !is_new_call && it.covers(&line)).unwrap_or_else(|| {
-            namesakes.push(CallReport { call, period: line.period(), record: None, refusals: Vec::new() });
+            namesakes.push(CallReport {
+                call,
+                period: line.period(),
+                record: None,
+                unlogged: Vec::new(),
+                refusals: Vec::new(),
+            });
             namesakes.len() - 1
         });
         namesakes[index].add(line);

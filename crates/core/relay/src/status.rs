@@ -1,7 +1,7 @@
 //! Status queries for operators: readiness, trunks, links and calls.
 
-use routing::Trip;
-use wire::{CallId, Instant, Rate, Route, SiteId, Span, TrafficClass};
+use routing::{Refused, ReservationRequest, Shortage, Trip};
+use wire::{CallId, Instant, Rate, Route, SiteId, Span, TrafficClass, VideoRate};
 
 use crate::{CallStatus, Census, Counters, Hop, Relay, Status, TrunkStatus};
 use forward::hop;
@@ -138,8 +138,8 @@ impl Relay {
         self.edge.describe_all(now, &self.parts)
     }
 
-    /// The route that a new call without video from this site would request first.
-    pub fn route_to(&self, to: SiteId) -> Option<Route> {
+    /// The route that a new call without video from this site would request, after those that were `refused`.
+    pub fn route_to(&self, to: SiteId, refused: &Refused) -> Option<Route> {
         let trip = Trip {
             call: CallId(0),
             from: self.parts.view.me.site,
@@ -150,7 +150,19 @@ impl Relay {
             burst_bits: 0,
             denials: 0,
         };
-        self.parts.view.planner().route(trip, |_, _| false).ok()
+        self.parts
+            .view
+            .planner()
+            .route(refused.next_try(trip)?, |it, backup_of| refused.is_full(it, backup_of))
+            .ok()
+    }
+
+    /// What is too full at this site for such a call's `route`. Only the site's leader knows.
+    pub fn shortages(&mut self, route: Route) -> Option<Vec<Shortage>> {
+        let request = ReservationRequest::rehearsed(CallId(0), route, VideoRate::NONE);
+        let is_listed = request.sites().iter().all(|it| self.parts.view.directory.sites.contains_key(it));
+        (is_listed && self.is_in_touch())
+            .then(|| self.leader.rehearse(self.now, &self.parts.view, &request))?
     }
 
     /// How many signals it has acted on, which is most of what control costs it.

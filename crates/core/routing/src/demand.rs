@@ -13,6 +13,15 @@ pub enum Resource {
 }
 
 impl Resource {
+    /// Its name, for people.
+    pub fn name(self, directory: &Directory) -> String {
+        let name = |site| directory.site_name(site);
+        match self {
+            Self::Site(site) => format!("the relays at {}", name(site)),
+            Self::Link(from, to) => format!("the link from {} to {}", name(from), name(to)),
+        }
+    }
+
     /// The site whose leader keeps its ledger.
     pub fn owner(self) -> SiteId {
         let (Self::Site(site) | Self::Link(site, _)) = self;

@@ -1,7 +1,7 @@
 //! The reservation request that an edge sends to the site leaders along a route, and the shortages that they report.
 
 use serde::{Deserialize, Serialize};
-use wire::{Leg, Route, SiteId, VideoRate};
+use wire::{CallId, Leg, Party, Route, SiteId, VideoRate};
 
 use crate::{Demand, Reservation, Resource, Role, resources};
 
@@ -55,6 +55,12 @@ impl ReservationRequest {
     /// The attempt number of a request for the link to a caller that is away from home. It is fixed, so that each
     /// request replaces the last and repeated attaches pile up no grants.
     pub const REMOTE_ACCESS: u32 = u32::MAX;
+
+    /// What a new call with this `video` each way would ask for.
+    pub fn rehearsed(call: CallId, route: Route, video: VideoRate) -> Self {
+        let (leg, stream) = (Leg { call, party: Party::A }, Stream { video, held: None });
+        Self { leg, attempt: 0, route, stream, back: Some(stream), requester: Requester::New }
+    }
 
     pub(crate) fn streams(&self) -> impl Iterator<Item = (Leg, Route, Stream)> + use<> {
         let back = self.back.map(|back| (self.leg.other(), self.route.reversed(), back));

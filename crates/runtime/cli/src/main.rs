@@ -2,6 +2,9 @@
 //!
 //! Each command is one file, with an `Args` for clap and a `fn run(self) -> Outcome`.
 
+#[macro_use]
+mod printing;
+
 #[cfg(feature = "test-rigs")]
 mod bench;
 #[cfg(feature = "test-rigs")]

@@ -111,3 +111,69 @@ fn a_drained_relay_is_no_standby_and_a_shared_cable_no_backup() {
         it.risks.insert("cable".into(), [1, 2].map(|far| (site, wire::SiteId(far))).into());
     });
 }
+
+/// A fleet with drained relays and a shared cable, and every single failure that it can have.
+fn random_fleet(draw: &mut impl FnMut(u64) -> u64) -> (Vec<&'static str>, String, Vec<String>) {
+    let sites = ["london", "paris", "madrid", "frankfurt", "new-york"][..3 + draw(3) as usize].to_vec();
+    let mut world =
+        format!("sites = {sites:?}\nrelays_per_site = 2\nrelay_mbps = 1\nlink_mbps = {}\n", 10 + draw(30));
+    let (mut failures, cable) = (vec!["kind = 'cut'\ntarget = 'risk:cable'".to_owned()], [1, 2 + draw(5)]);
+    let mut links = 0;
+    for (index, site) in sites.iter().enumerate() {
+        let (working, drained, mbps) = (2 + draw(2), draw(4).saturating_sub(1), 15 + draw(30));
+        let relays = working + drained;
+        writeln!(
+            world,
+            "[[world.site]]\nname = '{site}'\nrelays = {relays}\ndrained = {drained}\nrelay_mbps = {mbps}"
+        )
+        .unwrap();
+        failures.extend((0..relays).map(|relay| format!("kind = 'crash'\ntarget = '{site}/{relay}'")));
+        for far in &sites[..index] {
+            links += 1;
+            failures.push(format!("kind = 'cut'\ntarget = {:?}", [site, far]));
+            if cable.contains(&links) {
+                writeln!(world, "[[world.link]]\nbetween = {:?}\nrisks = ['cable']", [site, far]).unwrap();
+            }
+        }
+    }
+    (sites, world, failures)
+}
+
+/// Fills a random fleet as far as `plan` says that all fits. Returns its calls, and what went wrong under every `stride`th failure.
+fn fill_and_fail(seed: u64, stride: usize) -> (u32, Vec<String>) {
+    let mut turns = 0..;
+    let mut draw = |below: u64| wire::mix(seed, turns.next().unwrap()) % below;
+    let (sites, world, failures) = random_fleet(&mut draw);
+    let pairs =
+        [(0, 1), (1, sites.len() - 1), (2, 0)].map(|(from, to)| (sites[from], sites[to], 1 + draw(2) as u32));
+    let rows_of = |times: u32| pairs.map(|(from, to, count)| (from, to, count * times));
+    let fitting = (1..).map(rows_of).take_while(|rows| plan(&scenario(&world, rows), rows, &[]).0);
+    let Some(rows) = fitting.last() else { return (0, Vec::new()) };
+    let calls: u32 = rows.iter().map(|it| it.2).sum();
+    let wrong = failures.iter().skip(seed as usize % stride).step_by(stride).filter_map(|failure| {
+        let mut scenario = scenario(&format!("{world}\n[[fault]]\nat_s = 8\n{failure}"), &rows);
+        scenario.duration = wire::Span::from_secs(14);
+        let (run, records) = sim::run(&scenario, Default::default(), 1, &mut ());
+        let report = check::judge(&run, &records);
+        let admitted = report.all.calls.admitted;
+        (!report.valid || admitted != u64::from(calls) || !report.broken.is_empty()).then(|| {
+            format!(
+                "seed {seed}, {failure:?}: {admitted} of {calls} admitted; {:?} {:?}",
+                report.invalid,
+                report.broken.first()
+            )
+        })
+    });
+    (calls, wrong.collect())
+}
+
+/// `FLEETS=50` tries so many fleets, and every failure of each.
+#[test]
+fn what_it_says_fits_is_admitted_and_outlives_single_failures() {
+    let (fleets, stride) = std::env::var("FLEETS").map_or((4, 5), |it| (it.parse().unwrap(), 1));
+    let filled =
+        (1..=4 * fleets as u64).map(|seed| fill_and_fail(seed, stride)).filter(|(calls, _)| *calls > 0);
+    let (calls, wrong): (Vec<_>, Vec<_>) = filled.take(fleets).unzip();
+    println!("calls: {calls:?}");
+    assert!(calls.len() == fleets && wrong.concat().is_empty(), "{:#?}", wrong.concat());
+}

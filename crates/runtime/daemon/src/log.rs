@@ -72,6 +72,11 @@ pub(crate) async fn record(node: Arc<Node>, mut news: mpsc::Receiver<(u8, Event)
                 node.remember(Bulletin { unix_ms, lane, text: notice.to_string(), notice });
             }
             Event::Stretch(stretch) => node.records().add(*stretch),
+            Event::Admission(leg, user) => {
+                let edge = node.settings().config.name.clone();
+                let admission = relay::AdmissionRecord::new(leg, user, edge, clock.unix().as_secs());
+                node.records().add_admission(admission);
+            }
             Event::Refusal(leg, user, trouble) => {
                 let edge = node.settings().config.name.clone();
                 let refusal = RefusalRecord::new(leg, user, trouble, edge, clock.unix().as_secs());

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use forward::Policy;
 use routing::{
-    Balance, Gateways, LinkMetrics, Lsa, Planner, Requester, Reservation, ReservationRequest,
-    ReservationTable, Resource, Role, Shortage, Stream, Table, Topology, Trip,
+    Balance, Gateways, LinkMetrics, Lsa, Planner, Refused, Reservation, ReservationRequest, ReservationTable,
+    Resource, Shortage, Table, Topology, Trip,
 };
 use wire::access::Reason;
-use wire::{CallId, Directory, Instant, Leg, Party, Path, Route, SiteId, Span, mix};
+use wire::{CallId, Directory, Path, Route, SiteId, Span, mix};
 
 use crate::Calls;
 
@@ -63,7 +63,7 @@ impl Fleet {
     /// Admits all the `calls` on one route, or none. As an edge does, it tries route after route round what is full.
     pub fn admit(&mut self, calls: Calls) -> Result<Route, Refusal> {
         self.offers += 1;
-        let mut trip = Trip {
+        let trip = Trip {
             call: CallId(mix(self.offers, 0)),
             from: calls.from,
             to: calls.to,
@@ -73,12 +73,12 @@ impl Fleet {
             burst_bits: calls.video.key_frame_bits() * 3 / 2,
             denials: 0,
         };
-        let mut full: Vec<(Resource, Option<Path>)> = Vec::new();
-        while trip.denials < Trip::MOST_DENIALS {
+        let mut refused = Refused::default();
+        while let Some(trip) = refused.next_try(trip) {
             let planner = self.planner(calls);
-            let route = match planner.route(trip, |it, backup_of| full.contains(&(it, backup_of.copied()))) {
+            let route = match planner.route(trip, |it, backup_of| refused.is_full(it, backup_of)) {
                 Ok(route) => route,
-                Err(_) if !full.is_empty() => break,
+                Err(_) if trip.denials > 0 => break,
                 // The links are too thin for this call's key frames, even when they are empty.
                 Err(Reason::Capacity) => {
                     return Err(Refusal::Full(self.narrowest(planner.any_path(trip), calls)));
@@ -89,13 +89,9 @@ impl Fleet {
             if short.is_empty() {
                 return Ok(route);
             }
-            for Shortage { resource, role } in short {
-                full.push((resource, None));
-                full.extend((role == Role::Backup).then_some((resource, Some(route.primary))));
-            }
-            trip.denials += 1;
+            refused.note(route, short);
         }
-        Err(Refusal::Full(full[0].0))
+        Err(refused.first().map_or(Refusal::Unreachable, Refusal::Full))
     }
 
     /// Whether no single failure takes both paths. The planner settles for a backup that shares a cable, if it must.
@@ -118,9 +114,7 @@ impl Fleet {
 
     /// Reserves `route` for the `calls` if the last of them would be granted it. Otherwise returns what is full.
     fn reserve(&mut self, call: CallId, route: Route, calls: Calls) -> Vec<Shortage> {
-        let stream = Stream { video: calls.video, held: None };
-        let (leg, requester) = (Leg { call, party: Party::A }, Requester::New);
-        let request = ReservationRequest { leg, attempt: 0, route, stream, back: Some(stream), requester };
+        let request = ReservationRequest::rehearsed(call, route, calls.video);
         let (Self { directory, table, sites, .. }, others) = (self, calls.count as i32 - 1);
         let suppose = |ledgers: &mut ReservationTable, id, count| {
             for route in [route, route.reversed()] {
@@ -130,14 +124,7 @@ impl Fleet {
         let (asked, mut short) = (request.sites(), Vec::new());
         for (&id, Site { ledgers, .. }) in sites.iter_mut().filter(|(id, _)| asked.contains(id)) {
             suppose(ledgers, id, others);
-            short.extend(
-                ledgers
-                    .request(Instant::default(), &request, id, directory, table)
-                    .err()
-                    .into_iter()
-                    .flatten(),
-            );
-            ledgers.withdraw(&request);
+            short.extend(ledgers.rehearse(&request, id, directory, table));
         }
         for (&id, Site { ledgers, gateways }) in sites.iter_mut().filter(|(id, _)| asked.contains(id)) {
             suppose(ledgers, id, if short.is_empty() { 1 } else { -others });
@@ -155,10 +142,6 @@ impl Fleet {
     }
 
     pub fn name(&self, resource: Resource) -> String {
-        let name = |site| self.directory.site_name(site);
-        match resource {
-            Resource::Site(site) => format!("the relays at {}", name(site)),
-            Resource::Link(from, to) => format!("the link from {} to {}", name(from), name(to)),
-        }
+        resource.name(&self.directory)
     }
 }

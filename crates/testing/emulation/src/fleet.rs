@@ -60,6 +60,7 @@ impl Fleet {
             cells: (0..).map(CellId).zip(world.stores.iter().map(|sites| cell(world, sites))).collect(),
             ..Directory::new([].into(), link_rate)
         };
+        directory.drained.relays.extend(world.relays().filter(|&it| world.is_drained(it)));
         directory.choose_neighbours(|a, b| world.link(a, b).delay);
         Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }
     }

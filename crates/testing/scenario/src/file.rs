@@ -82,6 +82,8 @@ pub struct Site {
     pub name: String,
     pub relays: Option<u8>,
     pub relay_mbps: Option<f64>,
+    /// How many of its last relays the directory lists as drained.
+    pub drained: Option<u8>,
     /// The lanes of its relays, in order. A list that is too short is repeated.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lanes: Vec<u8>,

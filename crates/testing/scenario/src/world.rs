@@ -49,6 +49,8 @@ pub struct Site {
     pub city: City,
     /// How many relays it has.
     pub relays: u8,
+    /// How many of the last are drained.
+    pub drained: u8,
     /// What each of them may send.
     pub relay_rate: Rate,
     /// How many lanes its relays run, by turns. It is empty if the scenario does not say.
@@ -115,6 +117,11 @@ impl World {
     /// One site.
     pub fn site(&self, id: SiteId) -> &Site {
         &self.sites[id.index()]
+    }
+
+    /// Whether the directory lists a relay as drained.
+    pub fn is_drained(&self, relay: RelayId) -> bool {
+        self.site(relay.site).relays - relay.index <= self.site(relay.site).drained
     }
 
     /// A site's name.
@@ -193,6 +200,7 @@ impl World {
             city: City { weight: atlas.cities[city].weight.min(most_weight), ..atlas.cities[city].clone() },
             relays,
             relay_rate,
+            drained: 0,
             lanes: lanes.clone(),
         };
         let mut world = Self {
@@ -255,6 +263,7 @@ impl World {
         let id = self.site_named(&file.name, &key.at("name"))?;
         let site = &mut self.sites[id.index()];
         site.relays = file.relays.map_or(Ok(site.relays), |n| at_least_one(&key.at("relays"), n))?;
+        site.drained = file.drained.unwrap_or(site.drained);
         if !file.lanes.is_empty() {
             site.lanes =
                 file.lanes.iter().map(|&n| at_least_one(&key.at("lanes"), n)).collect::<Result<_, _>>()?;

@@ -109,7 +109,10 @@ impl<'a> Simulation<'a> {
         while world.now() == Instant(0) || (unready.is_some() && world.now() < Instant(0) + LONGEST_START) {
             world.run_until(world.now() + STRETCH);
             tell_notices(&mut world, Instant::NEVER, watcher);
-            unready = world.running().find(|(_, relay, _)| !relay.is_ready()).map(|(id, ..)| id);
+            unready = world
+                .running()
+                .find(|(id, relay, _)| !relay.is_ready() && !scenario.world.is_drained(*id))
+                .map(|(id, ..)| id);
         }
         // A fault at time 0 needs its census too.
         let zero = world.now() + CENSUS;

@@ -34,6 +34,9 @@ const LOOK_ELSEWHERE: Span = Span::from_secs(5);
 /// If it has found none after this long, it asks the same ones again.
 pub const ASK_AGAIN: Span = Span::from_secs(2);
 
+/// A failure can harm all of an edge's callers at once, and their reports must not hold up its repair.
+const HARM_REPORTED_AFTER: Span = Span::from_secs(1);
+
 /// The retry delay for a refusal that did not come with one from an edge. Capacity is freed about this fast.
 pub const RETRY_AFTER: Span = Span::from_secs(5);
 
@@ -206,6 +209,11 @@ impl AdmissionState {
         if self.answer != Some(true) {
             self.retry = Backoff::starting(now);
         }
+    }
+
+    /// Brings the next `Attach` forward, since what the party has received must outlive it.
+    pub fn report_harm(&mut self, now: Instant) {
+        self.retry.at = self.retry.at.min(now + HARM_REPORTED_AFTER);
     }
 
     pub fn deadline(&self) -> Instant {

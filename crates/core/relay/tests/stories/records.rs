@@ -510,7 +510,6 @@ fn a_webrtc_call_that_is_dialled_again_is_neither_hit_nor_blamed() {
     }
 }
 
-/// Its edge hears what it has received every 10 s, so only the harm of that long can be forgotten.
 fn harm_before_a_rejoin_without_state(seconds_before: u64) -> Option<Blame> {
     let (mut world, credentials, [a, b]) = call(&[2, 2], [0, 1]);
     world.deafen(b);
@@ -530,9 +529,8 @@ fn a_party_that_joins_again_without_state_keeps_the_harm_that_it_had_reported() 
 }
 
 #[test]
-#[should_panic(expected = "the record has the gap")]
-fn known_issue_a_party_that_joins_again_without_state_has_forgotten_its_latest_harm() {
-    assert!(harm_before_a_rejoin_without_state(2).is_some(), "the record has the gap");
+fn a_party_that_joins_again_without_state_keeps_its_latest_harm() {
+    assert_eq!(harm_before_a_rejoin_without_state(2), Some(Blame::LastMile(Party::B)));
 }
 
 /// Two candidates can each be a WebRTC party's first edge for a moment, under incarnations of their own.

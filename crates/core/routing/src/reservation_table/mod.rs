@@ -154,6 +154,19 @@ impl ReservationTable {
         Err(short)
     }
 
+    /// What is too full at `site` for a `request`, of which nothing stays granted.
+    pub fn rehearse(
+        &mut self,
+        request: &ReservationRequest,
+        site: SiteId,
+        directory: &Directory,
+        table: &Table,
+    ) -> Vec<Shortage> {
+        let short = self.request(Instant::default(), request, site, directory, table).err();
+        self.withdraw(request);
+        short.unwrap_or_default()
+    }
+
     /// Adds so many streams that hold the same reservation at `site` for good, or takes them away. It is for planning.
     pub fn suppose(&mut self, site: SiteId, held: Reservation, count: i32, directory: &Directory) {
         for (resource, _, demand) in Demand::of(held).filter(|(resource, ..)| resource.owner() == site) {

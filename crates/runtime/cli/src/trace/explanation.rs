@@ -7,8 +7,7 @@ use relay::{Blame, CallRecord, CallReport, Cause, Ending, PartyRecord, RefusalRe
 use wire::Party;
 use wire::reception::Tally;
 
-pub const INCOMPLETE: &str =
-    "A party's last stretch is missing. The call goes on, or that stretch is in another relay's log.";
+pub const INCOMPLETE: &str = "A party's last stretch is missing. The call goes on, that stretch is in another relay's log, or its relays died.";
 
 /// The last second of the year 9999. A damaged log may have any time.
 const LATEST_S: u64 = 253_402_300_799;
@@ -48,6 +47,9 @@ pub fn explain(report: &CallReport, name: impl Fn(&str) -> String) -> String {
             format!("      round trips: {last_mile_ms} ms to its edge ({last_mile_worst_ms} at worst), {overlay_ms} ms across the overlay")
         }));
     }
+    for it in &report.unlogged {
+        lines.push(format!("  {} was admitted at {}; no more is known", who(it.party, &it.user), it.edge));
+    }
     if report.record.as_ref().is_some_and(|it| !it.is_complete) {
         lines.push(format!("  {INCOMPLETE}"));
     }
@@ -59,10 +61,16 @@ fn time(seconds: u64) -> impl std::fmt::Display {
 }
 
 fn verdict(record: &CallRecord) -> String {
+    if record.parties.is_empty() {
+        return "admitted, and not known to have ended".into();
+    }
     let outcome = match record.blame {
         None => "usable".into(),
         Some(Blame::Overlay) => "unusable because of the overlay".into(),
         Some(Blame::LastMile(party)) => format!("unusable because of {party:?}'s own network or device"),
+        Some(Blame::Unknown) if record.parties.iter().all(|it| it.blame.is_none()) => {
+            "usable one way, and the other is not known".into()
+        }
         Some(Blame::Unknown) => "unusable because of the overlay, or of the sender's own network".into(),
     };
     format!("{} s, {outcome}{}", record.seconds, if record.is_hit { "; a failure hit it" } else { "" })

@@ -70,7 +70,16 @@ impl Source {
         reports.retain(|it| {
             query.overlaps(&it.period) && (query.calls.is_empty() || query.calls.contains(&it.call))
         });
+        reports.retain(|it| {
+            !it.record.as_ref().is_some_and(|record| record.parties.is_empty() && self.is_live(&it.call))
+        });
         Ok(reports)
+    }
+
+    /// Whether a relay carries the `call`. Logs can't tell that from its relays' having died.
+    fn is_live(&self, call: &str) -> bool {
+        let Self::Relays(console, _) = self else { return false };
+        console.ask_all(&[], |it| it.call(call)).into_values().flatten().any(|legs| !legs.is_empty())
     }
 
     fn lines(&self, query: &Query, warnings: &Warnings) -> Result<Vec<Line>, Problem> {

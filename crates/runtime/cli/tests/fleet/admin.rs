@@ -68,6 +68,62 @@ fn a_call_can_be_followed_while_it_lasts_and_leaves_a_record() {
 }
 
 #[test]
+fn a_call_whose_relays_logged_no_stretch_has_a_record_that_says_unknown() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.start();
+    let call = Conversation::start(fleet.mint("london", "paris"));
+    let logs = || ["london/0", "paris/0"].map(|relay| fleet.log(relay)).concat();
+    eventually("both admissions are logged", || logs().matches("party admitted").count() == 2);
+    fs::write(fleet.shared("all.log"), logs()).unwrap();
+    let record = json(&fleet.run("trace --log fleet/all.log"));
+    assert_eq!([&record["call"], &record["blame"]], [&CallId::named(&call.call).to_string(), "unknown"]);
+    assert!(fleet.run("trace --log fleet/all.log --explain").contains("B was admitted at paris/0"));
+
+    // Nor is it usable if the stretch of only one party is left.
+    call.finish();
+    eventually("a stretch is logged", || fleet.log("london/0").contains("stretch ended"));
+    fs::write(fleet.shared("all.log"), fleet.log("london/0")).unwrap();
+    assert_ne!(json(&fleet.run("trace --log fleet/all.log"))["blame"], Value::Null);
+}
+
+#[test]
+fn route_shows_a_path_only_while_a_new_call_is_admitted() {
+    let mut fleet = Deployment::plan(&["london mbps=2", "paris"], ipv4, "");
+    fleet.start();
+    let mut calls = Vec::new();
+    let refusal = loop {
+        let shown = fleet.attempt("route paris london");
+        let call =
+            fleet.mint("paris", "london").map(|it| sdk::Call::join(&it, sdk::Config::default()).unwrap());
+        let mut events = std::iter::from_fn(|| call[0].next_event(Some(Duration::from_secs(20))));
+        let verdict =
+            events.find(|it| matches!(it, sdk::Event::Admitted(_) | sdk::Event::Refused(_))).unwrap();
+        assert_eq!(
+            shown.status.success(),
+            matches!(verdict, sdk::Event::Admitted(_)),
+            "after {} calls",
+            calls.len()
+        );
+        if !shown.status.success() {
+            break String::from_utf8(shown.stdout).unwrap();
+        }
+        calls.push(call);
+    };
+    assert!(!calls.is_empty() && refusal.contains("no room on the relays at london"), "{refusal}");
+}
+
+#[test]
+fn a_command_whose_reader_has_gone_keeps_its_verdict_and_one_whose_disk_is_full_fails() {
+    let fleet = Deployment::plan(&["london"], ipv4, "");
+    let status = |output: Stdio| fleet.command("status").stdout(output).output().unwrap().status.code();
+    assert_eq!(status(Stdio::null()), Some(1));
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    assert_eq!(status(writer.into()), Some(1));
+    assert_eq!(status(File::create("/dev/full").unwrap().into()), Some(2));
+}
+
+#[test]
 fn promtool_accepts_the_metrics_and_the_alerts_which_name_only_real_ones() {
     let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
     fleet.start();
@@ -117,6 +173,14 @@ fn the_openapi_description_matches_the_answers() {
                 wire::Identity::new(&daemon::secrets::read(&fleet.shared("publisher.key")).unwrap());
             let ballot = directory::Ballot::new(Default::default(), &publisher);
             assert_eq!(Client::new(&url, None).vote(&ballot, true).unwrap().len(), 2);
+            continue;
+        }
+        if path == "/v1/shortages" {
+            let client = Client::new(&url, None);
+            assert_eq!(
+                client.shortages(client.route("paris").unwrap().sites.unwrap()).unwrap(),
+                Some(Vec::new())
+            );
             continue;
         }
         let answer =
@@ -251,7 +315,11 @@ fn the_records_that_61ee3f41_kept_on_disk_are_logged_once() {
     let records = Vec::from_iter(fleet.run("trace --log fleet/all.log").lines().map(json));
     let as_it_logged = fs::read_to_string(samples.join("records.jsonl")).unwrap();
     assert_eq!(records.len(), 2);
-    for (record, then) in records.iter().zip(as_it_logged.lines().map(json)) {
+    for (record, mut then) in records.iter().zip(as_it_logged.lines().map(json)) {
+        // That release called a call usable if it knew only one direction.
+        if then["parties"].as_array().unwrap().len() == 1 {
+            assert!(std::mem::replace(&mut then["blame"], "unknown".into()).is_null());
+        }
         assert!(
             then.as_object().unwrap().iter().all(|(key, value)| record[key] == *value),
             "{record} {then}"

@@ -74,6 +74,18 @@ impl Client {
         self.read(self.get("/v1/route").query("to", to).call())
     }
 
+    /// The route that it would try next, after those that were `refused`.
+    pub fn next_route(&self, to: &str, refused: &relay::Refused) -> Result<RouteReport, Problem> {
+        self.read(
+            self.dress(self.agent.post(format!("{}/v1/route", self.url))).query("to", to).send_json(refused),
+        )
+    }
+
+    /// What is too full at its site for a new call's `route`, if it leads there.
+    pub fn shortages(&self, route: wire::Route) -> Result<Option<Vec<relay::Shortage>>, Problem> {
+        self.read(self.dress(self.agent.post(format!("{}/v1/shortages", self.url))).send_json(route))
+    }
+
     /// A sample of the call legs for which this relay is the edge: a few dozen at most.
     pub fn calls(&self) -> Result<Vec<CallStatus>, Problem> {
         self.read(self.get("/v1/calls").call())

@@ -202,7 +202,11 @@ impl Console {
     pub fn record(&self, call: &str) -> Option<CallRecord> {
         let query = crate::records::Query::of_call(call);
         let answers = self.ask_all(&[], |relay| relay.history(&query)).into_values().flatten();
-        relay::reports(answers.flat_map(|found| found.lines)).into_iter().rev().find_map(|it| it.record)
+        relay::reports(answers.flat_map(|found| found.lines))
+            .into_iter()
+            .rev()
+            .find_map(|it| it.record)
+            .filter(|it| !it.parties.is_empty())
     }
 
     /// Queries the relays at `site` one by one, and returns the first successful answer.

@@ -123,6 +123,8 @@ pub struct RouteReport {
     /// Whether the relay hears too little of the fleet to start calls. It then gives no route, though a sibling may.
     #[serde(default)]
     pub is_cut_off: bool,
+    /// The same route by its sites' numbers, in which form their leaders are asked for room.
+    pub sites: Option<wire::Route>,
 }
 
 pub(super) fn cpu_s() -> f64 {

@@ -9,7 +9,7 @@ use axum::middleware;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use relay::{CallRecord, CallStatus, Hop, Relay, Stretch};
+use relay::{CallRecord, CallStatus, Hop, Refused, Relay, Shortage, Stretch};
 use serde::Deserialize;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -44,7 +44,8 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/v1/status", get(status))
         .route("/v1/links", get(links))
         .route("/v1/notices", get(notices))
-        .route("/v1/route", get(route))
+        .route("/v1/route", get(route).post(route))
+        .route("/v1/shortages", post(shortages))
         .route("/v1/calls", get(some_calls))
         .route("/v1/calls/{call}", get(call))
         .route("/v1/troubles/{call}", get(troubles))
@@ -175,15 +176,24 @@ struct Destination {
 async fn route(
     State(node): Shared,
     Query(Destination { to }): Query<Destination>,
+    refused: Option<Json<Refused>>,
 ) -> Answer<Json<RouteReport>> {
-    let to = site(&node, &to)?;
-    promptly(node.lanes.first().ask(move |lane, _| Json(describe_route(&lane.relay, to)))).await
+    let (to, Json(refused)) = (site(&node, &to)?, refused.unwrap_or_default());
+    promptly(node.lanes.first().ask(move |lane, _| Json(describe_route(&lane.relay, to, &refused)))).await
 }
 
-fn describe_route(relay: &Relay, to: SiteId) -> RouteReport {
+async fn shortages(
+    State(node): Shared,
+    Json(route): Json<wire::Route>,
+) -> Answer<Json<Option<Vec<Shortage>>>> {
+    promptly(node.lanes.first().ask(move |lane, _| Json(lane.relay.shortages(route)))).await
+}
+
+fn describe_route(relay: &Relay, to: SiteId, refused: &Refused) -> RouteReport {
     let hops = |path: wire::Path| path.links().map(|(from, to)| relay.link(from, to)).collect();
-    let route = relay.route_to(to).filter(|_| relay.is_in_touch());
+    let route = relay.route_to(to, refused).filter(|_| relay.is_in_touch());
     RouteReport {
+        sites: route,
         is_cut_off: !relay.is_in_touch(),
         primary: route.map(|route| hops(route.primary)),
         backup: route.and_then(|route| route.backup).map(hops),

@@ -1,4 +1,4 @@
-//! A stretch or a refusal in a log: a JSON object whose `kind` says what it is, so that other kinds can be added.
+//! An admission, a stretch or a refusal in a log: a JSON object whose `kind` says what it is, so that other kinds can be added.
 //!
 //! The reader takes such objects as JSON Lines, or inside a relay's log of either format, whatever a log collector has
 //! put before each line or wrapped it in.
@@ -13,7 +13,8 @@ use tracing::info;
 use super::Query;
 
 /// Every line about a call has one of these pairs of words, however often its quotes were escaped.
-const MARKS: [[&str; 2]; 3] = [["kind", "stretch"], ["kind", "refusal"], ["began", "parties"]];
+const MARKS: [[&str; 2]; 4] =
+    [["kind", "stretch"], ["kind", "admission"], ["kind", "refusal"], ["began", "parties"]];
 
 /// How files of bzip2, zip and 7z begin. The other compressed formats don't begin with text.
 const ARCHIVES: [&[u8]; 3] = [b"BZh", b"PK\x03\x04", b"7z\xbc\xaf"];
@@ -22,6 +23,7 @@ const ARCHIVES: [&[u8]; 3] = [b"BZh", b"PK\x03\x04", b"7z\xbc\xaf"];
 pub(super) fn log(line: &Line) -> String {
     let (call, json) = (line.ids().0, serde_json::to_string(line).expect("a line is plain data"));
     match line {
+        Line::Admission(_) => info!(target: "call", call, record = %json, "party admitted"),
         Line::Refusal(_) => info!(target: "call", call, record = %json, "party refused"),
         _ => info!(target: "call", call, record = %json, "stretch ended"),
     }

@@ -1,4 +1,4 @@
-//! What this relay knows of past calls: it logs their stretches and refusals, counts them, and keeps them on disk.
+//! What this relay knows of past calls: it logs their admissions, stretches and refusals, counts them, and keeps them on disk.
 //!
 //! - `lines`: their form in a log, and the reading of logs
 //! - `query`: which lines are sought
@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use documented::DocumentedFields;
-use relay::{Blame, Line, RefusalRecord, Stretch};
+use relay::{AdmissionRecord, Blame, Line, RefusalRecord, Stretch};
 use serde::Serialize;
 
 use self::archive::Archive;
@@ -91,6 +91,10 @@ impl Records {
             self.histograms.note_gaps(&verdict);
         }
         self.keep(stretch);
+    }
+
+    pub fn add_admission(&mut self, admission: AdmissionRecord) {
+        self.write(&Line::Admission(admission));
     }
 
     pub fn add_refusal(&mut self, refusal: RefusalRecord) {

@@ -15,7 +15,9 @@ export function recordPanel(record) {
   const sum = (figure) => parties.reduce((total, party) => total + figure(party), 0);
   const bytes = sum((party) => received(party).audio.bytes + received(party).video.bytes);
   const sites = parties.map((party) => siteOf(party.placements[0].edge));
-  const verdict = blame ? h("b.bad", `Unusable, because of ${culprit(blame)}.`) : h("b", "Usable.");
+  const verdict = parties.some((party) => party.blame)
+    ? h("b.bad", `Unusable, because of ${culprit(blame)}.`)
+    : h("b", blame ? "Not known to have been usable both ways." : "Usable.");
   return [
     title(sites.join(" ⇄ "), `Call ${call}, from ${new Date(began * 1000).toLocaleString()}`),
     h(

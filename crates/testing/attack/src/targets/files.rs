@@ -74,7 +74,7 @@ fn run(directory: &Directory, policy: Policy) {
         Setup { id, lane, identity, directory, fleet_secrets, policy, unix_time: UNIX_START, seed: [1; 32] };
     let mut relay = Relay::new(START, setup);
     moments().for_each(|now| relay.advance(now, &mut Outbox::default()));
-    relay.route_to(id.site);
+    relay.route_to(id.site, &Default::default());
 }
 
 fn moments() -> impl Iterator<Item = Instant> {

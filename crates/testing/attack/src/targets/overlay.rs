@@ -95,7 +95,12 @@ pub fn signals(input: &[u8]) {
     for id in RELAYS.into_iter().filter(|&id| id != captured) {
         let now = world.now;
         let relay = world.relay(id);
-        let _ = (relay.status(now), relay.links(), relay.call(now, call), relay.route_to(captured.site));
+        let _ = (
+            relay.status(now),
+            relay.links(),
+            relay.call(now, call),
+            relay.route_to(captured.site, &Default::default()),
+        );
     }
 }
 

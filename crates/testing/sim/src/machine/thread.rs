@@ -146,7 +146,11 @@ impl Thread {
                     out.push(cell.into(), &wire::encode(&question));
                 }
                 Event::Notice(what) => notice(what),
-                Event::Stretch(_) | Event::Refusal(..) | Event::SetUp(_) | Event::Page(..) => {}
+                Event::Stretch(_)
+                | Event::Admission(..)
+                | Event::Refusal(..)
+                | Event::SetUp(_)
+                | Event::Page(..) => {}
                 Event::Directory(from, channel, message) => {
                     self.directory_messages.push((from, channel, message))
                 }

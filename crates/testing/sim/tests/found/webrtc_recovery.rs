@@ -144,3 +144,10 @@ fn known_issue_whole_frames_cross_a_link_with_a_policer() {
     let text = include_str!("webrtc-frames-split-at-the-minimum.toml").replace("load_share = 0.4", policer);
     (1..=24).for_each(|seed| recovers(&text.replace("seed = 1", &format!("seed = {seed}"))));
 }
+
+#[test]
+#[should_panic(expected = "a gap of over a second")]
+fn known_issue_a_young_browser_is_slow_to_leave_a_dark_site() {
+    let report = run(include_str!("young-in-an-outage.toml"));
+    assert!(figure(&report, "audio_gap_ms.max") < 1_000.0, "a gap of over a second\n{report}");
+}
