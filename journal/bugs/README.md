@@ -8,12 +8,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Call control](call-control/README.md) | 7 | 7 | 3 | 98 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 2 | 0 | 0 | 108 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 110 |
 | [Failover](failover/README.md) | 2 | 11 | 0 | 28 |
 | [Mailbox](mailbox/README.md) | 0 | 4 | 2 | 102 |
 | [Packet age](packet-age/README.md) | 4 | 5 | 4 | 27 |
 | [Pages](pages/README.md) | 5 | 6 | 0 | 93 |
-| [Records](records/README.md) | 4 | 2 | 0 | 39 |
+| [Records](records/README.md) | 0 | 1 | 0 | 46 |
 | [Security](security/README.md) | 0 | 6 | 3 | 28 |
 | [Tests](tests/README.md) | 6 | 2 | 1 | 20 |
 | [TURN](turn/README.md) | 3 | 4 | 0 | 28 |
@@ -41,8 +41,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
-- [A crashed ephemeral host that returns with another site is refused](directory/bug-an-ephemeral-host-can-not-change-its-site.md)
-- [After a join during a typo, `fleet` calls the new relay removed](directory/bug-fleet-calls-a-joined-relay-removed.md)
 - [An overloaded transit relay silences calls whose backup is idle](failover/bug-an-overloaded-transit-relay-silences-calls.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
@@ -54,10 +52,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [A tab that can't learn of another may still end the call](pages/bug-tabs-that-can-not-learn-of-each-other.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)
-- [A muted WebRTC sender can be recorded as a gap](records/bug-a-mute-is-recorded-as-a-gap.md)
-- [A call that lost most of its video is recorded as usable](records/bug-a-record-misses-lost-video.md)
-- [A party's restart is recorded as up to 3,000 lost packets](records/bug-a-restart-is-recorded-as-loss.md)
-- [`route` shows a path for a site that is full](records/bug-route-shows-a-path-for-a-full-site.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)
 - [Two tests hardly meet the refusal of writes that they are about](tests/bug-two-tests-hardly-meet-a-refusal-of-writes.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)

@@ -60,7 +60,7 @@ It was left out. Storing each fragment in both forms was not built: it would dou
 
 The former library's mail can also be passed over, as any other can, if its sender wrongly says `is_first_join`, or if the receiver goes on without a mailbox of one file that never answers it.
 
-**Tests.** `crates/core/caller/tests/stories/versions.rs`, and `mail_of_the_librarys_former_version_is_not_acknowledged` in the relay's stories.
+**Tests.** `crates/core/caller/tests/stories/former.rs`.
 `a_receiver_that_can_not_read_an_earlier_versions_mail_does_not_end_settled` in the caller's `stores.rs`, `the_first_record_after_the_former_librarys_mail_must_know_of_it` in the mailbox's `rules.rs`, and `a_state_file_of_the_librarys_former_version_is_read` in the SDK.
 The stories `upgraded_parties` and `mixed_libraries` of [the check from outside](../../../tests/outside/README.md) need the earlier program, so they are not part of `scripts/test`. The first holds, and lost 12 of 24 acknowledged messages before the second fix. The second's tokens have `since`, so it still fails where a former receiver comes later.
-What is left is expected to fail, in `versions.rs`: `known_issue_a_token_with_since_acknowledges_…`, `known_issue_a_former_sender_that_resumes_…`, `known_issue_an_upgraded_sender_waits_…` and two named `known_issue_a_receiver_that_is_upgraded_without_its_state_…`.
+What is left is expected to fail, in `former.rs`: `known_issue_a_former_sender_that_resumes_…` and two named `known_issue_a_receiver_that_is_upgraded_without_its_state_…`.

@@ -1,10 +1,5 @@
 # Bugs: Directory
 
-## Open
-
-- [A crashed ephemeral host that returns with another site is refused](bug-an-ephemeral-host-can-not-change-its-site.md)
-- [After a join during a typo, `fleet` calls the new relay removed](bug-fleet-calls-a-joined-relay-removed.md)
-
 ## Mended
 
 - [A relay that has not caught up gives backends its old directory](bug-a-backend-is-given-an-old-directory.md)
@@ -66,6 +61,7 @@
 - [A typo in the operator's file stopped a running registrar's upkeep](bug-a-typo-stopped-the-registrars-upkeep.md)
 - [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)
 - [After a new publisher's key, a relay without seeds that loses its state does not start](bug-an-empty-relay-after-a-new-publisher.md)
+- [A crashed ephemeral host that returns with another site is refused](bug-an-ephemeral-host-can-not-change-its-site.md)
 - [A removal that was interrupted could not be run again](bug-an-interrupted-removal-stopped-the-fleet.md)
 - [An editor's old buffer undid a colleague's denial](bug-an-old-buffer-undid-a-denial.md)
 - [An old folder asks a relay that has moved at its old address](bug-an-old-folder-asks-a-moved-relay-at-its-old-address.md)
@@ -82,6 +78,7 @@
 - [`meshline fleet` and `join` overwrote a relay's directory with an older one](bug-commands-overwrote-a-relays-directory.md)
 - [`deny` vouched for a relay that an earlier command had overruled](bug-deny-vouched-for-an-overruled-relay.md)
 - [During an upgrade, `deny` vouched for relays that have no lease](bug-deny-vouched-for-relays-without-leases.md)
+- [After a join during a typo, `fleet` calls the new relay removed](bug-fleet-calls-a-joined-relay-removed.md)
 - [`fleet` erased a list of hosts that was saved with lone CRs](bug-fleet-erased-a-list-with-lone-crs.md)
 - [`meshline fleet` makes a change again that was undone in the directory](bug-fleet-makes-an-undone-change-again.md)
 - [Four procedures did not work as they were written](bug-four-procedures-did-not-work.md)

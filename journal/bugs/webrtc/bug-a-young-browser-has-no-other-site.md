@@ -13,4 +13,4 @@ All three were short WebRTC calls. The one that was traced had begun 0.3 s befor
 | hold the handshake until a relay at another site has offered | every call would take about a second longer to connect |
 | list another site's relay second | a young call would then leave its site when only its edge dies, which is far more common |
 
-**Test.** None. `meshline sim faults --rows site-outage --first 96100000` shows it, on measured round trips.
+**Test.** Expected to fail: `known_issue_a_young_browser_is_slow_to_leave_a_dark_site`. `meshline sim faults --rows site-outage --first 96100000` shows it, on measured round trips.
