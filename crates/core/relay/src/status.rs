@@ -1,5 +1,7 @@
 //! Status queries for operators: readiness, trunks, links and calls.
 
+use std::collections::BTreeSet;
+
 use routing::{Refused, ReservationRequest, Shortage, Trip};
 use wire::{CallId, Instant, Rate, Route, SiteId, Span, TrafficClass, VideoRate};
 
@@ -90,7 +92,28 @@ impl Relay {
         let sites = || self.parts.view.directory.sites.keys().copied();
         let pairs = sites().flat_map(|from| sites().filter(move |&to| to != from).map(move |to| (from, to)));
         let pairs = pairs.filter(|&(from, to)| self.parts.view.directory.capacity(from, to) > Rate::ZERO);
-        pairs.map(|(from, to)| self.link(from, to)).collect()
+        let reached = self.sites_in_reach();
+        let describe = |(from, to)| {
+            let mut hop = self.link(from, to);
+            // No news can come of a link between sites that are out of reach, so its last report stands for ever.
+            if hop.link_status != routing::LinkStatus::Down && !reached.contains(&from) {
+                hop.link_status = routing::LinkStatus::Unknown;
+            }
+            hop
+        };
+        pairs.map(describe).collect()
+    }
+
+    /// Its own site, and those that working links join to that.
+    fn sites_in_reach(&self) -> BTreeSet<SiteId> {
+        let View { me, table, directory, .. } = &self.parts.view;
+        let (mut reached, mut next) = (BTreeSet::from([me.site]), vec![me.site]);
+        while let Some(from) = next.pop() {
+            next.extend(
+                directory.sites.keys().filter(|&&to| table.link(from, to).works() && reached.insert(to)),
+            );
+        }
+        reached
     }
 
     /// How many links, counting each direction, this relay takes for down.

@@ -35,7 +35,11 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let directory = Listing::read(&self.whereabouts.directory())?.directory;
+        let console = self.measured.then(|| self.whereabouts.console()).transpose()?;
+        let directory = match &console {
+            Some(console) => console.listing.directory.clone(),
+            None => Listing::read(&self.whereabouts.directory())?.directory,
+        };
         let table = ::plan::read_table(&daemon::read_text(&self.calls)?, &directory).map_err(|error| {
             Problem::new(
                 format!("{}:{}: {}", self.calls.display(), error.line, error.what),
@@ -45,7 +49,16 @@ impl Args {
         for heading in &table.passed_over {
             eprintln!("The column \"{heading}\" is passed over.");
         }
-        let delays = if self.measured { measure(&self.whereabouts.console()?)? } else { guess(&directory)? };
+        let delays = console.as_ref().map_or_else(|| guess(&directory), measure)?;
+        // Calls between sites find that out by having no path.
+        let is_dark = |site| {
+            directory.linked_pairs().any(|(a, b)| [a, b].contains(&site))
+                && !delays.keys().any(|it| it.0 == site)
+        };
+        if let Some(calls) = table.calls.iter().find(|it| it.from == it.to && is_dark(it.from)) {
+            let site = directory.site_name(calls.from);
+            return Err(Problem::new(format!("no link to {site} works"), "`meshline status` says why").into());
+        }
         let delay = |from, to| delays.get(&(from, to)).copied();
         let last_mile = Span::from_millis(self.last_mile_ms);
         let plan = ::plan::plan(Arc::new(directory), delay, last_mile, &table.calls);

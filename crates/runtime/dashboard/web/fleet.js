@@ -44,7 +44,7 @@ export class Fleet {
       for (const name of link.ends) this.sites.get(name).links.push(link);
     }
     for (const site of this.sites.values()) {
-      site.isDark = site.links.length > 0 && site.links.every((link) => link.link_status === "down");
+      site.isDark = !site.links.some(works) && site.links.some((link) => link.link_status === "down");
     }
   }
 

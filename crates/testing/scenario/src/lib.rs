@@ -111,7 +111,7 @@ impl Scenario {
     pub fn load_faults(&self, path: &Path) -> Result<Vec<Fault>, Error> {
         #[derive(Deserialize)]
         struct List {
-            #[serde(default)]
+            #[serde(default, alias = "faults")]
             fault: Vec<file::Fault>,
         }
 

@@ -82,3 +82,22 @@ fn a_slow_first_round_trip_does_not_refuse_a_call() {
         assert_eq!(world.lost([party, other]), 0);
     }
 }
+
+#[test]
+fn a_link_between_two_sites_that_died_together_is_not_shown_as_up() {
+    let mut world = World::new(attack::directory(&[2; 5], 100.0));
+    world.run(Span::from_secs(10));
+    let relays = Vec::from_iter(world.directory.relays());
+    let up = |world: &mut World| {
+        world
+            .relay(relays[0])
+            .links()
+            .iter()
+            .filter(|it| it.link_status == meshline_relay::LinkStatus::Up)
+            .count()
+    };
+    assert_eq!(up(&mut world), 5 * 4);
+    relays.iter().filter(|it| it.site.0 >= 3).for_each(|&it| world.kill(attack::address(it)));
+    world.run(Span::from_secs(10));
+    assert_eq!(up(&mut world), 3 * 2);
+}

@@ -87,6 +87,20 @@ fn a_call_whose_relays_logged_no_stretch_has_a_record_that_says_unknown() {
 }
 
 #[test]
+fn a_drained_relay_is_still_a_proxy_and_no_room_in_a_plan_from_an_old_folder() {
+    let mut fleet = Deployment::plan(&["london", "london"], ipv4, "");
+    fleet.start();
+    fs::copy(fleet.shared("directory.toml"), fleet.shared("old.toml")).unwrap();
+    fs::write(fleet.shared("calls.csv"), "from,to,calls\nlondon,london,10\n").unwrap();
+    let plan = || fleet.attempt("plan fleet/calls.csv --measured --directory fleet/old.toml").status.code();
+    assert_eq!(plan(), Some(0));
+    fleet.run("drain --wait --relay london/0");
+    assert_eq!(plan(), Some(1));
+    let metrics = fetch("GET", &format!("{}/metrics", fleet.url("london/0")));
+    assert!(metrics.contains("meshline_mailbox_proxy{cell=\"0\"} 1"), "{metrics}");
+}
+
+#[test]
 fn route_shows_a_path_only_while_a_new_call_is_admitted() {
     let mut fleet = Deployment::plan(&["london mbps=2", "paris"], ipv4, "");
     fleet.start();

@@ -63,10 +63,15 @@ pub(super) fn render(
         family.with_label_values(&[cell.0.to_string()]).set(report.cells_down.contains(&cell).into());
     }
     // Every relay names every cell, so that one whose proxies are all down does not vanish with them.
-    let family =
-        page.family("mailbox_proxy", "Whether this relay is ready, and a proxy of the cell.", &["cell"]);
+    let family = page.family(
+        "mailbox_proxy",
+        "Whether this relay is ready or drained, and a proxy of the cell.",
+        &["cell"],
+    );
     for (id, cell) in &settings.listing.directory.cells {
-        let is_proxy = status.ready && cell.proxies.contains(&settings.id) && mailboxes.contains_key(id);
+        let is_proxy = (status.ready || status.draining)
+            && cell.proxies.contains(&settings.id)
+            && mailboxes.contains_key(id);
         family.with_label_values(&[id.0.to_string()]).set(is_proxy.into());
     }
     if let Some((counters, population)) = turn {

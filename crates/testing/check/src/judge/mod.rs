@@ -63,6 +63,9 @@ pub fn report(machines: &[Machine]) -> Report {
     let (scenario, world) = (&run.scenario, &run.scenario.world);
     let (curtain, windows) = (time(scenario.duration), scenario.duration.0.div_ceil(WINDOW.0) as usize);
     let mut invalid = remarks(machines, |run| &run.invalid);
+    if let missing @ 1.. = run.parties.1.saturating_sub(machines.iter().map(|(run, _)| run.parties.0).sum()) {
+        invalid.push(format!("{missing} parties were played by a machine whose folder is missing"));
+    }
 
     let mut record_index = RecordIndex::new(machines, &mut invalid);
     let clocks = (machines.len() > 1).then(|| clocks::align(&mut record_index, machines));

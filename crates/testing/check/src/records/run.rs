@@ -17,6 +17,9 @@ pub struct Run {
     pub zero: Instant,
     /// With several machines: how far `zero` may be from the true time 0, if that is known.
     pub clock_error: Option<Span>,
+    /// With several machines: how many parties this one played, and how many the scenario has.
+    #[serde(default)]
+    pub parties: (usize, usize),
     /// The faults that began.
     pub faults: Vec<Struck>,
     /// With several machines: what relays were seen to carry, for faults that are only told of afterwards.
@@ -41,6 +44,7 @@ impl Run {
     pub fn new(scenario: Scenario, mode: Mode, zero: Instant) -> Self {
         Self {
             scenario,
+            parties: (0, 0),
             mode,
             zero,
             clock_error: None,

@@ -109,6 +109,19 @@ fn machines_are_merged_with_their_clocks_brought_into_line() {
 }
 
 #[test]
+fn a_run_that_lacks_a_machines_folder_is_invalid() {
+    let is_missed = |parties| {
+        let (dir, mut play) = (tempfile::tempdir().unwrap(), Play::new());
+        play.call(prompt);
+        play.run.parties = parties;
+        let recording = play.recording(Recorder::default(), BOTH);
+        save(dir.path(), &play.run, &[recording]).unwrap();
+        read(&[dir]).unwrap().invalid.iter().any(|it| it.contains("whose folder is missing"))
+    };
+    assert_eq!([(2, 2), (2, 4)].map(is_missed), [false, true]);
+}
+
+#[test]
 fn folders_of_different_runs_are_not_merged() {
     let (dirs, mut play) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), Play::new());
     for dir in &dirs {

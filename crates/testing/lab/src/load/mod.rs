@@ -90,6 +90,9 @@ impl Load {
         let watch = Watch::start(self, &sites, &timetable.calls, zero)?;
 
         let mut run = Run::new(scenario.clone(), Mode::Machines, zero);
+        let parties = timetable.calls.iter().flat_map(|call| call.homes.map(|home| (call, home)));
+        let played = parties.filter(|&(call, home)| self.shard.has_party(directory, call, home));
+        run.parties = (played.count(), 2 * timetable.calls.len());
         run.clock_error = self.clock_error;
         run.modelled.extend(REMARKS.map(String::from));
         if self.shard.has(SiteId(0), 0) {
