@@ -6,6 +6,7 @@ use trunk::{AccessId, Peer};
 use wire::{Instant, Leg, RelayId, Span};
 
 use super::pass::Pass;
+use super::rejoining::Inheritance;
 use super::succession::has_hung_up_elsewhere;
 use super::ticket::RESERVED_FOR_S;
 use super::{CallLeg, Context, Edge};
@@ -26,6 +27,7 @@ pub(super) struct Absentee {
     pass: Pass,
     pub token: Option<TokenDigest>,
     pub held: Reservation,
+    pub legacy: Option<Inheritance>,
     until: Instant,
     /// The relays that would know if it has moved, and when to ask them next.
     witnesses: Vec<RelayId>,
@@ -116,17 +118,17 @@ impl CallLeg {
         let Some(held) = self.refreshed.filter(|_| goes_on) else { return };
         cx.edge_state.local_reservations.hold(held);
         token.into_iter().for_each(|token| cx.edge_state.vouched.note(cx.now, token));
-        let (pass, witnesses) = (self.pass, self.witnesses().collect());
-        let absentee = Absentee { pass, token, held, until: cx.now + KEPT, witnesses, next_inquiry: cx.now };
+        let (pass, legacy, witnesses) = (self.pass, self.legacy(cx), self.witnesses().collect());
+        let absentee = Absentee { pass, token, held, legacy, until: cx.now + KEPT, witnesses, next_inquiry: cx.now };
         cx.edge_state.absentees.insert(pass.leg, absentee);
     }
 
-    /// Ends what was kept for this leg. If it has come back with its ticket, that is a handover like any other.
+    /// Ends what was kept for this leg. If it has come back to claim it, that is a handover like any other.
     pub fn end_absence(&self, cx: &mut Context) {
         cx.edge_state.handovers.remove(&self.pass.leg);
         let Some(Absentee { held, .. }) = cx.edge_state.absentees.remove(&self.pass.leg) else { return };
         cx.edge_state.local_reservations.release(held);
-        if self.route_state.is_some() {
+        if self.route_state.is_some() || self.inheritance.is_some() {
             cx.edge_state.local_reservations.hand_over(self.pass.leg, held);
         } else {
             cx.edge_state.local_reservations.hurry(held);

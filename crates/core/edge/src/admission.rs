@@ -17,6 +17,7 @@ use wire::{Instant, Party, Route, SiteId, Span, Trouble, VideoRate};
 use super::balance::{is_full, is_strained};
 use super::contact::Source;
 use super::phase::{Phase, Prospect};
+use super::rejoining::Inheritance;
 use super::route_state::RouteState;
 use super::{CallLeg, Context};
 use forward::Steering;
@@ -172,6 +173,7 @@ impl CallLeg {
     /// Takes the next step towards admission. Party A's edge reserves both directions, and party
     /// B's follows its result.
     pub fn seek_admission(&mut self, cx: &mut Context) {
+        self.review_inheritance(cx);
         // The other party may join long after the trouble is over. But a caller that is away may lack its link, so its
         // edge never looks again, and counts a loss against it only once the other party is there.
         let peer = self.contact.peer.filter(|_| self.contact.source != Source::Doubted);
@@ -200,6 +202,11 @@ impl CallLeg {
             }
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
             _ if self.bar.is_some() => {}
+            _ if self.inheritance.is_some() && self.contact.is_hearsay() => self.requests.abandon(cx),
+            _ if let Some(Inheritance { own, far, .. }) = self.inheritance => {
+                self.rates.far = self.rates.far.min(far);
+                self.admit(cx, Reservation { video: own.video.min(self.video()), ..own });
+            }
             _ if self.pass.leg.party == Party::B && !self.is_returning() || self.pass.is_stray => {}
             (Phase::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),
             _ if self.settle_request(cx) => {}
@@ -464,7 +471,7 @@ impl CallLeg {
     fn admit(&mut self, cx: &mut Context, granted: Reservation) {
         cx.out.events.extend(self.requests.first_try.map(|since| forward::Event::SetUp(cx.now - since)));
         self.requests.abandon(cx);
-        self.requests.last_try = LastTry::Unearned;
+        (self.requests.last_try, self.inheritance) = (LastTry::Unearned, None);
         cx.out.counters.admitted += 1;
         self.rates.increase.take_if(|wanted| wanted.video <= granted.video);
         self.enter(cx, Phase::Admitted(granted.route));

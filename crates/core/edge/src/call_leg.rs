@@ -13,6 +13,7 @@ use super::history::Recorder;
 use super::pass::Pass;
 use super::phase::{Phase, Prospect, Tenure};
 use super::rate::Rates;
+use super::rejoining::Inheritance;
 use super::remote_access::RemoteAccess;
 use super::route_state::RouteState;
 use super::ticket::TicketContents;
@@ -54,6 +55,8 @@ pub(super) struct CallLeg {
     pub startup_copies: StartupCopies,
     /// The leg's paths and reserved rate, while it is admitted.
     pub route_state: Option<RouteState>,
+    /// What it has from an earlier run of its party, until it is admitted.
+    pub inheritance: Option<Inheritance>,
     /// The reservation that this edge refreshes for the leg, and when it may begin to.
     pub refreshed: Option<Reservation>,
     pub refresh_from: Instant,
@@ -114,6 +117,7 @@ impl CallLeg {
             load: LegLoad::default(),
             startup_copies: StartupCopies::default(),
             route_state: None,
+            inheritance: None,
             refreshed: None,
             refresh_from: cx.now,
             tenure: Tenure::lapsed_if(
@@ -152,6 +156,7 @@ impl CallLeg {
             call_leg.resume(cx, route_state.at(route_state.video.min(pass.video_limit)));
         } else {
             call_leg.want_video(cx, video, false);
+            super::rejoining::left_by(cx, pass.leg).into_iter().for_each(|it| call_leg.inherit(cx, it));
         }
         call_leg.end_absence(cx);
         call_leg
@@ -219,6 +224,7 @@ impl CallLeg {
         if self.route_state.is_some() {
             self.end_stretch(cx, ending);
         }
+        self.inheritance = None;
         self.set_route_state(cx, None);
         self.end_remote_access(cx);
         self.balance(cx);

@@ -347,7 +347,8 @@ impl ClientSession {
             if (self.pass.is_stray || (self.is_sent_away && !hung_up)) && admission.is_none() {
                 return self.send_away(cx);
             }
-            if admission.is_none() && cx.now >= cx.view.current_until {
+            let is_new = admission.is_none() && super::rejoining::left_by(cx, leg).is_none();
+            if is_new && cx.now >= cx.view.current_until {
                 // A WebRTC party that is sent away never returns, not even in a failure. It can wait for the lease.
                 return match cx.flows.has_access(self.id, Access::Ice) {
                     true => cx.out.tell_caller(self.id, Down::Detached),

@@ -383,7 +383,7 @@ impl CallLeg {
                 .is_some_and(|flow| flow.access != Access::Turn && cx.now >= flow.last_packet + STARVED)
     }
 
-    fn is_present(&self, cx: &Context) -> bool {
+    pub fn is_present(&self, cx: &Context) -> bool {
         let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
         let answers = |trunk: Quality| cx.now < trunk.heard + PRESENT && cx.now - trunk.silent_since < STALL;
         self.is_turn(cx)

@@ -137,8 +137,7 @@ impl CallLeg {
 
     /// Updates the reservation that this edge refreshes for the leg. There is none while its last edge may still do so.
     pub fn update_refresh(&mut self, cx: &mut Context) {
-        let held = self.route_state.filter(|_| !self.pass.is_stray && cx.now >= self.refresh_from);
-        let held = held.map(|route_state| route_state.held(cx.view.me.site));
+        let held = self.held(cx).filter(|_| cx.now >= self.refresh_from);
         if held != self.refreshed {
             let reservations = &mut cx.edge_state.local_reservations;
             held.inspect(|&held| reservations.hold(held));
@@ -161,11 +160,14 @@ impl CallLeg {
 
     /// Has the site leaders keep what the leg holds now, although this edge does not refresh it.
     fn renew_handover(&self, cx: &mut Context) {
-        if let Some(route_state) =
-            self.route_state.filter(|_| !self.pass.is_stray && self.refresh_from != Instant::NEVER)
-        {
-            cx.edge_state.local_reservations.hand_over(self.pass.leg, route_state.held(cx.view.me.site));
+        if let Some(held) = self.held(cx).filter(|_| self.refresh_from != Instant::NEVER) {
+            cx.edge_state.local_reservations.hand_over(self.pass.leg, held);
         }
+    }
+
+    fn held(&self, cx: &Context) -> Option<Reservation> {
+        let admitted = self.route_state.map(|route_state| route_state.held(cx.view.me.site));
+        admitted.or(self.inheritance.map(|it| it.own)).filter(|_| !self.pass.is_stray)
     }
 
     /// Releases the leg's reservation until its caller attaches again.

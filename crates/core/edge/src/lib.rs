@@ -6,6 +6,7 @@
 //! - `admission`, `shortages`: admitting or refusing a new call, and its first primary and backup
 //! - `failover`, `route_state`: switching to the backup path, choosing a new one, and moving back
 //! - `absence`: the reservations of callers that have fallen silent
+//! - `rejoining`: giving those to a party that has restarted without its ticket
 //! - `preemption`: giving way when more is reserved than fits
 //! - `flow`: what the forwarding plane is told of a leg
 //! - `contact`: signalling with the other party's edge
@@ -57,6 +58,7 @@ mod phase;
 mod place_at_home;
 mod preemption;
 mod rate;
+mod rejoining;
 mod rekeying;
 mod remote_access;
 mod request_window;
@@ -221,6 +223,9 @@ impl Edge {
     }
 
     pub fn on_leg_state(&mut self, now: Instant, parts: &mut Parts, leg_state: LegState, first_hand: bool) {
+        if first_hand {
+            self.answer_for_absent(now, parts, &leg_state);
+        }
         if let Some(id) = parts.flows.session_of(leg_state.leg.other()) {
             self.with(now, parts, id, |client, cx| client.on_leg_state(cx, leg_state, first_hand));
         }

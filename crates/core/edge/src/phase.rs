@@ -19,6 +19,10 @@ pub(super) enum Phase {
 }
 
 impl Phase {
+    pub fn is_waiting(self) -> bool {
+        matches!(self, Self::Waiting | Self::EdgeFull)
+    }
+
     /// What the other party's edge is told.
     pub fn shown(self) -> Stage {
         match self {

@@ -12,6 +12,7 @@ use trunk::Peer;
 use wire::{Directory, Instant, Leg, RelayId, Span, VideoRate};
 
 use super::phase::Tenure;
+use super::rejoining::Inheritance;
 use super::route_state::RouteState;
 use super::ticket::{RESERVED_FOR_S, TicketContents};
 use super::{CallLeg, Context, Edge};
@@ -30,6 +31,7 @@ pub(super) struct Handover {
     left: Instant,
     /// This edge had the bandwidth for it.
     had_place: bool,
+    pub legacy: Option<Inheritance>,
 }
 
 impl Handover {
@@ -175,8 +177,10 @@ impl CallLeg {
 
     /// Notes that the site leaders keep the leg's reservation for its next edge.
     pub fn note_handover(&self, cx: &mut Context) {
-        let handover = |video| Handover { video, left: cx.now, had_place: !self.load.is_surplus };
-        cx.edge_state.handovers.extend(self.kept().map(|video| (self.pass.leg, handover(video))));
+        let (had_place, legacy) = (!self.load.is_surplus, self.legacy(cx));
+        let handover = |video| Handover { video, left: cx.now, had_place, legacy };
+        let kept = self.kept().or(self.inheritance.map(|it| it.own.video));
+        cx.edge_state.handovers.extend(kept.map(|video| (self.pass.leg, handover(video))));
     }
 
     /// Whether the leg had a place at this edge until a moment ago.

@@ -11,10 +11,10 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use routing::{
-    Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Requester, ReservationRequest, Resource, Shortage,
+    Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Requester, Reservation, ReservationRequest, Resource, Shortage,
 };
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, SiteId, TrafficClass, VideoRate, mail};
+use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, SiteId, Span, TrafficClass, VideoRate, mail};
 
 pub use self::leg_state::LegState;
 pub use self::token_digest::TokenDigest;
@@ -147,6 +147,10 @@ pub enum Audit {
     WantsRoom(Leg, VideoRate),
     /// The answer, if it has.
     HasRoom(Leg),
+
+    /// The last edge of a silent party, to the edge of the other, which waits: "this is held for that leg, and so much
+    /// video for mine, for so long."
+    Kept { leg: Leg, held: Reservation, far: VideoRate, lasts: Span },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -209,7 +213,7 @@ impl Envelope {
             | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
             | Signal::Ice(ice::Message::Absent { leg, .. } | ice::Message::Floor { leg, .. })
             | Signal::Ice(ice::Message::Moved { leg, .. })
-            | Signal::Audit(Audit::WantsRoom(leg, _) | Audit::HasRoom(leg))
+            | Signal::Audit(Audit::WantsRoom(leg, _) | Audit::HasRoom(leg) | Audit::Kept { leg, .. })
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _) | Audit::Restarted(leg))
             | Signal::Audit(
@@ -282,7 +286,7 @@ impl Signal {
             | Self::Audit(
                 Audit::Lowered { .. } | Audit::Forgotten { .. } | Audit::Clock(_) | Audit::Restarted(_),
             )
-            | Self::Audit(Audit::Ended { .. })
+            | Self::Audit(Audit::Ended { .. } | Audit::Kept { .. })
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {
