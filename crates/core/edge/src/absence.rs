@@ -119,7 +119,8 @@ impl CallLeg {
         cx.edge_state.local_reservations.hold(held);
         token.into_iter().for_each(|token| cx.edge_state.vouched.note(cx.now, token));
         let (pass, legacy, witnesses) = (self.pass, self.legacy(cx), self.witnesses().collect());
-        let absentee = Absentee { pass, token, held, legacy, until: cx.now + KEPT, witnesses, next_inquiry: cx.now };
+        let absentee =
+            Absentee { pass, token, held, legacy, until: cx.now + KEPT, witnesses, next_inquiry: cx.now };
         cx.edge_state.absentees.insert(pass.leg, absentee);
     }
 

@@ -29,9 +29,9 @@ const VOUCHED_FOR: Span = Span::from_secs(60);
 /// How long a question stays open, and is not repeated.
 const ASKED_FOR: Span = Span::from_millis(500);
 
-/// How long a page's token is vouched for after its call was last known to be admitted. A hidden page may ask only once a
+/// How long a token is vouched for after its call was last known to be admitted. A hidden page may ask only once a
 /// minute.
-const PAGE_KNOWN_FOR: Span = Span::from_secs(120);
+const KNOWN_FOR: Span = Span::from_secs(120);
 
 /// The most open questions, which bounds the signals that forged tokens can cause.
 const MOST_ASKED: usize = 256;
@@ -55,8 +55,9 @@ pub struct HangUp {
 pub(super) struct Vouched {
     asked: BTreeMap<TokenDigest, Instant>,
     good: BTreeMap<TokenDigest, Instant>,
-    /// The tokens of pages in admitted calls. They are many, so they are swept seldom.
-    pages: BTreeMap<Leg, (TokenDigest, Instant)>,
+    /// The tokens in admitted calls that have no session here: those of pages, and those that an earlier run has saved.
+    /// They are many, so they are swept seldom.
+    admitted: BTreeMap<Leg, (TokenDigest, Instant)>,
     /// The tokens whose holders have hung up, and the date of that.
     ended: BTreeMap<TokenDigest, (u64, Instant)>,
     /// Whether those have changed since the shell last took them.
@@ -74,7 +75,7 @@ impl Vouched {
         measured: Option<SiteId>,
     ) -> Option<Claims> {
         let claims = Claims::peek(str::from_utf8(token).ok()?).ok()?;
-        if self.good.contains_key(&TokenDigest::of(token)) {
+        if self.knows(now, claims.leg(), TokenDigest::of(token)) {
             return parts.view.directory.is_genuine(token).then_some(claims);
         }
         let token = TokenDigest::of(token);
@@ -87,6 +88,14 @@ impl Vouched {
             }
         }
         None
+    }
+
+    fn knows(&self, now: Instant, leg: Leg, token: TokenDigest) -> bool {
+        self.good.contains_key(&token) || self.is_admitted(now, leg, token)
+    }
+
+    fn is_admitted(&self, now: Instant, leg: Leg, token: TokenDigest) -> bool {
+        self.admitted.get(&leg).is_some_and(|&(known, until)| known == token && now < until)
     }
 
     /// Notes that `token` was in an admitted call a moment ago.
@@ -105,9 +114,9 @@ impl Vouched {
         self.asked.retain(|_, until| now < *until);
         self.good.retain(|_, until| now < *until);
         if now >= self.next_sweep {
-            self.pages.retain(|_, (_, until)| now < *until);
+            self.admitted.retain(|_, (_, until)| now < *until);
             self.ended.retain(|_, (_, until)| now < *until);
-            self.next_sweep = now + PAGE_KNOWN_FOR;
+            self.next_sweep = now + KNOWN_FOR;
         }
     }
 }
@@ -115,7 +124,7 @@ impl Vouched {
 impl ClientSession {
     /// Whether its issuer has been removed since it greeted, or was last vouched for, and no call of its is known.
     pub(super) fn lacks_standing(&self, cx: &Context, ticket: Option<&Ticket>) -> bool {
-        let is_unvouched = |token| !cx.edge_state.vouched.good.contains_key(&token);
+        let is_unvouched = |token| !cx.edge_state.vouched.knows(cx.now, self.pass.leg, token);
         let admission = || ticket.and_then(|it| cx.edge_state.seal.open(it, self.pass.leg));
         self.call_leg.is_none()
             && self.orphaned_token(cx).is_some_and(is_unvouched)
@@ -191,6 +200,22 @@ impl Edge {
         }
     }
 
+    /// The tokens in admitted calls, and until when each would be vouched for after a restart.
+    pub fn admitted_tokens(&self, now: Instant) -> impl Iterator<Item = (Leg, (TokenDigest, Instant))> {
+        let is_admitted =
+            |it: &&ClientSession| it.call_leg.as_ref().is_some_and(|it| it.route_state.is_some());
+        let present = self.clients.iter().flatten().filter(is_admitted).map(|it| (it.pass.leg, it.token));
+        let absent = self.edge_state.absentees.iter().map(|(&leg, it)| (leg, it.token));
+        let callers =
+            present.chain(absent).filter_map(move |(leg, token)| Some((leg, (token?, now + KNOWN_FOR))));
+        self.edge_state.vouched.admitted.iter().map(|(&leg, &known)| (leg, known)).chain(callers)
+    }
+
+    /// Vouches for one of those, which an earlier run has saved, for as long as it `lasts`.
+    pub fn restore_token(&mut self, now: Instant, leg: Leg, token: TokenDigest, lasts: Span) {
+        self.edge_state.vouched.admitted.insert(leg, (token, now + lasts.min(KNOWN_FOR)));
+    }
+
     pub fn on_ended(&mut self, now: Instant, token: TokenDigest, date: u64) {
         self.edge_state.vouched.note_ended(now, token, date);
     }
@@ -210,7 +235,7 @@ impl Edge {
 
     fn vouches_for(&mut self, now: Instant, parts: &mut Parts, leg: Leg, token: TokenDigest) -> bool {
         let id = parts.flows.session_of(leg);
-        self.edge_state.vouched.pages.get(&leg).is_some_and(|&(known, until)| known == token && now < until)
+        self.edge_state.vouched.is_admitted(now, leg, token)
             || self.edge_state.absentees.get(&leg).is_some_and(|it| it.token == Some(token))
             || id.and_then(|id| self.with(now, parts, id, |client, _| client.vouches_for(token)))
                 == Some(true)
@@ -218,7 +243,7 @@ impl Edge {
 
     /// Notes the token of a page whose call is admitted.
     pub fn note_page(&mut self, now: Instant, leg: Leg, token: &[u8]) {
-        self.edge_state.vouched.pages.insert(leg, (TokenDigest::of(token), now + PAGE_KNOWN_FOR));
+        self.edge_state.vouched.admitted.insert(leg, (TokenDigest::of(token), now + KNOWN_FOR));
     }
 
     /// Whether this edge or another has vouched for a page's `token`. If none has, it asks.
@@ -248,16 +273,16 @@ impl Edge {
     /// Tells the token of a page to a `candidate` that has offered to be its next edge.
     pub fn share_page(&mut self, now: Instant, parts: &mut Parts, candidate: RelayId, leg: Leg) {
         let is_edge = parts.flows.get(&leg).is_some_and(|flow| flow.access == Access::Ice);
-        if let Some((token, until)) = self.edge_state.vouched.pages.get_mut(&leg).filter(|_| is_edge) {
-            *until = now + PAGE_KNOWN_FOR;
+        if let Some((token, until)) = self.edge_state.vouched.admitted.get_mut(&leg).filter(|_| is_edge) {
+            *until = now + KNOWN_FOR;
             parts.out.tell(candidate, Signal::Vouch { leg, token: *token });
         }
     }
 
     pub fn on_vouch(&mut self, now: Instant, parts: &Parts, leg: Leg, token: TokenDigest) {
-        let Vouched { asked, good, pages, .. } = &mut self.edge_state.vouched;
+        let Vouched { asked, good, admitted, .. } = &mut self.edge_state.vouched;
         if parts.webrtc.agent.has_session(leg) {
-            pages.insert(leg, (token, now + PAGE_KNOWN_FOR));
+            admitted.insert(leg, (token, now + KNOWN_FOR));
         }
         good.extend(asked.remove(&token).map(|_| (token, now + VOUCHED_FOR)));
     }

@@ -11,7 +11,8 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use routing::{
-    Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Requester, Reservation, ReservationRequest, Resource, Shortage,
+    Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Requester, Reservation, ReservationRequest,
+    Resource, Shortage,
 };
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, SiteId, Span, TrafficClass, VideoRate, mail};

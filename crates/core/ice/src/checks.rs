@@ -49,7 +49,8 @@ impl Agent {
                 return self.shared.report(claims.leg, Trouble::SharedAddress);
             }
         }
-        let is_expired = is_void || (unix_time >= claims.expires && !self.is_waiting(now, claims.leg));
+        let is_expired = (is_void && !self.returning.has(now, claims.leg))
+            || (unix_time >= claims.expires && !self.is_waiting(now, claims.leg));
         // A denial of the leg's former user is no answer to this one, whom it does not bar.
         let is_denial = |it: &Session| it.is_denied || it.election.is_denied();
         let is_of_another = |it: &Session| is_denial(it) && it.claims.user != claims.user;

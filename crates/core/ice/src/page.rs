@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use wire::{IceClaims, Instant, Leg, Span};
 
 use crate::session::Session;
-use crate::{Agent, Lead, stun};
+use crate::{Agent, FORGOTTEN, Lead, stun};
 
 /// The time between sweeps of [`Waiting`].
 const SWEEP: Span = Span::from_secs(60);
@@ -13,11 +13,25 @@ const SWEEP: Span = Span::from_secs(60);
 /// How long after its session a party of an admitted call may come back, as a page may.
 const AWAY: Span = Span::from_secs(120);
 
-/// The legs whose parties came in time, and until when each may be admitted though its credential has expired.
+/// Some legs, and until when each may be admitted though its credential has expired.
 #[derive(Default)]
 pub(crate) struct Waiting {
     legs: BTreeMap<Leg, Instant>,
     next_sweep: Instant,
+}
+
+impl Waiting {
+    fn insert(&mut self, now: Instant, leg: Leg, until: Instant) {
+        if now >= self.next_sweep {
+            self.legs.retain(|_, until| now < *until);
+            self.next_sweep = now + SWEEP;
+        }
+        self.legs.insert(leg, until);
+    }
+
+    pub fn has(&self, now: Instant, leg: Leg) -> bool {
+        self.legs.get(&leg).is_some_and(|&until| now < until)
+    }
 }
 
 impl Agent {
@@ -25,25 +39,35 @@ impl Agent {
     ///
     /// A page has no session while it rings, and loses its ticket with its session while it is away.
     pub fn let_wait(&mut self, now: Instant, leg: Leg, until: Instant) {
-        let Waiting { legs, next_sweep } = &mut self.waiting;
-        if now >= *next_sweep {
-            legs.retain(|_, until| now < *until);
-            *next_sweep = now + SWEEP;
-        }
-        legs.insert(leg, until);
+        self.waiting.insert(now, leg, until);
     }
 
     /// Lets the party of an admitted call, whose `session` at its edge has ended in silence, come back. It need have no page.
     pub(crate) fn await_return(&mut self, now: Instant, session: &Session) {
-        let (leg, until) = (session.leg(), now + AWAY);
-        if session.election.is_edge() && session.election.ticket().is_some() && !self.is_waiting(until, leg) {
-            self.let_wait(now, leg, until);
+        if session.election.is_edge() && session.election.ticket().is_some() {
+            self.let_return(now, session.leg(), AWAY);
         }
     }
 
-    /// See [`Self::let_wait`].
+    /// Honours the credential of an admitted `leg` for a time, though it has expired or its issuer has been removed.
+    pub fn let_return(&mut self, now: Instant, leg: Leg, within: Span) {
+        let until = now + within.min(FORGOTTEN + AWAY);
+        if !self.returning.has(until, leg) {
+            self.returning.insert(now, leg, until);
+        }
+    }
+
+    /// The legs of admitted calls, and until when each could come back if its party were not heard again.
+    pub fn admitted(&self, now: Instant) -> impl Iterator<Item = (Leg, Instant)> {
+        let sessions = self.sessions.slots().filter_map(|slot| self.sessions.get(slot));
+        let present = sessions.filter(|it| it.election.ticket().is_some() && !it.is_denied);
+        let away = self.returning.legs.iter().map(|(&leg, &until)| (leg, until));
+        away.chain(present.map(move |it| (it.leg(), now + FORGOTTEN + AWAY)))
+    }
+
+    /// See [`Self::let_wait`] and [`Self::let_return`].
     pub fn is_waiting(&self, now: Instant, leg: Leg) -> bool {
-        self.waiting.legs.get(&leg).is_some_and(|&until| now < until)
+        self.waiting.has(now, leg) || self.returning.has(now, leg)
     }
 
     /// The latest that is known here of the edge of `leg`, and of its admission.

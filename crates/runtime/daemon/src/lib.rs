@@ -6,6 +6,7 @@
 
 mod addresses;
 pub mod admin;
+mod admissions;
 mod clock;
 mod config;
 mod document;

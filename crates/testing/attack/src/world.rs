@@ -131,7 +131,17 @@ impl World {
         self.start_with(id, self.identities.get(&id).map_or_else(|| identity(id), Identity::new));
     }
 
-    /// The same, with other keys than its first.
+    /// The same, with what it had saved of its calls if it `has_its_disk`.
+    pub fn restart(&mut self, id: RelayId, has_its_disk: bool) {
+        let now = self.now;
+        let saved = if has_its_disk { self.relay(id).admissions(now) } else { Vec::new() };
+        let hang_ups = self.relay(id).take_hang_ups().filter(|_| has_its_disk);
+        self.start(id);
+        self.relay(id).restore_admissions(now, &saved);
+        self.relay(id).restore_hang_ups(now, &hang_ups.unwrap_or_default());
+    }
+
+    /// Starts a relay with other keys than its first.
     pub fn start_with(&mut self, id: RelayId, identity: Identity) {
         self.start_lane(id, identity, Lane::of(0, self.directory.lanes(id)));
     }

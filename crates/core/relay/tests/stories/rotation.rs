@@ -397,13 +397,43 @@ fn the_removal_of_another_issuer_draws_no_voucher() {
 }
 
 #[test]
+fn a_party_that_was_away_at_its_issuers_removal_outlives_a_restart_of_all_relays() {
+    restart_after_a_removal_that_a_party_missed(true);
+}
+
+#[test]
 #[should_panic(expected = "the call goes on")]
-fn known_issue_a_party_that_was_away_at_its_issuers_removal_needs_its_edge() {
+fn known_issue_a_party_that_was_away_at_its_issuers_removal_needs_its_edges_disk() {
+    restart_after_a_removal_that_a_party_missed(false);
+}
+
+/// However often they restart, they remember it for only two minutes.
+#[test]
+fn relays_that_have_restarted_vouch_for_the_token_of_an_admitted_page() {
+    let mut world = three_sites(100.0);
+    let (credentials, parties) = call(&mut world, VideoRate::NONE);
+    let token = credentials[0].token.as_bytes();
+    let (leg, now) = (wire::Claims::peek(&credentials[0].token).unwrap().leg(), world.now);
+    let is_edge = |&id: &wire::RelayId| world.relay(id).note_page_token(now, leg, token).is_some();
+    let edge = credentials[0].edges.iter().map(|it| it.id).find(is_edge).unwrap();
+    remove_issuer(&mut world);
+    parties.iter().for_each(|&it| world.kill(it));
+    for is_known in [true, true, false] {
+        restart_all(&mut world, true);
+        let now = world.now;
+        assert_eq!(world.relay(edge).is_page_vouched_for(now, leg, token), is_known);
+        world.run(Span::from_secs(75));
+    }
+    let now = world.now;
+    assert_eq!(world.relay(edge).admissions(now), []);
+}
+
+fn restart_after_a_removal_that_a_party_missed(have_disks: bool) {
     let mut world = three_sites(100.0);
     let call = world.call(VideoRate::NONE, [1, 0]);
     world.pause(call[0]);
     remove_issuer(&mut world);
-    relays(&world).into_iter().for_each(|relay| world.start(relay));
+    restart_all(&mut world, have_disks);
     world.wake(call[0]);
     assert!(is_heard(&mut world, call), "the call goes on");
 }
@@ -474,13 +504,9 @@ fn parties_that_resume_in_vain_are_told_that_they_are_refused() {
     }
 }
 
-/// Restarts every relay, with the hang-ups that it has saved if it `has_its_disk`.
+/// Restarts every relay, with what it has saved if it `has_its_disk`.
 fn restart_all(world: &mut World, has_its_disk: bool) {
-    for id in relays(world) {
-        let (saved, now) = (world.relay(id).take_hang_ups().filter(|_| has_its_disk), world.now);
-        world.start(id);
-        world.relay(id).restore_hang_ups(now, &saved.unwrap_or_default());
-    }
+    relays(world).into_iter().for_each(|id| world.restart(id, has_its_disk));
 }
 
 #[test]
@@ -541,15 +567,24 @@ fn a_webrtc_call_outlives_its_home_site_and_its_fleet_secret_and_a_restart_of_ev
     assert!((0..2).all(|it| world.browser(parties[it]).heard[0] > before[it] + 40), "the call is lost");
 }
 
-/// Its candidates held its ticket, so no relay can tell it from a party that comes too late.
+#[test]
+fn a_webrtc_call_that_has_outlasted_its_credential_outlives_a_restart_of_all_its_candidates() {
+    restart_under_an_old_webrtc_call(true);
+}
+
+/// No relay can then tell it from a party that comes too late.
 #[test]
 #[should_panic(expected = "an admitted call goes on")]
-fn known_issue_a_webrtc_call_that_has_outlasted_its_credential_dies_with_all_its_candidates() {
+fn known_issue_a_webrtc_call_that_has_outlasted_its_credential_dies_with_all_its_candidates_disks() {
+    restart_under_an_old_webrtc_call(false);
+}
+
+fn restart_under_an_old_webrtc_call(have_disks: bool) {
     for age_s in [5, 65] {
         let mut world = three_sites(100.0);
         let (_, [a, _]) = call(&mut world, VideoRate::NONE);
         world.run(Span::from_secs(age_s));
-        relays(&world).into_iter().for_each(|relay| world.start(relay));
+        restart_all(&mut world, have_disks);
         world.run(Span::from_secs(15));
         let before = world.browser(a).heard[0];
         world.run(Span::from_secs(1));

@@ -133,15 +133,24 @@ fn a_party_that_was_away_after_its_credential_had_expired_can_come_back_for_two_
 }
 
 #[test]
+fn a_party_that_is_away_after_its_expiry_can_come_back_though_its_edge_has_restarted() {
+    restart_the_edge_of_a_party_that_is_away(true);
+}
+
+#[test]
 #[should_panic(expected = "an admitted party can come back")]
-fn known_issue_a_party_that_is_away_after_its_expiry_is_forgotten_with_its_edge() {
+fn known_issue_a_party_that_is_away_after_its_expiry_is_forgotten_with_its_edges_disk() {
+    restart_the_edge_of_a_party_that_is_away(false);
+}
+
+fn restart_the_edge_of_a_party_that_is_away(has_its_disk: bool) {
     let mut world = three_sites(100.0);
     let (credentials, [gone, other]) = call(&mut world, VideoRate::NONE);
     world.run(Span::from_secs(62));
     let edge = edge_of(&mut world, gone);
     world.kill(gone);
     world.run(Span::from_secs(25));
-    world.start(edge);
+    world.restart(edge, has_its_disk);
     world.run(Span::from_secs(5));
     world.kill(other);
     let [party, _] = credentials.each_ref().map(|it| world.browse(it));
