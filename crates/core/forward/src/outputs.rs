@@ -46,6 +46,8 @@ pub struct Outputs {
     pub troubles: crate::Troubles,
     pub census: Census,
     pub last_media: Instant,
+    /// How many packets it has taken from its callers, or had for them.
+    pub callers_packets: u64,
 }
 
 impl Outputs {

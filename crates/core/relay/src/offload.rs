@@ -1,7 +1,7 @@
 //! Offloaded media: the relay admits and routes it, but something else carries it.
 //!
 //! This file is the whole interface. The carrier reads where media goes, from its edge's [`Dispatch`] and each
-//! gateway's [`Forwarding`]. It writes one thing: how much it sends over a link, which the gateway's estimator counts as
+//! gateway's [`Forwarding`]. It writes the time that it takes, and how much it sends over a link, which the gateway's estimator counts as
 //! load and its scheduler leaves free.
 
 use wire::{Instant, Leg, Path, Rate, SiteId};
@@ -64,6 +64,11 @@ impl Relay {
     /// One of the detours round the link to `far`, for media that is bound for `to` and has no backup.
     pub fn way_round(&mut self, far: SiteId, to: SiteId, variant: usize) -> Option<Path> {
         self.parts.links.way_round(&self.parts.view, to, far, variant)
+    }
+
+    /// [`Self::note_busy`], for a `share` that includes the carrier's time for all that callers have reserved.
+    pub fn note_busy_with_offloaded(&mut self, share: f64) {
+        self.parts.load.note_busy(share, &self.parts.out, true);
     }
 
     /// Records the offloaded media on the link to `far`, if there is any.

@@ -18,6 +18,7 @@ use wire::{Instant, Rate, SiteId};
 pub use self::chores::{Chore, Chores};
 pub use self::cpu_overload::CpuOverload;
 pub use self::lane_shares::LaneShares;
+use self::processor::Packets;
 pub use self::processor::{BUSY_EVERY, WAKING};
 pub use self::processor::{Motive, Processor};
 pub use self::report::{LoadReport, REPEAT};
@@ -53,8 +54,8 @@ pub struct Load {
     pub processor: Processor,
     /// All streams from and to its callers.
     pub work: Work,
-    /// The packets that it had passed to other relays by the last reading of CPU use.
-    forwarded: u64,
+    /// At the last reading of CPU use: the packets that it had passed to other relays, those of its callers, and `work`.
+    counted: (u64, u64, Work),
     pub chores: Chores,
     reported: (LoadReport, Instant),
     /// The bytes sent by the last tick, when that was, and the rate over about the last four.
@@ -65,12 +66,19 @@ pub struct Load {
 }
 
 impl Load {
-    /// Takes the share of its time for which this relay has lately been busy, and the count of all packets `forwarded`.
-    pub fn note_busy(&mut self, share: f64, forwarded: u64) {
-        let before = std::mem::replace(&mut self.forwarded, forwarded);
-        let each_second = (forwarded - before) as f64 * 1e3 / BUSY_EVERY.as_millis_f64();
+    /// Takes the share of its time for which this relay has lately been busy, and whether media `is_offloaded`, and so
+    /// missing from its counts of packets.
+    pub fn note_busy(&mut self, share: f64, out: &Outputs, is_offloaded: bool) {
+        let (forwarded, of_callers, work) =
+            std::mem::replace(&mut self.counted, (out.counters.forwarded, out.callers_packets, self.work));
+        let each_second = |count: u64| count as f64 * 1e3 / BUSY_EVERY.as_millis_f64();
+        let packets = Packets {
+            forwarded: each_second(out.counters.forwarded - forwarded),
+            of_callers: each_second(out.callers_packets - of_callers),
+            reserved: if is_offloaded { 0.0 } else { work.packets().min(self.work.packets()) },
+        };
         let was_overloaded = self.cpu_overload.note_busy(share);
-        self.processor.note_busy(share, was_overloaded, self.work, each_second);
+        self.processor.note_busy(share, was_overloaded, self.work, packets);
     }
 
     /// The greater of the shares of this lane's bandwidth that it sends, and that are reserved for its own callers.

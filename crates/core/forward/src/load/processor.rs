@@ -41,6 +41,13 @@ const LIKE_LOAD: f64 = 0.25;
 /// Callers that move here by choice may use the time that is kept for failures, up to this share of `most_busy`.
 const MOST_BY_CHOICE: f64 = 0.95;
 
+/// Callers count as sending at least this share of the packets that they have reserved, whatever they send now. The time
+/// that is kept for failures covers the rest.
+const LEAST_SENT: f64 = 0.85;
+
+/// Fewer packets a second than this don't show what one costs, since most of the time is then spent on other work.
+const TELLING_PACKETS: f64 = 20_000.0;
+
 /// How long room is kept for a caller that is about to come.
 const PROMISED_FOR: Span = Span::from_secs(2);
 
@@ -49,18 +56,37 @@ const PROMISED_FOR: Span = Span::from_secs(2);
 struct Reading {
     share: f64,
     callers: Work,
-    /// The packets a second that it passed to other relays, which include transit.
-    forwarded: f64,
+    packets: Packets,
+}
+
+/// The packets a second that a lane has carried.
+#[derive(Clone, Copy)]
+pub struct Packets {
+    /// Those that it passed to other relays, which include transit.
+    pub forwarded: f64,
+    /// Those from and to its own callers, and what was reserved for them all the while.
+    pub of_callers: f64,
+    pub reserved: f64,
 }
 
 impl Reading {
     /// By how much the work has grown with these `callers`. Those that came since cost as much for each packet.
     fn growth(self, callers: Work) -> f64 {
-        (callers - self.callers).packets() / self.forwarded.max(self.callers.packets()).max(1.0)
+        (callers - self.callers).packets() / self.packets.forwarded.max(self.callers.packets()).max(1.0)
     }
 
     fn with(self, callers: Work) -> f64 {
         scaled(self.share, 1.0 + self.growth(callers).min(MOST_GROWTH))
+    }
+
+    /// The reading as it would be if callers that are muted, or have their cameras off, sent what they have reserved.
+    fn at_full_rates(self) -> Self {
+        let Packets { forwarded, of_callers, reserved } = self.packets;
+        let unsent = (reserved * LEAST_SENT - of_callers).max(0.0);
+        Self {
+            share: scaled(self.share, 1.0 + unsent / forwarded.max(of_callers).max(TELLING_PACKETS)),
+            ..self
+        }
     }
 }
 
@@ -92,13 +118,14 @@ pub struct Processor {
 
 impl Processor {
     /// Takes the `share` of its time for which the lane has lately been busy, and whether it `was_overloaded`, and so bundled.
-    pub fn note_busy(&mut self, mut share: f64, was_overloaded: bool, callers: Work, forwarded: f64) {
+    pub fn note_busy(&mut self, mut share: f64, was_overloaded: bool, callers: Work, packets: Packets) {
         if was_overloaded {
             // A lane that is kept waiting for its core seems to sleep, which must not pass for time to spare.
-            share = scaled(share, 1.0 / callers.share_if_bundled()).max(self.usual_busy(callers).min(1.0));
+            share = scaled(share, 1.0 / callers.share_if_bundled())
+                .max(self.usual_busy(callers, |it| it).min(1.0));
         }
         self.readings.rotate_right(1);
-        self.readings[0] = Some(Reading { share, callers, forwarded });
+        self.readings[0] = Some(Reading { share, callers, packets });
     }
 
     pub fn is_measured(&self) -> bool {
@@ -114,7 +141,7 @@ impl Processor {
     /// The share of its time that the lane would need in a failure, with these `callers`. A sibling that dies leaves
     /// each of the others an equal part. It is taken to be as busy as this lane, or busier if siblings have more callers.
     pub fn needed(&self, callers: Work) -> f64 {
-        let (busy, (siblings, theirs)) = (self.usual_busy(callers), self.siblings);
+        let (busy, (siblings, theirs)) = (self.usual_busy(callers, Reading::at_full_rates), self.siblings);
         let sibling = busy.max(self.least_busy(theirs));
         let part = match siblings {
             0 => (busy - WAKING) * callers.bundled_share() * FOR_GUESTS,
@@ -130,7 +157,7 @@ impl Processor {
         let all = callers + in_flight + more;
         match motive {
             Motive::Flight => scaled(self.least_busy(all), all.share_if_bundled()) <= most_busy,
-            Motive::Choice => self.usual_busy(all + by_choice) <= most_busy * MOST_BY_CHOICE,
+            Motive::Choice => self.usual_busy(all + by_choice, |it| it) <= most_busy * MOST_BY_CHOICE,
         }
     }
 
@@ -170,10 +197,11 @@ impl Processor {
             .fold(f64::MAX, f64::min)
     }
 
-    /// How busy it will usually be. If even the newest reading is from a much lighter load, there is no better one.
-    fn usual_busy(&self, callers: Work) -> f64 {
+    /// How busy it will usually be, by its readings as they are `counted`. If even the newest is from a much lighter load,
+    /// there is no better one.
+    fn usual_busy(&self, callers: Work, counted: impl Fn(Reading) -> Reading) -> f64 {
         let within = |growth| move |it: &&Option<Reading>| it.is_none_or(|it| it.growth(callers) <= growth);
-        let with_callers = |it: &Option<Reading>| it.map_or(0.0, |it| it.with(callers));
+        let with_callers = |it: &Option<Reading>| it.map_or(0.0, |it| counted(it).with(callers));
         let recent = self.readings[1..RECENT].iter().filter(within(MOST_GROWTH));
         let least = recent.chain(&self.readings[..1]).map(with_callers).fold(f64::MAX, f64::min);
         let (mut shares, mut count) = ([0.0; KEPT], 0);
@@ -196,6 +224,8 @@ mod tests {
 
     const LEG: Leg = Leg { call: wire::CallId(1), party: wire::Party::A };
 
+    const NONE: Packets = Packets { forwarded: 0.0, of_callers: 0.0, reserved: 0.0 };
+
     /// So many stock clients with audio.
     fn callers(count: u32) -> Work {
         Work::of([VideoRate::NONE; 2], false).scaled(count.into())
@@ -204,7 +234,7 @@ mod tests {
     /// A lane with 100 of them, that has been so `busy`.
     fn lane(busy: impl IntoIterator<Item = f64>) -> Processor {
         let mut processor = Processor::default();
-        busy.into_iter().for_each(|share| processor.note_busy(share, false, callers(100), 0.0));
+        busy.into_iter().for_each(|share| processor.note_busy(share, false, callers(100), NONE));
         processor
     }
 
@@ -238,7 +268,7 @@ mod tests {
     #[test]
     fn the_time_that_bundling_saves_is_for_callers_in_flight_and_not_for_new_calls() {
         let (mut processor, own) = (Processor::default(), Work::of([VideoRate::NONE; 2], true).scaled(100.0));
-        (0..KEPT).for_each(|_| processor.note_busy(0.6, true, own, 0.0));
+        (0..KEPT).for_each(|_| processor.note_busy(0.6, true, own, NONE));
         let has_room = |motive| processor.has_room(own, own.scaled(0.3), motive, 0.9);
         assert!(processor.needed(own) > 0.9 && has_room(Motive::Flight) && !has_room(Motive::Choice));
     }
@@ -247,7 +277,7 @@ mod tests {
     fn a_lone_relay_keeps_more_time_if_its_callers_can_fail_over_at_once() {
         let is_full = |has_trunk, busy| {
             let (mut processor, own) = (Processor::default(), Work::of([VideoRate::NONE; 2], has_trunk));
-            (0..RECENT).for_each(|_| processor.note_busy(busy, false, own, 0.0));
+            (0..RECENT).for_each(|_| processor.note_busy(busy, false, own, NONE));
             processor.needed(own) >= 0.9
         };
         assert_eq!([is_full(true, 0.62), is_full(true, 0.63), is_full(false, 0.73)], [false, true, false]);
@@ -257,10 +287,24 @@ mod tests {
     fn a_full_lane_stays_full_while_it_is_overloaded_however_idle_it_seems() {
         let mut processor = lane([0.75; KEPT]);
         let needed = [true, false].map(|was_overloaded| {
-            (0..KEPT).for_each(|_| processor.note_busy(0.3, was_overloaded, callers(100), 0.0));
+            (0..KEPT).for_each(|_| processor.note_busy(0.3, was_overloaded, callers(100), NONE));
             processor.needed(callers(100))
         });
         assert!(needed[0] > 0.9 && needed[1] < 0.4, "{needed:?}");
+    }
+
+    #[test]
+    fn time_is_kept_for_cameras_that_are_off_but_a_caller_in_flight_may_have_it() {
+        let own = Work::of([VideoRate::USUAL; 2], true).scaled(400.0);
+        let [on, off] = [own, callers(400)].map(|sent| {
+            let (mut processor, packets) = (
+                Processor::default(),
+                Packets { of_callers: sent.packets(), reserved: own.packets(), ..NONE },
+            );
+            (0..KEPT).for_each(|_| processor.note_busy(0.3, false, own, packets));
+            (processor.needed(own) < 0.9, processor.has_room(own, own, Motive::Flight, 0.9))
+        });
+        assert_eq!([on, off], [(true, true), (false, true)]);
     }
 
     #[test]

@@ -319,6 +319,7 @@ impl Switch<'_> {
         let Some(flow) = self.flows.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
             return Fate::Stranded;
         };
+        self.out.callers_packets += 1;
         // A duplicate counts as sent, so that it is not redirected to the standby.
         let Some(class) = flow.admit_down(now, &packet) else {
             self.out.counters.repeats += 1;

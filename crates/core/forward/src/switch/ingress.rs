@@ -36,6 +36,7 @@ impl Switch<'_> {
         }
         let Marked { header, backup, hedge } = flow.admit_up(now, packet, is_on_time, self.view, counters)?;
         let sent_at = flow.deadline.at_ingress(now, sent_at);
+        self.out.callers_packets += 1;
         self.out.census.saw(&header, true, None);
         let mut send = |header| self.forward(now, Packet { header, sent_at, body, via: self.view.me });
         let copy =

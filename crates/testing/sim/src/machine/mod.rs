@@ -152,7 +152,7 @@ impl Machine {
         };
         cores.set_media(now, each_second);
         if is_time_to_tell {
-            relay.note_busy(cores.busy().min(1.0));
+            relay.note_busy_with_offloaded(cores.busy().min(1.0));
         }
     }
 
