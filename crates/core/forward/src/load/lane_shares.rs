@@ -5,8 +5,12 @@
 
 use wire::Lane;
 
-/// A lane is taken to use at least this much, so that those of a lightly loaded relay have nothing to tell each other.
-const LEAST: f64 = 0.5;
+/// A lane is taken to use at least the first of these that leaves the others what they use. That is room for calls that
+/// come before it can say so, and at the least for its signals.
+const FLOORS: [f64; 5] = [0.5, 0.4, 0.3, 0.2, LEAST];
+
+/// A lane declares no less, so that those of an idle relay have nothing to tell each other.
+const LEAST: f64 = 0.1;
 
 /// A lane declares its use rounded up to a multiple of this, and keeps to that until it is two such steps too high.
 const STEP: f64 = 0.025;
@@ -31,8 +35,9 @@ impl LaneShares {
 
     /// The share of `lane`. If together they use more than there is, it is in proportion to its use.
     pub fn of(&self, lane: Lane) -> f64 {
-        let (own, mean) =
-            (self.0[usize::from(lane.index())], self.0.iter().sum::<f64>() / self.0.len() as f64);
+        let mean = |floor: f64| self.0.iter().map(|used| used.max(floor)).sum::<f64>() / self.0.len() as f64;
+        let floor = FLOORS.into_iter().find(|&floor| mean(floor) <= 1.0).unwrap_or(LEAST);
+        let (own, mean) = (self.0[usize::from(lane.index())].max(floor), mean(floor));
         if mean <= 1.0 { own + 1.0 - mean } else { own / mean }
     }
 }
@@ -54,5 +59,12 @@ mod tests {
         assert_eq!(shares([0.4, 0.0]), [100.0, 100.0]);
         assert_eq!(shares([1.1, 0.7]), [120.0, 80.0]);
         assert_eq!(shares([3.0, 1.0]), [150.0, 50.0]);
+    }
+
+    #[test]
+    fn an_idle_lane_gives_up_what_a_busy_one_needs() {
+        assert_eq!(shares([1.3, 0.0]), [140.0, 60.0]);
+        assert_eq!(shares([1.77, 0.0]), [179.0, 21.0]);
+        assert_eq!(shares([2.4, 0.0]), [192.0, 8.0]);
     }
 }
