@@ -186,9 +186,13 @@ impl Session {
         elsewhere.and_then(|first| shared.round_trips.get(&first.site)).map_or(Span::ZERO, |&it| it / 2)
     }
 
-    /// An edge that was back before its trunk missed it has lost its parties all the same.
+    /// An edge that was back before its trunk missed it has lost its parties all the same. A standby has lost them too,
+    /// and the candidates behind it must not wait for its bid.
     pub fn on_sibling_restart(&mut self, now: Instant, shared: &mut Shared, sibling: RelayId) {
-        if self.watch(shared) == Some((Watched::Sibling(sibling), 0)) {
+        self.election.offers.retain(|offer| offer.from != sibling);
+        if self.election.is_edge() {
+            self.choose_successors(now, shared, None);
+        } else if self.watch(shared) == Some((Watched::Sibling(sibling), 0)) {
             self.bid(now, shared);
         }
     }

@@ -237,3 +237,21 @@ fn a_party_whose_peer_has_just_died_rings_until_that_returns() {
         assert!(world.phone(a).has_heard() && world.phone(b).has_heard(), "{homes:?}");
     }
 }
+
+/// A browser on TCP gives up a candidate whose connection has closed.
+#[test]
+fn no_candidate_waits_for_a_standby_that_has_restarted_and_lost_its_browser() {
+    let mut world = crate::three_sites(100.0);
+    let (_, [party, _]) = crate::webrtc::call(&mut world, VideoRate::NONE);
+    world.run(Span::from_secs(5));
+    let edge = crate::webrtc::edge_of(&mut world, party);
+    let standby = wire::RelayId { index: 1 - edge.index, ..edge };
+    world.sever(party, address(standby), true);
+    world.start(standby);
+    world.run(Span::from_secs(7));
+    world.pause(address(edge));
+    world.run(Span::from_secs(6));
+    let (heard, gap) = (world.browser(party).heard[0], world.browser(party).longest_gap);
+    world.run(Span::from_secs(1));
+    assert!(world.browser(party).heard[0] > heard + 40 && gap < Span::from_secs(1), "{gap:?}");
+}
