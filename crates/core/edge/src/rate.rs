@@ -242,13 +242,16 @@ impl CallLeg {
         let (planner, is_full) = (cx.view.planner_for(video), cx.edge_state.shortages.of_request(rates));
         let Route { primary, backup } = route_state.route;
         let trip = Trip { admitted: false, ..self.trip_at(cx, to, video) };
+        let is_open = planner.welcomes(&primary)
+            && !routing::resources(&primary).any(|resource| is_full(resource, None));
         let fits = backup.is_some_and(|backup| {
-            planner.welcomes(&primary)
-                && planner.is_usable(trip, &primary)
-                && !routing::resources(&primary).any(|resource| is_full(resource, None))
+            planner.is_usable(trip, &primary)
                 && !routing::resources(&backup).any(|resource| is_full(resource, Some(&primary)))
         });
-        let route = if fits { route_state.route } else { planner.route(trip, is_full).ok()? };
+        // A drain harms no call, so one that has no other way may still turn its camera on.
+        let must_stay = || planner.is_drained(&primary) && planner.any_path(trip).is_none();
+        let stays = is_open && (fits || must_stay());
+        let route = if stays { route_state.route } else { planner.route(trip, is_full).ok()? };
         planner.may_step(&primary, &route.primary).then_some(route)
     }
 

@@ -194,3 +194,17 @@ fn a_sites_callers_stay_while_the_link_to_its_neighbour_is_full() {
     assert_eq!(count(&mut world, &local, |it| it.edge.starts_with("paris")), 6);
     assert_eq!(crate::overbooking::are_whole(&mut world, &[across, local].concat()), [true; 8]);
 }
+
+#[test]
+fn a_call_may_turn_its_camera_on_again_on_a_drained_link_that_it_can_not_leave() {
+    let mut world = World::new(directory(&[2, 2], 100.0));
+    let [party, _] = place(&mut world, 1, VideoRate::USUAL, [0, 1])[0];
+    drain(&mut world, link());
+    for video in [VideoRate::NONE, VideoRate::USUAL] {
+        let now = world.now;
+        world.phone(party).caller.request_video(now, video).unwrap();
+        world.run(Span::from_secs(8));
+        assert_eq!(world.phone(party).allowed, video);
+    }
+    assert!(place(&mut world, 1, VideoRate::NONE, [0, 1]).is_empty());
+}
