@@ -274,7 +274,9 @@ impl Edge {
         let worse = changes.iter().filter(|change| change.is_for_the_worse());
         let links: BTreeSet<_> = worse.flat_map(|Change { link: (a, b), .. }| [(*a, *b), (*b, *a)]).collect();
         if !links.is_empty() {
-            self.wake(now, |call_leg| call_leg.crosses(|link| links.contains(&link)));
+            self.wake(now, |call_leg| {
+                call_leg.crosses(|link| links.contains(&link) || links.contains(&(link.0, link.0)))
+            });
         }
         if changes.iter().any(|change| change.is.works() && !change.was.works()) {
             self.wake(now, |call_leg| call_leg.route_state.is_some_and(|it| it.is_late));

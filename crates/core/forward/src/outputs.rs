@@ -48,6 +48,8 @@ pub struct Outputs {
     pub last_media: Instant,
     /// How many packets it has taken from its callers, or had for them.
     pub callers_packets: u64,
+    /// The highest hash bucket of other relays' calls that it has dropped for lack of time, until that is reported.
+    pub dropped_in_transit: Option<u8>,
 }
 
 impl Outputs {

@@ -184,6 +184,8 @@ pub enum Local {
     Unfit,
     /// The answer to either of those: "I go along with that." Earlier versions don't, and follow the first in rank.
     Heeded,
+    /// To the site leader: "I have no CPU time for calls in transit whose hash bucket is below this."
+    ShedsTransit(u8),
 }
 
 /// The start of an encoded [`Envelope`].

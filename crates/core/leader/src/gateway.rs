@@ -8,6 +8,7 @@ use routing::{LinkMetrics, Reading};
 use trunk::Quality;
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
+use crate::transit::TransitReport;
 use forward::Steering;
 use forward::links::{Bandwidth, Link};
 use forward::parts::Control;
@@ -33,6 +34,7 @@ pub struct Gateway {
     limits: BTreeMap<SiteId, Rate>,
     reported_to: Option<RelayId>,
     next_report: Instant,
+    transit: TransitReport,
 }
 
 impl Gateway {
@@ -43,6 +45,7 @@ impl Gateway {
             limits: BTreeMap::new(),
             reported_to: None,
             next_report: now,
+            transit: TransitReport::default(),
         }
     }
 
@@ -77,6 +80,11 @@ impl Gateway {
         if only.is_none() {
             self.report_limits(cx, leader, all);
         }
+    }
+
+    /// Tells the site leader if this lane has no time for calls in transit.
+    pub fn report_transit(&mut self, now: Instant, cx: &mut Control) {
+        self.transit.review(now, cx);
     }
 
     /// Tells the `leader` what limited links carry, unless it is one of their gateways: `all`, or those that have changed.

@@ -15,6 +15,7 @@ mod preemption;
 mod priority;
 mod rivals;
 mod throttle;
+mod transit;
 
 use std::collections::BTreeSet;
 
@@ -99,6 +100,7 @@ struct Term {
     has_news: bool,
     has_published: bool,
     silent_voters: u8,
+    transit: transit::TransitShedding,
     next_sweep: Instant,
 }
 
@@ -323,6 +325,15 @@ impl Leader {
         }
     }
 
+    /// A relay of this site drops the calls in transit whose hash bucket is below `percent`.
+    pub fn on_transit_shed(&mut self, now: Instant, percent: u8) {
+        if let Some(term) = &mut self.term
+            && term.transit.note(now, percent)
+        {
+            term.hurry(now);
+        }
+    }
+
     pub fn on_withdraw(&mut self, request: &ReservationRequest) {
         if let Some(term) = &mut self.term {
             term.reservation_table.withdraw(request);
@@ -353,6 +364,7 @@ impl Leader {
             self.announce(cx, stance);
         }
         self.review(now, cx);
+        self.on_transit_shed(now, 0);
         // Its ledgers have emptied, since the edges refresh with another leader, and nobody can tell it so.
         if !self.is_cold() && cx.neighbours.is_unheard(now) {
             self.start_over(now, cx);
@@ -426,11 +438,12 @@ impl Leader {
                 _ => {}
             }
         }
-        if term.silent_voters > 0 && lsa.links.len() <= site.index() {
+        if (term.silent_voters > 0 || term.transit.percent > 0) && lsa.links.len() <= site.index() {
             lsa.links.resize(site.index() + 1, LinkMetrics::default());
         }
         if let Some(own) = lsa.links.get_mut(site.index()) {
             *own = LinkMetrics::of_own_site(term.silent_voters);
+            own.shed = term.transit.percent;
         }
         // If the fault is this relay's own, its siblings have another site leader, which knows better. The LSA is not
         // even stored, since a sibling's next digest would fetch it.
@@ -483,6 +496,7 @@ impl Term {
             has_news: false,
             has_published: false,
             silent_voters: 0,
+            transit: Default::default(),
             next_sweep: now,
         }
     }

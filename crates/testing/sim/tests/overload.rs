@@ -135,3 +135,20 @@ fn a_dark_sites_callers_leave_no_gap_in_the_calls_of_a_neighbour_that_has_no_tim
     assert_eq!(figure(&report, "groups.paris.calls.usable_share"), 1.0, "{report}");
     assert!(figure(&report, "audio_gap_ms.max") < 1_000.0, "{report}");
 }
+
+/// Brussels has calls of its own that can't leave, so its overload lasts.
+#[test]
+fn calls_leave_a_site_that_has_no_time_to_pass_them_on() {
+    let text = "duration_s = 20\n\
+        calls = [{ name = 'through', count = 20, from = 'london', to = 'paris', ramp_s = 2 },\n\
+          { name = 'local', count = 30, from = 'brussels', to = 'brussels', client = 'webrtc', start_s = 2.5, ramp_s = 2 }]\n\
+        fault = [{ at_s = 8, target = 'brussels/0', for_s = 10, kind = 'starve', load_share = 0.4 }]\n\
+        [world]\nsites = ['london', 'paris', 'brussels', 'amsterdam']\nrelays_per_site = 2\nlanes = 1\n\
+        relay_mbps = 2000\nlink_mbps = 1000\nhost_scale = 0.1\n\
+        link = [{ between = ['london', 'paris'], mbps = 0 }]\nsite = [{ name = 'brussels', relays = 1 }]";
+    let scenario = Scenario::parse(text, "overload.toml".as_ref(), Atlas::built_in()).unwrap();
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &recordings);
+    assert_eq!(figure(&report, "groups.through.calls.admitted"), 20.0);
+    assert!(figure(&report, "groups.through.audio_gap_ms.max") < 1_000.0, "{report}");
+}

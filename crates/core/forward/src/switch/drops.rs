@@ -5,7 +5,9 @@
 //!
 //! Each forwarding step returns a [`Fate`], which is counted once, when every way has been tried.
 
-use super::Switch;
+use wire::Address;
+
+use super::{Packet, Switch};
 
 /// What became of a packet. Of several tries, the one that comes last in this order is what counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +40,15 @@ impl Fate {
 }
 
 impl Switch<'_> {
+    /// Notes a packet that there is no time for, if it was on its way through. Its trunk has acknowledged it, so only link
+    /// state can tell its edge.
+    pub(super) fn note_shed(&mut self, &Packet { header, via, .. }: &Packet) {
+        let is_transit = via != self.view.me && header.path.sites().len() > 1;
+        if let (true, Address::Caller(leg, _)) = (is_transit && header.class.is_admitted(), header.to) {
+            self.out.dropped_in_transit = self.out.dropped_in_transit.max(Some(leg.call.hash_bucket()));
+        }
+    }
+
     pub(super) fn count(&mut self, fate: Fate) {
         match fate {
             Fate::Stranded => self.out.counters.stranded += 1,

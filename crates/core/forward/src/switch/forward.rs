@@ -118,6 +118,7 @@ impl Switch<'_> {
                 return Fate::Late;
             }
             if self.cpu_overload.drops(&packet, self.view.me) {
+                self.note_shed(&packet);
                 return Fate::Overloaded;
             }
         }

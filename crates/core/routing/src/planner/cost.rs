@@ -48,7 +48,8 @@ impl Planner<'_> {
             (link.link_status != LinkStatus::Down && link.shed <= call.hash_bucket())
                 .then(|| self.cost(from, to))
         };
-        path.links().map(cost).sum()
+        let is_shed = path.transit().iter().any(|&site| call.hash_bucket() < self.table.transit_shed(site));
+        if is_shed { None } else { path.links().map(cost).sum() }
     }
 
     /// What moving to `path` costs, if it works.

@@ -106,7 +106,10 @@ impl Planner<'_> {
             |from, to| other_link(from, to) && self.has_capacity(trip, from, to, |r| full(r, Some(primary)));
         let salt = Some(trip.call.0);
         // A faulty link keeps shedding for many seconds. Treat it as down, which is no reason to refuse a new call.
-        let is_live = |from, to| other_link(from, to) && (trip.admitted || !self.is_out_of_order(from, to));
+        let is_live = |from, to| {
+            other_link(from, to)
+                && (trip.admitted || !(self.is_out_of_order(from, to) || self.is_shed_at(trip, from)))
+        };
         let disjoint =
             |limit| self.search(trip, limit, salt, |from, to| available(from, to) && other_site(to));
         if let Some(found) = disjoint(USABLE).or_else(|| disjoint(MAX_AGE)) {
@@ -128,6 +131,12 @@ impl Planner<'_> {
         ways.iter().any(|way| way.shed > 0 && way.load() < OUT_OF_ORDER)
     }
 
+    /// Whether `site` has no time to pass this call on. If it sheds any call, it takes no new one.
+    fn is_shed_at(&self, trip: Trip, site: SiteId) -> bool {
+        site != trip.from
+            && self.table.transit_shed(site) > if trip.admitted { trip.call.hash_bucket() } else { 0 }
+    }
+
     fn has_capacity(&self, trip: Trip, from: SiteId, to: SiteId, full: impl Fn(Resource) -> bool) -> bool {
         let uncongested = if trip.admitted {
             self.table.said(from, to).shed <= trip.call.hash_bucket()
@@ -135,6 +144,7 @@ impl Planner<'_> {
             !self.is_congested(from, to)
         };
         uncongested
+            && !self.is_shed_at(trip, from)
             && !self.is_hop_drained(trip.from, from, to)
             && !full(Resource::Link(from, to))
             && !full(Resource::Site(to))
