@@ -209,6 +209,7 @@ impl CallLeg {
             }
             _ if self.pass.leg.party == Party::B && !self.is_returning() || self.pass.is_stray => {}
             (Phase::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),
+            _ if self.way_in.is_full => self.refuse_for_capacity(cx),
             _ if self.settle_request(cx) => {}
             _ if self.requests.is_free(cx) => self.try_a_route(cx, self.trip(cx, peer.location.edge.site)),
             _ => {}
@@ -216,7 +217,7 @@ impl CallLeg {
     }
 
     /// Whether the other party has stayed in the call, while this one's reservation has ended. It asks for that anew.
-    fn is_returning(&self) -> bool {
+    pub fn is_returning(&self) -> bool {
         let is_released = |peer: LegState| peer.is_admitted() && peer.peer_video == LegState::RELEASED;
         self.contact.peer.is_some_and(is_released) && !self.pass.is_stray
     }
@@ -228,6 +229,7 @@ impl CallLeg {
             (Stage::Waiting | Stage::EdgeFull, Some(reason)) => {
                 Stage::Refused(Refusal { reason, retry_after: RETRY_AFTER })
             }
+            (Stage::Waiting, None) if self.way_in.is_full => Stage::EdgeFull,
             _ => stage,
         }
     }
@@ -404,6 +406,7 @@ impl CallLeg {
     ) {
         self.on_remote_access_answer(cx, request, is_granted);
         self.on_place_answer(cx, request, is_granted);
+        self.on_way_in_answer(cx, request, is_granted);
         self.requests.silent.retain(|&site| site != from);
         let Some(open) = self.requests.open.as_mut().filter(|open| open.request == *request) else { return };
         let is_next = open.is_in_order && open.unanswered.first() == Some(&from);

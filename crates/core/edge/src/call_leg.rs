@@ -18,6 +18,7 @@ use super::remote_access::RemoteAccess;
 use super::route_state::RouteState;
 use super::ticket::TicketContents;
 use super::way_back::WayBack;
+use super::way_in::WayIn;
 use forward::CallStatus;
 use forward::flow::{Flows, StartupCopies};
 use forward::ice_agent::WebRtc;
@@ -48,6 +49,7 @@ pub(super) struct CallLeg {
     pub requests: RequestState,
     pub remote_access: Option<Box<RemoteAccess>>,
     pub way_back: WayBack,
+    pub way_in: WayIn,
     pub rates: Rates,
     /// The number of the caller's latest request for a rate.
     video_request: Option<u32>,
@@ -112,6 +114,7 @@ impl CallLeg {
             requests: RequestState::new(cx),
             remote_access: RemoteAccess::needed(cx, id, &pass, video.max(far), admission.as_ref()),
             way_back: WayBack::default(),
+            way_in: WayIn::default(),
             rates: Rates { far, ..Rates::default() },
             video_request: None,
             load: LegLoad::default(),
@@ -238,6 +241,9 @@ impl CallLeg {
         }
         self.advise_fallback_site(cx);
         // Hold the call back from the other party's edge, so that it can't be admitted before it has remote access.
+        if let Some(next) = self.check_way_in(cx) {
+            return Some(next);
+        }
         if let Some(next) = self
             .awaits_remote_access()
             .filter(|_| self.contact.peer.is_none_or(|peer| peer.stage == Stage::Waiting))

@@ -147,8 +147,7 @@ fn a_caller_that_is_refused_away_from_home_and_lingers_leaves_no_bandwidth_held(
 
 /// The link has room for one stream of video each way. Only the direction from the caller's home is ever taken.
 #[test]
-#[should_panic(expected = "right: (true, true)")]
-fn known_issue_a_call_that_begins_away_from_home_needs_no_room_on_the_link_from_there() {
+fn a_call_that_begins_away_from_home_needs_room_on_the_link_from_there() {
     for taken in [VideoRate::NONE, VideoRate::USUAL] {
         let mut world = World::new(directory(&[1, 1], 3.0));
         let [a, b] = world.mint(VideoRate::USUAL, [1, 0]);
