@@ -1,6 +1,6 @@
 # A call whose issuer was removed is lost after an absence, or a restart of the fleet
 
-Status: mended for a party that is there at the removal; open for one that is away
+Status: partly mended
 
 **Found by** a tester.
 
@@ -12,6 +12,6 @@ Status: mended for a party that is there at the removal; open for one that is aw
 For five minutes any relay then takes that token, if a former issuer signed it. Every third hello that is not answered goes without, since a relay of an earlier version can't read the others.
 An edge also vouches for a silent party's token for as long as it keeps its reservation.
 
-**What is left.** A party that is away at the removal has no voucher, so its edge must not restart before it is back.
+**What is left.** A party that is away at the removal has no voucher, so its edge must not lose its disk before it is back. A restart [does no harm](../webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md) (`a_party_that_was_away_at_its_issuers_removal_outlives_a_restart_of_all_relays`).
 
-**Tests.** `a_call_outlives_its_issuer_and_a_restart_of_all_relays_together` and the two after it in `rotation.rs` (relay). The cases are `clients/clients.py removed-issuer`, `media/removed_issuer.py` and `procedures/removed_issuer.py fleet`. Expected to fail: `known_issue_a_party_that_was_away_at_its_issuers_removal_needs_its_edge`.
+**Tests.** `a_call_outlives_its_issuer_and_a_restart_of_all_relays_together` and the two after it in `rotation.rs` (relay). The cases are `clients/clients.py removed-issuer`, `media/removed_issuer.py` and `procedures/removed_issuer.py fleet`. Expected to fail: `known_issue_a_party_that_was_away_at_its_issuers_removal_needs_its_edges_disk`.

@@ -1,6 +1,6 @@
 # Pages whose issuer was removed do not outlive a restart of the fleet
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** For an issuer that is not listed, `verify` in `web/socket.rs` asks only the relays' memory. A page's [voucher](bug-an-old-call-of-pages-died-with-the-fleet.md) is looked at afterwards, and excuses only an expiry. A page that was admitted reports no bad token.
 
-**A fix that has not been tried.** Have `verify` also take a genuine token whose voucher is honoured, as edges do for the library.
+**Fix.** Relays [keep admitted calls on disk](../webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md), with their pages' tokens, so they vouch for them after a restart. Taking the voucher instead would have let a page that had hung up return for five minutes.
 
-**Tests.** Expected to fail: `pages/issuer-restart.mjs` among [the findings' cases](../../../tests/outside/findings/README.md).
+**Tests.** `relays_that_have_restarted_vouch_for_the_token_of_an_admitted_page` (relay stories), and the case `pages/issuer-restart.mjs`.

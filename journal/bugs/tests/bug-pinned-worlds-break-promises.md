@@ -17,7 +17,7 @@ That is older: of eight other seeds, three failed before that fix and two after.
 Its own test now asks that only of audio on that seed. Its video has an expected failure of its own.
 `late-on-a-long-backup` joined the list for promise 4 when [a former edge began to carry a browser's media for longer](../webrtc/bug-a-browser-sent-to-its-former-edge.md). The same eight of ten other seeds fail with and without that fix. Its own passes for now, and [three others fail](bug-worlds-that-more-signals-flipped.md).
 It breaks promise 1 on 55 of its first 100 seeds at `161ee140`, and on 62 at `6221a352`. Its own seed comes and goes.
-`late-behind-a-replay` joined the list for promise 4 with [the changes for full links](../../decisions/one-hop/what-a-full-link-sends.md). It fails on 24 of its first 100 seeds, and on 22 at an earlier count. Of the first 60, 18 fail, and 15 did just before.
+`late-behind-a-replay` joined the list for promise 4 with [the changes for full links](../../decisions/one-hop/what-a-full-link-sends.md). It fails on 24 of its first 100 seeds, and on 22 at an earlier count. Of the first 60, 18 fail, and 15 did just before. Its own seed passes for now, though nothing was mended.
 
 **Cost.** Each of those worlds runs twice.
 

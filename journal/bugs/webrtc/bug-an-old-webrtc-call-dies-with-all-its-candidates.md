@@ -1,6 +1,6 @@
 # A WebRTC call that has outlasted its credential dies if all its candidates restart at once
 
-Status: open
+Status: partly mended
 
 **Found by** a tester.
 
@@ -8,8 +8,12 @@ Status: open
 
 **Why.** A stock client carries no ticket, so its candidates hold it. With all of them gone, its check is the same as that of a party that comes too late, which must get no answer. A rolling restart keeps the ticket.
 
-**Still to try.** A relay could note its admitted legs on disk as it stops. That would not help after a crash, and has not been built.
+**Fix.** Every 2 s a relay writes its admitted legs, and the digests of their tokens, to a file beside its directory (`relay/admissions.rs`, `daemon/src/admissions.rs`). After a restart it treats them as parties that fell silent at that write: for about two minutes their credentials count, though they have expired or lost their issuer. A further restart does not prolong that. Denials apply as ever.
 
-**What to do.** Mint credentials that last as long as a call may. Pages that use the package [carry a voucher](../pages/bug-an-old-call-of-pages-died-with-the-fleet.md).
+**Cost.** One synced write every 2 s while calls come and go, of about 35 bytes a party. Above 200 kB the interval grows, to keep to 100 kB/s.
+A party that hung up while its relay was down can use its credential there until those two minutes are over.
 
-**Test.** `known_issue_a_webrtc_call_that_has_outlasted_its_credential_dies_with_all_its_candidates` (relay stories) is expected to fail. So is `stock/restart_after_expiry.py` among [the findings' cases](../../../tests/outside/findings/README.md).
+**What is left.** If all its candidates lose their disks too, nothing shows that the call was admitted, and to let it in would be to ignore expiry. Mint credentials that last as long as a call may. Pages that use the package [carry a voucher](../pages/bug-an-old-call-of-pages-died-with-the-fleet.md).
+
+**Tests.** `a_webrtc_call_that_has_outlasted_its_credential_outlives_a_restart_of_all_its_candidates` (relay stories), and the case `stock/restart_after_expiry.py`.
+Expected to fail: `known_issue_a_webrtc_call_that_has_outlasted_its_credential_dies_with_all_its_candidates_disks`.
