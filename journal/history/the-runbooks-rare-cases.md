@@ -66,7 +66,7 @@ If only one disk is gone, restore nothing: start that store empty.
 
 ## Stolen keys
 
-A stolen publisher's key can publish a serial that nothing can follow. A relay that has taken one needs a restart, with a good directory beside its configuration.
+A stolen publisher's key can give relays of 0.2.0 a serial that nothing can follow. A relay that has taken one needs a restart, with a good directory beside its configuration.
 If all have, `meshline publish --serial N --sign-only --after-theft` makes one. Without `--after-theft` it keeps the denials and removals that running relays show, the thief's too.
 
 In a fleet of one or two, `join --replace` exits with 1, and only `meshline publish` lets the relay in, once it runs.

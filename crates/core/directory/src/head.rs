@@ -8,6 +8,16 @@ use wire::PublicKey;
 
 use crate::Hash;
 
+/// The least by which an overruling raises the serial: more changes than a relay can have missed while it was listed as a
+/// voter. As a time it is only a second.
+pub const LEAP: u64 = 1_000_000;
+
+/// The highest serial that a relay takes, at a time in microseconds since 1970. It rises, so every directory can be followed.
+/// It is far above any honest serial, so a wrong clock keeps none out.
+pub fn highest_serial(unix_micros: u64) -> u64 {
+    (1_u64 << 63).saturating_add(unix_micros)
+}
+
 /// How a head begins in a file. To TOML it is a comment.
 const PREFIX: &str = "# meshline-directory ";
 

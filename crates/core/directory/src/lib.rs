@@ -8,7 +8,7 @@
 //! - `signed`, `pieces`: the hash tree, and the file
 //! - `replica`, `peer`, `message`: announcements, and catching up after a start
 //! - `fetch`: one download, from several neighbours at once
-//! - `lease`: how a relay knows that it lacks no confirmed change
+//! - `lease`, `poll_quota`: how a relay knows that it lacks no confirmed change
 //! - `vote`, `proposer`: how a change is confirmed
 //! - `voters`: whose answers count
 
@@ -18,13 +18,14 @@ mod lease;
 mod message;
 mod peer;
 mod pieces;
+mod poll_quota;
 mod proposer;
 mod replica;
 mod signed;
 mod vote;
 mod voters;
 
-pub use head::{Head, Refusal, Version};
+pub use head::{Head, LEAP, Refusal, Version, highest_serial};
 pub use lease::{Grant, LEASE, Poll, Standing, Subscription};
 pub use message::{Message, Stage, Status};
 pub use pieces::Hash;

@@ -30,6 +30,8 @@ pub enum Message {
     Poll(Poll),
     /// The answer to that.
     Standing(Poll, Standing),
+    /// Says that the sender sets its own directory aside, if the one that it fetches has overruled that. 0.2.0 does not.
+    SetsAside,
 }
 
 impl Message {

@@ -18,6 +18,14 @@ pub(crate) struct Peer {
     pub is_to_be_told: bool,
     /// What it last said. The head has been verified if it is newer than the one held here.
     pub status: Option<Status>,
+    /// Its own directory. Its status hides that while it is behind.
+    pub holds: Option<Version>,
+    /// That version, if no present publisher signed it. It may be a thief's, and is never merged.
+    pub unbelieved: Option<Version>,
+    /// Whether it has sent [`crate::Message::SetsAside`].
+    pub sets_aside: bool,
+    /// When it was last refused pieces, for want of that.
+    pub withheld_at: Option<Instant>,
     /// How often it has left a request unanswered.
     pub strikes: u32,
     /// Limits the work that it can cause.

@@ -15,7 +15,10 @@ use crate::fetch::Fetch;
 use crate::lease::Lease;
 use crate::peer::Peer;
 use crate::pieces::MAX_PIECE;
-use crate::{Ballot, Fingerprints, Message, Signed, Stage, Standing, Status, Version, Vote, Voters};
+use crate::poll_quota::PollQuota;
+use crate::{
+    Ballot, Fingerprints, Hash, LEAP, LEASE, Message, Signed, Stage, Standing, Status, Version, Vote, Voters,
+};
 
 /// The rate at which a replica asks for pieces, and its burst. The largest directories take under a second.
 const FETCH_RATE: Rate = Rate::from_kbps(32_000);
@@ -100,6 +103,10 @@ pub struct Replica {
     current_until: Instant,
     /// Limits the work that routed ballots can cause, whose senders are not known.
     routed_allowance: Bucket,
+    poll_quota: PollQuota,
+    highest_serial: u64,
+    /// See [`Self::guard_overruled`].
+    is_at_risk: Option<Box<dyn Fn(Version) -> bool + Send + Sync>>,
     kept: Version,
     promised: Ballot,
     stored_promise: Version,
@@ -139,6 +146,9 @@ impl Replica {
             lease: Lease::new(now, me, seed),
             current_until: Instant::default(),
             routed_allowance: Bucket::default(),
+            poll_quota: PollQuota::default(),
+            highest_serial: u64::MAX,
+            is_at_risk: None,
             kept: Version::default(),
             stored_promise: Version::default(),
             secrets: Fingerprints::new(),
@@ -271,6 +281,10 @@ impl Replica {
                 peer.reset_backoff();
                 peer.is_to_be_told = true;
             }
+            if !works && !peer.is_silent {
+                // It may return with another disk, or another program.
+                (peer.holds, peer.sets_aside) = (None, false);
+            }
             (peer.is_neighbour, peer.is_silent) = (true, !works);
         }
         // Only a newer directory may make a neighbour of the relay that offers it.
@@ -286,6 +300,23 @@ impl Replica {
             (self.promised, self.stored_promise) = Default::default();
         }
         self.publishers = publishers;
+    }
+
+    /// Sets the [highest serial](crate::highest_serial) that it fetches.
+    pub fn set_highest_serial(&mut self, serial: u64) {
+        self.highest_serial = serial;
+    }
+
+    /// Says which versions the held directory has overruled, and are neither merged nor kept here. A relay of 0.2.0 would
+    /// erase what may be the last copy of a confirmed denial, so it gets no pieces while it may hold such a version.
+    pub fn guard_overruled(&mut self, is_at_risk: impl Fn(Version) -> bool + Send + Sync + 'static) {
+        self.is_at_risk = Some(Box::new(is_at_risk));
+    }
+
+    /// The relays that have lately been refused pieces for that reason.
+    pub fn withheld(&self, now: Instant) -> impl Iterator<Item = RelayId> {
+        let is_waiting = move |peer: &Peer| peer.withheld_at.is_some_and(|at| now < at + LEASE);
+        self.peers.iter().filter(move |(_, it)| is_waiting(it) && self.would_erase(it)).map(|(&id, _)| id)
     }
 
     /// Takes a directory that came by other means, unless it is older than the one held.
@@ -308,7 +339,7 @@ impl Replica {
         }
         let cost = match &message {
             Message::Want(names) => names.len() * MAX_PIECE,
-            Message::Piece(_) => 0,
+            Message::Piece(_) | Message::SetsAside => 0,
             _ => STATUS_COST,
         };
         if !self.peers.entry(from).or_default().allowance.take(now, cost, SERVE_RATE, SERVE_BURST) {
@@ -326,12 +357,8 @@ impl Replica {
                 }
                 self.handle_status(from, status)
             }
-            Message::Want(names) => {
-                let held = self.held.clone();
-                for piece in names.iter().filter_map(|name| held.piece(name)) {
-                    self.send(from, &Message::Piece(piece.to_vec()));
-                }
-            }
+            Message::Want(names) => self.handle_want(now, from, &names),
+            Message::SetsAside => self.peers.entry(from).or_default().sets_aside = true,
             Message::Piece(piece) => match self.fetch.as_mut().is_some_and(|it| it.handle_piece(&piece)) {
                 true => self.counters.fetched += 1,
                 false => self.counters.unwanted += 1,
@@ -344,7 +371,9 @@ impl Replica {
                 self.events.push_back(Event::Voted(number, Vote { relay: from, ..vote }.into()))
             }
             Message::Subscribe(subscription) => {
-                self.peers.entry(from).or_default().note_version(subscription.held, self.held.version());
+                let peer = self.peers.entry(from).or_default();
+                peer.holds = Some(subscription.held);
+                peer.note_version(subscription.held, self.held.version());
                 self.lease.handle_subscription(now, from, subscription);
             }
             Message::Grant(grant) if grant.incarnation == self.lease.incarnation => {
@@ -373,10 +402,34 @@ impl Replica {
         self.events.pop_front()
     }
 
+    fn handle_want(&mut self, now: Instant, from: RelayId, names: &[Hash]) {
+        let is_withheld = self.would_erase(&self.peers[&from]);
+        let peer = self.peers.entry(from).or_default();
+        peer.withheld_at = is_withheld.then_some(now);
+        if !is_withheld {
+            let held = self.held.clone();
+            for piece in names.iter().filter_map(|name| held.piece(name)) {
+                self.send(from, &Message::Piece(piece.to_vec()));
+            }
+        } else if peer.holds.is_none() {
+            self.send(from, &Message::Announce(self.told_status(now, Some(now))));
+        }
+    }
+
+    fn would_erase(&self, peer: &Peer) -> bool {
+        let Some(is_at_risk) = self.is_at_risk.as_ref().filter(|_| !peer.sets_aside) else { return false };
+        peer.holds.is_none_or(|version| is_at_risk(version) && peer.unbelieved != Some(version))
+    }
+
     /// Any relay may have written such a message in the name of another, so an answer counts only with its tag.
     fn handle_routed(&mut self, now: Instant, from: RelayId, message: Message) {
         match message {
-            Message::Poll(poll) => self.send(from, &Message::Standing(poll, self.standing())),
+            Message::Poll(poll) => {
+                match self.poll_quota.admits(now, from, self.lease.voters.contains(from), poll.tag) {
+                    true => self.send(from, &Message::Standing(poll, self.standing())),
+                    false => self.counters.policed += 1,
+                }
+            }
             Message::Standing(poll, standing) if poll.tag == self.lease.tag(from) => {
                 self.learn_promise(standing.promised.as_ref());
                 self.lease.handle_answer(now, from, poll.sent, standing);
@@ -446,12 +499,21 @@ impl Replica {
 
     fn handle_status(&mut self, from: RelayId, status: Status) {
         let held = self.held.version();
+        if status.head.version.serial > self.highest_serial.max(held.serial) {
+            return self.counters.unwanted += 1;
+        }
         let is_genuine = status.head.version <= held
             || self.peers.values().any(|peer| peer.newer_than(held) == Some(&status.head))
             || status.head.is_signed_by(&self.publishers);
         self.learn_promise(status.promised.as_ref());
         let peer = self.peers.entry(from).or_default();
         if is_genuine {
+            if status.stage != Stage::Behind {
+                peer.holds = Some(status.head.version);
+                let is_at_risk = self.is_at_risk.as_ref().is_some_and(|it| it(status.head.version));
+                peer.unbelieved =
+                    peer.holds.filter(|_| is_at_risk && !status.head.is_signed_by(&self.publishers));
+            }
             peer.status = Some(status);
         } else {
             self.counters.forged += 1;
@@ -486,6 +548,10 @@ impl Replica {
             && let Some((source, names)) = fetch.next_request(now, sources.iter().copied())
         {
             self.fetch_pace.charge(now, names.len() * MAX_PIECE, FETCH_RATE, Span(u64::MAX));
+            // No fleet with a lower serial has been overruled.
+            if fetch.head.version.serial >= LEAP {
+                self.send(source, &Message::SetsAside);
+            }
             self.send(source, &Message::Want(names));
         }
         let debt = self.fetch_pace.debt(now);

@@ -1,7 +1,9 @@
 """twice: while most voters are down, the operator gives --serial to two commands. Those relays then fail, the others return, and are
 brought up with --serial. A denial is confirmed there. The first two return. Control: the first side was given --serial once.
-old-relays: the overruled voters still run $RELEASED when they return. Control: they run this program."""
+old-relays: the overruled voters still run $RELEASED when they return. Control: they run this program.
+closed-ports: the same, but they have no seeds, nobody reaches their admin ports, and they are upgraded ten seconds later."""
 import os
+import re
 import time
 
 from rig.base import CONTROL, need
@@ -47,7 +49,7 @@ def twice(fleet):
     return have < 5, f"{have} of 5 relays have the last denial; its user: {after}; `publish` then exits with {remedy}"
 
 
-def old_relays(fleet):
+def overrule_old_relays(fleet):
     fleet.programs = {} if CONTROL else dict.fromkeys(MOST, os.environ["RELEASED"])
     colleague = begin(fleet)
     fleet.stop(*FEW)
@@ -55,6 +57,28 @@ def old_relays(fleet):
     fleet.stop(*MOST)
     start(fleet, FEW)
     fleet.run("publish", "--serial", 1000)
+
+
+def closed_ports(fleet):
+    overrule_old_relays(fleet)
+    usual = {path: path.read_text() for path in (fleet.homes[it] / "relay.toml" for it in MOST)}
+    for path, text in usual.items():
+        path.write_text(re.sub(r"seeds = .*", "", text).replace(":9400", ":9499"))
+    fleet.start(*MOST)
+    time.sleep(10)
+    is_told = CONTROL or "(upgrade " in " ".join(fleet.run("status", must=False).stdout.split())
+    fleet.stop(*MOST)
+    for path, text in usual.items():
+        path.write_text(text)
+    fleet.programs = {}
+    fleet.up(*MOST)
+    fleet.run("publish", "--wait")
+    after = outcome(fleet)
+    return after != "denied" or not is_told, f"`status` asked for the upgrade: {is_told}; after it, the denied user is: {after}"
+
+
+def old_relays(fleet):
+    overrule_old_relays(fleet)
     fleet.up(*MOST)
     time.sleep(3)
     fleet.run("status", must=False)
@@ -63,4 +87,4 @@ def old_relays(fleet):
     return after != "denied", f"after the relays returned and `publish` ran, the denied user is: {after}"
 
 
-main(twice, old_relays)
+main(twice, old_relays, closed_ports)

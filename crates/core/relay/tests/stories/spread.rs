@@ -338,3 +338,54 @@ fn a_relay_with_a_hundred_neighbours_announces_to_each_in_turn() {
     assert!(asked.len() < 130, "{} announcements in 4 s", asked.len());
     assert_eq!(std::collections::BTreeSet::from_iter(asked).len(), 100);
 }
+
+/// The last relay stands for one of 0.2.0, which asks for pieces and says nothing of setting its directory aside.
+#[test]
+fn a_relay_that_would_erase_an_overruled_directory_gets_no_piece_until_that_is_kept() {
+    let (mut fleet, _) = fleet();
+    let (overruled, next) = (version(1).version(), version(directory::LEAP));
+    fleet.honest.values_mut().for_each(|it| it.guard_overruled(move |it| it == overruled));
+    fleet.publish(FAR, &next);
+    fleet.run(Span::from_secs(1));
+    assert!(fleet.all_hold(&next), "those that set theirs aside do not wait");
+
+    let pieces = |fleet: &mut Replicas| {
+        fleet.overheard.clear();
+        tell_all(fleet, &Message::Announce(Status::new(next.head().clone(), Stage::Behind)));
+        tell_all(fleet, &Message::Want(vec![next.head().root]));
+        fleet.run(ms(500));
+        fleet.overheard.iter().filter(|it| matches!(it.1, Message::Piece(_))).count()
+    };
+    assert_eq!(pieces(&mut fleet), 0);
+    assert!(fleet.honest[&FAR].withheld(fleet.world.now).eq([THIEF]));
+    fleet.honest.get_mut(&FAR).unwrap().guard_overruled(|_| false);
+    assert_eq!(pieces(&mut fleet), 1);
+}
+
+#[test]
+fn a_directory_whose_serial_is_too_high_is_not_fetched() {
+    let (mut fleet, _) = fleet();
+    fleet.honest.values_mut().for_each(|it| it.set_highest_serial(directory::highest_serial(0)));
+    fleet.publish(FAR, &version(u64::MAX));
+    fleet.run(Span::from_secs(2));
+    assert!(fleet.honest.iter().all(|(&id, it)| id == FAR || it.held().version().serial == 1));
+}
+
+#[test]
+fn a_flood_of_polls_in_the_voters_names_gets_few_answers_and_ends_no_lease() {
+    let (mut fleet, _) = fleet();
+    let (voters, mut sent) = (fleet.voters.all(), 0);
+    fleet.run_with(Span::from_secs(6), |fleet| {
+        let now = fleet.world.now;
+        for replica in fleet.honest.values_mut() {
+            for &author in &voters {
+                sent += 1;
+                let poll = Message::Poll(directory::Poll { tag: sent, sent: now });
+                replica.handle_message(now, author, poll.channel(), &wire::encode(&poll));
+            }
+        }
+        assert_eq!(fleet.unleased(), []);
+    });
+    let answered = (sent - total(&fleet, |it| it.policed)) / fleet.honest.len() as u64;
+    assert!(sent > 50_000 && answered < 2_000, "each answered {answered}");
+}

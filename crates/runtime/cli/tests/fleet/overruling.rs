@@ -1,8 +1,11 @@
 //! A confirmed denial or removal is undone only by a command that names it, also when voters or a directory are overruled.
 
 use std::fs;
+use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
 
 use daemon::{Listing, secrets};
+use directory::{Head, Signed};
 use nix::sys::signal::Signal::SIGKILL;
 use wire::{Identity, Issuer, PublicKey};
 
@@ -262,4 +265,65 @@ fn a_merge_shuts_out_a_removed_relay_though_it_is_a_cells_only_proxy() {
         listing.directory.member(id).unwrap().exchange_key
     );
     assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
+}
+
+#[test]
+fn a_thiefs_serial_can_always_be_followed_with_no_restart() {
+    let fleet = start(&["london", "paris"]);
+    let stolen = Identity::new(&secrets::read(&fleet.shared("publisher.key")).unwrap());
+    let offer = |serial| {
+        let file = Signed::new(Head::split(&file(&fleet)).1, serial, &stolen).file();
+        fleet.admin("london/0").publish(&file).unwrap().is_ok()
+    };
+    assert!(!offer(u64::MAX));
+    assert!(offer(directory::highest_serial(UNIX_EPOCH.elapsed().unwrap().as_micros() as u64)));
+    agree(&fleet, &RUNNING[..2]);
+
+    let key = add_a_publisher(&fleet, &RUNNING[..2]);
+    believe(&fleet, &RUNNING[..2], |keys| *keys = vec![key]);
+    fs::rename(fleet.shared("next.key"), fleet.shared("publisher.key")).unwrap();
+    fleet.run("publish --serial 1 --after-theft");
+    fleet.run("deny --user eve");
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("paris/0", user)), [false, true]);
+}
+
+/// Stands in for the admin port of a `relay` of 0.2.0, whose directory is `held`. It overwrites that with any that it is given.
+fn serve_as_released(fleet: &Deployment, relay: &str, held: Arc<Mutex<String>>) {
+    let server = tiny_http::Server::http(fleet.url(relay).trim_start_matches("http://")).unwrap();
+    std::thread::spawn(move || {
+        for mut request in server.incoming_requests().filter(|it| it.url() == "/v1/directory") {
+            if *request.method() == tiny_http::Method::Put {
+                *held.lock().unwrap() = std::io::read_to_string(request.as_reader()).unwrap();
+            }
+            let file = held.lock().unwrap().clone();
+            let tag = format!("etag: \"{}-0\"", Head::split(&file).0.unwrap().version.serial);
+            let tag: tiny_http::Header = tag.parse().unwrap();
+            request.respond(tiny_http::Response::from_string(file).with_header(tag)).ok();
+        }
+    });
+}
+
+#[test]
+fn an_overruled_relay_that_sets_nothing_aside_gets_the_directory_only_once_its_own_is_kept() {
+    for asks_its_seed in [true, false] {
+        let mut fleet = start(&["london", "paris", "rome"]);
+        copy_the_folder(&fleet, "other");
+        fleet.stop("rome/0", SIGKILL);
+        fleet.run("deny --user eve --directory other/directory.toml");
+        let overruled = in_force(&fleet, "london/0");
+        fleet.stop("london/0", SIGKILL);
+        swap(&mut fleet, "paris/0", "rome/0");
+        fleet.run("publish --serial 1");
+
+        let held = Arc::new(Mutex::new(overruled.clone()));
+        serve_as_released(&fleet, "london/0", held.clone());
+        if asks_its_seed {
+            let newer = fleet.admin("rome/0").directory(Head::split(&overruled).0.unwrap().version);
+            *held.lock().unwrap() = newer.unwrap().unwrap();
+        }
+        eventually("its directory is replaced", || *held.lock().unwrap() != overruled);
+        swap(&mut fleet, "rome/0", "rome/0");
+        fleet.run("publish");
+        assert!(denies(in_force(&fleet, "rome/0"), "eve"));
+    }
 }

@@ -126,8 +126,12 @@ fn a_publishers_key_that_has_been_replaced_signs_nothing_and_a_relay_says_if_it_
 #[test]
 fn a_fleet_comes_back_from_a_thiefs_last_serial() {
     let mut fleet = start(&["london"]);
-    copy_the_folder(&fleet, "thief");
-    fleet.run(&format!("publish --serial {} --directory thief/directory.toml", u64::MAX));
+    fleet.stop("london/0", SIGKILL);
+    // As a relay of 0.2.0 would have taken it.
+    let last = Signed::new(&fleet.listing().text(), u64::MAX, &publisher(&fleet));
+    fs::write(fleet.file("london/0", "directory.toml"), last.file()).unwrap();
+    fleet.start();
+    assert_eq!(fleet.report("london/0").directory_serial, u64::MAX);
     fleet.stop("london/0", SIGKILL);
     fs::remove_file(fleet.shared("publisher.key")).unwrap();
     let new = Identity::new(&secrets::create(&fleet.shared("publisher.key")).unwrap()).signing_key();

@@ -138,13 +138,13 @@ impl Client {
     }
 
     /// The serial of that directory, which its entity tag begins with.
-    pub(super) fn directory_serial(&self, known: Version) -> Option<u64> {
+    pub(crate) fn directory_serial(&self, known: Version) -> Option<u64> {
         let request = self.dress(self.agent.head(format!("{}/v1/directory", self.url)));
         let response = request.header("if-none-match", publication::tag(known)).call().ok()?;
         if response.status() == StatusCode::NOT_MODIFIED {
             return Some(known.serial);
         }
-        response.headers().get("etag")?.to_str().ok()?.trim_matches('"').split('-').next()?.parse().ok()
+        publication::serial_in(response.headers().get("etag")?)
     }
 
     /// The file of the newest directory that the relay has, even if that is not in force.

@@ -4,7 +4,10 @@
 //! eras whose denials and removals have been merged. Its entries are only
 //! ever added, so two records can be joined in any order.
 
+use std::collections::BTreeSet;
 use std::time::{SystemTime, UNIX_EPOCH};
+
+use directory::{LEAP, Version};
 
 use super::edition::version_of;
 use super::preamble;
@@ -13,14 +16,19 @@ use super::preamble;
 const ERA: &str = "voters.era.";
 const MERGED: &str = "voters.merged.";
 
-/// More changes than a relay can have missed while it was listed as a voter. As a time it is only a second.
-const LEAP: u64 = 1_000_000;
-
 /// The first serial of a new era, which must outrank all that silent relays hold. It is the time in microseconds, so that it
 /// also outranks an earlier overruling that is not known here. A clock that is behind still leaps over the `known` serial.
 pub(super) fn first_serial(least: u64, known: u64) -> u64 {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
-    least.max(known.saturating_add(LEAP)).max(now)
+    least.max(known.saturating_add(LEAP)).max(unix_micros())
+}
+
+/// The [highest serial](directory::highest_serial) that is taken now.
+pub(crate) fn highest_serial() -> u64 {
+    directory::highest_serial(unix_micros())
+}
+
+fn unix_micros() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
 }
 
 /// The record's entry for an era that begins with this `serial`.
@@ -47,6 +55,16 @@ pub(crate) fn lacks(file: &str, other: &str) -> bool {
     of(other) < of(file)
         && version_of(other).serial > 0
         && !preamble::record(preamble::split(file).0).contains_key(&merged(other).0)
+}
+
+/// The same for any version, if `file` has overruled anything.
+pub(crate) fn lacked_versions(file: &str) -> Option<impl Fn(Version) -> bool + use<>> {
+    let (era, keys) = (of(file), preamble::record(preamble::split(file).0).into_keys());
+    let digest = |key: String| Some(key.strip_prefix(MERGED)?.rsplit_once('.')?.1.to_owned());
+    let merged = BTreeSet::from_iter(keys.filter_map(digest));
+    (era > 0).then_some(move |it: Version| {
+        (1..era).contains(&it.serial) && !merged.contains(&preamble::short_hash(&it.in_full()))
+    })
 }
 
 /// Whether `file` has merged a later serial of the `other`'s era.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use aws_lc_rs::digest::{SHA256, digest};
-use directory::{Head, MOST_VOTERS, Version, Voters};
+use directory::{Head, MOST_VOTERS, Signed, Version, Voters};
 use wire::{Directory, PublicKey, RelayId, SiteId};
 
 const REPLACES: &str = "# replaces ";
@@ -57,6 +57,19 @@ pub(crate) fn split(file: &str) -> (&str, &str) {
     let text = Head::split(file).1;
     let preamble: usize = text.split_inclusive('\n').take_while(|line| is_ours(line)).map(str::len).sum();
     file.split_at(file.len() - text.len() + preamble)
+}
+
+/// The head and the preamble of a `signed` directory, which take no pass over the rest.
+pub(crate) fn of(signed: &Signed) -> String {
+    let mut len = 4 << 10;
+    loop {
+        let start = signed.start_of_file(len.min(signed.text_len()));
+        let (preamble, rest) = split(&start);
+        if rest.contains('\n') || len >= signed.text_len() {
+            return preamble.into();
+        }
+        len *= 4;
+    }
 }
 
 /// The lines of `text` that are not the record's.
@@ -168,7 +181,7 @@ fn word(directory: &Directory, id: RelayId) -> String {
 }
 
 /// The relays of [`OVERRULED`]. The commands of `61ee3f41` kept no such record, so there any follower may be one.
-pub(super) fn overruled(file: &str, directory: &Directory) -> BTreeSet<RelayId> {
+pub(crate) fn overruled(file: &str, directory: &Directory) -> BTreeSet<RelayId> {
     let Some(numbers) = record(split(file).0).remove(OVERRULED) else {
         return &directory.relays().collect() - &voters(file, directory).all();
     };

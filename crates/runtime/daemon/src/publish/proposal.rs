@@ -55,6 +55,9 @@ impl<'a> Proposal<'a> {
         [confirmed, demoted]: [Option<Version>; 2],
     ) -> Result<Self, Problem> {
         let (began, office) = (Instant::now(), Office::open(path, change.last_valid_file)?);
+        if change.serial.is_some_and(|least| least > eras::highest_serial()) {
+            return Err(Problem::new("relays take no serial that is so high", "give --serial 1"));
+        }
         if change.amendment.is_none() {
             Listing::check_portable(&office.draft.file)?;
         }
@@ -315,8 +318,12 @@ impl<'a> Proposal<'a> {
         known: Version,
         rival: Option<Version>,
     ) -> Signed {
-        // The operator's file may be a copy of a thief's, with the last serial there is.
-        let known_serial = if self.change.is_after_theft { 0 } else { known.serial };
+        // Nothing of a thief's is believed, but its serial must be outranked. Relays of 0.2.0 take some that nothing can follow.
+        let claimed = self.survey.answers.votes.iter().map(|vote| vote.held.serial);
+        let known_serial = match self.change.is_after_theft {
+            true => claimed.filter(|&it| it <= eras::highest_serial()).max().unwrap_or(0),
+            false => known.serial,
+        };
         let serial = self.change.serial.map(|least| eras::first_serial(least, known_serial));
         let former_issuers = next.former_issuers_after(newest);
         if let Ok(signed) = Signed::open(&next.file, &self.office.keys[..1])

@@ -145,25 +145,29 @@ fn write_whole(config: &Config, signed: &Signed) -> Result<(), Problem> {
         && let Ok(old) = open(path, &config.publishers)
         && eras::lacks(&file, &old.file())
     {
-        let folder = overruled_folder(config);
-        fs::create_dir_all(&folder)
-            .and_then(|()| document::sync_name(&folder))
-            .map_err(|error| Problem::io("create", &folder, &error))?;
-        document::write_text(&folder.join(old.version().serial.to_string()), &old.file())?;
+        set_aside(config, &old)?;
     }
     document::write_text(path, &file)?;
     fs::remove_file(patch_file(path)).ok();
     Ok(())
 }
 
-/// The newest copy that was set aside, and that the `present` directory has yet to merge.
-pub fn read_overruled(config: &Config, present: &Published) -> Option<String> {
-    let entries = fs::read_dir(overruled_folder(config)).ok()?;
+/// Keeps an `overruled` directory for the next command to merge.
+pub fn set_aside(config: &Config, overruled: &Signed) -> Result<(), Problem> {
+    let (folder, version) = (overruled_folder(config), overruled.version());
+    fs::create_dir_all(&folder)
+        .and_then(|()| document::sync_name(&folder))
+        .map_err(|error| Problem::io("create", &folder, &error))?;
+    let name = format!("{}-{}", version.serial, preamble::short_hash(&version.in_full()));
+    document::write_text(&folder.join(name), &overruled.file())
+}
+
+/// The directories that were set aside, and that the `present` one has yet to merge.
+pub fn read_overruled(config: &Config, present: &Published) -> Vec<Signed> {
+    let entries = fs::read_dir(overruled_folder(config)).into_iter().flatten();
     let files = entries.flatten().filter_map(|it| fs::read_to_string(it.path()).ok());
     let lacking = files.filter(|it| eras::lacks(present.top(), it));
-    let newest =
-        lacking.filter_map(|it| Signed::open(&it, &config.publishers).ok()).max_by_key(Signed::version);
-    newest.map(|it| it.file())
+    lacking.filter_map(|it| Signed::open(&it, &config.publishers).ok()).collect()
 }
 
 fn overruled_folder(config: &Config) -> PathBuf {

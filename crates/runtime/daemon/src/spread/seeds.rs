@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use wire::RelayId;
 
-use super::disk;
+use super::{disk, rescue};
 use crate::admin::{self, Client};
 use crate::clock::next_period;
 use crate::config::DIRECTORY_FILE;
@@ -122,19 +122,18 @@ async fn offer_to(node: &Node, mut pick: impl FnMut(Vec<RelayId>) -> Option<Rela
         let silent =
             node.lanes.first().ask(|lane, _| lane.relay.silent_neighbours()).await.unwrap_or_default();
         let settings = node.settings();
-        let Some(url) = pick(silent).and_then(|it| settings.listing.admin.get(&it)).cloned() else {
+        let Some((&relay, url)) = pick(silent).and_then(|it| settings.listing.admin.get_key_value(&it))
+        else {
             continue;
         };
-        let offer = move || {
-            let (client, own) =
-                (Client::new(&url, None).with_timeout(OFFER_TIMEOUT), settings.signed.version());
-            let theirs = client.directory(own)?.and_then(|file| Head::split(&file).0);
-            match theirs.is_some_and(|it| it.version.serial < own.serial) {
-                true => client.with_timeout(TIMEOUT).publish(&settings.signed.file())?,
-                false => Ok(()),
-            }
-        };
-        if off_thread(offer).await.is_ok() {
+        let (client, own) = (Client::new(url, None), settings.signed.clone());
+        let (asker, version) = (client.clone().with_timeout(OFFER_TIMEOUT), own.version());
+        let Ok(file) = off_thread(move || asker.directory(version)).await else { continue };
+        let theirs = file.and_then(|file| Head::split(&file).0);
+        let offer = move || client.with_timeout(TIMEOUT).publish(&own.file())?;
+        if theirs.is_none_or(|it| it.version.serial >= version.serial)
+            || rescue::from(node, relay).await && off_thread(offer).await.is_ok()
+        {
             sleep(ASK_EVERY).await;
         }
     }

@@ -45,13 +45,15 @@ pub(crate) async fn run(node: Arc<Node>) {
             (promised, state.valid.clone(), state.stored)
         };
         let outcome = if valid.version() != stored {
+            let _turn = spread.setting_aside.lock().await;
             let (version, before) = (valid.version(), known.clone());
             let write = move |config: &Config| {
                 Ok((disk::write(config, &valid, before)?, disk::read_overruled(config, &valid)))
             };
             on_disk(&node, write).await.map(|(written, overruled)| {
                 let mut state = spread.state();
-                (state.stored, state.overruled, known) = (version, overruled.map(Into::into), written);
+                (state.stored, known) = (version, written);
+                state.set_overruled(&overruled);
                 state.note_kept();
             })
         } else if let Some(promised) = promised {
