@@ -5,15 +5,15 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use wire::framing::{Deframer, SendQueue, read_preface};
-use wire::{Instant, Purpose};
+use wire::{CallId, Instant, Purpose};
 
 use super::port::Output;
 use super::{Entrance, Shared};
@@ -35,6 +35,8 @@ pub(super) struct Connection {
     arrival: Arrival,
     expiry: Expiry,
     shared: Arc<Shared>,
+    /// The call that it has named.
+    call: Arc<OnceLock<CallId>>,
     is_proven: watch::Sender<bool>,
     was_used: AtomicBool,
 }
@@ -46,6 +48,7 @@ impl Connection {
             arrival,
             expiry,
             shared,
+            call: Arc::default(),
             is_proven: watch::Sender::new(false),
             was_used: false.into(),
         }
@@ -53,12 +56,15 @@ impl Connection {
 
     /// Runs the connection until it is authenticated, and then moves it to a task in the set of clients.
     pub async fn serve(self, client: IpAddr, stream: Box<dyn Stream>) {
-        let (shared, mut proof) = (self.shared.clone(), self.is_proven.subscribe());
+        let (shared, call, mut proof) = (self.shared.clone(), self.call.clone(), self.is_proven.subscribe());
         let mut running = Box::pin(async move { self.run(stream).await });
         tokio::select! {
             _ = &mut running => {}
             () = sleep(LONGEST_PROOF) => {}
-            Ok(()) = proof.changed() => shared.clients.lock().expect("one thread uses it").spawn(client, running),
+            Ok(()) = proof.changed() => {
+                let call = *call.get().expect("that is what was proven");
+                shared.clients.lock().expect("one thread uses it").spawn(call, client, running);
+            }
         }
     }
 
@@ -69,6 +75,7 @@ impl Connection {
         let first = reader.next().await?;
         let preface = read_preface(&first);
         let call = preface.or_else(|| ice::call_of_check(&first)).ok_or(io::ErrorKind::InvalidData)?;
+        self.call.get_or_init(|| call);
         let lane = &self.shared.lanes[usize::from(call.lane(self.shared.lanes.len() as u8))];
         let (output, is_dismissed) = lane.open(self.address, (call, self.is_proven.clone())).await;
         match preface {

@@ -3,14 +3,17 @@
 //! One thread reads and writes the connections. To a lane, each is just another peer address, so nothing in the relay's
 //! core knows of TCP.
 //!
+//! - `clients` bounds the authenticated connections
 //! - `connection` carries one client's datagrams, until it is idle
 //! - `port` is a lane's end of all its connections
 
+mod clients;
 mod connection;
 mod port;
 
 use std::sync::{Arc, Mutex};
 
+use self::clients::Clients;
 use self::connection::Connection;
 pub(crate) use self::port::{Entrance, Port};
 use crate::Problem;
@@ -27,7 +30,7 @@ const MOST_CLIENTS: usize = 8_192;
 struct Shared {
     /// The input queue of each lane, in order.
     lanes: Vec<Entrance>,
-    clients: Mutex<BoundedTasks>,
+    clients: Mutex<Clients>,
     clock: Clock,
 }
 
@@ -36,7 +39,7 @@ pub(crate) fn start(lanes: Vec<Entrance>, clock: Clock) -> Result<Service, Probl
     // If this fails, the relay only holds fewer connections.
     net::open_more_files().ok();
     let (acceptor, service) = Acceptor::new(Protocol::Framed);
-    let clients = Mutex::new(BoundedTasks::new(MOST_CLIENTS));
+    let clients = Mutex::new(Clients::new(MOST_CLIENTS));
     let shared = Arc::new(Shared { lanes, clients, clock });
     crate::watchdog::spawn("tunnel", || Ok(async move { serve(acceptor, &shared).await })).map(|()| service)
 }
