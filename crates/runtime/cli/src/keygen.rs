@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use daemon::admin::token_of;
+use daemon::admin::{certificate_of, token_of};
 use daemon::secrets;
 use wire::{IceKey, Identity, Issuer};
 
@@ -21,6 +21,9 @@ pub struct Args {
     /// For an admin secret: print the token of this relay, which belongs in its admin.key
     #[arg(long, value_name = "SITE/NUMBER")]
     token_of: Option<String>,
+    /// For a token: print the TLS certificate of the relays or the minter that have it
+    #[arg(long)]
+    certificate: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -40,9 +43,11 @@ enum Kind {
 impl Args {
     pub fn run(self) -> Outcome {
         let secret = if self.show { secrets::read(&self.file)? } else { secrets::create(&self.file)? };
+        let token = self.token_of.map(|relay| token_of(&secret, &relay));
         // These are lines of other files, ready to paste.
         match self.kind {
-            _ if let Some(relay) = &self.token_of => println!("{}", String::from(token_of(&secret, relay))),
+            _ if self.certificate => print!("{}", certificate_of(&token.unwrap_or(secret))),
+            _ if let Some(token) = token => println!("{}", String::from(token)),
             Kind::Relay => {
                 let identity = Identity::new(&secret);
                 println!("exchange_key = \"{}\"", String::from(identity.exchange_key()));

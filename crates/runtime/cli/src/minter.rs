@@ -14,7 +14,7 @@ pub struct Args {
     /// The bearer token that requests must have, as `meshline keygen --kind shared` writes it
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
-    /// Where to serve. It is plain HTTP, and answers hold calls' secrets
+    /// Where to serve. Answers hold calls' secrets, so other hosts must use HTTPS, on the same port
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9402")]
     listen: SocketAddr,
     /// A copy of the directory. Newer ones are fetched from the relays that it lists
@@ -43,7 +43,8 @@ impl Args {
         let keys = keys.unwrap_or_else(|| directory.with_file_name(""));
         let service = Service::open(Config { directory, keys, token_file, relays, turn_urls })?;
         let listener = TcpListener::bind(listen).map_err(|it| Problem::listening("--listen", listen, &it))?;
-        println!("The minting service is at http://{}", listener.local_addr()?);
+        let scheme = if listen.ip().is_loopback() { "http" } else { "https" };
+        println!("The minting service is at {scheme}://{}", listener.local_addr()?);
         service.serve(listener)?;
         Ok(Exit::OK)
     }

@@ -41,5 +41,5 @@ pub use proxy::CellEpoch;
 pub use run::{check, run};
 pub use settings::Settings;
 
-pub use crate::tcp::{Certificate, TcpConfig};
+pub use crate::tcp::{Certificate, TcpConfig, self_signed};
 pub use crate::turn::TurnConfig;

@@ -25,6 +25,9 @@ use wire::Credential;
 
 use guard::Guard;
 
+/// A browser opens up to six.
+const MOST_CONNECTIONS: usize = 512;
+
 /// Actions that a visitor can take in a lab. A real fleet offers none of them.
 pub trait Playground: Send + Sync {
     /// Starts a fault, written as in a scenario. Returns a description of what it hit, or of why it could not start.
@@ -50,12 +53,14 @@ impl Dashboard {
         let guard = Guard::new(listen.ip(), console.dashboard_password().as_deref())?;
         let policy = if lab.is_some() { guard::LAB_POLICY } else { guard::CONTENT_POLICY };
         let app = api::router(console, lab).merge(assets::router());
+        let tls = daemon::self_signed().map_err(|error| Problem::new(error, "report this"))?;
         let serve = || {
             let mut builder = Builder::new_multi_thread();
             let runtime = builder.worker_threads(1).thread_name("dashboard").enable_all().build()?;
             let listener = runtime.block_on(TcpListener::bind(listen))?;
             let address = listener.local_addr()?;
-            runtime.spawn(axum::serve(listener, guard.protect(app, policy)).into_future());
+            let app = guard.protect(app, policy);
+            runtime.spawn(daemon::admin::serve_privately(MOST_CONNECTIONS, listener, app, tls));
             std::io::Result::Ok(Self { address, _runtime: runtime })
         };
         serve().map_err(|error| {
@@ -66,6 +71,6 @@ impl Dashboard {
 
     /// Where a browser finds it.
     pub fn url(&self) -> String {
-        format!("http://{}", self.address)
+        format!("{}://{}", if self.address.ip().is_loopback() { "http" } else { "https" }, self.address)
     }
 }

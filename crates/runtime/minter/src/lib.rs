@@ -61,7 +61,9 @@ impl Service {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
         let (news, latest) = tokio::sync::watch::channel(self.0.snapshot());
-        let serving = daemon::admin::serve_at_most(MOST_CONNECTIONS, listener, api::router(latest));
+        let router = api::router(latest.clone());
+        let tls = daemon::admin::tls_by_token(move |_| latest.borrow().token.parse().ok());
+        let serving = daemon::admin::serve_privately(MOST_CONNECTIONS, listener, router, tls);
         std::thread::Builder::new().name("api".into()).spawn(move || runtime.block_on(serving))?;
         self.0.run(&news)
     }

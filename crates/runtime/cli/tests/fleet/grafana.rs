@@ -22,10 +22,14 @@ impl Prometheus {
             "rule_files": [repository("deploy/alerts.yml")],
             "scrape_configs": [{
                 "job_name": "meshline",
+                "scheme": "https",
+                "tls_config": { "ca_file": "metrics.pem", "server_name": "meshline-metrics" },
                 "authorization": { "credentials_file": fleet.shared("metrics.key") },
                 "static_configs": [{ "targets": targets }],
             }],
         });
+        fs::write(fleet.shared("metrics.pem"), fleet.run("keygen --show fleet/metrics.key --certificate"))
+            .unwrap();
         fs::write(fleet.shared("prometheus.yml"), settings.to_string()).unwrap();
         let address = ipv4();
         let mut command = Command::new("prometheus");

@@ -33,6 +33,7 @@ mod publishing;
 mod renewing;
 mod returning;
 mod saved_files;
+mod secrecy;
 mod sidecar;
 mod tunnel;
 mod turn;

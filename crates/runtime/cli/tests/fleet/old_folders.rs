@@ -241,15 +241,6 @@ fn an_old_folder_writes_no_former_secret_for_a_new_host() {
     assert!(said.contains("not the secret") && !fleet.shared("oslo-0").exists(), "{said}");
 }
 
-#[test]
-#[should_panic(expected = "no token goes to a former address")]
-fn known_issue_a_folder_whose_relays_have_all_moved_sends_tokens_to_their_former_addresses() {
-    let fleet = Deployment::plan(&["london"], ipv4, "--open-admin");
-    let tokens = count_tokens(fleet.url("london/0").trim_start_matches("http://"));
-    fleet.attempt("status");
-    assert_eq!(tokens.load(SeqCst), 0, "no token goes to a former address");
-}
-
 /// An ephemeral relay has neither a folder nor a line by which to know its name.
 #[test]
 fn a_relay_that_is_taken_out_by_hand_leaves_its_name_to_no_new_host() {

@@ -6,15 +6,20 @@ use std::time::Duration;
 use directory::{Ballot, Version, Vote};
 use relay::{CallStatus, Hop, Sighting, Stretch};
 use serde::de::DeserializeOwned;
-use ureq::http::{Response, StatusCode};
+use tokio_rustls::rustls;
+use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body, RequestBuilder};
+use wire::Secret;
 
-use super::{Bulletin, Report, RouteReport, census, publication, voting};
+use super::{Bulletin, Report, RouteReport, census, is_loopback, publication, tls, voting};
 use crate::Problem;
 use crate::records::{Found, Query, SEARCH_LIMIT};
 
 /// Default request timeout: a few RTTs to the far side of the world.
 const USUAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the paths that need no token begin with.
+const OPEN_PATHS: [&str; 3] = ["/healthz", "/readyz", "/v1/directory"];
 
 /// A blocking client of one relay.
 #[derive(Clone)]
@@ -22,19 +27,25 @@ pub struct Client {
     agent: Agent,
     url: String,
     token: Option<String>,
+    /// The way for requests that bear the token, unless the relay is on loopback.
+    tls: Option<Agent>,
     timeout: Duration,
 }
 
 impl Client {
-    /// A client of the relay whose API is at `url`, such as `http://127.0.0.1:9400`.
+    /// A client of the relay whose API is at `url`, such as `http://127.0.0.1:9400`. Beyond loopback its `token` goes only by
+    /// [TLS](super::tls), on the same port.
     pub fn new(url: &str, token: Option<&str>) -> Self {
-        // No proxy and no redirects, so that the token goes only to the relay.
-        let agent =
-            Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0).build().into();
+        // No redirects, so that the token goes only to the relay.
+        let settings =
+            |token| tls::client_settings(token).http_status_as_error(false).max_redirects(0).build();
+        let is_near = url.parse::<Uri>().is_ok_and(|it| it.host().is_some_and(is_loopback));
+        let token = token.and_then(|it| it.parse::<Secret>().ok());
         Self {
-            agent,
+            agent: settings(None).into(),
             url: url.trim_end_matches('/').into(),
             token: token.map(Into::into),
+            tls: token.as_ref().filter(|_| !is_near).map(|it| tls::agent_for(url, settings(Some(it)))),
             timeout: USUAL_TIMEOUT,
         }
     }
@@ -76,14 +87,12 @@ impl Client {
 
     /// The route that it would try next, after those that were `refused`.
     pub fn next_route(&self, to: &str, refused: &relay::Refused) -> Result<RouteReport, Problem> {
-        self.read(
-            self.dress(self.agent.post(format!("{}/v1/route", self.url))).query("to", to).send_json(refused),
-        )
+        self.read(self.request(Agent::post, "/v1/route").query("to", to).send_json(refused))
     }
 
     /// What is too full at its site for a new call's `route`, if it leads there.
     pub fn shortages(&self, route: wire::Route) -> Result<Option<Vec<relay::Shortage>>, Problem> {
-        self.read(self.dress(self.agent.post(format!("{}/v1/shortages", self.url))).send_json(route))
+        self.read(self.request(Agent::post, "/v1/shortages").send_json(route))
     }
 
     /// A sample of the call legs for which this relay is the edge: a few dozen at most.
@@ -112,7 +121,7 @@ impl Client {
     /// The stretches and refusals that the relay has for a `query`. It reads its files, which may take long.
     pub fn history(&self, query: &Query) -> Result<Found, Problem> {
         let patient = self.clone().with_timeout(self.timeout + SEARCH_LIMIT);
-        let request = patient.dress(self.agent.post(format!("{}/v1/history", self.url)));
+        let request = patient.request(Agent::post, "/v1/history");
         self.read(request.config().timeout_connect(Some(self.timeout)).build().send_json(query))
     }
 
@@ -139,7 +148,7 @@ impl Client {
 
     /// The serial of that directory, which its entity tag begins with.
     pub(crate) fn directory_serial(&self, known: Version) -> Option<u64> {
-        let request = self.dress(self.agent.head(format!("{}/v1/directory", self.url)));
+        let request = self.request(Agent::head, "/v1/directory");
         let response = request.header("if-none-match", publication::tag(known)).call().ok()?;
         if response.status() == StatusCode::NOT_MODIFIED {
             return Some(known.serial);
@@ -164,9 +173,9 @@ impl Client {
 
     /// The relay's answer to a `ballot`, and its neighbours' if it is to `gather` them.
     pub fn vote(&self, ballot: &Ballot, gather: bool) -> Result<Vec<Vote>, Problem> {
-        let url = format!("{}/v1/directory/vote?{}", self.url, if gather { voting::GATHER } else { "" });
+        let path = format!("/v1/directory/vote?{}", if gather { voting::GATHER } else { "" });
         let body = serde_json::to_string(ballot).expect("it is plain data");
-        self.read(self.dress(self.agent.post(url)).content_type("application/json").send(body))
+        self.read(self.request(Agent::post, &path).content_type("application/json").send(body))
     }
 
     /// Gives the relay a directory to spread. The outer error is that it gave no verdict, and the inner its refusal.
@@ -180,7 +189,7 @@ impl Client {
     }
 
     fn put_directory(&self, file: &str, query: &str) -> Result<Result<(), Problem>, Problem> {
-        match self.dress(self.agent.put(format!("{}/v1/directory{query}", self.url))).send(file) {
+        match self.request(Agent::put, &format!("/v1/directory{query}")).send(file) {
             Ok(mut response) if response.status() == publication::REFUSED => {
                 let said = response.body_mut().read_to_string().unwrap_or_default();
                 let (what, remedy) = said.trim().rsplit_once('\n').unwrap_or((&said, "see that relay's log"));
@@ -191,16 +200,21 @@ impl Client {
     }
 
     fn get(&self, path: &str) -> RequestBuilder<ureq::typestate::WithoutBody> {
-        self.dress(self.agent.get(format!("{}{path}", self.url)))
+        self.request(Agent::get, path)
     }
 
     fn post(&self, path: &str) -> Outcome {
-        self.dress(self.agent.post(format!("{}{path}", self.url))).send_empty()
+        self.request(Agent::post, path).send_empty()
     }
 
-    fn dress<B>(&self, request: RequestBuilder<B>) -> RequestBuilder<B> {
+    fn request<B>(&self, method: fn(&Agent, String) -> RequestBuilder<B>, path: &str) -> RequestBuilder<B> {
+        let token = self.token.as_ref().filter(|_| !OPEN_PATHS.iter().any(|it| path.starts_with(it)));
+        let request = match token.and(self.tls.as_ref()) {
+            Some(agent) => method(agent, format!("https://{}{path}", tls::NAME)),
+            None => method(&self.agent, format!("{}{path}", self.url)),
+        };
         let request = request.config().timeout_global(Some(self.timeout)).build();
-        match &self.token {
+        match token {
             Some(token) => request.header("authorization", format!("Bearer {token}")),
             None => request,
         }
@@ -226,6 +240,12 @@ impl Client {
     }
 
     fn unanswered(&self, error: &ureq::Error) -> Problem {
+        if matches!(error, ureq::Error::Io(it) if it.get_ref().is_some_and(|it| it.is::<rustls::Error>())) {
+            return Problem::new(
+                format!("{} did not prove by TLS that it has the token, and so was not sent it", self.url),
+                "check the address and --token-file; a relay of 0.2.0 has no TLS, so upgrade it, or ask with that version",
+            );
+        }
         let remedy = "check that the relay runs, and that this is its admin address";
         Problem::new(format!("no answer from {}: {error}", self.url), remedy)
     }

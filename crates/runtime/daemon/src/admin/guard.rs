@@ -1,7 +1,7 @@
 //! Access control of the admin API.
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::extract::{Request, State};
@@ -33,6 +33,17 @@ pub(super) async fn check_host(State(node): State<Arc<Node>>, request: Request, 
         return next.run(request).await;
     }
     (StatusCode::FORBIDDEN, "without a token, ask for this API as localhost\n").into_response()
+}
+
+/// For requests that have crossed the network in clear.
+pub(super) async fn warn_of_a_token(request: Request, next: Next) -> Response {
+    static TOLD: Once = Once::new();
+    if request.headers().contains_key(header::AUTHORIZATION) {
+        TOLD.call_once(|| {
+            tracing::warn!("a token came in plain HTTP from another host; have its sender use HTTPS")
+        });
+    }
+    next.run(request).await
 }
 
 pub(super) async fn guard(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {

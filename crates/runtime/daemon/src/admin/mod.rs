@@ -10,13 +10,16 @@ mod metrics;
 mod publication;
 mod report;
 mod server;
+mod tls;
 mod voting;
 
 pub use client::Client;
 pub use console::{Console, in_parallel};
 pub use guard::{is_loopback, token_of};
-pub use listener::{serve, serve_at_most};
+pub use listener::{serve, serve_at_most, serve_privately};
 pub use metrics::Page as MetricsPage;
 pub(crate) use publication::MOST_BYTES as LONGEST_DIRECTORY;
 pub use report::*;
-pub(crate) use server::router;
+pub(crate) use server::serve_relay;
+pub(crate) use tls::client_settings;
+pub use tls::{certificate_of, tls_by_token};

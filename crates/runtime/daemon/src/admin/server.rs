@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 use wire::{CallId, SiteId};
 
 use super::fingerprints::Fingerprints;
-use super::guard::{check_host, guard};
-use super::{Bulletin, Report, RouteReport, census, metrics, publication, report, voting};
+use super::guard::{check_host, guard, warn_of_a_token};
+use super::{Bulletin, Report, RouteReport, census, listener, metrics, publication, report, tls, voting};
 use crate::node::Node;
 use crate::records;
 
@@ -34,7 +34,18 @@ type Shared = State<Arc<Node>>;
 type Answer<T> = Result<T, (StatusCode, String)>;
 type CensusTimer = Arc<Mutex<Option<AbortHandle>>>;
 
-pub(crate) fn router(node: Arc<Node>) -> Router {
+/// Serves the relay's API for ever. A token that has come in clear still counts, since to refuse it would not call it back.
+pub(crate) async fn serve_relay(port: tokio::net::TcpListener, node: Arc<Node>) {
+    let router = router(node.clone());
+    let tls = tls::tls_by_token(move |name| match name {
+        tls::METRICS_NAME => node.settings().metrics_token,
+        _ => node.settings().admin_token,
+    });
+    let in_clear = router.clone().layer(middleware::from_fn(warn_of_a_token));
+    listener::serve_with_tls(listener::MOST_CONNECTIONS, port, (router, tls), in_clear).await;
+}
+
+fn router(node: Arc<Node>) -> Router {
     Router::new()
         .route("/metrics", get(scrape))
         .route(

@@ -65,7 +65,8 @@ impl Certificate {
     }
 }
 
-fn self_signed() -> Result<Arc<ServerConfig>, Box<dyn Error>> {
+/// The settings of a TLS server with a new certificate, which no authority has signed.
+pub fn self_signed() -> Result<Arc<ServerConfig>, Box<dyn Error>> {
     let made = rcgen::generate_simple_self_signed(["meshline.invalid".into()])?;
     server_config(vec![made.cert.into()], made.signing_key.into())
 }

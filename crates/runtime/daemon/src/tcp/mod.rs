@@ -26,7 +26,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 pub(crate) use self::acceptor::{Accepted, Acceptor, Protocol, Service, Stream, Tls, listen};
 pub(crate) use self::arrival::Arrival;
-pub use self::config::{Certificate, TcpConfig};
+pub use self::config::{Certificate, TcpConfig, self_signed};
 pub(crate) use self::socket::Expiry;
 pub(crate) use self::tasks::BoundedTasks;
 use crate::Problem;
@@ -65,7 +65,7 @@ pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 
 /// The unit of per-client limits: an IPv4 address, or an IPv6 /64, since one host can use every address in its /64.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Source(IpAddr);
+pub(crate) struct Source(IpAddr);
 
 impl From<IpAddr> for Source {
     fn from(ip: IpAddr) -> Self {

@@ -91,7 +91,7 @@ pub fn leave(path: &Path, url: Option<String>) -> Result<(), Problem> {
 }
 
 fn agent() -> Agent {
-    Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().into()
+    crate::admin::client_settings(None).timeout_global(Some(TIMEOUT)).build().into()
 }
 
 fn apply(

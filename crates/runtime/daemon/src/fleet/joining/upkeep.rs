@@ -92,7 +92,7 @@ fn forget_the_dead(
     };
     let overdue = Vec::from_iter((&unheard - &heard).into_iter().filter(is_overdue));
     let silent = |relays| {
-        let answers = console.ask_each(relays, |relay| relay.status().is_ok());
+        let answers = console.ask_each(relays, |relay| relay.status().is_ok() || relay.is_ready());
         Vec::from_iter(answers.into_iter().filter(|it| !it.1).map(|it| it.0))
     };
     overdue.first()?;
