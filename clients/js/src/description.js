@@ -34,6 +34,12 @@ export function throughEdges(sdp, { ufrag, pwd, candidates }) {
 export const ufragOf = (/** @type {RTCSessionDescriptionInit | null} */ description) =>
   description?.sdp?.match(/^a=ice-ufrag:(\S+)/m)?.[1];
 
+/** A description's ufrag and password. @param {RTCSessionDescriptionInit | null} description */
+export function iceOf(description) {
+  const [ufrag, pwd] = [ufragOf(description), description?.sdp?.match(/^a=ice-pwd:(\S+)/m)?.[1]];
+  return ufrag && pwd ? [ufrag, pwd] : undefined;
+}
+
 /**
  * Whether a connection has what a new handshake does not restore. Data channels close for good. Simulcast streams have no SSRC in
  * the description, and libwebrtc stops naming them in their packets once one receiver has reported them.

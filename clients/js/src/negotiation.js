@@ -1,6 +1,6 @@
 // Offers and answers, by the "perfect negotiation" of the W3C's WebRTC, section 10.7. Party B is the polite one.
 
-import { IS_FIREFOX, throughEdges, ufragOf, withStreamIds, withoutCandidates, withoutClashes } from "./description.js";
+import { IS_FIREFOX, iceOf, throughEdges, ufragOf, withStreamIds, withoutCandidates, withoutClashes } from "./description.js";
 
 /**
  * A description. It is for one incarnation of the other page, and useless to a later one.
@@ -13,6 +13,8 @@ const HEAD_START_MS = 200;
 export class Negotiation {
   /** A description has come for this connection, which ties it to one incarnation of the other page. */
   hasDescription = false;
+  /** @type {string[] | undefined} This end's ufrag and password. With them an edge can tell it from its address's next owner. */
+  ownIce;
   #peer;
   #credential;
   #send;
@@ -46,6 +48,7 @@ export class Negotiation {
     this.#report = trouble;
     this.#candidates = candidates;
     peer.addEventListener("negotiationneeded", () => this.#queue(() => this.#renegotiate()));
+    peer.addEventListener("signalingstatechange", () => (this.ownIce = iceOf(peer.currentLocalDescription)));
   }
 
   get isOffering() {

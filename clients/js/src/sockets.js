@@ -23,7 +23,7 @@ const NOT_ITS_EDGE = 1008;
 /**
  * @typedef {object} Hooks
  * @property {(edges: Edge[]) => Edge[]} choose Which of the edges that seem to be up should have sockets.
- * @property {(edge: Edge) => {everyMs: number, standBy: boolean}} question How to ask an edge for the call's status.
+ * @property {(edge: Edge) => {everyMs: number, standBy: boolean, ice?: string[]}} question How to ask an edge for the call's status.
  * @property {(edge: Edge, message: any) => void} message
  * @property {() => void} opened
  * @property {(edge: Edge) => void} lost An edge that had answered has gone.
@@ -147,7 +147,8 @@ export class Sockets {
 
   /** @param {Edge} edge @param {Link} link */
   #ask(edge, link) {
-    link.socket.send(JSON.stringify({ type: "status", stand_by: this.#hooks.question(edge).standBy }));
+    const { standBy, ice } = this.#hooks.question(edge);
+    link.socket.send(JSON.stringify({ type: "status", stand_by: standBy, ice }));
     Object.assign(link, { asked: performance.now(), isAwaited: true });
     link.requests.push(link.asked);
   }

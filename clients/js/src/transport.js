@@ -110,7 +110,7 @@ export class Transport {
   #question(edge) {
     const { edge: own, isInDoubt, isBlind } = this.failover;
     const awaitsNews = !this.route || (edge === own && (edge.name !== this.route.edge || isInDoubt || isBlind));
-    return { everyMs: awaitsNews ? EAGER_MS : STEADY_MS, standBy: IS_FIREFOX && edge !== own };
+    return { everyMs: awaitsNews ? EAGER_MS : STEADY_MS, standBy: IS_FIREFOX && edge !== own, ice: this.negotiation.ownIce };
   }
 
   /** @param {Edge} edge @param {any} status */

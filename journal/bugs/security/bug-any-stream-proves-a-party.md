@@ -23,3 +23,5 @@ The party itself may begin a new stream at any time, and only a check could tell
 
 **Tests** (`crates/core/relay/tests/stories/webrtc.rs`). `a_standby_takes_only_the_partys_own_stream_for_proof_of_it`, which also shows that the party itself is served, `a_running_call_that_is_given_a_partys_port_does_not_pass_for_it` and `nor_does_one_that_sends_only_video`.
 `known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own` is expected to fail.
+
+**Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), so a new stream passes for theirs for 0.5 s and a round trip at most. What is left above holds for bare parties. The stories are in `signed_echoes.rs`.

@@ -24,3 +24,5 @@ So the standby drops the party's media as a stranger's. In the last case nobody 
 The rule stays, since without it packets cross between calls for as long as the newcomer sends.
 
 **Tests.** The three `…_waits_for_no_check` stories in `crates/core/relay/tests/stories/webrtc.rs`. `known_issue_a_party_that_comes_back_with_only_a_new_stream_waits_for_a_check` is expected to fail.
+
+**Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), and a signed echo lifts the doubt. What is left above holds for bare parties. The stories are in `signed_echoes.rs`.

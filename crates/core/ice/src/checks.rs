@@ -41,7 +41,7 @@ impl Agent {
         // A party echoes any challenge, so one that is in a call here would validate its address for a forger.
         if let Some(owner) = self.sessions.at(from).filter(|&slot| self.sessions[slot].leg() != claims.leg) {
             let paths = &mut self.sessions[owner].paths;
-            paths.note_rival(from);
+            paths.note_rival(now, from);
             // Its stream alone has led that session there, and another party may send the same.
             if paths.forget_unchecked(from) {
                 self.sessions.unbind(owner, from);
@@ -90,8 +90,11 @@ impl Agent {
     pub(crate) fn handle_echo(&mut self, now: Instant, from: SocketAddr, echo: &Echo) {
         let id = echo.id();
         let slot = session::slot_of_challenge(id);
-        let signer = self.sessions.get(slot).and_then(|it| it.paths.at(from)?.signer.as_deref());
+        let path = self.sessions.get_mut(slot).and_then(|it| it.paths.at_mut(from));
+        let signer = path.as_ref().and_then(|it| it.signer_of(id));
+        let is_signed = signer.is_some();
         if !echo.is_from_party(signer) {
+            path.into_iter().for_each(|it| it.note_stranger(now, id));
             return self.shared.counters.malformed += 1;
         }
         // Another call's party also echoes for a session that has only heard of its address.
@@ -101,6 +104,9 @@ impl Agent {
         }
         if self.with(Some(slot), |session, shared| session.on_echo(now, shared, from, id)) == Some(true) {
             self.sessions.bind(slot, from);
+            if is_signed {
+                self.review_newcomer(slot, from);
+            }
             if let Some(answer) = self.sessions[slot].paths.take_owed_answer(from) {
                 self.shared.outbox.push(from, &answer);
             }

@@ -15,13 +15,15 @@ pub struct Downlink {
     pub classifier: Classifier,
     pub overtaking: Overtaking,
     pub joiner: rtp::pieces::Joiner,
+    /// Those that wait, each with its send time, because another call has claimed the party's address.
+    pub withheld: Vec<(Instant, Vec<u8>)>,
 }
 
 impl Downlink {
     pub fn new(deadline: Deadline) -> Self {
-        let (resequencer, overtaking, joiner) = Default::default();
+        let (resequencer, overtaking, joiner, withheld) = Default::default();
         let [recent, lent] = [deadline.span(); 2].map(RecentPackets::new);
-        Self { recent, lent, resequencer, classifier: Classifier::of_webrtc(), overtaking, joiner }
+        Self { recent, lent, resequencer, classifier: Classifier::of_webrtc(), overtaking, joiner, withheld }
     }
 
     /// Whether it holds no packet, and remembers none of which a copy could still be in time.

@@ -35,6 +35,9 @@ pub enum Message {
         /// From the edge: where it knows the party, unless that has fallen silent there.
         #[serde(default)]
         party: Option<Sighting>,
+        /// From the edge: the password with which the party can prove itself, if its page has given that.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        password: Option<Box<OwnPassword>>,
     },
     /// "Are you there?"
     Ping(Watched),
@@ -131,6 +134,15 @@ pub struct Sighting {
     /// The SSRCs of its streams, which prove it at an address that is in doubt.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub streams: Vec<u32>,
+}
+
+/// The password of a party's own ICE agent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnPassword {
+    /// A digest of the ufrag that goes with it.
+    pub generation: u64,
+    /// Its `a=ice-pwd`.
+    pub password: String,
 }
 
 /// An edge's announcement that it carries a party, with all that a successor needs.

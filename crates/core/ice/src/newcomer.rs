@@ -87,12 +87,13 @@ impl Agent {
             self.sessions[slot].newcomer = newcomer;
         }
         if is_newcomers {
-            self.sessions[slot].paths.note_rival(from);
+            self.sessions[slot].paths.note_rival(now, from);
+            self.sessions[slot].settle_dispute(now, &mut self.shared, from);
         }
         is_newcomers
     }
 
-    /// Takes a check of the session in `slot`. If the party is still where a newcomer seemed to be, those streams are its own.
+    /// Takes a signature of the session in `slot`. If the party is still where a newcomer seemed to be, those streams are its own.
     pub(crate) fn review_newcomer(&mut self, slot: usize, from: SocketAddr) {
         let newcomer = self.sessions[slot].newcomer.take_if(|it| it.address == from);
         let streams =

@@ -5,6 +5,7 @@
 
 use wire::{IceClaims, Instant, Leg, Rate, RelayId, Span};
 
+use crate::message::OwnPassword;
 use crate::session::Session;
 use crate::{Agent, Message, stun};
 
@@ -16,7 +17,18 @@ const JUST_STARTED: Span = Span::from_secs(60);
 const QUESTION_BYTES: usize = 1_000;
 const ASKING_RATE: Rate = Rate::from_kbps(8_000);
 
+/// A longer password of a party's own is ignored, since every lead would carry it. Those of browsers have 24 or 32 letters.
+const LONGEST_PASSWORD: usize = 64;
+
 impl Agent {
+    /// Takes the `ufrag` and the `password` of a party's own ICE agent, from its page. They count from its next check.
+    pub fn note_own_password(&mut self, leg: Leg, ufrag: &str, password: &str) {
+        if let Some(slot) = self.sessions.of(leg).filter(|_| password.len() <= LONGEST_PASSWORD) {
+            let own = OwnPassword { generation: stun::generation(ufrag), password: password.into() };
+            self.sessions[slot].own_password = Some(own.into());
+        }
+    }
+
     pub(crate) fn ask_for_password(&mut self, now: Instant, claims: IceClaims) {
         let (leg, home, shared) = (claims.leg, claims.homes[0], &mut self.shared);
         // A session that a page asked for has the password of the newest secret, which may not be its party's.

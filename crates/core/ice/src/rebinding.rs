@@ -25,7 +25,7 @@ const GRACE: Span = Span::from_millis(20);
 const POLL: Span = Span::from_millis(4);
 
 /// Bounds what waits for one party: a third of a second of video at 3 Mbit/s each way.
-const MOST_HELD: usize = 256;
+pub const MOST_HELD: usize = 256;
 
 /// A change of address that is not yet proved.
 pub struct Rebinding {

@@ -30,10 +30,13 @@ impl Agent {
                     it.on_offer(now, shared, from, is_able, (heard_at, &ports))
                 });
             }
-            Message::Lead { leg, lead, hands_over, party } => {
+            Message::Lead { leg, lead, hands_over, party, password } => {
                 self.with(self.sessions.of(leg), |it, shared| {
                     it.on_lead(now, shared, from, lead, hands_over);
                     it.on_whereabouts(now, from, party);
+                    if password.is_some() && it.election.lead().is_some_and(|lead| lead.edge == from) {
+                        it.own_password = password;
+                    }
                 });
                 self.sessions.note_names(leg);
             }

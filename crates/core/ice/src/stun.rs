@@ -12,6 +12,7 @@ use stun_types::message::{
 use wire::access::Reason;
 use wire::{CallId, IceClaims, PublicKey};
 
+use crate::message::OwnPassword;
 use crate::path::Origin;
 
 const PRIORITY: AttributeType = AttributeType::new(0x0024);
@@ -25,6 +26,14 @@ const GOOG_NETWORK_INFO: AttributeType = AttributeType::new(0xc057);
 /// A party whose own ufrag begins so has made its credential's password its own too. It is sent signed challenges, since
 /// pion, libdatachannel and werift ignore any others. No credential's ufrag begins so, and so no relay answers one.
 const SHARES_PASSWORD: &str = "meshline";
+
+/// The same for a sidecar, which answers unsigned challenges too. To earlier relays it is a party like any other.
+const SIDECAR: &str = "sidecar+";
+
+/// The digest by which a party's own `ufrag` is known.
+pub fn generation(ufrag: &str) -> u64 {
+    ufrag.bytes().fold(0, |digest, byte| wire::mix(digest, byte.into()))
+}
 
 /// The call that `datagram` claims to be a check of, for a shell that must choose a lane. Nothing is verified.
 pub fn call_of_check(datagram: &[u8]) -> Option<CallId> {
@@ -73,15 +82,25 @@ impl Echo<'_> {
 pub struct ChallengeSigner {
     /// The answer to a check that could pay only for a challenge. It is sent when the echo comes.
     pub owed_answer: Option<Vec<u8>>,
-    /// The party is the controlled agent, so its edge must nominate.
-    pub is_controlled: bool,
+    /// The party is the controlled agent.
+    is_controlled: bool,
+    /// Its edge must nominate.
+    pub awaits_nomination: bool,
     /// Challenges do that from now on.
     pub nominates: bool,
+    /// The party answers no others.
+    pub signs_all: bool,
     username: Username,
     key: IntegrityKey,
 }
 
 impl ChallengeSigner {
+    /// One for another address of the same socket.
+    pub fn fresh(&self) -> Box<Self> {
+        let (username, key) = (self.username.clone(), self.key.clone());
+        Box::new(Self { owed_answer: None, nominates: false, username, key, ..*self })
+    }
+
     /// A check in the role that the party has not. Unless it nominates, it is no longer than the party's own, so one
     /// of those pays for it.
     pub fn challenge(&self, id: TransactionId) -> Vec<u8> {
@@ -107,13 +126,13 @@ pub struct Check<'a> {
     /// Its ufrag is too short for an issuer's signature.
     pub is_short: bool,
     shares_password: bool,
+    is_sidecar: bool,
 }
 
 impl<'a> Check<'a> {
     fn parse(message: Message<'a>) -> Option<Self> {
         let username: Username = message.attribute().ok()?;
         let (ours, theirs) = username.username().split_once(':')?;
-        let generation = theirs.bytes().fold(0, |digest, byte| wire::mix(digest, byte.into()));
         let priority = u32::from_be_bytes(*message.raw_attribute(PRIORITY)?.value.first_chunk()?);
         let is_short = ours.len() < IceClaims::LENGTH + IceClaims::SIGNATURE;
         Some(Self {
@@ -121,7 +140,8 @@ impl<'a> Check<'a> {
             message,
             is_short,
             shares_password: theirs.starts_with(SHARES_PASSWORD),
-            origin: Origin { generation, priority },
+            is_sidecar: theirs.starts_with(SIDECAR),
+            origin: Origin { generation: generation(theirs), priority },
         })
     }
 
@@ -134,16 +154,24 @@ impl<'a> Check<'a> {
         self.message.validate_integrity_with_key(&key.integrity).is_ok()
     }
 
-    /// The signer of its challenges, if the party [asks for one](SHARES_PASSWORD).
-    pub fn challenge_signer(&self, key: &Key) -> Option<Box<ChallengeSigner>> {
-        let username = self.shares_password.then(|| self.message.attribute::<Username>())?.ok()?;
+    /// The signer of its challenges, if the party [shares](SHARES_PASSWORD) the credential's `key`, or has `given` its own.
+    pub fn challenge_signer(&self, key: &Key, given: Option<&OwnPassword>) -> Option<Box<ChallengeSigner>> {
+        let key = match given.filter(|it| it.generation == self.origin.generation) {
+            _ if self.shares_password || self.is_sidecar => key.integrity.clone(),
+            given => self::key(given?.password.clone()).integrity,
+        };
+        let username = self.message.attribute::<Username>().ok()?;
         let (ours, theirs) = username.username().split_once(':')?;
+        let awaits_nomination =
+            self.shares_password && !self.follows_media() && self.message.has_attribute(ICE_CONTROLLED);
         Some(Box::new(ChallengeSigner {
             owed_answer: None,
-            is_controlled: !self.follows_media() && self.message.has_attribute(ICE_CONTROLLED),
+            is_controlled: awaits_nomination || self.follows_media(),
+            awaits_nomination,
             nominates: false,
+            signs_all: self.shares_password,
             username: Username::new(&format!("{theirs}:{ours}")).ok()?,
-            key: key.integrity.clone(),
+            key,
         }))
     }
 

@@ -65,6 +65,11 @@ impl Relay {
         self.handle_signals(now);
     }
 
+    /// See [`ice::Agent::note_own_password`].
+    pub fn note_page_password(&mut self, leg: Leg, ufrag: &str, password: &str) {
+        self.parts.webrtc.agent.note_own_password(leg, ufrag, password);
+    }
+
     /// See [`ice::Agent::stand_by`].
     pub fn stand_by_for_page(&mut self, now: Instant, page: &Claims) {
         self.parts.webrtc.agent.stand_by(now, page.into());

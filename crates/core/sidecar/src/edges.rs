@@ -155,7 +155,7 @@ impl Edges {
             return Some(());
         }
         if message.is_request() {
-            cx.send(Side::Overlay, from, &Some(message.echo()).filter(|it| it.len() <= bytes)?);
+            cx.send(Side::Overlay, from, &self.signer.echo(message, from).filter(|it| it.len() <= bytes)?);
             if self.edge == Some(index) {
                 self.heard = cx.now;
             }

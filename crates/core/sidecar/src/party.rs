@@ -311,7 +311,9 @@ fn read_credential(
 ) -> (IceClaims, Signer, Vec<SocketAddr>) {
     let IceCredential { ufrag, pwd, candidates } = credential;
     let claims = IceClaims::parse(ufrag).expect("it has been checked");
-    (claims, Signer::new(ufrag, pwd, own_ufrag).following_media(), reachable(candidates, own))
+    // Such a ufrag tells an edge that the credential's password is this end's too, so that it can ask for a signed echo.
+    let signer = Signer::new(ufrag, pwd, &format!("sidecar+{own_ufrag}"));
+    (claims, signer.following_media(), reachable(candidates, own))
 }
 
 /// How long a `packet` that is going to this `side` may wait in the sidecar.

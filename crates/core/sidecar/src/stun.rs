@@ -94,6 +94,14 @@ impl Signer {
         self.key.sign(check)
     }
 
+    /// The echo of a `challenge` that came `from` the far agent. One that is signed for another party gets none.
+    pub fn echo(&self, challenge: &Binding, from: SocketAddr) -> Option<Vec<u8>> {
+        match challenge.is_signed() {
+            true => challenge.verify(&self.key).map(|_| challenge.answer(from, &self.key)),
+            false => Some(challenge.echo()),
+        }
+    }
+
     /// What a `response` says, if the far agent has signed it.
     pub fn read(&self, Binding(response): &Binding) -> Option<Answer> {
         response.validate_integrity_with_key(&self.key.0).ok()?;
@@ -126,6 +134,11 @@ impl<'a> Binding<'a> {
     /// Whether it is a check or a challenge.
     pub fn is_request(&self) -> bool {
         self.0.has_class(MessageClass::Request)
+    }
+
+    /// Whether it is a request that names whose key has signed it.
+    pub fn is_signed(&self) -> bool {
+        self.0.attribute::<Username>().is_ok()
     }
 
     /// The role of its sender, if it is signed with `key`.

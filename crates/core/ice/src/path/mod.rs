@@ -9,6 +9,7 @@
 mod choice;
 mod delay;
 mod set;
+mod signing;
 #[cfg(test)]
 mod tests;
 
@@ -80,8 +81,12 @@ pub struct Origin {
 pub struct Path {
     pub address: SocketAddr,
     pub origin: Origin,
-    /// There is one if its last check has asked for signed challenges.
+    /// There is one if the party's own password was known at its last check.
     pub signer: Option<Box<ChallengeSigner>>,
+    /// A signed echo has come from here.
+    has_signed: bool,
+    /// From when the address counts as another's, unless the party has signed by then.
+    disputed: Option<Instant>,
     /// The users whose credentials have been shown from it. Only a check shows one.
     users: Vec<UserId>,
     /// When it loses consent, if no check has come from it.
@@ -99,6 +104,8 @@ pub struct Path {
     proved: Instant,
     /// Since then the address has fallen silent, or another call has claimed it.
     is_in_doubt: bool,
+    /// When another call's claim last stopped its media.
+    claimed: Option<Instant>,
     /// The challenges of the present silence: how many, and when the last was sent.
     unanswered: (u64, Instant),
     /// When the first check came, when the last did, and the longest time between two.
@@ -163,7 +170,7 @@ impl Path {
 
     /// Has its challenges nominate it, if the party waits for that. Says whether it still may.
     pub fn nominate(&mut self) -> bool {
-        let signer = self.signer.as_mut().filter(|it| it.is_controlled && self.sent == Instant(0));
+        let signer = self.signer.as_mut().filter(|it| it.awaits_nomination && self.sent == Instant(0));
         signer.map(|signer| signer.nominates = true).is_some()
     }
 
@@ -195,7 +202,18 @@ impl Path {
 
     /// Whether the address may now belong to a party of another call, and so must get no media.
     pub fn may_be_anothers(&self, now: Instant) -> bool {
-        now >= self.proved + if self.is_in_doubt { PROOF } else { OWNED }
+        self.is_disowned(now) || now >= self.proved + if self.is_in_doubt { PROOF } else { OWNED }
+    }
+
+    /// Whether another call has claimed it since its party last proved itself.
+    pub fn is_claimed(&self) -> bool {
+        self.claimed > Some(self.proved)
+    }
+
+    /// Whether its party has missed two checks, and has stopped even its reports.
+    pub fn is_deserted(&self, now: Instant) -> bool {
+        let has_stopped = self.sent > Instant(0) && now >= self.sent + CHECK_INTERVAL;
+        has_stopped && !self.is_owned(now) && !self.is_kept_alive(now)
     }
 
     /// Whether its party has been gone for so long that another call may be served there.
@@ -226,14 +244,6 @@ impl Path {
         let left = self.credit.checked_sub(datagram.len() + IP_UDP_OVERHEAD);
         self.credit = left.unwrap_or(self.credit);
         left.is_some() || self.has_consent(now)
-    }
-
-    /// A change voids the open challenges. Otherwise a STUN server's rejection of a signed one would pass for an echo.
-    pub fn set_signer(&mut self, signer: Option<Box<ChallengeSigner>>) {
-        if self.signer.is_some() != signer.is_some() {
-            self.challenges.clear();
-        }
-        self.signer = signer;
     }
 
     pub fn note_challenge(&mut self, now: Instant, id: TransactionId) {

@@ -48,7 +48,7 @@ impl Paths {
     ) -> (&mut Path, Option<SocketAddr>) {
         self.checked = self.checked.max(now);
         let (path, evicted) = self.note(now, address, origin, bytes);
-        path.lapses = None;
+        (path.lapses, path.disputed) = (None, None);
         path.users.extend(user.filter(|user| !path.users.contains(user)));
         (path, evicted)
     }
@@ -62,13 +62,18 @@ impl Paths {
         bytes: usize,
     ) -> (&mut Path, Option<SocketAddr>) {
         let known = self.all.iter().position(|path| path.address == address);
+        let same_socket = self.all.iter().filter(|path| known.is_none() && path.origin == origin);
+        let signer =
+            same_socket.max_by_key(|it| it.checks.1).and_then(|it| Some(it.signer.as_ref()?.fresh()));
         let evicted = (known.is_none() && self.all.len() == MOST_PATHS).then(|| self.evict(now));
         let path = match known {
             Some(index) => &mut self.all[index],
             None => self.all.push_mut(Path {
                 address,
                 origin,
-                signer: None,
+                signer,
+                has_signed: false,
+                disputed: None,
                 users: Vec::new(),
                 lapses: Some(now),
                 heard: now,
@@ -78,6 +83,7 @@ impl Paths {
                 worked: Instant(0),
                 proved: now,
                 is_in_doubt: false,
+                claimed: None,
                 unanswered: (0, Instant(0)),
                 checks: (now, now, Span::ZERO),
                 kept_until: Instant(0),
@@ -113,7 +119,8 @@ impl Paths {
             return None;
         }
         let (origin, is_new) = (known.unwrap_or(best).origin, known.is_none());
-        let (path, evicted) = self.note(now, address, origin, rtp::CHALLENGE_BYTES);
+        let bytes = best.signer.as_ref().map_or(rtp::CHALLENGE_BYTES, |it| it.challenge(0.into()).len());
+        let (path, evicted) = self.note(now, address, origin, bytes);
         if is_new {
             (path.proved, path.is_in_doubt) = (now - PROOF, true);
         }
@@ -137,7 +144,8 @@ impl Paths {
         let Some(place) = self.all.iter().position(|path| path.address == address) else { return false };
         let path = &mut self.all[place];
         // The address's next owner would otherwise keep this session alive, and bind the address to it again.
-        if (path.is_given_up(now) && !path.is_kept_alive(now)) || path.has_lapsed(now) {
+        let is_signed = path.signer_of(id).is_some();
+        if (path.is_given_up(now) && !path.is_kept_alive(now) && !is_signed) || path.has_lapsed(now) {
             return false;
         }
         let Some(index) = path.challenges.iter().position(|&(open, _)| open == id) else { return false };
@@ -150,6 +158,9 @@ impl Paths {
         }
         path.challenges.drain(..=index);
         (path.echoed, path.heard, path.worked) = (Some(now), now, now);
+        if is_signed {
+            (path.proved, path.is_in_doubt, path.has_signed, path.disputed) = (now, false, true, None);
+        }
         path.round_trips.rotate_right(1);
         path.uplink_waits.rotate_right(1);
         (path.round_trips[0], path.uplink_waits[0]) = (Some(round_trip), Span::ZERO);
@@ -164,7 +175,7 @@ impl Paths {
         true
     }
 
-    /// Notes that the party itself was at `address` at this `time`. Only a signed echo shows that: any party answers.
+    /// Notes that the party itself was at `address` at this `time`.
     pub fn note_proof(&mut self, time: Instant, address: SocketAddr) {
         if let Some(path) = self.all.iter_mut().find(|path| path.address == address) {
             (path.proved, path.is_in_doubt) = (time.max(path.proved), false);
@@ -177,9 +188,13 @@ impl Paths {
         }
     }
 
-    /// Notes a check of another call from `address`. Its source may be forged, so the party can lift the doubt.
-    pub fn note_rival(&mut self, address: SocketAddr) {
-        self.all.iter_mut().filter(|path| path.address == address).for_each(|path| path.is_in_doubt = true);
+    /// Notes a check or a packet of another call from `address`, which is sent no more media until the party proves itself.
+    /// That source may be forged, so for a while further claims leave the party time for its next proof.
+    pub fn note_rival(&mut self, now: Instant, address: SocketAddr) {
+        let Some(path) = self.at_mut(address) else { return };
+        path.claimed = path.claimed.filter(|&last| now < last + CHECK_INTERVAL).or(Some(now));
+        path.is_in_doubt = true;
+        path.dispute(now);
     }
 
     /// Forgets `address` if no check has come from there, and says whether it did.
@@ -233,6 +248,10 @@ impl Paths {
 
     pub fn at(&self, address: SocketAddr) -> Option<&Path> {
         self.all.iter().find(|path| path.address == address)
+    }
+
+    pub fn at_mut(&mut self, address: SocketAddr) -> Option<&mut Path> {
+        self.all.iter_mut().find(|path| path.address == address)
     }
 
     pub fn unvalidated(&mut self) -> impl Iterator<Item = &mut Path> {

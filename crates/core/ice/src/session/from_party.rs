@@ -23,16 +23,27 @@ impl Session {
         self.challenge_originals(now, shared, Some(from));
         // The address's next owner must not be heard, nor make its own stream known and so pass for the party.
         let is_known = self.classifier.knows(packet) || self.is_known_by_dtls(arrived, from, packet);
-        if !is_known && self.paths.is_unproved(arrived, from) {
+        let is_anothers = self.paths.at_mut(from).is_some_and(|path| {
+            if !is_known {
+                path.note_unknown(now, rtp::position(packet).is_some());
+            }
+            if is_known { path.is_disowned(arrived) } else { path.may_be_anothers(arrived) }
+        });
+        self.settle_dispute(now, shared, from);
+        if is_anothers {
             shared.report(leg, Trouble::WithoutConsent);
             return None;
         }
         let path = self.paths.on_media(arrived, from, self.follows_media);
-        let Some(delay) = path.map(|path| path.uplink_delay(now, link)) else {
+        let Some((delay, is_claimed)) = path.map(|path| (path.uplink_delay(now, link), path.is_claimed()))
+        else {
             shared.report(leg, Trouble::WithoutConsent);
             return None;
         };
         self.recognise(arrived, from, packet, is_known);
+        if is_claimed && is_known {
+            self.release_withheld(now, shared);
+        }
         let stall = self.stalls.on_packet(arrived);
         let Some(kind) = classify(&mut self.classifier, arrived, packet) else {
             shared.counters.malformed += 1;

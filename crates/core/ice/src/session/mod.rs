@@ -26,6 +26,7 @@ use crate::downlink::Downlink;
 use crate::dtls::RecordNumbers;
 use crate::election::Election;
 use crate::liveness::Liveness;
+use crate::message::OwnPassword;
 use crate::newcomer::Newcomer;
 use crate::path::{CHECK_INTERVAL, Path, Paths};
 use crate::rate::Follower;
@@ -107,9 +108,10 @@ impl Shared {
 
     /// Sends a challenge on a `path` of the session in `slot`, if that amplifies nothing.
     pub fn challenge(&mut self, now: Instant, slot: usize, path: &mut Path) {
-        let id = TransactionId::from((slot as u128) << 64 | u128::from(self.random.random::<u64>()));
-        let challenge = match &path.signer {
-            Some(signer) => &signer.challenge(id)[..],
+        let (id, signed) =
+            path.write_challenge(now, (slot as u128) << 64 | u128::from(self.random.random::<u64>()));
+        let challenge = match &signed {
+            Some(signed) => &signed[..],
             None => &rtp::challenge(id)[..],
         };
         if path.permits(now, challenge) {
@@ -153,6 +155,8 @@ pub struct Session {
     pub has_expelled: bool,
     /// The issuer that is known to have signed those claims.
     pub signer: Option<PublicKey>,
+    /// The party's own password, if its page has given that.
+    pub own_password: Option<Box<OwnPassword>>,
     pub paths: Paths,
     pub election: Election,
     /// When its next timer is due.
@@ -216,6 +220,7 @@ impl Session {
             is_denied: false,
             has_expelled: false,
             signer: None,
+            own_password: None,
             paths: Paths::default(),
             election: Election::default(),
             alarm: Instant::NEVER,
@@ -326,9 +331,9 @@ impl Session {
             if !self.is_announced && !is_refused && path.ignores_challenges(now) {
                 shared.report(self.claims.leg, Trouble::NoEcho);
             }
-            path.set_signer(check.challenge_signer(&self.key));
+            path.set_signer(check.challenge_signer(&self.key, self.own_password.as_deref()));
             let is_due = !is_stale && path.needs_challenge(now);
-            let may_answer = if path.signer.is_some() {
+            let may_answer = if path.due_signer(now).is_some() {
                 // A signed challenge takes all that a check pays. It may also trigger a check, so it does not follow every one.
                 if is_due && !is_refused && !check.has_wrong_role() {
                     shared.challenge(now, self.slot, path);
@@ -349,6 +354,7 @@ impl Session {
             }
         }
         self.challenge_originals(now, shared, None);
+        self.release_withheld(now, shared);
         self.review(now, shared);
         evicted
     }
@@ -356,6 +362,13 @@ impl Session {
     /// Finds out whether the party has moved, or someone is replaying its checks.
     pub fn challenge_originals(&mut self, now: Instant, shared: &mut Shared, copy: Option<SocketAddr>) {
         self.paths.originals_due(now, copy).for_each(|path| shared.challenge(now, self.slot, path));
+    }
+
+    /// Asks the party to sign, if its `address` is disputed.
+    pub fn settle_dispute(&mut self, now: Instant, shared: &mut Shared, address: SocketAddr) {
+        if let Some(path) = self.paths.at_mut(address).filter(|it| it.needs_signature(now)) {
+            shared.challenge(now, self.slot, path);
+        }
     }
 
     /// Says whether the echo validates the address.
@@ -370,9 +383,6 @@ impl Session {
         if self.election.is_refused() || !self.paths.on_echo(now, from, id) {
             return false;
         }
-        if self.paths.at(from).is_some_and(|path| path.signer.is_some()) {
-            self.paths.note_proof(now, from);
-        }
         if let Some((path, least)) = self.paths.source(from).zip(least) {
             self.uplink.on_echo(path.latest_and_least().0, least, path.overtaken_queue(now));
             path.note_uplink_wait(self.uplink.wait_of_echo(now));
@@ -381,6 +391,7 @@ impl Session {
             shared.actions.push_back(Action::Arrived(self.claims));
             self.offer(now, shared);
         }
+        self.release_withheld(now, shared);
         self.on_party_answers(now, shared);
         true
     }

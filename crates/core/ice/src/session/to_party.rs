@@ -6,7 +6,7 @@ use wire::{Instant, Kind, RelayId, Span, Timestamp, Trouble};
 use super::{DTLS_LIFETIME, Session, Shared, classify, downlink_in};
 use crate::custody::{Right, sent_by};
 use crate::downlink::Downlink;
-use crate::rebinding::Held;
+use crate::rebinding::{Held, MOST_HELD};
 use crate::{Action, Delivery, Message, Title, Watched};
 
 /// A party that is away gets no video while its link has this much queue, as with the library. Video can fill a queue
@@ -93,22 +93,38 @@ impl Session {
         whole.is_none_or(|whole| self.send_whole(now, shared, sent, &whole))
     }
 
+    /// Sends what has waited for the party to prove itself.
+    pub(super) fn release_withheld(&mut self, now: Instant, shared: &mut Shared) {
+        let withheld = self.downlink.as_mut().map(|it| std::mem::take(&mut it.withheld));
+        for (sent, packet) in withheld.unwrap_or_default() {
+            shared.counters.late += u64::from(!self.send_whole(now, shared, sent, &packet));
+        }
+    }
+
     fn send_whole(&mut self, now: Instant, shared: &mut Shared, sent: Instant, packet: &[u8]) -> bool {
         let is_away = self.is_away(shared);
         let Some(path) = self.paths.best(now) else { return false };
         // What the party has sent since then has yet to be read.
-        if path.watch_silence(now - shared.backlog.unwrap_or_default()) {
+        if path.watch_silence(now - shared.backlog.unwrap_or_default())
+            || (path.needs_signature(now) && !path.is_given_up(now))
+        {
             shared.challenge(now, self.slot, path);
         }
         // SCTP answers what it is sent, and a party with only a data channel has no other proof to give.
         let is_only_data = || rtp::is_dtls_data(packet) && self.classifier.streams().is_empty();
-        if path.may_be_anothers(now) && !(is_only_data() && path.may_be_woken(now)) {
+        if path.is_deserted(now) || (path.may_be_anothers(now) && !(is_only_data() && path.may_be_woken(now)))
+        {
             if path.is_kept_alive(now) {
                 shared.report(self.claims.leg, Trouble::WithoutConsent);
             }
             return false;
         }
         let downlink = downlink_in(&mut self.downlink, &self.claims);
+        if path.is_claimed() {
+            let has_room = downlink.withheld.len() < MOST_HELD;
+            downlink.withheld.extend(has_room.then(|| (sent, packet.to_vec())));
+            return has_room;
+        }
         let is_video = classify(&mut downlink.classifier, now, packet) == Some(Kind::Video);
         let sent = if is_video { sent } else { downlink.overtaking.date(now, sent, packet) };
         // A failover replays to all parties at once. No challenge has met the queue that this makes on a full link.

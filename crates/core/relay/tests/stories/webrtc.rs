@@ -465,7 +465,7 @@ fn media_stops_going_to_an_address_that_another_call_has_taken() {
 
 /// For `span`, another call's party has the address of one that has left. It checks other relays, but it echoes any
 /// challenge. Returns how many packets of media it gets.
-fn media_for_a_newcomer(world: &mut World, address: Handle, span: Span) -> usize {
+pub fn media_for_a_newcomer(world: &mut World, address: Handle, span: Span) -> usize {
     let (end, mut count) = (world.now + span, 0);
     while world.now < end {
         world.tap = Some(Vec::new());

@@ -32,11 +32,12 @@ impl Proofs {
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Up {
     /// Requests the call's status. With `stand_by`, the relay also holds the party's ticket, as its standby.
-    /// `hung_up` is for the call's record.
+    /// `hung_up` is for the call's record. `ice` is the ufrag and the password of the page's own ICE agent.
     Status {
         stand_by: bool,
         #[serde(default)]
         hung_up: bool,
+        ice: Option<[String; 2]>,
     },
     /// A note for the other party's page, which is believed to be at the relay `to`.
     Note { to: Option<RelayId>, body: Sealed },

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use sidecar::stun::{Answer, Binding, Role};
+use sidecar::stun::{Answer, Binding, Key, Role};
 use wire::{IceCredential, Instant, Outbox, Span, mix};
 
 /// The least time between two checks, once any candidate has answered.
@@ -15,13 +15,18 @@ const FIRST_SPACING: Span = Span::from_millis(48);
 const CHECK_INTERVAL: Span = Span::from_millis(2_500);
 const FORGOTTEN: Span = Span::from_secs(15);
 
+/// The ufrag and the password of the party that has this `seed`.
+fn own_ice(seed: u64) -> [String; 2] {
+    [format!("{:04x}", seed as u16), format!("{seed:024x}")]
+}
+
 /// Writes a party's checks.
 pub struct Signer(sidecar::stun::Signer);
 
 impl Signer {
     /// For the party whose own ufrag is drawn from `seed`.
     pub fn new(ice: &IceCredential, seed: u64) -> Self {
-        let own_ufrag = format!("{:04x}", seed as u16);
+        let [own_ufrag, _] = own_ice(seed);
         Self(sidecar::stun::Signer::new(&ice.ufrag, &ice.pwd, &own_ufrag).following_media())
     }
 
@@ -46,6 +51,7 @@ pub struct Checks {
     /// By priority.
     candidates: Vec<Candidate>,
     signer: Signer,
+    pub own_ice: [String; 2],
     is_controlling: bool,
     is_refused: bool,
     last_check: Option<Instant>,
@@ -63,6 +69,7 @@ impl Checks {
         Self {
             candidates: ice.candidates.iter().filter_map(candidate).collect(),
             signer: Signer::new(ice, seed),
+            own_ice: own_ice(seed),
             is_controlling: is_offerer,
             is_refused: false,
             last_check: None,
@@ -104,8 +111,12 @@ impl Checks {
             return;
         };
         if message.is_request() {
-            // Nobody else knows this party's password, so no request can be signed with it.
-            return out.push(candidate.address, &message.long_echo());
+            let key = message
+                .is_signed()
+                .then(|| Key::new(&self.own_ice[1]))
+                .filter(|key| message.verify(key).is_some());
+            let echo = key.map_or_else(|| message.long_echo(), |key| message.answer(candidate.address, &key));
+            return out.push(candidate.address, &echo);
         }
         match self.signer.0.read(&message) {
             None => {}

@@ -64,6 +64,11 @@ impl WebRtcClient {
         Self { server: Some(agent.into()), ..self }
     }
 
+    /// Its own ufrag and password, which a page would give its edge.
+    pub fn own_ice(&self) -> [String; 2] {
+        self.checks.own_ice.clone()
+    }
+
     /// Takes a datagram.
     pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         let Some(candidate) = self.checks.candidate_at(from).filter(|_| !self.has_ended) else { return };

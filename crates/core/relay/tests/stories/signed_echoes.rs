@@ -1,0 +1,158 @@
+//! Whose address it is: a page signs its echoes, and a bare party's address is given up at the first sign of another owner.
+
+use std::net::SocketAddr;
+
+use attack::{Handle, World, address};
+use emulation::{ServerKind, Signer};
+use wire::{Claims, Credential, Span, VideoRate};
+
+use crate::webrtc::{call, edge_of, lost, media_for_a_newcomer};
+use crate::{ms, three_sites};
+
+/// A call whose first party has given its edge its own password, as a page does.
+fn page_call(world: &mut World, is_muted: bool) -> (Credential, [Handle; 2]) {
+    settled_call(world, true, is_muted)
+}
+
+fn settled_call(world: &mut World, is_page: bool, is_muted: bool) -> (Credential, [Handle; 2]) {
+    let [credential, other] = world.mint_ice(VideoRate(1_000), [1, 0]);
+    let parties = [&credential, &other].map(|it| world.browse(it));
+    world.browser(parties[0]).is_muted = is_muted;
+    world.run(ms(1_000));
+    let ([ufrag, password], edge) = (world.browser(parties[0]).client.own_ice(), edge_of(world, parties[0]));
+    if is_page {
+        world.relay(edge).note_page_password(
+            Claims::peek(&credential.token).unwrap().leg(),
+            &ufrag,
+            &password,
+        );
+    }
+    world.run(Span::from_secs(14));
+    (credential, parties)
+}
+
+#[test]
+fn a_newcomer_that_echoes_is_not_taken_for_a_page() {
+    for is_muted in [false, true] {
+        let mut world = three_sites(100.0);
+        let (_, [page, _]) = page_call(&mut world, is_muted);
+        world.kill(page);
+        assert!(media_for_a_newcomer(&mut world, page, ms(320)) > 0);
+        assert_eq!(media_for_a_newcomer(&mut world, page, Span::from_secs(25)), 0);
+    }
+}
+
+#[test]
+fn nor_for_a_sidecar() {
+    let mut world = three_sites(100.0);
+    let (sidecar, [credential, other]) = (world.start_sidecar(1), world.mint_ice(VideoRate::NONE, [1, 0]));
+    let (server, _) = (world.serve(sidecar, &credential, ServerKind::Lite), world.browse(&other));
+    world.run(ms(3_000));
+    world.tap = Some(Vec::new());
+    world.run(ms(100));
+    let port = world
+        .tap
+        .take()
+        .unwrap()
+        .iter()
+        .find(|it| it.0.ip() == sidecar.ip() && it.1 == credential.edges[0].address)
+        .unwrap()
+        .0;
+    assert!(world.browser(server).heard[0] > 0);
+    world.kill(sidecar);
+    assert!(media_for_a_newcomer(&mut world, port, ms(320)) > 0);
+    assert_eq!(media_for_a_newcomer(&mut world, port, Span::from_secs(25)), 0);
+}
+
+#[test]
+fn it_is_taken_for_a_bare_party_only_until_that_has_missed_two_checks() {
+    let mut world = three_sites(100.0);
+    let (_, [party, _]) = call(&mut world, VideoRate::NONE);
+    world.run(Span::from_secs(15));
+    world.kill(party);
+    media_for_a_newcomer(&mut world, party, ms(8_050));
+    assert_eq!(media_for_a_newcomer(&mut world, party, Span::from_secs(25)), 0);
+}
+
+#[test]
+fn nothing_more_goes_to_an_address_from_which_another_call_has_checked() {
+    let mut world = three_sites(100.0);
+    let (_, [party, _]) = call(&mut world, VideoRate::NONE);
+    let (edge, [newcomer, _]) = (edge_of(&mut world, party), world.mint_ice(VideoRate::NONE, [1, 0]));
+    world.kill(party);
+    world.run(ms(30));
+    world.inject(party, address(edge), &Signer::new(newcomer.ice.as_ref().unwrap(), 1).check(1, false));
+    world.run(ms(1));
+    assert_eq!(media_for_a_newcomer(&mut world, party, Span::from_secs(5)), 0);
+}
+
+/// The newcomer sends a stream that no relay has had, and answers no challenge.
+#[test]
+fn a_stream_that_comes_just_after_a_page_has_left_does_not_keep_its_address() {
+    let mut world = three_sites(100.0);
+    let (_, [page, other]) = page_call(&mut world, false);
+    let edge = address(edge_of(&mut world, page));
+    world.kill(page);
+    world.browser(other).is_judged = false;
+    for n in 0..250_u16 {
+        if n == 30 {
+            world.tap = Some(Vec::new());
+        }
+        let counts = [&n.to_be_bytes()[..], &(u32::from(n) * 960).to_be_bytes()].concat();
+        world.inject(page, edge, &[&[0x80, 111][..], &counts, &[7; 60]].concat());
+        world.run(ms(20));
+    }
+    let crossed =
+        world.tap.take().unwrap().into_iter().filter(|it| [page, other].contains(&it.1) && it.2[0] >> 6 == 2);
+    assert_eq!(crossed.count(), 0);
+}
+
+#[test]
+fn a_page_loses_no_more_than_a_bare_party_as_it_unmutes_and_turns_on_its_camera() {
+    let [page, bare] = [true, false].map(|is_page| {
+        let mut world = three_sites(100.0);
+        let (_, parties) = settled_call(&mut world, is_page, true);
+        world.browser(parties[0]).is_muted = false;
+        world.run(ms(2_000));
+        world.browser(parties[0]).video_packets = 1;
+        world.run(ms(2_000));
+        lost(&mut world, parties)
+    });
+    assert_eq!(page, [0, bare[1]]);
+}
+
+#[test]
+fn a_muted_page_whose_address_was_doubted_does_not_wait_for_its_next_check() {
+    for phase in 0..8 {
+        let mut world = three_sites(100.0);
+        let (credential, [page, _]) = page_call(&mut world, true);
+        world.run(ms(phase * 370));
+        for (is_cut, length) in [(true, 1_500), (false, 300)] {
+            credential.edges.iter().for_each(|edge| world.sever(page, edge.address, is_cut));
+            world.run(ms(length));
+        }
+        let before = world.browser(page).heard[0];
+        world.run(ms(1_000));
+        assert!(world.browser(page).heard[0] >= before + 49, "{phase}");
+    }
+}
+
+/// The page and its edge are gone. An observer behind its NAT replays a check at the standby.
+#[test]
+fn an_observer_does_not_answer_for_a_page() {
+    for is_muted in [false, true] {
+        let mut world = three_sites(100.0);
+        let (credential, [page, _]) = page_call(&mut world, is_muted);
+        let (observer, standby) = (SocketAddr::new(page.ip(), 6_000), credential.edges[1].address);
+        world.tap = Some(Vec::new());
+        world.run(ms(1_000));
+        let check =
+            world.tap.take().unwrap().into_iter().find(|it| it.0 == page && it.2[..2] == [0, 1]).unwrap().2;
+        world.kill(page);
+        world.kill(credential.edges[0].address);
+        for _ in 0..10 {
+            world.inject(observer, standby, &check);
+            assert_eq!(media_for_a_newcomer(&mut world, observer, ms(500)), 0, "{is_muted}");
+        }
+    }
+}
