@@ -395,5 +395,24 @@ test("pages", { concurrency: 2 }, async (suite) => {
     assert.ok(gapMs > 250 && gapMs < LONGEST_GAP_MS, `${gapMs} ms`);
   });
 
+  it("a page that sends nothing keeps its port, and that port's next owner does not", async (t) => {
+    const [lab, chromium] = [await Lab.start(t), await Browser.start(t)];
+    for (const browser of [chromium, firefox]) {
+      const [a, b] = await browser.connect(await lab.call("london", "new-york"), chromium);
+      await a.page.evaluate(() => peer.getSenders()[0].replaceTrack(null));
+      const muted = performance.now();
+      // Its password counts from its next check, and Firefox's are up to 6 s apart.
+      await sleep(12_000);
+      assert.ok(a.nat.gapSince(muted) < LONGEST_GAP_MS, `${a.nat.gapSince(muted)} ms`);
+      const left = performance.now();
+      a.nat.strays = [];
+      a.nat.changeNetwork();
+      await sleep(4000);
+      t.diagnostic(`its next owner got media for ${Math.round(a.nat.strays.at(-1) - left)} ms`);
+      assert.ok(a.nat.strays.every((at) => at < left + LONGEST_GAP_MS));
+      await b.page.evaluate(() => call.hangUp());
+    }
+  });
+
   await Promise.all(cases);
 });

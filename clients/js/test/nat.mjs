@@ -27,6 +27,8 @@ export class Nat {
   delayMs = 0;
   /** The IP address from which the party last sent media. */
   sender = "";
+  /** If it is a list, the party is offline, and its ports' next owner rejects every check. It has when she got media. */
+  strays = undefined;
   /** @type {(() => void)[] | undefined} */
   #held;
   #sources = new Set();
@@ -72,6 +74,11 @@ export class Nat {
     return Math.round(times.reduce((most, at, place) => Math.max(most, at - (times[place - 1] ?? at)), 0));
   }
 
+  #toNextOwner(packet, answer) {
+    if (packet[0] >> 6 === RTP) this.strays.push(performance.now());
+    if (packet.readUInt16BE() === 1) answer(Buffer.concat([Buffer.from([1, 0x11, 0, 0]), packet.subarray(4, 20)]));
+  }
+
   async #open(host, port) {
     const [inner, outers] = [createSocket("udp4").unref(), new Map()];
     const delayed = (send) => (this.delayMs ? setTimeout(send, this.delayMs).unref() : send());
@@ -82,7 +89,7 @@ export class Nat {
         else pass(packet);
       };
       const pass = (packet) => {
-        if (this.#dead.has(source)) return;
+        if (this.#dead.has(source)) return this.strays && this.#toNextOwner(packet, (it) => outers.get(source).send(it, Number(port), host));
         if (packet[0] >> 6 === 2 && OPUS.includes(packet[1] & 127)) this.audio.push(performance.now());
         if (packet[0] === DTLS_HANDSHAKE && this.handshakesToSpoil-- > 0) packet = FATAL_ALERT;
         inner.send(packet, party.port, party.address);
@@ -90,7 +97,7 @@ export class Nat {
       this.#sources.add(source);
       if (packet[0] >> 6 === RTP) this.sender = party.address;
       if (!outers.has(source)) outers.set(source, createSocket("udp4", (it) => delayed(() => answer(it))).unref());
-      if (!this.#dead.has(source)) delayed(() => outers.get(source).send(packet, Number(port), host));
+      if (!this.#dead.has(source) && !this.strays) delayed(() => outers.get(source).send(packet, Number(port), host));
     });
     await new Promise((resolve) => inner.bind(0, OWN_IP, resolve));
     return inner.address().port;

@@ -1,6 +1,6 @@
 # A stall in its first moments costs a TURN client without ICE up to 0.9 s more
 
-Status: open
+Status: mended
 
 **Found by** a second reader of the tests that [forgiving a wait only on evidence](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md) changed.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The rate is measured over up to three periods of 300 ms, and the highest counts until then. The earlier code forgave the wait after 100 ms, and so delivered late packets.
 
-**Tried.** Nothing.
+**Fix** (`rtp/src/age/clock_rate.rs`). The period after the stop had the backlog in it, and so showed no rate. It now begins once packets stop coming faster than any clock runs.
 
-**Test.** `known_issue_such_a_client_is_not_heard_within_twenty_packets_of_its_backlog` keeps the earlier limit.
+**Test.** `such_a_client_is_heard_within_twenty_packets_of_its_backlog` has the earlier limit, and no longer fails.

@@ -1,6 +1,6 @@
 # A packet that was overtaken on a stock client's uplink was taken for new
 
-Status: mended for RTP and DTLS. Other data may be repeated on purpose, so its copies pass. The exception for packets that a receiver may have asked for, which is told below, [has been deleted](../../decisions/clients/an-unknown-age-counts-as-old.md).
+Status: mended for RTP and DTLS. Other data may be repeated on purpose, so [only some of its copies are dropped](../turn/bug-copies-of-other-data-passed.md). The exception for packets that a receiver may have asked for, which is told below, [has been deleted](../../decisions/clients/an-unknown-age-counts-as-old.md).
 
 **How it showed.** A last mile held one packet for 600 ms while later ones went ahead, and the other party was sent it. A copy that came 1.5 s after its original was sent too, since the last edge had forgotten the first by then.
 

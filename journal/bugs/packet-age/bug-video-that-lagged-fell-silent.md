@@ -1,6 +1,6 @@
 # Video whose timestamps lagged was dropped for good
 
-Status: partly mended. The fix below let packets through late, and [was deleted](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md). A client of ICE is now asked before each frame. One without ICE whose video comes to lag has its allocation ended. It came with [counting a stop of the uplink in video](bug-late-from-a-queued-uplink.md).
+Status: partly mended. The fix below let packets through late, and [was deleted](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md). A client of ICE is now asked before each frame. One without ICE whose video comes to lag is not heard, and on TCP has its allocation ended. It came with [counting a stop of the uplink in video](bug-late-from-a-queued-uplink.md).
 
 **How it showed.** In a story, a TURN client without ICE shared its screen. It sent a frame each second, and added 40 ms to its timestamps for each. None arrived.
 

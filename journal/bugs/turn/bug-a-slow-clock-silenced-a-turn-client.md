@@ -17,6 +17,6 @@ It also takes back what was forgiven as drift if the queue is real. Without that
 | Repeat the peer's last signed check as a challenge | it would make a dead peer seem alive, and the answers can't be told apart |
 
 **What is left.** The last of those options [has since been built](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md), so a client of ICE is asked as soon as it seems to wait.
-A client without ICE is still silenced, and its allocation is ended after 10 s. No fix is known that delivers nothing late.
+A client without ICE is still silenced [until its next request](bug-a-congested-uplink-ended-a-turn-call.md), and from then on is timed every 5 s if it heeds its lifetime. No fix is known that delivers nothing late.
 
 **Tests.** `its_peers_checks_tell_a_slow_clock_from_a_growing_queue` (367 of 1,500 packets were heard before) and `known_issue_a_slow_clock_silences_a_client_that_answers_nothing`.

@@ -1,6 +1,6 @@
 # Short pauses silence a TURN client without ICE
 
-Status: open. No fix is possible that delivers nothing late. Its allocation [is now ended](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md) after 10 s, so that it dials again.
+Status: partly mended. It keeps its allocation, and is [heard again after its next request](bug-a-congested-uplink-ended-a-turn-call.md). Until then no fix is possible that delivers nothing late.
 
 **Found by** a tester.
 

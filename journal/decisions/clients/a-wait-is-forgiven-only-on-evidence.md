@@ -13,7 +13,7 @@ pion, libdatachannel and werift need a question that they answer:
 | **Repeat one of their peer's checks** | chosen. It was [turned down before](../../bugs/turn/bug-a-slow-clock-silenced-a-turn-client.md), since answers can't be told apart and a dead peer would seem alive. But answers can be counted, and repeats stop 10 s after the peer was last heard |
 | Begin their new streams as old as the last answer, as a browser's do | they would lose their first key frame with no fault |
 
-A client without ICE can't be asked. Once all its packets have been late for 10 s, and their age is not falling, its allocation is ended.
+A client without ICE can't be asked. Once all its packets have been late for 10 s, and their age is not falling, its allocation is ended. That is [now so only on TCP](../../bugs/turn/bug-a-congested-uplink-ended-a-turn-call.md).
 
 **What it cost.**
 

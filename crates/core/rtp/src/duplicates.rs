@@ -11,13 +11,16 @@ use rustc_hash::FxBuildHasher;
 use wire::prefetch::Pass;
 use wire::{Instant, LIFETIME, Span};
 
-use crate::Header;
+use crate::{Header, Protocol};
 
 /// The most streams whose ranges are kept. The packets of any more are always searched for.
 const MOST_RANGES: usize = 3;
 
 /// A list of so many digests is moved to a set, which bounds a search. In a lifetime that is 10,000 packets a second.
 const LONGEST_LIST: usize = 4_096;
+
+/// A format of a client's own counts as one that numbers its packets once so many in a row have differed.
+const NUMBERED: u8 = 16;
 
 /// The packets that have lately passed in one direction.
 pub struct RecentPackets {
@@ -29,6 +32,9 @@ pub struct RecentPackets {
     /// A handshake of DTLS has passed, or a stream's numbers have gone up by one (RFC 3550, A.1). Until then, what looks
     /// like RTP may be other data.
     has_rtp: bool,
+    /// How many packets of another format have differed since one was last repeated on purpose, and the digest of the last copy.
+    distinct: u8,
+    last_copy: u64,
 }
 
 #[derive(Default)]
@@ -56,7 +62,14 @@ impl Default for RecentPackets {
 impl RecentPackets {
     /// One that has at least so long a `memory`.
     pub fn new(memory: Span) -> Self {
-        Self { memory, turned: Instant(0), periods: Default::default(), has_rtp: false }
+        Self {
+            memory,
+            turned: Instant(0),
+            periods: Default::default(),
+            has_rtp: false,
+            distinct: 0,
+            last_copy: 0,
+        }
     }
 
     /// Makes its `memory` at least so long.
@@ -102,14 +115,36 @@ impl RecentPackets {
 
     /// Whether a `packet` of any format is a copy. If not, it is remembered.
     ///
-    /// Only RTP and DTLS number every packet, and other data may be repeated on purpose. A packet that is sent again
-    /// after a NACK looks like a copy too. Browsers resend video on a stream of its own (RFC 4588), which passes.
+    /// RTP and DTLS number every packet. STUN and handshakes are repeated on purpose, and so may other data be. A packet that is sent
+    /// again after a NACK looks like a copy too. Browsers resend video on a stream of its own (RFC 4588), which passes.
     pub fn is_copy(&mut self, now: Instant, packet: &[u8]) -> bool {
         self.has_rtp |= crate::is_handshake(packet) && crate::record_number(packet).is_some();
-        match Header::of(packet) {
-            Some(_) => !self.insert(now, packet) && self.has_rtp,
-            None => crate::is_dtls_data(packet) && !self.insert(now, packet),
+        let protocol = Protocol::of(packet);
+        if protocol == Protocol::Stun
+            || (crate::record_number(packet).is_some() && !crate::is_dtls_data(packet))
+        {
+            return false;
         }
+        let is_new = self.insert(now, packet);
+        match protocol {
+            Protocol::Rtp(_) if self.has_rtp => !is_new,
+            Protocol::Dtls if crate::is_dtls_data(packet) => !is_new,
+            _ if is_new => {
+                self.distinct = self.distinct.saturating_add(1);
+                false
+            }
+            _ => self.is_unlike_its_format(packet),
+        }
+    }
+
+    /// Whether a `packet` that has come before is the first repeat in a format that has had none. One that comes a third
+    /// time is meant to, as a heartbeat or a frame of silence is.
+    fn is_unlike_its_format(&mut self, packet: &[u8]) -> bool {
+        let is_first = std::mem::replace(&mut self.last_copy, digest(packet)) != digest(packet);
+        if !is_first || self.distinct < NUMBERED {
+            self.distinct = 0;
+        }
+        self.distinct > 0
     }
 
     /// Whether it need remember none any longer.

@@ -50,6 +50,10 @@ pub struct Allocation {
     /// The least RTT that a nonce has shown, and whether its client has answered a second one.
     pub round_trip: Span,
     is_timed_again: bool,
+    /// When its client was sent a new nonce because it seemed to wait, until it has used that.
+    pub asked: Option<Instant>,
+    /// Its client has gone unheard, with nothing but a nonce to time it by.
+    pub has_lagged: bool,
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
@@ -97,6 +101,8 @@ impl Allocation {
             incarnation,
             round_trip: Span::ZERO,
             is_timed_again: false,
+            asked: None,
+            has_lagged: false,
             expires: now,
             made_at: now,
             user,

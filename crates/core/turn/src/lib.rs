@@ -245,7 +245,10 @@ impl Server {
         while let Some((port, news)) = self.overlay.poll_news() {
             match news {
                 News::Verdict => self.attend(now, port, sockets),
-                News::Silenced if self.allocations.at(port).is_some() => {
+                // A client on TCP learns of the end at once, and dials again. One on UDP would only at that request.
+                News::Silenced
+                    if self.allocations.at(port).is_some_and(|it| it.client.connection.is_some()) =>
+                {
                     self.counters.silenced += 1;
                     self.release(now, port, sockets);
                 }

@@ -62,7 +62,9 @@ impl Session {
             false => self.uplink.wait(arrived, packet, kind == Kind::Video, path.longest_wait(arrived)),
         };
         let sent = arrived - lag - (delay + stall).max(path.uplink_delay_after(wait, link));
-        if (wait >= NOTABLE && path.is_challenge_due(now)) || path.needs_consent(now) {
+        // A connection's input is dated to the start of its backlog until something short comes by itself, as an echo does.
+        let is_behind = now - arrived > wire::STALL && wire::framing::is_tunnelled(from);
+        if ((wait >= NOTABLE || is_behind) && path.is_challenge_due(now)) || path.needs_consent(now) {
             shared.challenge(now, self.slot, path);
         }
         // A packet that was queued here during a pause does not show where the party sends now.

@@ -37,6 +37,11 @@ impl Hertz {
         Span(ticks.saturating_mul(1_000_000) / self.0)
     }
 
+    /// How many ticks a `time` has.
+    pub fn ticks_in(self, time: Span) -> u64 {
+        time.0.saturating_mul(self.0) / 1_000_000
+    }
+
     fn is_usual(self) -> bool {
         USUAL.contains(&self.0)
     }
@@ -62,6 +67,8 @@ pub struct ClockRate {
     steps_of_opus: Option<u8>,
     /// The ticks and the time of this period so far, and whether a queue may have drained in it.
     period: (u64, Span, bool),
+    /// The last period ended with a stop, and all since then has come in a rush.
+    is_after_stop: bool,
     /// The pace of the latest period, and how many in a row have had it.
     latest: Option<(Hertz, u8)>,
     /// The rate that counts, and how many periods have kept it.
@@ -102,6 +109,11 @@ impl ClockRate {
     /// Notes a packet that is so many `ticks` after one that had this `wait`. Says whether a rate has just been adopted.
     pub fn on_packet(&mut self, ticks: u64, interval: Span, wait: Span, is_video: bool) -> bool {
         self.is_video = is_video;
+        // A backlog that comes faster than any clock runs says nothing of the rate, so the next period begins after it.
+        if self.is_after_stop && interval < VIDEO.time_of(ticks) / 2 {
+            return false;
+        }
+        self.is_after_stop = interval >= PERIOD && !self.is_settled();
         self.period = (self.period.0 + ticks, self.period.1 + interval, self.period.2 || wait >= NOTABLE * 2);
         if self.period.1 < PERIOD || ticks == 0 {
             return false;

@@ -4,6 +4,7 @@ use wire::{Instant, Span};
 
 use super::NOTABLE;
 use super::clock_rate::ClockRate;
+use super::history::{History, OLDEST_RESENT};
 use crate::packet::Header;
 
 /// A longer silence is a stop: of the sender, or of its uplink.
@@ -15,10 +16,8 @@ pub const STOPPED: Span = Span::from_millis(500);
 /// A packet may have been overtaken by so many others. It may have been by more if its stream has had its timestamp.
 pub const MOST_OVERTAKING: i16 = 4_096;
 
-/// No sender resends a packet after this long, so one that is older has been overtaken, even if the numbers have wrapped.
-const OLDEST_RESENT: Span = Span::from_secs(10);
-
-/// But a stream has begun again if such a packet's number is ahead by at most this, too soon for them to have wrapped.
+/// A stream has begun again if a packet is too old to be resent, and its number is ahead by at most this, too soon for the
+/// numbers to have wrapped.
 const JUST_AHEAD: i16 = 100;
 
 /// A stream has also begun again if it has had only such old packets for this long, in order and at their pace.
@@ -65,6 +64,7 @@ pub struct Stream {
     echoed: Option<Span>,
     /// The packets that have come in order since the newest, though it has overtaken them.
     behind: Option<Behind>,
+    history: History,
 }
 
 #[derive(Clone, Copy)]
@@ -74,6 +74,8 @@ struct Behind {
     lag: Span,
     /// The number of the last.
     sequence: u16,
+    /// One of them is none that the stream has sent before.
+    is_new: bool,
 }
 
 /// How far the sequence number `a` is ahead of `b`.
@@ -96,6 +98,7 @@ impl Stream {
         (self.wait, self.unlimited, self.shown) = (wait, wait, self.shown.min(wait));
         (self.ticks, self.numbers, self.origin) = (0, 0, (arrived - wait, 0));
         (self.echoed, self.behind, self.prompt) = (None, None, None);
+        self.history = History::default();
     }
 
     fn advance(&mut self, arrived: Instant, Header { payload_type, sequence, timestamp, .. }: Header) {
@@ -109,7 +112,7 @@ impl Stream {
     }
 
     /// How much longer a packet has waited than the newest, if that has overtaken it, or is the same.
-    pub fn lag(&mut self, arrived: Instant, header: Header) -> Span {
+    pub fn lag(&mut self, arrived: Instant, header: Header, packet: &[u8]) -> Span {
         let (behind, rate) = (ahead(self.sequence, header.sequence), self.rate.likeliest());
         let is_behind = |&ticks: &u64| {
             (0..MOST_OVERTAKING).contains(&behind)
@@ -123,6 +126,7 @@ impl Stream {
         let ticks = u64::try_from(self.timestamp.wrapping_sub(header.timestamp).cast_signed()).ok();
         let Some(ticks) = ticks.filter(is_behind).filter(is_timed) else {
             self.behind = None;
+            self.history.note(arrived, header, packet);
             // The packets that have overtaken it may be such as no timestamp dates.
             let is_overtaken = is_rtp && behind < 0 && ahead(self.highest.0, header.sequence) >= 0;
             return if is_overtaken { arrived - self.highest.1 } else { Span::ZERO };
@@ -132,9 +136,15 @@ impl Stream {
         let goes_on = (-JUST_AHEAD..0).contains(&behind) && !may_have_wrapped;
         // Packets that are resent after a NACK repeat their numbers, and grow ever older.
         let run = self.behind.filter(|it| ahead(header.sequence, it.sequence) > 0 && lag < it.lag + STOPPED);
-        let first = Behind { since: arrived, lag, sequence: header.sequence };
-        self.behind = Some(Behind { sequence: header.sequence, ..run.unwrap_or(first) });
-        if goes_on || run.is_some_and(|it| arrived > it.since + RESTART && it.lag >= OLDEST_RESENT) {
+        let first = Behind { since: arrived, lag, sequence: header.sequence, is_new: false };
+        let run = run.unwrap_or(first);
+        // B-frames are out of order too, but not by as much.
+        let is_new = run.is_new || self.history.excludes(header, packet, rate.ticks_in(STOPPED));
+        self.behind = Some(Behind { sequence: header.sequence, is_new, ..run });
+        // A sender may change a header extension as it resends, but does not then keep the stream's pace.
+        let has_begun_again = (is_new && arrived >= run.since + PAUSE && lag + NOTABLE * 2 > run.lag)
+            || (arrived > run.since + RESTART && (is_new || run.lag >= OLDEST_RESENT));
+        if goes_on || has_begun_again {
             let wait = if goes_on { self.undated(arrived, header) } else { self.wait };
             self.count_from(arrived, header, wait);
         }
@@ -244,6 +254,13 @@ impl Stream {
     /// Whether its timestamps date its packets.
     pub fn is_timed(&self, evidence: Evidence) -> bool {
         self.rate.has_clock() || (evidence.has_echoes && self.rate.is_video() && self.numbers > 0)
+    }
+
+    /// Takes proof that the uplink has no longer a `queue` than this.
+    pub fn limit(&mut self, queue: Span) {
+        self.origin.0 += self.wait - queue;
+        self.wait = self.wait.min(queue);
+        (self.unlimited, self.shown) = (self.wait, self.shown.min(queue));
     }
 
     /// Takes the `queue` that an echo has met, and the `fall` of the least RTT.

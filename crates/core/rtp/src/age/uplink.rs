@@ -41,7 +41,7 @@ impl Uplink {
     pub fn lag(&mut self, arrived: Instant, packet: &[u8]) -> Span {
         let Some(header) = Header::of(packet) else { return Span::ZERO };
         let stream = self.streams.iter_mut().find(|it| it.ssrc == header.ssrc);
-        stream.map_or(Span::ZERO, |it| it.lag(arrived, header))
+        stream.map_or(Span::ZERO, |it| it.lag(arrived, header, packet))
     }
 
     /// How long a `packet` that `arrived` then has waited. It has been in the same queue as the audio before it.
@@ -109,6 +109,11 @@ impl Uplink {
                 stream.rate.on_prompt_echo();
             }
         }
+    }
+
+    /// Takes the `queue` that an answer has met, from a client that can't be asked again at will.
+    pub fn limit(&mut self, queue: Span) {
+        self.streams.iter_mut().for_each(|it| it.limit(queue));
     }
 
     fn follow(&mut self, arrived: Instant, header: Header, is_video: bool, evidence: Evidence) -> Span {

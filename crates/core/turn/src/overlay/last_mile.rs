@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | echoes of challenges | browsers, libwebrtc, libnice, aiortc | An ICE agent must reject an unsigned Binding request from its peer, and that error comes back through this server |
 //! | [answers to its peer's checks](super::peer_checks) | any other client of ICE | |
-//! | its allocation's nonce | any client | |
+//! | a new nonce | any client | Only the answer to a request can bring one, and requests may be minutes apart |
 //!
 //! A client with a format of its own shows no sending times. But a packet that follows an echo was sent after that
 //! echo's challenge. So such a client is challenged all the time.
@@ -55,6 +55,8 @@ pub struct LastMile {
     /// The earliest arrival that the shell gave for the last packet, and when it first gave that.
     stamp: (Instant, Instant),
     unheard: Option<Unheard>,
+    /// The wait of its last packet of RTP.
+    wait: Span,
 }
 
 /// What is known of a client's uplink, as one pair hands it to another.
@@ -96,6 +98,7 @@ impl LastMile {
             polled_until: Instant(0),
             stamp: Default::default(),
             unheard: None,
+            wait: Span::ZERO,
         }
     }
 
@@ -107,6 +110,11 @@ impl LastMile {
     /// The present RTT. It is the least of three, so that one stall is not taken for it.
     fn round_trip(&self) -> Span {
         self.measured.round_trips.into_iter().min().flatten().unwrap_or(self.least().min(self.by_nonce))
+    }
+
+    /// The same without what is known to be a wait on the uplink.
+    fn way_down(&self) -> Span {
+        self.ways_down.into_iter().min().flatten().unwrap_or(self.round_trip())
     }
 
     /// Takes any `packet` from the client. Says whether it answers this server, and so goes no further.
@@ -179,7 +187,9 @@ impl LastMile {
         let is_after_stop =
             round_trips[0].is_some() && *asked < self.last_rtp && now >= self.last_rtp + STOPPED;
         match Protocol::of(packet) {
-            Protocol::Rtp(_) => self.last_rtp = now,
+            Protocol::Rtp(_) => (self.last_rtp, self.wait) = (now, wait),
+            // Only its peer's answer to a check may show that the peer is there, and so let this client be asked again.
+            Protocol::Stun if !*echoes && self.peer_checks.is_peer_silent(now) => wait = Span::ZERO,
             Protocol::Rtcp if is_after_stop => wait = wait.max(now - self.last_rtp),
             _ => {}
         }
@@ -190,10 +200,18 @@ impl LastMile {
             // The latest answer may have overtaken packets that are as slow as the one before it.
             wait = round_trips[1].map_or(wait, |before| wait.min(now - *asked - least + (before - least)));
         }
-        let sent = (arrived - self.round_trip()).min(now - wait - least) - lag;
+        // Its next answer may be seconds away. Timestamps that have shown a queue also show when that has gone.
+        let is_timed = !*echoes && uplink.keeps_time(packet);
+        let sent = (arrived - if is_timed { self.way_down() } else { self.round_trip() })
+            .min(now - wait - least)
+            - lag;
         let sent = self.answered.map_or(sent, |answered| sent.min(answered));
         if lag == Span::ZERO {
             self.note_age(now, now - sent, packet);
+        }
+        // Other data is dated only by the RTT, which must not stay high for want of a check.
+        if self.last_rtp == now || (self.has_queue() && now >= self.last_rtp + LONGEST_UNHEARD) {
+            self.peer_checks.on_packet(sent);
         }
         self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
         self.has_sent_data |= is_data(packet);
@@ -220,7 +238,7 @@ impl LastMile {
         // A queue on the uplink does not delay it. And only the answer to a check can show such a client's queue to be gone.
         let way_down = match needs_checks && is_check(packet) {
             true => self.least(),
-            false => self.ways_down.into_iter().min().flatten().unwrap_or(self.round_trip()),
+            false => self.way_down(),
         };
         let is_in_time = now - sent + way_down <= self.max_age;
         self.peer_checks.on_peer_heard(now);
@@ -242,6 +260,24 @@ impl LastMile {
             ..it
         });
         self.unheard = (age >= self.max_age).then_some(run);
+    }
+
+    /// Whether the client's packets have all been late for longer than its ICE would take to refute that.
+    pub fn is_unheard(&self) -> bool {
+        self.unheard.as_ref().is_some_and(|it| !self.is_ice || it.length >= INTERVALS.1)
+    }
+
+    /// Whether the client's next request should be answered with a new nonce, since nothing else can time it.
+    pub fn needs_nonce(&self) -> bool {
+        self.is_unheard() || (!self.is_ice && self.wait >= self.max_age / 4)
+    }
+
+    /// Takes the `round_trip` of such a nonce.
+    pub fn on_nonce(&mut self, now: Instant, round_trip: Span) {
+        let queue = round_trip - self.least();
+        self.measured.uplink.limit(queue);
+        self.measured.asked = self.measured.asked.max(now - round_trip);
+        (self.wait, self.unheard) = (self.wait.min(queue), None);
     }
 
     /// Whether the client's packets are all dropped as late, and nothing is left that could show them not to be.

@@ -94,7 +94,7 @@ pub enum News {
     Hello(SocketAddr, Vec<u8>),
     /// A challenge for its client, which must seem to come from this far one.
     Challenge(SocketAddr, Vec<u8>),
-    /// Its client would never be heard again. The allocation must end, so that the client makes another.
+    /// Its client will not be heard again before its next request.
     Silenced,
 }
 
@@ -206,6 +206,11 @@ impl Overlay {
     pub fn answering(&mut self, port: u16, peer: SocketAddr) -> Option<&mut LastMile> {
         let pair = self.pairs.get_mut(port)?.iter_mut().rfind(|pair| pair.far.address == peer)?;
         Some(&mut pair.last_mile).filter(|it| it.has_answered())
+    }
+
+    /// Those of all the pairs of the allocation at `port`.
+    pub fn last_miles(&mut self, port: u16) -> impl Iterator<Item = &mut LastMile> {
+        self.pairs.get_mut(port).into_iter().flatten().map(|pair| &mut pair.last_mile)
     }
 
     /// Returns a request for the client, which must seem to come from `far`, if one is due.

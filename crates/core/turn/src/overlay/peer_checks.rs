@@ -23,6 +23,9 @@ const MOST_OWED: usize = 7;
 /// A peer that has been silent for this long may have gone, and its checks must not make it seem alive.
 const PEER_SILENCE: Span = Span::from_secs(10);
 
+/// An answer is lost if a packet has come that was sent this long after the check was handed over.
+const LOST: Span = Span::from_secs(2);
+
 struct Check {
     bytes: Vec<u8>,
     /// When it was handed over, for each answer that is owed.
@@ -89,16 +92,32 @@ impl PeerChecks {
         last + if is_unanswered { LIFETIME } else { interval }
     }
 
+    pub fn is_peer_silent(&self, now: Instant) -> bool {
+        now >= self.peer_heard + PEER_SILENCE
+    }
+
+    /// Notes a packet of the client's that was `sent` then at the earliest. Lost answers are written off only if every
+    /// check is owed some, as when its peer has stopped checking.
+    pub fn on_packet(&mut self, sent: Instant) {
+        if self.checks.iter().all(|it| !it.owed.is_empty()) {
+            let is_lost = |it: &&mut Check| it.owed.back().is_some_and(|&last| sent >= last + LOST);
+            self.checks.iter_mut().filter(is_lost).for_each(|it| it.owed.clear());
+        }
+    }
+
     /// A check to hand over again, if there is one.
     pub fn repeat(&mut self, now: Instant) -> Option<Vec<u8>> {
-        if now >= self.peer_heard + PEER_SILENCE {
+        if self.is_peer_silent(now) {
             return None;
         }
         // While no answer comes the same one is used up, so that another is left whose answer will be exact.
         let usable = self.checks.iter_mut().filter(|it| it.owed.len() < MOST_OWED);
         let check = match self.repeated.1 {
             true => usable.max_by_key(|it| it.owed.len()),
-            false => usable.min_by_key(|it| it.owed.len()),
+            // One whose answer would seem late rests, until what it is owed can be written off.
+            false => usable
+                .filter(|it| it.owed.front().is_none_or(|&first| now < first + LIFETIME / 2))
+                .min_by_key(|it| it.owed.len()),
         }?;
         check.owed.push_back(now);
         self.repeated = (now, true);

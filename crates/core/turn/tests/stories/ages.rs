@@ -9,12 +9,14 @@ use meshline_turn::Rules;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use stun_types::message::MessageClass;
-use turn_types::message::CREATE_PERMISSION;
+use stun_types::attribute::Nonce;
+use stun_types::message::{Message, MessageClass};
+use turn_types::attribute::Lifetime;
+use turn_types::message::{CREATE_PERMISSION, REFRESH};
 use wire::Span;
 
 use crate::client::{CHANNEL, User};
-use crate::overlay::far_user;
+use crate::overlay::{allocate_from_afar, far_user};
 use crate::world::{LONDON, NEW_YORK, World};
 
 const LIFETIME_MS: u64 = wire::LIFETIME.0 / 1_000;
@@ -50,6 +52,8 @@ const VIDEO: Track = Track { hertz: 90_000, every_ms: 33, bytes: 1_100, ..OPUS }
 enum Fault {
     None,
     Loss(Range<u64>),
+    /// Only answers to checks are lost.
+    AnswerLoss(Range<u64>),
     /// Nothing passes. What was held then comes in bursts this far apart, each twice the last, as when TCP recovers.
     Stall(Range<u64>, u64),
     /// A queue grows by a tenth of the time, up to a second, and is gone at the end.
@@ -68,6 +72,7 @@ impl Fault {
         let is_picked = packet[0] == 0x80 && packet[3] % 8 == 3;
         match self {
             Self::Loss(time) if time.contains(&sent) => vec![],
+            Self::AnswerLoss(time) if time.contains(&sent) && packet[0] == 1 => vec![],
             Self::Stall(time, 0) if time.contains(&sent) => vec![time.end],
             Self::Stall(time, apart @ 1..) if sent >= time.start => {
                 vec![sent.max(time.end + apart * u64::from(((sent - time.start) / 20 + 1).ilog2()))]
@@ -92,7 +97,7 @@ impl Fault {
         match self {
             Self::None => 0,
             Self::Stall(time, _) => (time.end..).find(|&sent| self.exits(sent, &[0]) == [sent]).unwrap(),
-            Self::Loss(time) | Self::Queue(time) | Self::Resends(time) => time.end,
+            Self::Loss(time) | Self::AnswerLoss(time) | Self::Queue(time) | Self::Resends(time) => time.end,
             Self::Stragglers(time, _) | Self::Copies(time, _) => time.end,
         }
     }
@@ -109,6 +114,11 @@ struct Story {
     /// From then on the shell dates all of A's packets to this time, as for a connection that may have a backlog.
     backlog_since: u64,
     length_ms: u64,
+    is_tcp: bool,
+    /// A refreshes its allocation at this time, and then at half of each lifetime that it is told.
+    refreshes_at: u64,
+    /// B checks until then. GStreamer does only at the start.
+    checked_until: u64,
 }
 
 /// When each packet that a party got was sent, and its age.
@@ -168,6 +178,13 @@ fn check(now: u64) -> Vec<u8> {
     [&[0, 1, 0, 20, 0x21, 0x12, 0xa4, 0x42][..], &now.to_be_bytes(), &[0; 24]].concat()
 }
 
+/// Takes the `answer` to a Refresh, and says how soon the next is due.
+fn next_refresh_ms(user: &mut User, answer: &[u8]) -> u64 {
+    let answer = Message::from_bytes(answer).unwrap();
+    user.nonce = answer.attribute::<Nonce>().ok().map(|it| it.nonce().into()).or(user.nonce.take());
+    answer.attribute::<Lifetime>().map_or(1, |it| u64::from(it.seconds()) * 500)
+}
+
 impl Story {
     fn new(agent: Agent, tracks: &[Track]) -> Self {
         let (up, down) = (Fault::None, Fault::None);
@@ -179,12 +196,17 @@ impl Story {
             down,
             backlog_since: u64::MAX,
             length_ms: 15_000,
+            is_tcp: false,
+            refreshes_at: u64::MAX,
+            checked_until: u64::MAX,
         }
     }
 
     fn play(&self) -> Outcome {
         let mut world = World::new(100.0, Rules::default());
-        let a = far_user(&mut world, LONDON, 1, 2 * self.one_way_ms);
+        let mut a = User::new(LONDON, 1);
+        a.client.connection = self.is_tcp.then_some(1);
+        let a = allocate_from_afar(&mut world, a, 2 * self.one_way_ms);
         let b = User::allocated(&mut world, NEW_YORK, 2);
         self.play_between(world, [a, b])
     }
@@ -196,10 +218,16 @@ impl Story {
         let mut outcome = Outcome { sent, by_a, by_b, requests, answers, has_allocation: true };
         let (began, mut sequences) = (world.now, vec![65_000_u16; self.tracks.len()]);
         let [mut up, mut down] = [&self.up, &self.down].map(|fault| Way::new(fault, self.one_way_ms));
+        let mut refreshes_at = self.refreshes_at;
         for now in 0..self.length_ms + LIFETIME_MS {
+            if now == refreshes_at {
+                up.push(now, a.write(MessageClass::Request, REFRESH, &[], &[]));
+            }
             if self.agent != Agent::None && now % 2_000 == 0 {
                 up.push(now, check(now));
-                b.send_on_channel(&mut world, &check(now));
+                if now < self.checked_until {
+                    b.send_on_channel(&mut world, &check(now));
+                }
             }
             if now % 20 == 0 {
                 b.send_on_channel(&mut world, &rtp(now, 99, (now / 20) as u16, now * 48, 60));
@@ -218,6 +246,10 @@ impl Story {
                 }
             }
             for (_, message) in world.inboxes.remove(&a.client.address).unwrap_or_default() {
+                if message[0] == 1 {
+                    down.push(now, message);
+                    continue;
+                }
                 outcome.requests.extend((message[4] == 0).then_some(now));
                 down.push(now, message[4..].into());
             }
@@ -228,13 +260,14 @@ impl Story {
                         up.push(now, [&[1, 0x11, 0, 0], &packet[4..20]].concat())
                     }
                     (0, false) => {}
+                    (1, _) => refreshes_at = now + next_refresh_ms(&mut a, &packet),
                     _ => outcome.by_a.note(now, &packet),
                 }
             }
             while let Some(packet) = up.pop(now) {
                 let head = [CHANNEL, packet.len() as u16].map(u16::to_be_bytes);
                 let (message, earliest) = (
-                    [head.as_flattened(), &packet].concat(),
+                    if packet[..2] == [0, 4] { packet } else { [head.as_flattened(), &packet].concat() },
                     began + Span::from_millis(now.min(self.backlog_since)),
                 );
                 let (present, host) = (world.now, world.host(LONDON));
@@ -408,8 +441,39 @@ fn a_stream_that_flows_shows_that_anothers_timestamps_only_stood_still() {
 }
 
 #[test]
-fn an_allocation_is_ended_if_nothing_can_show_that_its_packets_are_in_time() {
+fn a_client_without_ice_whose_timestamps_stood_still_keeps_its_allocation_and_is_heard_after_a_refresh() {
+    for hertz in [8_000, 48_000] {
+        let story =
+            Story::new(Agent::None, &[Track { hertz, muted: 2_000..3_000, stand_still: true, ..OPUS }]);
+        let story = Story { refreshes_at: 20_000, length_ms: 30_000, ..story };
+        let outcome = story.play();
+        outcome.assert_sound(20_100..30_000, &story);
+        assert_eq!(outcome.by_a.count(0..30_000), 1_500);
+    }
+}
+
+/// It refreshes in the queue, and from then on every 5 s.
+#[test]
+fn it_keeps_it_behind_a_long_queue_too_which_no_refresh_hides() {
+    let story = Story { refreshes_at: 18_000, length_ms: 33_000, ..Story::new(Agent::None, &[OPUS]) };
+    assert!(Story { up: Fault::Queue(2_000..30_000), ..story }.assert_sound().has_allocation);
+}
+
+/// Its peer has checked only once. Its timestamps stand still, and its next answers are lost.
+#[test]
+fn a_check_whose_answers_were_lost_can_be_used_again() {
+    for lost_until in [5_100, 6_000, 12_000] {
+        let story = Story::new(Agent::Pion, &[Track { muted: 4_000..5_000, stand_still: true, ..OPUS }]);
+        let story =
+            Story { up: Fault::AnswerLoss(4_000..lost_until), checked_until: 1, length_ms: 20_000, ..story };
+        story.play().assert_sound(lost_until + 4_000..20_000, &story);
+    }
+}
+
+#[test]
+fn an_allocation_on_tcp_is_ended_if_nothing_can_show_that_its_packets_are_in_time() {
     let story = Story::new(Agent::None, &[Track { muted: 2_000..3_000, stand_still: true, ..OPUS }]);
+    let story = Story { is_tcp: true, ..story };
     assert!(Story { length_ms: 12_000, ..story.clone() }.play().has_allocation);
     let outcome = story.play();
     assert_eq!((outcome.by_b.count(3_000..15_000), outcome.has_allocation), (0, false));

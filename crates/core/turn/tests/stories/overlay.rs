@@ -520,7 +520,7 @@ pub fn far_user(world: &mut World, server: RelayId, number: u8, last_mile_ms: u6
     allocate_from_afar(world, User::new(server, number), last_mile_ms)
 }
 
-fn allocate_from_afar(world: &mut World, mut user: User, last_mile_ms: u64) -> User {
+pub fn allocate_from_afar(world: &mut World, mut user: User, last_mile_ms: u64) -> User {
     let request = user.write(MessageClass::Request, ALLOCATE, &[], &[]);
     assert_eq!(user.exchange(world, &request), Err(401));
     world.run(Span::from_millis(last_mile_ms));
@@ -890,10 +890,8 @@ fn a_client_without_ice_that_is_held_up_before_it_has_kept_any_pace_is_not_deliv
     }
 }
 
-/// Its rate is measured over up to three periods of 300 ms, and until then it counts as behind.
 #[test]
-#[should_panic(expected = "packets that were in time were dropped")]
-fn known_issue_such_a_client_is_not_heard_within_twenty_packets_of_its_backlog() {
+fn such_a_client_is_heard_within_twenty_packets_of_its_backlog() {
     for ticks in [160, 320, 441, 640, 882, 960, 1_024] {
         let [.., after] = heard_of(ticks, [(1, 20), (1, 1_020), (50, 0), (20, 20), (100, 20)]);
         assert_eq!(after, 100, "packets that were in time were dropped: {ticks}");
@@ -1151,6 +1149,20 @@ fn so_may_messages_that_differ_where_rtp_has_its_number() {
     }
     world.run(Span::from_millis(100));
     assert_eq!(b.collect(&mut world).into_iter().map(|it| it.payload).collect::<Vec<_>>(), messages);
+}
+
+/// SRTCP, and a format of the client's own. Then that comes to send the same frame of silence again and again.
+#[test]
+fn a_copy_is_dropped_in_any_format_whose_packets_have_all_differed() {
+    for start in [[0x81, 201], [200, 0]] {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        for number in (0..20).chain([19, 20, 20, 21, 17, 22]).chain([99; 5]) {
+            a.send_on_channel(&mut world, &[&start[..], &[number; 20]].concat());
+            world.run(Span::from_millis(20));
+        }
+        let heard: Vec<_> = b.collect(&mut world).iter().map(|it| it.payload[2]).collect();
+        assert_eq!(heard, Vec::from_iter((0..23).chain([99; 4])));
+    }
 }
 
 #[test]

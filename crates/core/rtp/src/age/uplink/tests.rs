@@ -259,3 +259,20 @@ fn video_has_waited_only_as_long_as_audio_is_overdue() {
     });
     assert_eq!(waits, [490, 0]);
 }
+
+/// After 12 s it goes back by so many numbers and so many frames, and has other contents. A second later its uplink stalls.
+#[test]
+fn a_stream_that_begins_again_a_little_way_back_loses_under_half_a_second() {
+    for (numbers, frames) in [(25, 25), (100, 100), (450, 450), (3_000, 200), (200, 400), (400, 200)] {
+        let mut uplink = Uplink::default();
+        let age = |n: i32| {
+            let (sequence, frame) = if n < 600 { (n, n) } else { (n - numbers, n - frames) };
+            let counts = [&sequence.to_be_bytes()[2..], &(frame * 960).to_be_bytes()].concat();
+            let packet = [&[0x80, 96][..], &counts, &[0; 4], &n.to_be_bytes()].concat();
+            let arrived = Instant((n + if n == 650 { 50 } else { 0 }) as u64 * 20_000);
+            (uplink.lag(arrived, &packet) + uplink.wait(arrived, &packet, false, None)).0 / 1_000
+        };
+        let ages: Vec<_> = (0..=650).map(age).collect();
+        assert_eq!((&ages[624..650], ages[650]), (&[0; 26][..], 1_000), "{numbers} numbers, {frames} frames");
+    }
+}

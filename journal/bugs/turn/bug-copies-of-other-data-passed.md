@@ -1,0 +1,18 @@
+# TURN passed on an uplink's copies of RTCP, and of a client's own format
+
+Status: partly mended
+
+**Found by** a tester, by reading.
+
+**How it showed.** In a story, an uplink copied packets that were neither RTP nor DTLS, and the other client got them twice.
+
+**Cause.** Such data may be repeated on purpose, so none of it was filtered.
+
+**Fix** (`rtp/src/duplicates.rs`). After 16 packets in a row that all differ, a format counts as one that numbers its packets, and a copy is dropped. A packet that comes a third time is meant to, and ends that.
+To filter everything would drop frames of silence and heartbeats in calls with no fault.
+
+**What it cost.** In such a format, the first deliberate repeat of a packet within two seconds is lost.
+
+**What is left.** A copy passes among a format's first 16 packets, in a format that repeats itself, or if the uplink makes two. STUN and the open part of a DTLS handshake are not filtered.
+
+**Tests** (TURN stories). `a_copy_is_dropped_in_any_format_whose_packets_have_all_differed`. `what_is_not_rtp_may_be_repeated` shows what still passes.
