@@ -49,7 +49,7 @@ pub struct Counters {
     /// Packets dropped because the listening socket, a queue to or from a lane, or that of a connection was full.
     #[serde(default)]
     pub overflows: u64,
-    /// Allocations ended because all their packets seemed late, and their clients answered nothing.
+    /// Allocations on TCP ended because all their packets seemed late, and their clients answered nothing.
     #[serde(default)]
     pub silenced: u64,
 }

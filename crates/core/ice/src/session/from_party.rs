@@ -20,29 +20,9 @@ impl Session {
         packet: &[u8],
     ) -> Option<Media> {
         let (leg, link) = (self.leg(), self.is_away(shared).then_some(self.link));
-        self.challenge_originals(now, shared, Some(from));
-        // The address's next owner must not be heard, nor make its own stream known and so pass for the party.
-        let is_known = self.classifier.knows(packet) || self.is_known_by_dtls(arrived, from, packet);
-        let is_anothers = self.paths.at_mut(from).is_some_and(|path| {
-            if !is_known {
-                path.note_unknown(now, rtp::position(packet).is_some());
-            }
-            if is_known { path.is_disowned(arrived) } else { path.may_be_anothers(arrived) }
-        });
-        self.settle_dispute(now, shared, from);
-        if is_anothers {
+        if !self.takes_as_own((now, arrived), shared, from, packet) {
             shared.report(leg, Trouble::WithoutConsent);
             return None;
-        }
-        let path = self.paths.on_media(arrived, from, self.follows_media);
-        let Some((delay, is_claimed)) = path.map(|path| (path.uplink_delay(now, link), path.is_claimed()))
-        else {
-            shared.report(leg, Trouble::WithoutConsent);
-            return None;
-        };
-        self.recognise(arrived, from, packet, is_known);
-        if is_claimed && is_known {
-            self.release_withheld(now, shared);
         }
         let stall = self.stalls.on_packet(arrived);
         let Some(kind) = classify(&mut self.classifier, arrived, packet) else {
@@ -61,7 +41,8 @@ impl Session {
             true => self.uplink.beside_audio(arrived, path.queue(now)),
             false => self.uplink.wait(arrived, packet, kind == Kind::Video, path.longest_wait(arrived)),
         };
-        let sent = arrived - lag - (delay + stall).max(path.uplink_delay_after(wait, link));
+        let sent =
+            arrived - lag - (path.uplink_delay(now, link) + stall).max(path.uplink_delay_after(wait, link));
         // A connection's input is dated to the start of its backlog until something short comes by itself, as an echo does.
         let is_behind = now - arrived > wire::STALL && wire::framing::is_tunnelled(from);
         if ((wait >= NOTABLE || is_behind) && path.is_challenge_due(now)) || path.needs_consent(now) {
@@ -103,6 +84,35 @@ impl Session {
             Verdict::Dropped => shared.counters.over_rate += 1,
         }
         None
+    }
+
+    /// Whether a `packet` is the party's. The address's next owner must not be heard, nor make its own stream known.
+    fn takes_as_own(
+        &mut self,
+        (now, arrived): (Instant, Instant),
+        shared: &mut Shared,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> bool {
+        self.challenge_originals(now, shared, Some(from));
+        let is_known = self.classifier.knows(packet) || self.is_known_by_dtls(arrived, from, packet);
+        let Some(path) = self.paths.at_mut(from) else { return false };
+        if !is_known {
+            path.note_unknown(now, rtp::position(packet).is_some());
+        }
+        if path.needs_signature(now) {
+            shared.challenge(now, self.slot, path);
+        }
+        let is_anothers = if is_known { path.is_disowned(arrived) } else { path.may_be_anothers(arrived) };
+        let is_claimed = path.is_claimed();
+        if is_anothers || self.paths.on_media(arrived, from, self.follows_media).is_none() {
+            return false;
+        }
+        self.recognise(arrived, from, packet, is_known);
+        if is_claimed && is_known {
+            self.release_withheld(now, shared);
+        }
+        true
     }
 
     /// Notes that a packet of the party's handshake goes on, so that its media is about to begin.

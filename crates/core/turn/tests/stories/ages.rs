@@ -16,6 +16,7 @@ use turn_types::message::{CREATE_PERMISSION, REFRESH};
 use wire::Span;
 
 use crate::client::{CHANNEL, User};
+use crate::last_mile::{Fault, OPUS, Track, VIDEO, draw, rtp};
 use crate::overlay::{allocate_from_afar, far_user};
 use crate::world::{LONDON, NEW_YORK, World};
 
@@ -28,79 +29,6 @@ enum Agent {
     /// It answers its peer's checks, and ignores challenges.
     Pion,
     Browser,
-}
-
-/// One of A's streams of RTP.
-#[derive(Clone, Debug)]
-struct Track {
-    hertz: u64,
-    every_ms: u64,
-    bytes: usize,
-    /// It sends nothing in this time, and its timestamps run on unless they `stand_still`.
-    muted: Range<u64>,
-    stand_still: bool,
-    /// From then on it sends one packet a second, and its timestamps step as before.
-    lags_from: u64,
-}
-
-const OPUS: Track =
-    Track { hertz: 48_000, every_ms: 20, bytes: 60, muted: 0..0, stand_still: false, lags_from: u64::MAX };
-const VIDEO: Track = Track { hertz: 90_000, every_ms: 33, bytes: 1_100, ..OPUS };
-
-/// What happens on one way of the last mile.
-#[derive(Clone, Debug)]
-enum Fault {
-    None,
-    Loss(Range<u64>),
-    /// Only answers to checks are lost.
-    AnswerLoss(Range<u64>),
-    /// Nothing passes. What was held then comes in bursts this far apart, each twice the last, as when TCP recovers.
-    Stall(Range<u64>, u64),
-    /// A queue grows by a tenth of the time, up to a second, and is gone at the end.
-    Queue(Range<u64>),
-    /// Every eighth packet is held for so long, while others pass it.
-    Stragglers(Range<u64>, u64),
-    /// Every eighth packet comes again after so long.
-    Copies(Range<u64>, u64),
-    /// The last packet of video before this time comes again every 100 ms, as after NACKs.
-    Resends(Range<u64>),
-}
-
-impl Fault {
-    /// When a `packet` that is `sent` then comes out.
-    fn exits(&self, sent: u64, packet: &[u8]) -> Vec<u64> {
-        let is_picked = packet[0] == 0x80 && packet[3] % 8 == 3;
-        match self {
-            Self::Loss(time) if time.contains(&sent) => vec![],
-            Self::AnswerLoss(time) if time.contains(&sent) && packet[0] == 1 => vec![],
-            Self::Stall(time, 0) if time.contains(&sent) => vec![time.end],
-            Self::Stall(time, apart @ 1..) if sent >= time.start => {
-                vec![sent.max(time.end + apart * u64::from(((sent - time.start) / 20 + 1).ilog2()))]
-            }
-            Self::Queue(time) if time.contains(&sent) => {
-                vec![time.end.min(sent + 1_000.min((sent - time.start) / 10))]
-            }
-            Self::Stragglers(time, delay) if time.contains(&sent) && is_picked => vec![sent + delay],
-            Self::Copies(time, delay) if time.contains(&sent) && is_picked => vec![sent, sent + delay],
-            Self::Resends(time)
-                if packet.len() == VIDEO.bytes
-                    && (sent + 1..=sent + VIDEO.every_ms).contains(&time.start) =>
-            {
-                (sent..time.end).step_by(100).collect()
-            }
-            _ => vec![sent],
-        }
-    }
-
-    /// When it holds nothing any longer.
-    fn end(&self) -> u64 {
-        match self {
-            Self::None => 0,
-            Self::Stall(time, _) => (time.end..).find(|&sent| self.exits(sent, &[0]) == [sent]).unwrap(),
-            Self::Loss(time) | Self::AnswerLoss(time) | Self::Queue(time) | Self::Resends(time) => time.end,
-            Self::Stragglers(time, _) | Self::Copies(time, _) => time.end,
-        }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -168,11 +96,6 @@ impl Outcome {
     }
 }
 
-fn rtp(now: u64, ssrc: u32, sequence: u16, ticks: u64, bytes: usize) -> Vec<u8> {
-    let counts = [&sequence.to_be_bytes()[..], &(ticks as u32).to_be_bytes(), &ssrc.to_be_bytes()].concat();
-    [&[0x80, 96][..], &counts, &now.to_be_bytes(), &vec![0; bytes - 20]].concat()
-}
-
 /// It is longer than a challenge, as if it were signed.
 fn check(now: u64) -> Vec<u8> {
     [&[0, 1, 0, 20, 0x21, 0x12, 0xa4, 0x42][..], &now.to_be_bytes(), &[0; 24]].concat()
@@ -233,15 +156,8 @@ impl Story {
                 b.send_on_channel(&mut world, &rtp(now, 99, (now / 20) as u16, now * 48, 60));
             }
             for ((ssrc, track), sequence) in (0..).zip(&self.tracks).zip(&mut sequences) {
-                let lagging = now.saturating_sub(track.lags_from);
-                if now % (if lagging > 0 { 1_000 } else { track.every_ms }) == 0
-                    && !track.muted.contains(&now)
-                {
-                    let has_stood = track.stand_still && now >= track.muted.end;
-                    let clock = now - u64::from(has_stood) * (track.muted.end - track.muted.start);
-                    let clock = clock - lagging + lagging / 1_000 * track.every_ms;
-                    *sequence = sequence.wrapping_add(1);
-                    up.push(now, rtp(now, ssrc, *sequence, clock * track.hertz / 1_000, track.bytes));
+                if let Some(packet) = track.packet(now, ssrc, sequence) {
+                    up.push(now, packet);
                     outcome.sent.push(now);
                 }
             }
@@ -506,36 +422,7 @@ fn known_issue_the_last_frame_of_a_stream_straggles_beside_audio() {
 
 fn random_story(seed: u64) -> Story {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
-    let count = *[1, 1, 2, 3, 8, 16].choose(random).unwrap();
-    let time = |random: &mut ChaCha8Rng| {
-        let start = random.random_range(1_500..6_000);
-        start..start + random.random_range(200..8_000)
-    };
-    let track = |_| {
-        let hertz =
-            *[8_000, 12_000, 16_000, 22_050, 24_000, 32_000, 44_100, 48_000, 90_000].choose(random).unwrap();
-        // Many streams must be thin, to stay within the call's rate.
-        let lengths = if count > 3 { &[60, 80, 100, 120][..] } else { &[20, 30, 40, 60] };
-        let track = match hertz {
-            90_000 if count <= 3 => Track { every_ms: random.random_range(25..100), ..VIDEO },
-            _ => Track { hertz, every_ms: *lengths.choose(random).unwrap(), bytes: 30, ..OPUS },
-        };
-        Track { muted: if random.random_ratio(1, 3) { time(random) } else { 0..0 }, ..track }
-    };
-    let mut tracks: Vec<_> = (0..count).map(track).collect();
-    let [up, down] = [7, 4].map(|kinds| match random.random_range(0..kinds) {
-        0 => Fault::None,
-        1 => Fault::Loss(time(random)),
-        2 => Fault::Stall(time(random), *[0, 40, 140].choose(random).unwrap()),
-        3 => Fault::Queue(time(random)),
-        4 => Fault::Stragglers(time(random), random.random_range(50..3_000)),
-        5 => Fault::Copies(time(random), random.random_range(1..3_000)),
-        _ => Fault::Resends(time(random)),
-    });
-    // If no later frame overtakes one that straggles, it might as well have waited in its sender's pacer.
-    if matches!(up, Fault::Stragglers(..)) {
-        tracks.iter_mut().filter(|it| it.hertz == VIDEO.hertz).for_each(|it| it.muted = 0..0);
-    }
+    let (tracks, [up, down]) = draw(random);
     let story = Story::new(*AGENTS.choose(random).unwrap(), &tracks);
     Story { up, down, one_way_ms: random.random_range(1..70), length_ms: 18_000, ..story }
 }

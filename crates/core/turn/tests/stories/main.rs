@@ -3,6 +3,7 @@
 mod ages;
 mod authenticator;
 mod client;
+mod last_mile;
 mod load;
 mod overlay;
 mod protocol;
