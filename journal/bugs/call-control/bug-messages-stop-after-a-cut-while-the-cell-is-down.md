@@ -1,6 +1,6 @@
 # While the cell is down, messages stop after a cut or one slow receipt
 
-Status: open
+Status: partly mended
 
 **Found by** a tester.
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** After a cut, a run sends no message until its record shows that it was not replaced. A late receipt makes the sender store the message, and only the receiver's record frees that one's place in the window, which is 1 by default.
 
-**Why it stays.** Both waits keep an answer right. Without the first, a replaced run's messages could overtake its successor's acknowledged ones, if the receiver was offline too. A cure needs the receiver's word that it was not, which notes do not carry. Without the second, a receiver that lost its state would get more than a window again. A larger window avoids it.
+**Fix, for the cut.** If that read has had no answer for 1.2 s, the run asks the other party to vouch for it (`Vouching` in `control/notes.rs`). That does so if it has been neither paused nor cut off since it read the records, and so would have heard a later run.
+The run then sends directly. `acked` still waits for the record. Both parties need this version, and if both were cut off they still wait.
 
-**Tests.** Expected to fail: `restarts/cell_down.py cut` and `slow` among [the findings' cases](../../../tests/outside/findings/README.md).
+**What is left** is the slow receipt with a window of 1, and no fix keeps the limit on repeats. The stored message has no receipt in either record, so a later run without state would fetch it again. If the next message were handed over, and the run were killed before its receipt had left, that would come again too.
+That is two with a window of 1. The receiver can't tell a cell that is down from one that only it can't reach, nor whether the put was taken. A larger window goes on, with one place less.
+
+**Tests.** `after_a_cut_a_party_sends_on_the_others_word_…` and the next (the caller's stories), and `restarts/cell_down.py cut`. Expected to fail: `restarts/cell_down.py slow` among [the findings' cases](../../../tests/outside/findings/README.md).

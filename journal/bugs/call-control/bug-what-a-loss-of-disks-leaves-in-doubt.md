@@ -1,6 +1,6 @@
 # After a loss of disks, two incarnations can't be put in order
 
-Status: open
+Status: partly mended
 
 **Found by** the random histories, once a tester had noted what their judges left out.
 
@@ -16,7 +16,7 @@ The second showed again with `MESHLINE_WINDOW=8`, on seed 72828129.
 
 **Cause.** Turns begin again in a cell that has lost its records. So a stream from before the loss, which the old state names, can have a higher turn than one since. And nothing was left to tell either receiver what the other held.
 
-**Fix.** None is possible. A stream that really came later, and whose record was lost, looks just the same as the first, and to go on after that would repeat or reorder messages.
-The second could be avoided only by dropping what is held at each loss, which is then the last copy of acknowledged mail.
+**Fix.** None is possible for the first, which is a refusal and no wrong answer. A stream that really came later, and whose record was lost, looks just the same as the first, and to go on after that would repeat or reorder messages.
+The second no longer happens, since a run takes a message only under [a lease](bug-repeats-without-a-mark.md).
 
-**Tests.** Expected to fail, in the caller's `histories.rs`: `known_issue_a_stream_from_before_a_loss_…` and `known_issue_a_replaced_receiver_hands_over_lost_mail_…`.
+**Tests.** Expected to fail, in the caller's `histories.rs`: `known_issue_a_stream_from_before_a_loss_…`. `a_replaced_receiver_hands_over_no_lost_mail_…` holds.

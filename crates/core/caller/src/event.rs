@@ -40,7 +40,7 @@ pub enum Event {
     Admitted(Placement),
     /// The edge, the standby or a path changed.
     Route(Placement),
-    /// The call was not admitted. [`Event::Ended`] follows, once any messages are settled.
+    /// The call was not admitted, or a party was denied. [`Event::Ended`] follows, once any messages are settled.
     Refused(Refusal),
     /// A packet from the other party.
     Media {
@@ -117,7 +117,7 @@ pub enum EndReason {
     HungUp,
     /// The other one did.
     PeerHungUp,
-    /// It was never admitted.
+    /// It was not admitted, one of its parties was denied, or this one came with an expired token.
     Refused,
     /// No edge, or no other party, could be reached for too long. Or this party was held up as it joined, and can't tell
     /// whether it has joined elsewhere since. Either way it may join again.

@@ -11,6 +11,9 @@ use crate::{
     Caller, Event, MAX_PAYLOAD, SendError, Stream, attachment, circuit_breaker, delivery, sender_clock,
 };
 
+/// Longer than the gap of a failover, and short enough for two tries within a second.
+const RECLAIM_AFTER: Span = Span::from_millis(400);
+
 impl Caller {
     /// Sends a media packet.
     pub fn send_media(&mut self, now: Instant, stream: Stream, payload: &[u8]) -> Result<(), SendError> {
@@ -88,7 +91,9 @@ impl Caller {
             Kind::Signal => return self.handle_signal(now, relay, body),
             Kind::Control => {
                 if let Some(note) = self.open(now, kind, body).filter(|note| note.seen == Seen::Never) {
-                    self.control.handle_note(now, &note.plain, &mut self.seal, &mut self.events);
+                    let sent_at =
+                        Some(sent_at.earliest()).filter(|&it| now - it <= self.media_deadline().span());
+                    self.control.handle_note(now, sent_at, &note.plain, &mut self.seal, &mut self.events);
                 }
                 return;
             }
@@ -99,6 +104,9 @@ impl Caller {
             self.control.heard_media(now, packet.as_ref().map(|it| it.incarnation));
         }
         let Some(mut packet) = packet else { return };
+        if self.control.has_predecessor() {
+            self.reclaims_at = now + RECLAIM_AFTER;
+        }
         if self.arrivals.is_for_us(sent_at, &packet) {
             self.loss.note(stream, &packet);
         }
@@ -136,6 +144,18 @@ impl Caller {
         }
         if let Some((payload, sent_at)) = delivery {
             self.events.push_back(Event::Media { stream, payload, sent_at });
+        }
+    }
+
+    /// Has the edge tell the far edge again where this party is, if the other's media has stopped. That sends to whichever
+    /// incarnation attached last, and one that has been replaced fails over until it learns so.
+    pub(crate) fn reclaim_media(&mut self, now: Instant) {
+        if now >= self.reclaims_at {
+            let is_last = now >= self.heard + RECLAIM_AFTER * 3 || now < self.heard + RECLAIM_AFTER;
+            self.reclaims_at = if is_last { Instant::NEVER } else { now + RECLAIM_AFTER };
+            if self.phase == Phase::Live && self.attachment.admission.is_answered() {
+                self.attachment.admission.start_epoch(now);
+            }
         }
     }
 

@@ -97,8 +97,6 @@ struct Session {
     printer: Mutex<Printer>,
     /// `None` if the app gives no receipts.
     receipts: Option<Receipts>,
-    /// The app has asked for a window, so it knows of `may_be_repeat`.
-    marks_repeats: bool,
     /// Errors about the input that wait for the printer, so that a reader who is busy does not hold the input up.
     complaints: Mutex<Vec<Value>>,
 }
@@ -133,14 +131,7 @@ impl Args {
         let proof = if self.receipts { Proof::Receipt } else { Proof::Reading };
         let printer = Printer::open(self.state.as_deref(), &call, io::stdout(), proof)?.into();
         let receipts = self.receipts.then(Receipts::default);
-        let session = Arc::new(Session {
-            call,
-            bridge,
-            printer,
-            receipts,
-            marks_repeats: self.window.is_some(),
-            complaints: Mutex::default(),
-        });
+        let session = Arc::new(Session { call, bridge, printer, receipts, complaints: Mutex::default() });
 
         // `resumed` comes first, but nothing else waits for the reader to take it.
         let (mut printer, Session { call, bridge, .. }) = (session.printer(), &*session);
@@ -313,7 +304,7 @@ impl Session {
 
     fn deliver(&self, seq: u64, mut message: Value) -> io::Result<()> {
         let unmarked = line(&message);
-        if (self.marks_repeats || self.call.widest_window() > 1) && self.call.may_be_repeat() {
+        if self.call.may_be_repeat() {
             message["may_be_repeat"] = true.into();
         }
         self.printer().deliver(&self.call, (seq, &unmarked), &line(&message))

@@ -57,7 +57,7 @@ typedef enum MeshlineEventKind {
   MESHLINE_EVENT_KIND_VIDEO_REFUSED,
   // `number` more of our packets were over the rate, and were dropped or carried only as best effort.
   MESHLINE_EVENT_KIND_OVER_RATE,
-  // Nothing is getting through. `text` says whose fault it seems: our `network`, or the `peer`.
+  // Nothing is getting through. `text` says why: our `network`, the `peer`, or media that comes too `late`.
   MESHLINE_EVENT_KIND_INTERRUPTED,
   // The interruption is over.
   MESHLINE_EVENT_KIND_RESTORED,
@@ -81,7 +81,7 @@ typedef enum MeshlineEndReason {
   MESHLINE_END_REASON_HUNG_UP,
   // The other one did.
   MESHLINE_END_REASON_PEER_HUNG_UP,
-  // It was never admitted.
+  // It was not admitted, one of its parties was denied, or this one came with an expired token.
   MESHLINE_END_REASON_REFUSED,
   // No edge, or no other party, could be reached for too long. Or this party was held up as it joined, and can't tell
   // whether it has joined elsewhere since. Either way it may join again.
@@ -154,7 +154,7 @@ extern "C" {
 const char *meshline_last_error(void);
 
 // Starts to join a call, and returns at once; NULL on failure. With a `state_file`, joining again after a
-// crash resumes the call with no control message repeated or skipped.
+// crash resumes the call with no control message skipped. One that comes again has `meshline_may_be_repeat`.
 //
 // # Safety
 // `credential` is the JSON from the app's backend, as a C string. `state_file` is a C string or NULL.

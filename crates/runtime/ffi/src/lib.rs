@@ -45,7 +45,7 @@ pub extern "C" fn meshline_last_error() -> *const c_char {
 }
 
 /// Starts to join a call, and returns at once; NULL on failure. With a `state_file`, joining again after a
-/// crash resumes the call with no control message repeated or skipped.
+/// crash resumes the call with no control message skipped. One that comes again has `meshline_may_be_repeat`.
 ///
 /// # Safety
 /// `credential` is the JSON from the app's backend, as a C string. `state_file` is a C string or NULL.

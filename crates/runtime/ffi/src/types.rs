@@ -101,7 +101,7 @@ pub enum EventKind {
     VideoRefused,
     /// `number` more of our packets were over the rate, and were dropped or carried only as best effort.
     OverRate,
-    /// Nothing is getting through. `text` says whose fault it seems: our `network`, or the `peer`.
+    /// Nothing is getting through. `text` says why: our `network`, the `peer`, or media that comes too `late`.
     Interrupted,
     /// The interruption is over.
     Restored,
@@ -204,7 +204,7 @@ pub enum EndReason {
     HungUp,
     /// The other one did.
     PeerHungUp,
-    /// It was never admitted.
+    /// It was not admitted, one of its parties was denied, or this one came with an expired token.
     Refused,
     /// No edge, or no other party, could be reached for too long. Or this party was held up as it joined, and can't tell
     /// whether it has joined elsewhere since. Either way it may join again.

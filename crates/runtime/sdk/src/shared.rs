@@ -24,22 +24,24 @@ pub struct Inner {
     pub awaits_confirmation: bool,
     /// A message waits for room in the send window.
     pub awaits_room: bool,
-    /// The app has asked for an event while the caller [was waking](Caller::is_waking).
-    awaits_waking: bool,
+    /// The app has asked for a message that it [may not take](Caller::may_take) yet.
+    pub awaits_lease: bool,
     /// The call has ended, or was dropped.
     pub over: bool,
 }
 
 impl Inner {
-    /// The next event for the app. Deliveries wait while the last is unconfirmed or unrecorded, or after a pause or cut. The rest overtake them.
+    /// The next event for the app. Deliveries wait while the last is unconfirmed or unrecorded, or while it may be replaced. The rest overtake them.
     pub fn take_event(&mut self, now: wire::Instant) -> Option<Event> {
         let reason = self.caller.summary().reason;
         if reason == EndReason::Superseded || self.over && reason == EndReason::Lost {
             // They have had no receipt, so a later incarnation gets them.
             self.events.retain(|event| !event.is_delivery());
         }
-        self.awaits_waking = !self.over && self.caller.is_waking(now);
-        let is_held = self.cannot_save || self.awaits_confirmation || self.awaits_waking;
+        let is_busy = self.cannot_save || self.awaits_confirmation;
+        self.awaits_lease =
+            !is_busy && self.events.front().is_some_and(Event::is_delivery) && !self.caller.may_take(now);
+        let is_held = is_busy || self.awaits_lease;
         let next = self.events.iter().position(|event| !(is_held && event.is_delivery()))?;
         let event = self.events.remove(next)?;
         if matches!(event, Event::Ended(_)) {
@@ -86,7 +88,7 @@ impl Shared {
             cannot_save,
             awaits_confirmation,
             awaits_room,
-            awaits_waking: false,
+            awaits_lease: false,
             over,
         });
         Self { inner, origin: uptime(), media_came: Condvar::new(), news_came: Condvar::new(), waker }
@@ -161,8 +163,8 @@ impl Shared {
         if inner.awaits_room && !inner.caller.is_control_full() {
             (inner.awaits_room, news) = (false, true);
         }
-        if inner.awaits_waking && !inner.caller.is_waking(self.now()) {
-            (inner.awaits_waking, news) = (false, true);
+        if inner.awaits_lease && inner.caller.may_take(self.now()) {
+            (inner.awaits_lease, news) = (false, true);
         }
         if media || inner.over {
             // This bounds the queue of an app that takes no media.

@@ -171,6 +171,11 @@ impl AdmissionState {
         self.latest.is_some()
     }
 
+    /// Whether the edge has given its final answer to the present epoch.
+    pub fn is_answered(&self) -> bool {
+        self.answer == Some(true)
+    }
+
     /// Starts a new epoch, so that a new `Attach` goes to the edge at once.
     pub fn start_epoch(&mut self, now: Instant) {
         self.epoch.moves += 1;

@@ -288,8 +288,17 @@ impl Control {
                 .and_then(|it| it.timely_receipt()),
             last: self.sender.outgoing.last,
             answered: self.goodbyes.answered,
+            has_left: self.closing == Closing::Left && self.lacks_room(),
             earlier_end: self.store.recorder.stored.as_ref().and_then(|it| it.end_before(stream)),
         })
+    }
+
+    /// Whether this party's goodbye follows a message that the mailbox has rejected.
+    pub fn lacks_room(&self) -> bool {
+        let outgoing = &self.sender.outgoing;
+        self.has_closed()
+            && self.may_store()
+            && outgoing.after(outgoing.acked.number).any(|it| it.rejected && !it.stored)
     }
 
     /// Sends the last receipt, and takes no more messages: there would be no time to record them.

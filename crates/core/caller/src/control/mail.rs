@@ -90,7 +90,8 @@ impl Control {
     fn handle_stored(&mut self, now: Instant, at: u64, stamp: Option<u32>, events: &mut Events) {
         if at != mail::RECORD {
             storing::handle_stored(&mut self.sender.outgoing, at, stamp);
-        } else if self.store.recorder.handle_stored(stamp) {
+        } else if let Some(sent_at) = self.store.recorder.handle_stored(stamp) {
+            self.lease.handle_record(now, sent_at);
             self.heed_own_record(now, events);
         }
     }
@@ -340,7 +341,15 @@ impl Control {
             self.sender.outgoing.close_earlier(!self.store.findings.may_have_lost());
         } else if snapshot.is_ours || snapshot.is_vacant {
             let theirs = snapshot.theirs.as_ref().map(|it| it.stream);
-            self.sender.check.handle_answer(&mut self.sender.outgoing, snapshot.from, theirs);
+            let was_wanted = self.wants_proof(now);
+            if let Some(sent_at) =
+                self.sender.check.handle_answer(&mut self.sender.outgoing, snapshot.from, theirs)
+            {
+                self.lease.handle_record(now, sent_at);
+                if was_wanted {
+                    self.sender.check.hurry();
+                }
+            }
         }
         match Fence::after(&self.sender.outgoing, snapshot.from) {
             Some(number) if snapshot.is_ours => {
@@ -430,7 +439,7 @@ impl Control {
         self.store.findings.saw_empty_mailbox |= is_empty;
         self.store.findings.saw_empty_after_goodbye |= is_empty && snapshot.is_closed;
         if let Some(goodbye) = goodbye {
-            if self.has_given_up() {
+            if self.has_given_up() || goodbye.has_left && is_empty {
                 self.goodbyes.stop_waiting(goodbye.refusal);
             }
             // Edges pass on no fragment of a party that is denied, so its messages end with what is stored.

@@ -1,12 +1,13 @@
 //! The notes that the two parties send each other: when one is due, what it says, and what is learned from it.
 
+use serde::{Deserialize, Serialize};
 use wire::{Instant, Span};
 
 use super::farewell::{Details, Farewell};
 use super::fragment::{self, Note, Receipt};
 use super::sender::outgoing::Outgoing;
 use super::slot::{self, Slot};
-use super::{AWAY, Cause, Control, HEARTBEAT, Mailbox, Post};
+use super::{AWAY, Cause, Control, HEARTBEAT, Mailbox, Post, WAIT_FOR_ANSWER};
 use crate::backoff::Backoff;
 use crate::event::Events;
 use crate::seal::Seal;
@@ -36,6 +37,17 @@ pub struct Peer {
     writer: Option<(Slot, u64)>,
     /// How far it had read, by its last note.
     reads: Option<Slot>,
+    /// When this party was last paused or cut off, unless the other has [vouched](Vouching) for it since.
+    pub unvouched_since: Option<Instant>,
+}
+
+/// How a party that was paused or cut off learns that it was not replaced, if the mailbox does not say. It follows a note
+/// without fragments. Versions up to 0.2.0 neither write nor read it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouching {
+    asks: bool,
+    /// Its writer has been neither paused nor cut off since it read the records, so it would know of a later incarnation.
+    vouches: bool,
 }
 
 /// The note that is due at once. Each kind does the work of those before it.
@@ -64,6 +76,8 @@ pub struct Notes {
     pub greeting: Backoff,
     /// The receipt that a note last repeated.
     echoed: fragment::Cursor,
+    /// The other party has asked to be [vouched](Vouching) for.
+    owes_vouching: bool,
 }
 
 impl Notes {
@@ -86,7 +100,25 @@ impl Control {
 
     /// Whether messages wait for a note from the other party. While that sends media, it sends no note unasked.
     fn awaits_answer(&self) -> bool {
-        self.sender.outgoing.withheld() > 0 || self.is_peer_behind()
+        let Outgoing { written, delivered, .. } = self.sender.outgoing;
+        self.sender.outgoing.withheld() > 0
+            || self.is_peer_behind()
+            || written.number > delivered.number && self.doubted_since().is_some()
+    }
+
+    /// Since when this incarnation sends no message, because it may have been replaced.
+    fn doubted_since(&self) -> Option<Instant> {
+        self.peer.unvouched_since.filter(|_| self.receiver.collecting.may_be_replaced())
+    }
+
+    /// Takes a note that was `sent_at` this time as the other party's word that it knew of no later incarnation then.
+    fn handle_word(&mut self, now: Instant, sent_at: Instant, note: &Note, vouching: Vouching) {
+        let stream = slot::stream_of(note.written);
+        if stream > 0 && stream == self.receiver.incoming.latest && self.is_live() {
+            self.lease.handle_note(now, sent_at, stream, note.stored);
+            self.peer.unvouched_since.take_if(|since| vouching.vouches && sent_at >= *since);
+            self.notes.owes_vouching |= vouching.asks;
+        }
     }
 
     /// Whether the other party has yet to come to our stream, and can do so only when it finds that in our record.
@@ -108,7 +140,15 @@ impl Control {
         }
     }
 
-    pub fn handle_note(&mut self, now: Instant, plain: &[u8], seal: &mut Seal, events: &mut Events) {
+    /// Handles a note, and when it was sent at the earliest, unless it is late.
+    pub fn handle_note(
+        &mut self,
+        now: Instant,
+        sent_at: Option<Instant>,
+        plain: &[u8],
+        seal: &mut Seal,
+        events: &mut Events,
+    ) {
         let Ok(note) = wire::decode::<Note>(plain) else { return };
         if note.written.max(note.receipt.latest) >= slot::LAST || !note.delivered.is_sane() {
             return;
@@ -124,6 +164,11 @@ impl Control {
 
         let (stream, handled) = (slot::stream_of(note.written), self.receiver.incoming.handled.cursor);
         self.meet_writer(now, note.written, seal);
+        if let Some(sent_at) = sent_at {
+            let trailer =
+                note.fragments.is_empty().then(|| wire::decode::<(Note, Details, Vouching)>(plain).ok());
+            self.handle_word(now, sent_at, &note, trailer.flatten().map(|it| it.2).unwrap_or_default());
+        }
         if Some(note.receipt.latest) == self.sender.outgoing.stream && stream > self.receiver.accepted_at {
             self.receiver.accepted_at = note.written;
         }
@@ -257,7 +302,7 @@ impl Control {
 
     pub(super) fn send_notes(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
         let limit = match self.store.mailbox {
-            _ if !present || !self.is_live() || self.receiver.collecting.may_be_replaced() => 0,
+            _ if !present || !self.is_live() || self.doubted_since().is_some() => 0,
             Mailbox::Always if self.may_store() => self.safe(),
             _ => self.sender.outgoing.released(),
         };
@@ -273,6 +318,7 @@ impl Control {
         let is_due =
             now >= next_note(self, post) || self.durable && self.echo().last != self.notes.echoed.last;
         self.notes.owe_if(is_due, Owed::Note);
+        self.notes.owe_if(self.notes.owes_vouching, Owed::Answer);
         let gap = if self.receiver.incoming.has_backlog() { RECEIPT_EVERY } else { Span::ZERO };
         if self.notes.owed != Owed::Nothing && post.paces_until(now).max(self.notes.noted + gap) <= now {
             self.send_note(now, Vec::new(), post);
@@ -315,7 +361,15 @@ impl Control {
         };
         self.notes.echoed = note.delivered;
         let is_shortened = note.shorten();
-        post.note(now, &note, note.leaving.and(self.farewell()).map(Farewell::details));
+        let vouching = Vouching {
+            asks: note.fragments.is_empty()
+                && self.doubted_since().is_some_and(|since| now >= since + WAIT_FOR_ANSWER),
+            vouches: note.fragments.is_empty()
+                && std::mem::take(&mut self.notes.owes_vouching)
+                && self.store.findings.is_read
+                && !self.receiver.collecting.may_be_replaced(),
+        };
+        post.note(now, &note, note.leaving.and(self.farewell()).map(Farewell::details), vouching);
         if !post.seal.is_known() {
             self.notes
                 .greeting

@@ -7,6 +7,7 @@ use wire::{Bucket, Instant, Kind, MAX_SEALED, Rate, Span};
 use super::MAIL_RETRY;
 use super::farewell::Details;
 use super::fragment::{Envelopes, Note};
+use super::notes::Vouching;
 use super::uplink::UplinkWindow;
 use crate::attachment::Attachment;
 use crate::seal::{Form, Seal};
@@ -115,9 +116,15 @@ impl Post<'_> {
         self.paces_until(now).max(now + poll)
     }
 
-    /// Sends a note, with the `details` of the goodbye that it announces.
-    pub fn note(&mut self, now: Instant, note: &Note, details: Option<Details>) {
-        let plain = details.map_or_else(|| wire::encode(note), |details| wire::encode(&(note, details)));
+    /// Sends a note, with the `details` of the goodbye that it announces, and what follows those.
+    pub fn note(&mut self, now: Instant, note: &Note, details: Option<Details>, vouching: Vouching) {
+        let plain = match details {
+            _ if vouching != Vouching::default() => {
+                wire::encode(&(note, details.unwrap_or_default(), vouching))
+            }
+            Some(details) => wire::encode(&(note, details)),
+            None => wire::encode(note),
+        };
         let mut buffer = [0; MAX_SEALED];
         let sealed = self.seal.seal(Kind::Control, Form::Full, &[&plain], &mut buffer);
         self.send(now, Kind::Control, sealed);

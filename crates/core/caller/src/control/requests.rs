@@ -94,7 +94,7 @@ impl Control {
             && (goodbye.is_some()
                 || is_ending && self.receiver.was_held_up
                 || record.received.cursor.slot < stored);
-        let said = |it: Goodbye| (it.after, it.farewell(), it.is_late);
+        let said = |it: Goodbye| (it.after, it.farewell(), it.is_late, it.has_left);
         record.goodbye.map(said) != goodbye.map(said)
             || record.is_reading != self.is_reading()
             || passes_stored
@@ -192,8 +192,9 @@ impl Control {
             }
         }
         // While the other party is away, the fence does the work of the check.
-        if self.store.keeps_record() && (present || self.sender.outgoing.has_untold()) {
-            deadline = deadline.min(self.sender.check.send(now, &self.sender.outgoing, post));
+        let wants_proof = self.wants_proof(now);
+        if self.store.keeps_record() && (present || self.sender.outgoing.has_untold() || wants_proof) {
+            deadline = deadline.min(self.sender.check.send(now, &self.sender.outgoing, wants_proof, post));
         }
         if self.sender.outgoing.awaits_audit() {
             deadline = deadline.min(self.sender.audit.send(now, &self.sender.outgoing, post));

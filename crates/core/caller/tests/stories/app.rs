@@ -25,6 +25,8 @@ pub struct App {
     pub pace: Option<Span>,
     queue: VecDeque<Event>,
     reads_at: Instant,
+    /// The caller holds the next message back.
+    is_held: bool,
     /// Everything but media and saves, over all incarnations.
     pub events: Vec<(Instant, Event)>,
     /// The messages that it was told may be repeats.
@@ -54,6 +56,7 @@ impl App {
             pace: None,
             queue: VecDeque::new(),
             reads_at: Instant::default(),
+            is_held: false,
             events: Vec::new(),
             doubtful: Vec::new(),
             media: Vec::new(),
@@ -90,7 +93,11 @@ impl App {
     pub fn deadline(&self) -> Instant {
         let Some(caller) = &self.caller else { return Instant::NEVER };
         let synced = self.syncing.as_ref().map_or(Instant::NEVER, |(at, _)| *at);
-        let reads = if self.queue.is_empty() || self.cannot_save() { Instant::NEVER } else { self.reads_at };
+        let reads = if self.queue.is_empty() || self.cannot_save() || self.is_held {
+            Instant::NEVER
+        } else {
+            self.reads_at
+        };
         caller.deadline().min(synced).min(reads).min(if self.talks { self.speaks_at } else { Instant::NEVER })
     }
 
@@ -123,9 +130,15 @@ impl App {
             }
         }
         let is_delivery = |event: &Event| matches!(event, Event::Control { .. } | Event::PeerHungUp);
-        while let Some(next) = self.queue.iter().position(|it| !(cannot_save && is_delivery(it)))
-            && let Some(event) = (now >= self.reads_at).then(|| self.queue.remove(next)).flatten()
-        {
+        self.is_held = false;
+        while now >= self.reads_at {
+            let asks = self.pace.is_some() && !cannot_save && self.queue.front().is_some_and(is_delivery);
+            let is_held = asks && !caller.may_take(now);
+            let next = self.queue.iter().position(|it| !((cannot_save || is_held) && is_delivery(it)));
+            let Some(event) = next.and_then(|next| self.queue.remove(next)) else {
+                self.is_held = is_held;
+                break;
+            };
             if matches!(event, Event::Ended(_)) {
                 // What it could not take is left to the next incarnation.
                 self.queue.retain(|it| !is_delivery(it));

@@ -415,8 +415,7 @@ fn a_party_that_rings_gives_up_after_a_minute_on_one_whose_last_messages_found_n
 }
 
 #[test]
-#[should_panic(expected = "the hang-up is heard")]
-fn known_issue_it_does_not_hear_of_that_hang_up_at_once() {
+fn it_ends_at_once_if_that_party_has_left() {
     let mut world = World::new(2, true, 1);
     (world.store.quota, world.options.linger) = (Some(4), ms(8_000));
     world.join(A);
@@ -427,7 +426,8 @@ fn known_issue_it_does_not_hear_of_that_hang_up_at_once() {
     world.join(B);
     world.run(ms(3_000));
     assert_eq!(world.apps[B].messages().len(), 4);
-    assert!(world.apps[B].saw(&Event::PeerHungUp), "the hang-up is heard");
+    assert_eq!(world.apps[B].ended().map(|it| (it.reason, it.settled)), Some((EndReason::PeerHungUp, true)));
+    assert!(!world.apps[B].saw(&Event::PeerHungUp), "that event follows only a party's last message");
 }
 
 #[test]

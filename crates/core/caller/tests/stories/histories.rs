@@ -710,8 +710,8 @@ impl History {
                 *count += 1;
                 let window = if life.born < first.born { life.window } else { first.window };
                 assert!(*count <= window, "message {id} is one too many of one incarnation's to come again");
-                // One that runs on beside its successor can't know, and a first join may leave no trace.
-                let is_owed = got[&id].1 < life.born && !(first.is_first_join && *count == 1);
+                // A first join may leave no trace.
+                let is_owed = !(first.is_first_join && *count == 1);
                 assert!(
                     !is_owed || life.doubtful.contains(&body(id)),
                     "message {id} came again without a warning"
@@ -898,8 +898,7 @@ fn nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt() {
 
 /// Two incarnations of the receiver run, and one holds a message that the cell then loses. The other takes a later one first.
 #[test]
-#[should_panic(expected = "overtook")]
-fn known_issue_a_replaced_receiver_hands_over_lost_mail_after_its_rival_has_had_later_mail() {
+fn a_replaced_receiver_hands_over_no_lost_mail_after_its_rival_has_had_later_mail() {
     let mut history = History::with_stores(1, true, false, Vec::new(), Some(Stores::Doomed));
     history.world.weather = Weather { delay: ms(20), jitter: ms(0), loss: 0.0, duplication: 0.0 };
     while !history.world.apps[B].durable {
@@ -918,6 +917,9 @@ fn known_issue_a_replaced_receiver_hands_over_lost_mail_after_its_rival_has_had_
     history.run(3_000);
     history.paused[B].as_mut().unwrap().1.is_disk_full = false;
     history.run(100);
+    history.judge(B);
+    history.heal();
+    history.run(10_000);
     history.judge(B);
 }
 

@@ -126,6 +126,26 @@ fn an_incarnation_that_talks_on_after_a_later_one_has_joined_is_superseded() {
     }
 }
 
+/// The earlier one loses its edge to the later, and attaches at another before it learns why.
+#[test]
+fn and_the_later_one_is_not_left_deaf() {
+    for paused_ms in (0..2_000).step_by(100) {
+        let (mut world, none) = (crate::three_sites(100.0), VideoRate::NONE);
+        let credentials = world.mint(none, [0, 1]);
+        let [earlier, _] = credentials.each_ref().map(|it| world.join(it, none));
+        world.run(ms(3_007));
+        world.pause(earlier);
+        let later = world.join(&credentials[0], none);
+        world.run(ms(paused_ms));
+        world.wake(earlier);
+        for _ in 0..5 {
+            let heard = world.phone(later).heard.len();
+            world.run(ms(1_000));
+            assert!(world.phone(later).heard.len() > heard, "after a pause of {paused_ms} ms");
+        }
+    }
+}
+
 /// No store answers in these worlds.
 fn with_a_cell_that_is_down() -> World {
     let mut fleet = directory(&[2, 2], 100.0);

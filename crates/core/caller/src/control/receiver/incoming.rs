@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use wire::Instant;
 use wire::access::Refusal;
 
 use super::window::Window;
@@ -102,7 +103,12 @@ impl Progress {
 /// An event that the owner has yet to deal with.
 struct Unhandled {
     mark: MessageStreamId,
+    is_message: bool,
+    /// The slot of its last fragment.
+    end: Slot,
     may_be_repeat: bool,
+    /// When it may be taken at the earliest, once that is settled.
+    due: Option<Instant>,
     fragments: u64,
     /// How far the receiver will then have come.
     then: Progress,
@@ -428,7 +434,10 @@ impl Incoming {
                 let mark = self.read.cursor.last.0;
                 unhandled.push_back(Unhandled {
                     mark,
+                    is_message: matches!(event, Some(Event::Control { .. })),
                     may_be_repeat: false,
+                    end: at,
+                    due: None,
                     fragments,
                     then: self.read.clone(),
                 });
@@ -450,6 +459,21 @@ impl Incoming {
     /// Whether an earlier incarnation may have handed that message over too.
     pub fn may_be_repeat(&self) -> bool {
         self.unhandled.as_ref().and_then(VecDeque::front).is_some_and(|it| it.may_be_repeat)
+    }
+
+    /// Holds back `until` then the messages that have come since the last call, and may be repeats.
+    pub fn delay_repeats(&mut self, until: Instant) {
+        // A mailbox that has lost its records can't fence an earlier incarnation, and any message may be a repeat.
+        let is_fenced = self.window.as_ref().is_some_and(|it| it.limits.earlier_size < u16::MAX);
+        for it in self.unhandled.iter_mut().flatten().rev().take_while(|it| it.due.is_none()) {
+            it.due = Some(if it.may_be_repeat && is_fenced { until } else { Instant::default() });
+        }
+    }
+
+    /// If the oldest event that the owner has not handled is a message: its slot, and when it may be taken at the earliest.
+    pub fn next_to_take(&self) -> Option<(Slot, Instant)> {
+        let next = self.unhandled.as_ref()?.front().filter(|it| it.is_message)?;
+        Some((next.end, next.due.unwrap_or_default()))
     }
 
     /// Whether the other party has had one stream only, as far as its messages show.

@@ -41,11 +41,11 @@ pub struct Check {
 }
 
 impl Check {
-    /// Sends a check if a message or a receipt needs one, and returns when to retry.
-    pub fn send(&mut self, now: Instant, outgoing: &Outgoing, post: &mut Post) -> Instant {
+    /// Sends a check if a message or a receipt needs one, or if the owner `insists`. Returns when to retry.
+    pub fn send(&mut self, now: Instant, outgoing: &Outgoing, insists: bool, post: &mut Post) -> Instant {
         let (written, acked) = (outgoing.written.seq, outgoing.acked.seq);
         let is_needed = (outgoing.checked < written || outgoing.confirmed < acked) && !outgoing.stale;
-        let Some(stream) = outgoing.stream.filter(|_| is_needed) else {
+        let Some(stream) = outgoing.stream.filter(|_| is_needed || insists) else {
             self.hurry();
             return Instant::NEVER;
         };
@@ -61,10 +61,15 @@ impl Check {
     }
 
     /// Handles an answer to the fetch `from` this slot, in which no other incarnation has taken over from this one.
-    /// `theirs` is the stream in the other party's record.
-    pub fn handle_answer(&mut self, outgoing: &mut Outgoing, from: u64, theirs: Option<Slot>) {
+    /// `theirs` is the stream in the other party's record. Returns when the check was sent, if it was one.
+    pub fn handle_answer(
+        &mut self,
+        outgoing: &mut Outgoing,
+        from: u64,
+        theirs: Option<Slot>,
+    ) -> Option<Instant> {
         let serial = labelled(outgoing, CHECK, from);
-        let Some(at) = self.tries.iter().position(|it| Some(it.serial) == serial) else { return };
+        let at = self.tries.iter().position(|it| Some(it.serial) == serial)?;
         self.tries.drain(..at);
         let Try { sent_at, written, acked, .. } = self.tries[0];
         if written > outgoing.checked || acked > outgoing.confirmed {
@@ -73,6 +78,7 @@ impl Check {
         outgoing.checked = outgoing.checked.max(written.min(outgoing.written.seq));
         outgoing.confirm(acked);
         self.lease = theirs.map(|stream| (sent_at + LEASE, stream));
+        Some(sent_at)
     }
 
     /// Whether a receipt that came from `stream` at this time needs no further check.

@@ -118,6 +118,9 @@ pub struct Goodbye {
     /// If it was copied from an earlier stream: the number in the mailbox beyond which no earlier stream has a message.
     #[serde(default)]
     pub earlier_end: Option<u64>,
+    /// Its writer has ended, though the mailbox had no room for its last messages.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_left: bool,
 }
 
 impl Record {
@@ -228,6 +231,8 @@ pub struct Recorder {
     pub stored: Option<Record>,
     /// The next version, and its stamp once it has been sent.
     writing: Option<(Record, Option<u32>)>,
+    /// When it was first sent.
+    sent_at: Instant,
     retry: Backoff,
     /// The mailbox may hold another version, even an earlier one.
     is_in_doubt: bool,
@@ -242,6 +247,7 @@ impl Recorder {
             version,
             stored: None,
             writing: None,
+            sent_at: Instant::default(),
             retry: Backoff::default(),
             is_in_doubt: false,
             continuity: Continuity::new(seen),
@@ -281,7 +287,9 @@ impl Recorder {
         };
         if self.retry.is_due(now) {
             let sealed = post.envelopes.seal_record(version + 1, record);
-            *stamp = Some(sealed.stamp());
+            if stamp.replace(sealed.stamp()).is_none() {
+                self.sent_at = now;
+            }
             self.continuity.handle_write(version + 1, sealed.stamp());
             let claim = Claim { stream: record.mark, after: version };
             let pauses = post.mail(now, Request::Put(sealed, Some(claim)), self.retry.was_tried());
@@ -290,15 +298,13 @@ impl Recorder {
         self.retry.at
     }
 
-    /// Handles the store's answer, and returns whether it was for the present write.
-    pub fn handle_stored(&mut self, stamp: Option<u32>) -> bool {
-        let Some((record, _)) = self.writing.take_if(|(_, sent)| stamp.is_some() && *sent == stamp) else {
-            return false;
-        };
+    /// Handles the store's answer. If it was for the present write, returns when that was first sent.
+    pub fn handle_stored(&mut self, stamp: Option<u32>) -> Option<Instant> {
+        let (record, _) = self.writing.take_if(|(_, sent)| stamp.is_some() && *sent == stamp)?;
         (self.version, self.stored) = (self.version.map(|version| version + 1), Some(record));
         self.continuity.handle_stored(self.version.unwrap_or(0), stamp.unwrap_or(0));
         self.is_in_doubt = false;
-        true
+        Some(self.sent_at)
     }
 
     /// Handles the record as a fetch found it, and returns whether that is news. An earlier version is most likely a

@@ -1,0 +1,131 @@
+//! What an incarnation may do while it can't be sure that it is the latest.
+
+use meshline_caller::EndReason;
+
+use crate::world::{A, B, World, ms};
+
+/// B's app takes this long over each message, and A has sent it so many.
+fn with_a_backlog(pace: u64, count: u8) -> World {
+    let mut world = World::new(2, true, 1);
+    (world.apps[B].pace, world.apps[B].talks, world.options.window) = (Some(ms(pace)), false, 64);
+    let mut world = world.joined();
+    (0..count).for_each(|number| world.send(A, &[number]));
+    world.run(ms(150));
+    world
+}
+
+/// B joins again, beside its first incarnation.
+fn join_beside(world: &mut World) {
+    let earlier = world.apps[B].pause();
+    world.replaced.push(earlier);
+    world.apps[B].address.set_port(6_000);
+    world.apps[B].pace = Some(ms(1));
+    world.join(B);
+}
+
+fn assert_each_repeat_is_marked(world: &World, count: u8) {
+    for body in (0..count).map(|number| vec![number]) {
+        let mut copies = Vec::new();
+        for app in [&world.apps[B], &world.replaced[0]] {
+            let event = meshline_caller::Event::Control { seq: u64::from(body[0]) + 1, body: body.clone() };
+            copies.extend(
+                app.events.iter().filter(|it| it.1 == event).map(|it| (it.0, app.doubtful.contains(&body))),
+            );
+        }
+        copies.sort();
+        assert!(matches!(copies[..], [_] | [_, (_, true)]), "each repeat is marked: {body:?} {copies:?}");
+    }
+}
+
+#[test]
+fn a_replaced_incarnation_takes_no_message_after_its_successor() {
+    for lacks_store in [false, true] {
+        let mut world = with_a_backlog(100, 40);
+        join_beside(&mut world);
+        (world.replaced[0].lacks_store, world.replaced[0].lacks_peer) = (lacks_store, true);
+        world.run(ms(15_000));
+        assert_each_repeat_is_marked(&world, 40);
+    }
+}
+
+/// The earlier sees just what a party's only incarnation sees while the cell is down, and the later what it sees when the sender has gone.
+#[test]
+#[should_panic(expected = "each repeat is marked")]
+fn known_issue_it_does_if_it_reaches_only_the_sender_and_its_successor_only_the_mailbox() {
+    let mut world = with_a_backlog(3_000, 4);
+    world.run(ms(2_000));
+    join_beside(&mut world);
+    (world.replaced[0].lacks_store, world.apps[A].lacks_store, world.apps[B].lacks_peer) = (true, true, true);
+    world.run(ms(15_000));
+    assert_each_repeat_is_marked(&world, 4);
+}
+
+#[test]
+fn a_partys_only_incarnation_works_through_its_backlog_while_the_cell_is_down() {
+    for pace in [100, 700, 3_000] {
+        let mut world = with_a_backlog(pace, 20);
+        world.run(ms(1_000));
+        world.store.down = true;
+        world.run(ms(20 * (pace + 200)));
+        assert_eq!((world.apps[B].messages().len(), world.apps[B].doubtful.len()), (20, 0), "{pace}");
+    }
+}
+
+#[test]
+fn but_it_waits_for_the_cell_if_the_sender_has_gone_too() {
+    let mut world = with_a_backlog(3_000, 2);
+    world.run(ms(1_000));
+    (world.store.down, world.apps[A].caller) = (true, None);
+    world.run(ms(20_000));
+    assert_eq!((world.apps[A].acked(), world.apps[B].messages().len()), (2, 1));
+    world.store.down = false;
+    world.run(ms(4_000));
+    assert_eq!(world.apps[B].messages(), [[0], [1]]);
+}
+
+#[test]
+fn an_app_that_was_refused_a_message_gets_it_however_late_it_asks_again() {
+    let mut world = with_a_backlog(600_000, 2);
+    for is_first in [true, false, false] {
+        world.run(ms(7_300));
+        let now = world.now;
+        assert_eq!(world.caller(B).may_take(now), !is_first);
+    }
+}
+
+fn cut_off(world: &mut World, parties: &[usize], meanwhile: impl Fn(&mut World)) {
+    parties.iter().for_each(|&it| world.apps[it].offline = true);
+    world.run(ms(2_000));
+    meanwhile(world);
+    world.store.down = true;
+    parties.iter().for_each(|&it| world.apps[it].offline = false);
+    world.run(ms(3_000));
+    world.send(A, b"back");
+    world.run(ms(3_000));
+}
+
+#[test]
+fn after_a_cut_a_party_sends_on_the_others_word_while_the_cell_is_down() {
+    let mut world = World::talking(2);
+    cut_off(&mut world, &[A], |_| {});
+    assert_eq!((world.apps[B].messages(), world.apps[A].acked()), (vec![b"back".to_vec()], 0));
+}
+
+#[test]
+fn but_not_if_the_other_may_have_missed_its_successor() {
+    let mut world = World::talking(2);
+    cut_off(&mut world, &[A, B], |world| {
+        let earlier = world.apps[A].pause();
+        world.replaced.push(earlier);
+        world.apps[A].address.set_port(6_000);
+        world.join(A);
+        world.send(A, b"elsewhere");
+        world.run(ms(3_000));
+        assert_eq!(world.apps[A].acked(), 1);
+        world.apps[A] = world.replaced.remove(0);
+    });
+    world.store.down = false;
+    world.run(ms(8_000));
+    assert_eq!(world.apps[B].messages(), [b"elsewhere"]);
+    assert_eq!(world.apps[A].ended().map(|it| it.reason), Some(EndReason::Superseded));
+}
