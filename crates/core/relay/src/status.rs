@@ -89,31 +89,38 @@ impl Relay {
 
     /// Every link in the world, as this relay knows it.
     pub fn links(&self) -> Vec<Hop> {
-        let sites = || self.parts.view.directory.sites.keys().copied();
-        let pairs = sites().flat_map(|from| sites().filter(move |&to| to != from).map(move |to| (from, to)));
-        let pairs = pairs.filter(|&(from, to)| self.parts.view.directory.capacity(from, to) > Rate::ZERO);
-        let reached = self.sites_in_reach();
-        let describe = |(from, to)| {
+        self.parts.view.directory.sites.keys().flat_map(|&from| self.links_from(from)).collect()
+    }
+
+    /// Those out of one site.
+    pub fn links_from(&self, from: SiteId) -> Vec<Hop> {
+        let (directory, is_reached) = (&self.parts.view.directory, self.reaches(from));
+        let describe = |&to| {
             let mut hop = self.link(from, to);
             // No news can come of a link between sites that are out of reach, so its last report stands for ever.
-            if hop.link_status != routing::LinkStatus::Down && !reached.contains(&from) {
+            if hop.link_status != routing::LinkStatus::Down && !is_reached {
                 hop.link_status = routing::LinkStatus::Unknown;
             }
             hop
         };
-        pairs.map(describe).collect()
+        directory
+            .sites
+            .keys()
+            .filter(|&&to| to != from && directory.has_link(from, to))
+            .map(describe)
+            .collect()
     }
 
-    /// Its own site, and those that working links join to that.
-    fn sites_in_reach(&self) -> BTreeSet<SiteId> {
+    /// Whether working links join its own site to another.
+    fn reaches(&self, site: SiteId) -> bool {
         let View { me, table, directory, .. } = &self.parts.view;
         let (mut reached, mut next) = (BTreeSet::from([me.site]), vec![me.site]);
-        while let Some(from) = next.pop() {
+        while let Some(from) = next.pop().filter(|_| !reached.contains(&site)) {
             next.extend(
                 directory.sites.keys().filter(|&&to| table.link(from, to).works() && reached.insert(to)),
             );
         }
-        reached
+        reached.contains(&site)
     }
 
     /// How many links, counting each direction, this relay takes for down.

@@ -2,8 +2,8 @@
 import subprocess
 import time
 
-from rig.hosts import NEW, need, start_process, usual
-from rig.base import CONTROL
+from rig.hosts import NEW, start_process, usual
+from rig.base import CONTROL, need
 from rig.upkeep import main
 
 SCENARIO = 'seed = 1\nduration_s = 14\n[world]\nsites = ["london", "paris"]\nrelays_per_site = 2\nrelay_mbps = 1000\nlink_mbps = 1000\n'

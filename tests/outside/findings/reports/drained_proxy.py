@@ -1,8 +1,8 @@
 """A drain of the default fleet's first relay pages for a mailbox that works. --control: the second relay is drained."""
 import time
 
-from rig.hosts import need, until, usual
-from rig.base import CONTROL
+from rig.hosts import until, usual
+from rig.base import CONTROL, need
 from rig.upkeep import main
 
 

@@ -5,8 +5,8 @@ removed: a colleague has removed two of london's four relays.   drained: she has
 import shutil
 import time
 
-from rig.hosts import need, usual
-from rig.base import CONTROL
+from rig.hosts import usual
+from rig.base import CONTROL, need
 from rig.upkeep import CASE, main
 
 

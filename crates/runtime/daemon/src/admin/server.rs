@@ -162,17 +162,7 @@ async fn links(State(node): Shared, Query(Origin { from }): Query<Origin>) -> An
 }
 
 async fn links_from(node: &Node, from: SiteId) -> Answer<Vec<Hop>> {
-    let listing = node.settings().listing.clone();
-    promptly(node.lanes.first().ask(move |lane, _| {
-        listing
-            .directory
-            .sites
-            .keys()
-            .filter(|&&to| to != from && listing.directory.has_link(from, to))
-            .map(|&to| lane.relay.link(from, to))
-            .collect()
-    }))
-    .await
+    promptly(node.lanes.first().ask(move |lane, _| lane.relay.links_from(from))).await
 }
 
 async fn notices(State(node): Shared) -> Json<Vec<Bulletin>> {

@@ -35,6 +35,34 @@ fn two_lite_servers_call_each_other_through_their_sidecars() {
     }
 }
 
+/// Bids that are over by then wait in their sockets, and neither edge has any media that would draw its party back.
+#[test]
+fn a_call_outlives_a_pause_of_both_its_sidecars() {
+    for pause_ms in [3_000, 4_000, 5_000, 6_000, 10_000] {
+        let mut stage = Stage::new();
+        let [credential, b] = stage.world.mint_ice(VideoRate::NONE, HOMES);
+        let sidecars = [stage.sidecar, stage.world.start_sidecar(HOMES[0])];
+        let server = stage.world.serve(sidecars[0], &credential, Lite);
+        let browser = stage.world.serve(sidecars[1], &b, Lite);
+        stage.world.run(ms(5_000));
+        sidecars.into_iter().for_each(|it| stage.world.pause(it));
+        let waiting = stage.capture(ms(pause_ms));
+        sidecars.into_iter().for_each(|it| stage.world.wake(it));
+        // Media is left out, since a sidecar drops that by the kernel's time of arrival.
+        for (from, to, datagram) in waiting {
+            if sidecars.iter().any(|it| it.ip() == to.ip()) && datagram[0] < 0x80 {
+                stage.world.inject(from, to, &datagram);
+            }
+        }
+        // They read all that before any fresh packet of a server's.
+        for is_muted in [true, false] {
+            [server, browser].into_iter().for_each(|it| stage.world.browser(it).is_muted = is_muted);
+            stage.world.run(ms(if is_muted { 50 } else { 950 }));
+        }
+        stage.assert_heard(&Call { credential, server, browser });
+    }
+}
+
 #[test]
 fn a_call_that_has_rung_connects_without_waiting_for_the_servers_next_handshake() {
     let mut stage = Stage::new();

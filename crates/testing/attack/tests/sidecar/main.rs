@@ -3,6 +3,7 @@
 mod calls;
 mod faults;
 mod forgery;
+mod overlapping;
 mod renewals;
 mod requests;
 mod streams;
