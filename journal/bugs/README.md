@@ -4,32 +4,29 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 7 | 10 | 1 | 34 |
-| [Call control](call-control/README.md) | 7 | 7 | 3 | 98 |
+| [Admission](admission/README.md) | 5 | 10 | 1 | 36 |
+| [Call control](call-control/README.md) | 6 | 6 | 3 | 101 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 110 |
-| [Failover](failover/README.md) | 2 | 11 | 0 | 28 |
+| [Failover](failover/README.md) | 1 | 12 | 0 | 28 |
 | [Mailbox](mailbox/README.md) | 0 | 4 | 2 | 102 |
-| [Packet age](packet-age/README.md) | 4 | 5 | 4 | 27 |
-| [Pages](pages/README.md) | 5 | 6 | 0 | 93 |
-| [Records](records/README.md) | 0 | 1 | 0 | 46 |
-| [Security](security/README.md) | 0 | 6 | 3 | 28 |
-| [Tests](tests/README.md) | 6 | 2 | 1 | 20 |
-| [TURN](turn/README.md) | 3 | 4 | 0 | 28 |
-| [WebRTC](webrtc/README.md) | 9 | 15 | 3 | 39 |
+| [Packet age](packet-age/README.md) | 2 | 5 | 4 | 29 |
+| [Pages](pages/README.md) | 4 | 6 | 0 | 94 |
+| [Records](records/README.md) | 0 | 1 | 0 | 49 |
+| [Security](security/README.md) | 0 | 6 | 3 | 31 |
+| [Tests](tests/README.md) | 6 | 2 | 1 | 21 |
+| [TURN](turn/README.md) | 1 | 6 | 0 | 30 |
+| [WebRTC](webrtc/README.md) | 7 | 16 | 3 | 41 |
 
 ## Open
 
-- [A fallback site admits calls to a link that is full from their home](admission/bug-a-fallback-site-admits-to-a-full-link.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](admission/bug-a-lossy-leader-overfills-a-link.md)
 - [An idle relay on a busy host refuses calls](admission/bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
-- [Idle lanes keep bandwidth that a dead sibling's calls need](admission/bug-idle-lanes-keep-bandwidth.md)
 - [With very long names of sites, parties are never told of their admission](admission/bug-long-names-hide-an-admission.md)
 - [Calls that join with their cameras off overfill a lane](admission/bug-quiet-calls-overfill-a-lane.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
-- [A party that rejoins without state can be refused, even for its own call's capacity](call-control/bug-a-rejoin-is-refused-for-its-own-capacity.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](call-control/bug-a-superseded-process-deafens-its-successor.md)
 - [In a deep overload, a suspended call's messages wait up to 15 s](call-control/bug-a-suspended-calls-messages-wait.md)
@@ -41,15 +38,11 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
-- [An overloaded transit relay silences calls whose backup is idle](failover/bug-an-overloaded-transit-relay-silences-calls.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [The last frame of a stream can straggle past its audio, and come late](packet-age/bug-a-last-frame-straggles-beside-audio.md)
-- [A stall in its first moments costs a TURN client without ICE up to 0.9 s more](packet-age/bug-a-stall-before-a-rate-is-known.md)
-- [A stream that begins again a few seconds back may be dropped for up to 10 s](packet-age/bug-a-stream-that-begins-again-soon-waits.md)
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
 - [While the other party sends nothing, a change of network costs Chromium up to 3 s](pages/bug-chromium-is-slow-to-take-a-quiet-path.md)
-- [Pages whose issuer was removed do not outlive a restart of the fleet](pages/bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [A tab that can't learn of another may still end the call](pages/bug-tabs-that-can-not-learn-of-each-other.md)
 - [Two pages whose listeners answer can stop each other's messages](pages/bug-two-pages-that-answer-stop-each-other.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)
@@ -59,15 +52,11 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
-- [A TURN call asks as a new one for what it has released by disuse](turn/bug-a-turn-call-asks-anew-for-what-it-released.md)
-- [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A user who has closed her tab can't rejoin an SFU with one port](webrtc/bug-a-closed-tab-can-not-rejoin-an-sfu.md)
-- [A browser on TCP waits 3 to 4 s for a standby that has restarted](webrtc/bug-a-restarted-standby-is-waited-for-on-tcp.md)
 - [With `joinServer`, a second tab silences both](webrtc/bug-a-second-tab-silences-a-servers-call.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](webrtc/bug-a-young-browser-has-no-other-site.md)
-- [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](webrtc/bug-relays-add-to-a-last-miles-loss.md)
 - [Two rarer ways in which a stock client is without media for a second](webrtc/bug-webrtc-gaps-that-are-left.md)
 

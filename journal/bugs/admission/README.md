@@ -2,10 +2,8 @@
 
 ## Open
 
-- [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](bug-a-lossy-leader-overfills-a-link.md)
 - [An idle relay on a busy host refuses calls](bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
-- [Idle lanes keep bandwidth that a dead sibling's calls need](bug-idle-lanes-keep-bandwidth.md)
 - [With very long names of sites, parties are never told of their admission](bug-long-names-hide-an-admission.md)
 - [Calls that join with their cameras off overfill a lane](bug-quiet-calls-overfill-a-lane.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
@@ -33,6 +31,7 @@
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
 - [A drained relay counted as room](bug-a-drained-relay-counted-as-room.md)
+- [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
 - [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
 - [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)
@@ -56,6 +55,7 @@
 - [A WebRTC party's former edges carried its media as if it were reserved](bug-former-edges-carried-unreserved-media.md)
 - [A call that had given way got its rank back at its next edge](bug-giving-way-was-forgotten.md)
 - [A call lost its video when it went home](bug-going-home-without-a-reservation.md)
+- [Idle lanes keep bandwidth that a dead sibling's calls need](bug-idle-lanes-keep-bandwidth.md)
 - [Ledgers held more than the running calls, 40 s after a link had flapped](bug-ledgers-hold-too-much-after-flaps.md)
 - [Media that keeps to the documents is over its reservation](bug-media-within-its-rate-is-over-its-reservation.md)
 - [Requests that came together were all refused](bug-requests-together-all-refused.md)

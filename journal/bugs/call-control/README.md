@@ -3,7 +3,6 @@
 ## Open
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
-- [A party that rejoins without state can be refused, even for its own call's capacity](bug-a-rejoin-is-refused-for-its-own-capacity.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
 - [In a deep overload, a suspended call's messages wait up to 15 s](bug-a-suspended-calls-messages-wait.md)
@@ -14,7 +13,6 @@
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
-- [A hang-up while offline was forgotten, and the next run rang](bug-a-hang-up-while-offline-was-forgotten.md)
 - [A message came after `peer_hung_up`](bug-a-message-after-a-hang-up.md)
 - [A party's own hang-up came back as the other's, or is forgotten](bug-a-partys-own-hang-up-came-back.md)
 - [A message can come again without its mark](bug-repeats-without-a-mark.md)
@@ -47,6 +45,7 @@
 - [A page had a message acknowledged after the other had hung up and settled](bug-a-hang-up-on-a-piece-was-missed.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
 - [A call that had been hung up was reported as denied](bug-a-hang-up-was-reported-as-a-denial.md)
+- [A hang-up while offline was forgotten, and the next run rang](bug-a-hang-up-while-offline-was-forgotten.md)
 - [A restarted sender's messages overtook its earlier ones](bug-a-later-stream-overtook.md)
 - [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
 - [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
@@ -63,6 +62,7 @@
 - [A record that named the middle of a stream kept its reader fetching](bug-a-record-named-the-middle-of-a-stream.md)
 - [A refused party that joins again is told `admitted`, and then `refused`](bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A refused rejoin ended an admitted call, and passed for a hang-up](bug-a-refused-rejoin-passed-for-a-hang-up.md)
+- [A party that rejoins without state can be refused, even for its own call's capacity](bug-a-rejoin-is-refused-for-its-own-capacity.md)
 - [A message came again after its receiver had ended settled](bug-a-repeat-after-a-settled-end.md)
 - [A device that had never joined hung up its successor's call](bug-a-replaced-device-hung-up-the-call.md)
 - [After a restart, the wrong party was said to have hung up](bug-a-restart-forgot-who-hung-up.md)
@@ -86,6 +86,7 @@
 - [A message was acknowledged after its first fragments had expired](bug-acknowledged-after-its-first-fragments-expired.md)
 - [`AlreadyDelivered` can name an earlier message after a later one](bug-already-delivered-went-back.md)
 - [A process that joined while its cell was down supersedes a later one](bug-an-earlier-process-supersedes-a-later-one.md)
+- [0.2.0 overlooked a gap, and reported an expired message as delivered](bug-an-earlier-version-overlooked-a-gap.md)
 - [The echo of another sender let a second message come again](bug-an-echo-from-another-sender.md)
 - [An echo went back, and two messages came again](bug-an-echo-went-back.md)
 - [An expired token that had never joined collected mail](bug-an-expired-first-join-collected-mail.md)

@@ -2,7 +2,6 @@
 
 ## Open
 
-- [An overloaded transit relay silences calls whose backup is idle](bug-an-overloaded-transit-relay-silences-calls.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 
 ## Partly mended
@@ -11,6 +10,7 @@
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
+- [A call whose issuer was removed is lost after an absence, or a restart of the fleet](bug-a-removed-issuers-call-is-lost.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
 - [One relay that grows slow silences calls for good](bug-calls-go-back-to-a-slow-relay.md)
 - [Calls stay silent when parts of two sites are cut off together](bug-calls-stay-silent-in-a-cut-across-sites.md)
@@ -35,10 +35,10 @@
 - [A minting service that started while hosts were off took them for running](bug-a-new-minter-trusted-silent-hosts.md)
 - [A pause in a handshake left a trunk that was never found dead](bug-a-pause-in-a-handshake-left-a-dead-trunk.md)
 - [A relay that wakes delivers old leg states, and calls keep a stale video limit](bug-a-relay-that-wakes-delivers-old-leg-states.md)
-- [A call whose issuer was removed is lost after an absence, or a restart of the fleet](bug-a-removed-issuers-call-is-lost.md)
 - [An edge that returned made sound calls give way](bug-a-returning-edge-revoked-sound-calls.md)
 - [A party can't resume after its edges have changed their lanes](bug-a-state-file-lacks-the-edges-ports.md)
 - [A caller whose edge and standby are cut off together hears nothing](bug-an-edge-and-its-standby-are-cut-off-together.md)
+- [An overloaded transit relay silences calls whose backup is idle](bug-an-overloaded-transit-relay-silences-calls.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
 - [Legs on a late backup missed their link's return](bug-late-legs-missed-a-links-return.md)
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)

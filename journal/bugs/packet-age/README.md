@@ -4,8 +4,6 @@
 
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [The last frame of a stream can straggle past its audio, and come late](bug-a-last-frame-straggles-beside-audio.md)
-- [A stall in its first moments costs a TURN client without ICE up to 0.9 s more](bug-a-stall-before-a-rate-is-known.md)
-- [A stream that begins again a few seconds back may be dropped for up to 10 s](bug-a-stream-that-begins-again-soon-waits.md)
 
 ## Partly mended
 
@@ -30,7 +28,9 @@
 - [A pause within a turn sent expired packets](bug-a-pause-within-a-turn-sent-expired-packets.md)
 - [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [Once its stream had stopped, a resent packet came again and again](bug-a-resent-packet-came-again-and-again.md)
+- [A stall in its first moments costs a TURN client without ICE up to 0.9 s more](bug-a-stall-before-a-rate-is-known.md)
 - [After a step of a clock, a failover on a full link cuts admitted video](bug-a-stepped-clock-makes-tickets-lapse.md)
+- [A stream that begins again a few seconds back may be dropped for up to 10 s](bug-a-stream-that-begins-again-soon-waits.md)
 - [A stream whose numbers or timestamps seemed to have gone back was no longer timed](bug-a-stream-that-seemed-to-go-back-was-no-longer-timed.md)
 - [On AF_XDP in a time namespace, WebRTC calls were silent](bug-af-xdp-dated-frames-by-the-hosts-clock.md)
 - [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)

@@ -4,7 +4,6 @@
 
 - [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
 - [While the other party sends nothing, a change of network costs Chromium up to 3 s](bug-chromium-is-slow-to-take-a-quiet-path.md)
-- [Pages whose issuer was removed do not outlive a restart of the fleet](bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
 - [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
 
@@ -104,6 +103,7 @@
 - [A page acknowledged a message that no listener had](bug-page-without-a-listener.md)
 - [A page without state never got what was acknowledged for it](bug-page-without-state.md)
 - [After a site had grown, two of its pages could not find each other](bug-pages-of-a-site-that-grew.md)
+- [Pages whose issuer was removed do not outlive a restart of the fleet](bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [A page that was party A, and had no track, never connected](bug-party-a-without-a-track.md)
 - [One call's tokens piled up WebSockets](bug-replaced-sockets-pile-up.md)
 - [Replacing hosts, or changing their addresses, ends the calls that are under way](bug-replacing-hosts-ends-their-calls.md)

@@ -16,8 +16,10 @@
 - [A denied TURN user is recorded as having hung up](bug-a-denied-turn-user-is-recorded-as-hung-up.md)
 - [A drain logs a WebRTC call whose parties are both away for a moment](bug-a-drain-logs-calls-that-go-on.md)
 - [A drain was recorded as a failure, and a hang-up as a denial](bug-a-drain-was-recorded-as-a-failure.md)
+- [Draining a cell's only proxy paged for a mailbox that worked](bug-a-drained-proxy-raised-an-alert.md)
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
 - [A finished WebRTC call was recorded as `moved`](bug-a-finished-call-was-recorded-as-moved.md)
+- [A link between two dark sites was shown as up](bug-a-link-between-dark-sites-stayed-up.md)
 - [A WebRTC call that failed over past a live sibling was recorded as usable](bug-a-move-past-a-live-sibling-left-no-gap.md)
 - [A muted WebRTC sender was recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)
 - [A call that lost most of its video was recorded as usable](bug-a-record-misses-lost-video.md)
@@ -38,6 +40,7 @@
 - [`plan --measured` believed a relay that was cut off](bug-plan-believed-a-relay-that-was-cut-off.md)
 - [`plan` dropped a column or a row without a word](bug-plan-dropped-a-column-or-a-row.md)
 - [`plan` took two links on one cable for a path and a backup](bug-plan-took-one-cable-for-two-paths.md)
+- [`plan --measured` went by an old folder's directory](bug-plan-went-by-an-old-file.md)
 - [`quality` and `over_rate` give untrue figures](bug-quality-and-over-rate-are-untrue.md)
 - [`quality` reported no loss for an outage](bug-quality-hid-an-outage.md)
 - [`quality` left out packets that grew late inside the library](bug-quality-left-out-late-packets.md)

@@ -29,12 +29,14 @@
 - [A join token that had been replaced still let a host join](bug-a-replaced-join-token-still-worked.md)
 - [A relay that returned with an old directory served denied users](bug-a-returning-relay-served-denied-users.md)
 - [A WebRTC party could not be denied by the user of its second credential](bug-a-second-credential-could-not-be-denied.md)
+- [A publisher could set a serial that nothing could follow](bug-a-serial-that-nothing-could-follow.md)
 - [A stolen edge's false ports cut a caller off from every relay](bug-a-stolen-edge-tells-false-ports.md)
 - [A stolen key was listed again, around an upgrade](bug-a-stolen-key-came-back-around-an-upgrade.md)
 - [A stolen relay froze a site's link state, beyond its own removal](bug-a-stolen-relay-freezes-link-state.md)
 - [A stolen relay refused its own removal, and every denial](bug-a-stolen-relay-refused-its-own-removal.md)
 - [What a stolen relay told its siblings outlived its removal](bug-a-stolen-relays-lies-outlive-it.md)
 - [A token was good for up to 2 s after it expired](bug-a-token-was-good-for-two-more-seconds.md)
+- [A voter answered polls at any rate](bug-a-voter-answered-polls-at-any-rate.md)
 - [A WebRTC user could not be denied](bug-a-webrtc-user-can-not-be-denied.md)
 - [A stranger at the admin port made a relay allocate gigabytes](bug-admin-port-takes-gigabytes.md)
 - [An error of the minting service repeated a whole credential](bug-an-error-repeated-a-credential.md)
@@ -45,5 +47,6 @@
 - [One user's false signatures shut out all new WebRTC calls](bug-false-signatures-shut-out-webrtc-calls.md)
 - [One credential disturbed others' calls over TCP](bug-one-credential-evicts-tcp-calls.md)
 - [The minting service kept a thief's directory after its key was replaced](bug-the-minter-kept-a-thiefs-directory.md)
+- [Tokens and calls' secrets crossed the network in clear](bug-tokens-crossed-the-network-in-clear.md)
 
 <!-- Written by scripts/journal_index.py. -->

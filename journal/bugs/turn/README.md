@@ -3,8 +3,6 @@
 ## Open
 
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
-- [A TURN call asks as a new one for what it has released by disuse](bug-a-turn-call-asks-anew-for-what-it-released.md)
-- [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 
 ## Partly mended
 
@@ -12,9 +10,12 @@
 - [RTCP that was first in a TURN client's stalled uplink came late](bug-a-report-first-in-a-stall-came-late.md)
 - [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
+- [TURN passed on an uplink's copies of RTCP, and of a client's own format](bug-copies-of-other-data-passed.md)
+- [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 
 ## Mended
 
+- [A congested uplink, or timestamps that lagged, ended a TURN call](bug-a-congested-uplink-ended-a-turn-call.md)
 - [A drained relay still makes TURN allocations](bug-a-drained-relay-makes-allocations.md)
 - [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)
 - [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
@@ -25,6 +26,7 @@
 - [A second of loss ended a TURN client's challenges for good](bug-a-second-of-loss-ended-a-clients-challenges.md)
 - [A stranger made a TURN server refuse all allocations](bug-a-stranger-cost-a-turn-server-its-lease.md)
 - [Over TCP, a TURN request was never answered if the client's downlink was held up](bug-a-turn-answer-was-dropped-behind-media.md)
+- [A TURN call asks as a new one for what it has released by disuse](bug-a-turn-call-asks-anew-for-what-it-released.md)
 - [A TURN call over long last miles was admitted, and not heard](bug-a-turn-call-was-admitted-into-silence.md)
 - [A TURN client stays silent after its downlink's queue has drained](bug-a-turn-client-stays-silent-after-a-queue.md)
 - [Packets are late on a TURN client's second pair, if that has carried any data](bug-a-used-turn-pair-takes-a-queue-for-fresh.md)

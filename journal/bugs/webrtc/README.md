@@ -4,11 +4,9 @@
 
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A user who has closed her tab can't rejoin an SFU with one port](bug-a-closed-tab-can-not-rejoin-an-sfu.md)
-- [A browser on TCP waits 3 to 4 s for a standby that has restarted](bug-a-restarted-standby-is-waited-for-on-tcp.md)
 - [With `joinServer`, a second tab silences both](bug-a-second-tab-silences-a-servers-call.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](bug-a-young-browser-has-no-other-site.md)
-- [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](bug-relays-add-to-a-last-miles-loss.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
 
@@ -24,6 +22,7 @@
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
 - [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC refusal renewed itself for ever between the candidates](bug-a-webrtc-refusal-renewed-itself.md)
+- [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [A WebRTC party is sent packets twice as its edge changes](bug-an-uplinks-copies-pass-a-change-of-edge.md)
 - [A reused address got another call's packets](bug-reused-address.md)
 - [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](bug-webrtc-distant-fallback-site.md)
@@ -50,6 +49,8 @@
 - [A sidecar's held renewal undid a later request](bug-a-held-renewal-undid-a-later-request.md)
 - [A lease that ran out for a moment stranded WebRTC parties](bug-a-lapsed-lease-stranded-webrtc-parties.md)
 - [A WebRTC party that came back with a credential for more video never got it](bug-a-new-credential-got-no-more-video.md)
+- [After a sidecar's pause, calls between two of its parties stayed silent](bug-a-paused-party-followed-an-old-bid.md)
+- [A browser on TCP waits 3 to 4 s for a standby that has restarted](bug-a-restarted-standby-is-waited-for-on-tcp.md)
 - [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
 - [A sidecar forgot packets before their deadline](bug-a-sidecar-forgot-packets-before-their-deadline.md)
 - [A sidecar whose folder fails crosses calls, or loses them](bug-a-sidecars-folder-fails.md)
