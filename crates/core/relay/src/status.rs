@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use routing::{Refused, ReservationRequest, Shortage, Trip};
-use wire::{CallId, Instant, Rate, Route, SiteId, Span, TrafficClass, VideoRate};
+use wire::{CallId, Instant, Route, SiteId, Span, TrafficClass, VideoRate};
 
 use crate::{CallStatus, Census, Counters, Hop, Relay, Status, TrunkStatus};
 use forward::hop;
