@@ -87,6 +87,7 @@ class Page {
     }, this.hasLapsed);
     const control = (this.control = new Control(credential, this.state, {
       send: (message) => this.control === control && this.send(message),
+      wants: () => this.isListening,
       deliver: ({ from, number, text }, mayBeRepeat) => {
         if (this.control !== control || !this.isListening) return false;
         this.delivered.push(text);

@@ -6,7 +6,7 @@ import { Batches, cut } from "./format.js";
 import { OVERDUE_MS, POLL_MS } from "./log.js";
 
 /** @typedef {import("./format.js").Message} Message */
-/** @typedef {import("./format.js").Piece & {number: number, after: number}} Fragment */
+/** @typedef {import("./format.js").Piece & {number: number, after: number, writtenAt?: number}} Fragment */
 
 /** Most fragments that wait to arrive. */
 const WINDOW = 64;
@@ -40,12 +40,14 @@ export class Channel {
    * Takes those of `messages` that are new to it, in order, while there is space.
    * @param {Message[]} messages
    * @param {number} after They follow the messages in this party's log up to this record.
+   * @param {import("./lease.js").Lease} lease
    */
-  write(messages, after) {
+  write(messages, after, lease) {
     for (const rest = messages.filter((it) => !this.has(it)); rest[0] && this.unarrived.length < WINDOW; ) {
       const { last = rest[0], pieces } = cut(rest);
+      const writtenAt = lease.dateOf(rest[0]);
       rest.splice(0, rest.indexOf(last) + 1).forEach((message) => this.#taken.add(message));
-      this.unarrived.push(...pieces.map((piece) => ({ ...piece, number: ++this.#written, after, isSent: false })));
+      this.unarrived.push(...pieces.map((piece) => ({ ...piece, number: ++this.#written, after, writtenAt, isSent: false })));
     }
   }
 
@@ -82,8 +84,8 @@ export class Channel {
     if (number > this.arrived && number <= this.arrived + 2 * WINDOW) this.#early.set(number, fragment);
     const messages = [];
     for (let next; (next = this.#early.get(this.arrived + 1)); this.#early.delete(++this.arrived)) {
-      const { after } = next;
-      messages.push(...this.#batches.take(next).map((message) => ({ ...message, after })));
+      const { after, writtenAt } = next;
+      messages.push(...this.#batches.take(next).map((message) => ({ ...message, after, writtenAt })));
     }
     return messages;
   }

@@ -13,6 +13,7 @@ export const Kind = { APP: 1, SIGNAL: 2, GOODBYE: 3 };
  * @property {number} kind
  * @property {string} text
  * @property {string[]} [heirs] Incarnations that carried it over. All their own messages come after it.
+ * @property {number} [writtenAt] It was written no sooner, by its receiver's clock. Only the direct way says.
  */
 
 /** @typedef {[from: string, number: number]} Cursor A message, and with it all earlier ones of that incarnation. */

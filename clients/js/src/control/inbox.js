@@ -5,6 +5,7 @@
 
 import { SPARE } from "../state.js";
 import { Kind, MOST_PENDING_CHARACTERS, MOST_PENDING_MESSAGES, covers } from "./format.js";
+import { Lease } from "./lease.js";
 
 /** @typedef {import("./format.js").Message} Message */
 /** @typedef {import("./format.js").Cursor} Cursor */
@@ -37,6 +38,7 @@ export class Inbox {
   hasEnded = false;
   /** @type {Cursor | undefined} The last of the app's messages that this incarnation has handed over. */
   last;
+  lease = new Lease();
   #isDelivering = false;
   #state;
   #deliver;

@@ -53,6 +53,7 @@ const CHECK = 2 ** 48;
  * @property {number} claim The store would take a second record in its place, if that had the same claim.
  * @property {boolean} isFinal The log has ended with a denial, and only summaries follow.
  * @property {boolean} isSummary
+ * @property {number} [askedAt] When it was first put, by the lease's clock.
  * @property {true} [wasAdmitted]
  * @property {boolean} [isRefused] The store has no space for it.
  * @property {Cursor[]} cursors
@@ -140,7 +141,7 @@ export class Log {
   #mayBeReplaced = false;
   /** A record of the other party says that it has hung up. */
   #hasReadClosed = false;
-  /** @type {{from: number, sent: number, safe: number, dueAt: number, attempt: number, proxy: number} | undefined} The check that is unanswered. */
+  /** @type {{from: number, sent: number, safe: number, askedAt: number, dueAt: number, attempt: number, proxy: number} | undefined} The check that is unanswered. */
   #check;
   /** The store has taken a record without vouching for it, so only receipts acknowledge. */
   #hasCarried = false;
@@ -409,10 +410,15 @@ export class Log {
    */
   #sendCheck(now, isLate) {
     const { sent, safe, acked } = this.#state.saved;
-    const isOwed = this.#mayBeReplaced || Math.max(this.receipts.checked, acked) < safe || (isLate && this.checked < sent);
+    const { now: askedAt, wantedMs } = this.#inbox.lease;
+    const isUnsure = this.#mayBeReplaced || wantedMs >= 0;
+    const answered = Math.max(this.receipts.checked, acked);
+    const isOwed = isUnsure || answered < safe || (isLate && this.checked < sent);
     if (!this.isCurrent || !isOwed) return;
+    // A check that can acknowledge nothing does not hold up one that can.
+    if (this.#check && this.#check.safe <= answered && answered < safe) this.#check = undefined;
     const from = () => CHECK + crypto.getRandomValues(new Uint32Array(1))[0];
-    const check = (this.#check ??= { from: from(), sent, safe, dueAt: now, attempt: 0, proxy: this.#proxy });
+    const check = (this.#check ??= { from: from(), sent, safe, askedAt, dueAt: now, attempt: 0, proxy: this.#proxy });
     if (now < check.dueAt) return;
     check.dueAt = now + this.#pauseMs(check.attempt < 2 ? OVERDUE_MS : POLL_MS);
     this.#ask({ type: "fetch", attempt: (check.proxy + check.attempt++) % 256, copy: 0, from: check.from });
@@ -460,6 +466,7 @@ export class Log {
       this.#put = { dueAt: now, attempt: 0, proxy: this.#proxy };
     }
     if (now < this.#put.dueAt) return;
+    this.#record.askedAt ??= this.#inbox.lease.now;
     this.#put.dueAt = now + this.#pauseMs(this.#put.attempt < 2 ? OVERDUE_MS : POLL_MS);
     const [{ number, isSummary, claim, body }, attempt] = [this.#record, (this.#put.proxy + this.#put.attempt++) % 256];
     body.then((body) => this.#ask({ type: "put", attempt, state: claim, number, body, is_summary: isSummary }));
@@ -475,6 +482,8 @@ export class Log {
   #onStored(number) {
     const [batch, record] = [this.#batch, this.#record];
     if (!batch || !record) return;
+    if (!this.hasTakenOver) this.#inbox.lease.noteTakeover(record.askedAt ?? -Infinity);
+    this.#inbox.lease.noteMailbox(record.askedAt ?? -Infinity);
     this.#isFinal ||= record.isFinal;
     this.#hasStoredAdmission ||= record.isSummary && record.wasAdmitted === true;
     this.#proxy = this.#put.proxy + Math.max(this.#put.attempt - 1, 0);
@@ -589,7 +598,10 @@ export class Log {
     if (!this.vouches && own_highest < this.highest && this.#put.attempt > 1) this.#goBack(own_highest);
     this.peerHighest = Math.max(this.peerHighest, highest);
     if (from === this.#check?.from) {
-      if (own_highest <= this.highest) this.checked = Math.max(this.checked, this.#check.sent);
+      if (own_highest <= this.highest) {
+        this.checked = Math.max(this.checked, this.#check.sent);
+        this.#inbox.lease.noteMailbox(this.#check.askedAt);
+      }
       this.receipts.noteCheck(this.#check.safe, highest);
       this.#proxy = this.#check.proxy + this.#check.attempt - 1;
       [this.#check, this.#mayBeReplaced] = [undefined, false];

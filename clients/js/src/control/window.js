@@ -10,7 +10,7 @@ import { MOST_PENDING_MESSAGES } from "./format.js";
 export class ReceiveWindow {
   /** The largest window that an earlier load may have had, or 0 if there was none. */
   #earlierSize = 0;
-  /** @type {Cursor | undefined} The last message that the other page had written when it met this load. */
+  /** @type {Cursor | undefined} The last message that the other page had written when it learned that this load had taken over. */
   metAfter;
   size;
   /** @type {Cursor[]} The last messages that were handed over, all of one incarnation. */

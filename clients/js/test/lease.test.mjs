@@ -1,0 +1,97 @@
+// Two live tabs of one party, in virtual time. Whichever is handed a message second is told that it may be a repeat.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { ADMITTED, MAILBOXES, Tab, beside, empty } from "./tab.mjs";
+import { calm, now, say } from "./world.mjs";
+
+/** Gives the messages that the tabs are handed from now on, in one list. A possible repeat ends with a question mark. */
+function overhear(handed, tab) {
+  tab.call.on("message", ({ body, mayBeRepeat }) => handed.push(mayBeRepeat ? `${body}?` : body));
+  return handed;
+}
+
+const cutOff = (tab) => ([tab.page.control.handle, tab.page] = [() => {}, { send() {} }]);
+
+for (const [mailbox, claims] of Object.entries(MAILBOXES)) {
+  test(`a tab that is cut off does not hand over what its successor has, with ${mailbox}`, async () => {
+    for (let ms = 0; ms < 3000; ms += 200) {
+      const [world, a, b] = empty(claims);
+      const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+      await world.run(2000);
+      first.deafen();
+      sender.call.send("m");
+      await world.run(120);
+      cutOff(first);
+      const handed = overhear([], beside(world, b, ADMITTED));
+      await world.run(ms);
+      overhear(handed, first);
+      await world.run(4000);
+      assert.match(handed.join(), /^(m,)?m\?$/, `after ${ms} ms`);
+    }
+  });
+
+  test(`nor what was held up on its way, with ${mailbox}`, async () => {
+    const [world, a, b] = empty(claims);
+    const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+    await world.run(2400);
+    const [{ handle }, held] = [b.control, []];
+    b.control.handle = (message) => held.push(message);
+    sender.call.send("m");
+    await world.run(120);
+    const handed = overhear(overhear([], first), beside(world, b, ADMITTED));
+    await world.runUntil(() => handed.length > 0);
+    held.forEach((b.control.handle = handle));
+    await world.run(4000);
+    assert.deepEqual([handed, first.ended.reason], [["m?"], "superseded"]);
+  });
+}
+
+test("a new tab doubts what was written before it took over, since the old one may have fetched that", async () => {
+  const [world, a, b] = empty();
+  const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  const { handle } = b.control;
+  b.control.handle = (message) => message.type === "note" || handle(message);
+  await world.run(6000);
+  const second = beside(world, b, ADMITTED);
+  const [{ page }, handed] = [second, overhear(overhear([], first), second)];
+  second.page = { send: (message) => message.type === "note" && page.send(message) };
+  first.call.on("message", () => cutOff(first));
+  await world.run(1000);
+  sender.call.send("m");
+  await world.runUntil(() => handed.length > 0);
+  second.page = page;
+  await world.run(5000);
+  assert.deepEqual(handed, ["m", "m?"]);
+});
+
+test("a party with one tab is handed a fresh message at once, without asking anyone", async () => {
+  const [world, a, b] = await calm();
+  await world.run(30_000);
+  b.send = () => {};
+  say(a, "m");
+  await world.run(160);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
+});
+
+test("it is handed an old one while the mailbox is down", async () => {
+  const [world, a, b] = await calm();
+  [world.isStoreDown, b.isListening] = [true, false];
+  say(a, "m");
+  await world.run(5000);
+  b.isListening = true;
+  await world.run(1000);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
+});
+
+test("and on a line that is slower than the lease", async () => {
+  const [[world, a, b], queue] = [await calm(), []];
+  const { send } = b;
+  b.send = (message) => queue.push([now + 1500, message]);
+  for (let step = 0; step < 400; step++, await world.step()) {
+    if (step === 150) say(a, "m");
+    while (queue[0]?.[0] <= now) send(queue.shift()[1]);
+  }
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
+});
