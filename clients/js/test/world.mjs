@@ -88,6 +88,7 @@ class Page {
     const control = (this.control = new Control(credential, this.state, {
       send: (message) => this.control === control && this.send(message),
       wants: () => this.isListening,
+      isJammed: () => false,
       deliver: ({ from, number, text }, mayBeRepeat) => {
         if (this.control !== control || !this.isListening) return false;
         this.delivered.push(text);

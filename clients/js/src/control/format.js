@@ -48,6 +48,19 @@ export const MOST_MESSAGE_BYTES = 16 * 1024;
 export const MOST_PENDING_CHARACTERS = 128 * 1024;
 export const MOST_PENDING_MESSAGES = 1024;
 
+/**
+ * How many of `messages` it takes to fill so many send `windows`. It is `Infinity` if they leave room.
+ * @param {Message[]} messages
+ */
+export function countToFill(messages, windows = 1) {
+  let characters = 0;
+  for (const [place, { text }] of messages.entries()) {
+    characters += text.length;
+    if (characters >= windows * MOST_PENDING_CHARACTERS || place + 1 >= windows * MOST_PENDING_MESSAGES) return place + 1;
+  }
+  return Infinity;
+}
+
 /** Over 256 KiB. JSON can make a message six times as long, and a description has some kilobytes for each track. */
 const MOST_PIECES = 400;
 
