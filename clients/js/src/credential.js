@@ -42,6 +42,12 @@ export const hasMailbox = (credential) => Number.isInteger(claimsOf(credential)?
 /** The greatest age at which media is played, in ms. @param {Credential} credential */
 export const deadlineOf = (credential) => claimsOf(credential)?.deadline_ms ?? USUAL_DEADLINE_MS;
 
+/** When the call's first token was minted, in ms by the backend's clock. Earlier tokens don't say. @param {Credential} credential */
+export function mintedAt(credential) {
+  const since = claimsOf(credential)?.since;
+  return since === undefined ? undefined : since * 1000;
+}
+
 /** Whether the token has expired by this machine's clock, which may be wrong. @param {Credential} credential */
 export const hasLapsed = (credential) => Date.now() / 1000 >= (claimsOf(credential)?.exp ?? Infinity);
 

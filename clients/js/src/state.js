@@ -7,6 +7,7 @@
 
 import { covers } from "./control/format.js";
 import { inherit } from "./control/former.js";
+import { mintedAt } from "./credential.js";
 import { PREFIX, RIVAL, removeCalls } from "./storage.js";
 
 /** @typedef {import("./storage.js").StateStorage} StateStorage */
@@ -30,6 +31,8 @@ function nameAfter(...others) {
 const fresh = () => ({
   /** The latest incarnation of this party that is known. */
   latest: "",
+  /** @type {number | undefined} When the call's first token was minted. */
+  since: undefined,
   /** Names this storage and its copies, and the other party's as it was last heard of. */
   origin: crypto.getRandomValues(new Uint32Array(1))[0].toString(36),
   peerOrigin: "",
@@ -97,10 +100,13 @@ export class State {
    * @param {StateStorage} storage
    * @param {boolean} [isLate] This load will most likely be refused.
    */
-  constructor({ call, party }, storage, isLate = false) {
+  constructor(credential, storage, isLate = false) {
+    const [{ call, party }, since] = [credential, mintedAt(credential)];
     this.#storage = storage;
     this.#key = `${PREFIX}${call}/${party}`;
-    removeCalls(storage, this.#key, (values) => values.every(({ latest }) => timeOf(latest) < Date.now() - KEPT_MS));
+    // This machine's clock may be wrong, now or then. So the backend's must agree that a call is old.
+    const oldest = Math.min(Date.now(), since ?? Infinity) - KEPT_MS;
+    removeCalls(storage, this.#key, (values) => values.every((it) => Math.max(timeOf(it.latest), it.since ?? 0) < oldest));
     // Earlier versions kept the state itself under that key.
     const { owner, ...head } = this.#read(this.#key);
     this.saved = { ...fresh(), ...inherit(this.#read(`meshline/${call}/${party}`)), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
@@ -108,7 +114,7 @@ export class State {
     this.#owner = this.id = nameAfter(...[this.saved, head, this.#read(this.#keyOf(RIVAL))].map(({ latest = "" }) => latest));
     const writers = [...new Set(this.saved.pending.map(({ from }) => from)), this.id];
     const pending = this.saved.pending.map((it) => ({ ...it, heirs: writers.slice(writers.indexOf(it.from) + 1) }));
-    this.update({ latest: this.id, pending, isSettled: false });
+    this.update({ latest: this.id, since, pending, isSettled: false });
   }
 
   /** @returns {string | undefined} A later incarnation that has taken this storage over. */

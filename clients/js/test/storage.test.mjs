@@ -44,3 +44,19 @@ test("a call is forgotten 30 days after its last load", () => {
   open("new", storage);
   assert.deepEqual(calls(), new Set(["reloaded", "new"]));
 });
+
+for (const [fault, aheadDays] of [["is ahead now", [0, 40]], ["was behind then", [-40, 0]]]) {
+  test(`a live call is not forgotten because the clock ${fault}`, () => {
+    stepClock(50 * DAY_MS);
+    const [storage, since] = [new SmallStorage(), Math.floor(Date.now() / 1000)];
+    const load = (call, days = 0) => new State({ call, party: "a", token: `.${btoa(JSON.stringify({ since: since + days * 86_400 }))}.` }, storage);
+    stepClock(aheadDays[0] * DAY_MS);
+    load("live").save({ received: 7 });
+    stepClock((aheadDays[1] - aheadDays[0]) * DAY_MS);
+    load("new");
+    assert.equal(load("live").saved.received, 7);
+    stepClock(31 * DAY_MS);
+    load("later", 71);
+    assert.equal(load("live").saved.received, 0);
+  });
+}
