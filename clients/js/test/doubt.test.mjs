@@ -151,3 +151,27 @@ test("known_issue_a_message_that_nobody_heard_follows_those_of_a_later_tab_if_th
   assert.deepEqual(b.delivered, ["later", "unheard"]);
   assert.throws(() => assert.equal(a.acked, 0, "they keep their order"), /they keep their order/);
 });
+
+for (const [sender, isReloaded] of [["its sender", false], ["its sender's next load", true]]) {
+  test(`a message that has expired does not hold back the later ones of ${sender}`, async () => {
+    const [world, a, b] = await calm();
+    [b.isAway, world.mayTrouble] = [true, /too long/];
+    say(a, "gone", LONG);
+    await world.runUntil(() => a.acked === 2);
+    // The last pieces of the long one are left.
+    [...a.stored.keys()].slice(0, -3).forEach((number) => a.stored.set(number, ""));
+    if (isReloaded) a.reload();
+    say(a, "stored");
+    await world.runUntil(() => a.acked === 3);
+    [a.isAway, b.isAway] = [true, false];
+    await world.runUntil(() => b.delivered.length > 0);
+    assert.equal(b.troubles.length, 1, "the error comes first");
+    a.isAway = false;
+    say(a, "direct");
+    await world.run(5000);
+    b.forget();
+    [a, b].forEach(hangUp);
+    await world.run(10_000);
+    assert.deepEqual([b.delivered, a.acked, b.troubles.length, b.control.isSettled], [["stored", "direct"], 4, 2, false]);
+  });
+}

@@ -936,3 +936,17 @@ test("known_issue_a_copy_of_the_storage_with_an_expired_token_ends_a_ringing_tab
   assert.equal(late.refusal, "expired");
   assert.throws(() => assert.equal(ringing.ended, undefined, "it rings on"), /it rings on/);
 });
+
+test("a page that leaves with messages for which the mailbox has no room still records its hang-up", async () => {
+  const [world, a, b] = empty();
+  world.quota = 1;
+  const leaving = new Tab(a);
+  leaving.call.send("stored");
+  await world.runUntil(() => leaving.call.counts.acked === 1);
+  leaving.call.send("crowded out");
+  leaving.call.hangUp();
+  await world.runUntil(() => leaving.ended);
+  const late = new Tab(b);
+  await world.run(3000);
+  assert.deepEqual([leaving.ended.unacknowledged, late.bodies, late.ended?.reason], [1, ["stored"], "peer-hung-up"]);
+});

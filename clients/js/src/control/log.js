@@ -38,6 +38,14 @@ const MOST_DAMAGED = 3;
 /** Answers that the next record has expired before the app is told. The other page may yet say that it was collected. */
 const MOST_EXPIRIES = 4;
 
+/** Why mail may be lost, as records and notes say it in `isLossy`. Version 0.2.0 takes both for the first. */
+const [IN_DOUBT, EXPIRED] = /** @type {const} */ ([true, 2]);
+
+/** @typedef {typeof IN_DOUBT | typeof EXPIRED} Loss */
+
+/** A page that hangs up waits this long for room for its last messages. That is a little less than it stays in all. */
+const LONGEST_REFUSAL_MS = 20_000;
+
 /** A record names the last message handled of this many of the other party's incarnations. */
 const CURSORS = 3;
 
@@ -105,6 +113,8 @@ export class Log {
   receipts = new Receipts();
   /** @type {"replicated" | "one_copy" | "unknown"} The weakest that the store has given. Only the first acknowledges. */
   #assurance = "replicated";
+  /** @type {Loss | undefined} */
+  loss;
   /** An earlier incarnation had hung up, and may have ended settled. So no new message is stored, and none gets a receipt. */
   wasFoundClosed = false;
   /** @type {import("../call.js").Ending | undefined} Why, if its record says. */
@@ -148,6 +158,8 @@ export class Log {
   /** The last record was a summary, so it is the turn of messages. */
   #hasSummarized = false;
   #storedAt = 0;
+  /** Since when the messages before a hang-up have found no room. */
+  #refusedSince = Infinity;
   /** @type {WeakSet<Message>} */
   #appended = new WeakSet();
   /** @type {ReturnType<typeof cut> & {isClosing: boolean} | undefined} The batch that is being stored. */
@@ -288,7 +300,7 @@ export class Log {
     this.#passFences();
     // One summary and one check can then cover a whole burst.
     if (!expectsReceipts) {
-      if (this.isCurrent) this.#append(now, isOverdue, isClosing);
+      if (this.isCurrent) this.#append(now, isOverdue, isClosing, isAway);
       this.#sendCheck(now, isLate && !isAway);
     }
     this.read(now, isAway);
@@ -335,14 +347,17 @@ export class Log {
     return CHECK - 1 - this.#fetch.count;
   }
 
-  /** The mailbox, or the other page, says that mail may be lost. */
-  noteLoss() {
+  /** The mailbox, or the other page, says that mail may be lost. @param {Loss} loss */
+  noteLoss(loss) {
     if (this.isLossy) return;
+    this.loss = loss;
     this.#dropBatch();
     this.#inbox.window.noteEarlier();
     // The last summary may be among what is lost.
     [this.#assurance, this.#inbox.hasNews, this.#stored, this.#fenced] = ["unknown", true, [], null];
-    this.#hooks.trouble("the mailbox can't tell what was stored for this call");
+    this.#hooks.trouble(
+      loss === EXPIRED ? "a message waited in the mailbox for too long, and is gone" : "the mailbox can't tell what was stored for this call",
+    );
   }
 
   /** @param {any} message One of the mailbox's answers. */
@@ -355,7 +370,7 @@ export class Log {
     } else if (type === "recalled") {
       await this.#onRecalled(number, message.body ? { number, body: message.body } : summary);
     } else if (type === "fetched") {
-      if (!["replicated", "one_copy"].includes(message.assurance)) this.noteLoss();
+      if (!["replicated", "one_copy"].includes(message.assurance)) this.noteLoss(IN_DOUBT);
       else if (this.vouches) this.#assurance = message.assurance;
       if (summary && (!this.vouches || summary.number >= this.#next || message.from === this.#check?.from)) {
         const plain = await this.#open(this.#seal.open(summary.number, summary.body));
@@ -424,18 +439,20 @@ export class Log {
     this.#ask({ type: "fetch", attempt: (check.proxy + check.attempt++) % 256, copy: 0, from: check.from });
   }
 
-  /** @param {number} now @param {boolean} isOverdue @param {boolean} isClosing */
-  #append(now, isOverdue, isClosing) {
+  /** @param {number} now @param {boolean} isOverdue @param {boolean} isClosing @param {boolean} isAway */
+  #append(now, isOverdue, isClosing, isAway) {
+    if (isClosing && this.#record?.isRefused) this.#refusedSince = Math.min(this.#refusedSince, now);
     const { pending, cursors, echo, safe } = this.#state.saved;
     const isFinal = this.isDenied || this.#isFinal;
     const owesRenewal = now - this.#storedAt > RENEW_MS && this.hasMail;
     const owesNews = this.#inbox.hasNews || this.#owesCursor || this.#owesReceipt || this.#owesFence;
     const owesSummary = !this.hasTakenOver || owesRenewal || owesNews || this.#owesAdmission;
-    // A summary needs no quota, so it does not wait behind messages that do.
-    if (this.#batch?.last && (isFinal || (owesSummary && this.#record?.isRefused))) this.#dropBatch();
+    // A summary needs no quota, so it does not wait behind messages that do. Nor does a hang-up for good.
+    const isCrowdedOut = isClosing && isAway && now - this.#refusedSince > LONGEST_REFUSAL_MS;
+    if (this.#batch?.last && (isFinal || ((owesSummary || isCrowdedOut) && this.#record?.isRefused))) this.#dropBatch();
     /** @param {Message} message Nothing that was said after a hang-up is stored. */
     const isOwed = (message) => !this.has(message) && !(this.wasFoundClosed && message.from === this.#state.id);
-    const rest = !isFinal && this.vouches && (isOverdue || isClosing) ? pending.filter(isOwed) : [];
+    const rest = !isFinal && !isCrowdedOut && this.vouches && (isOverdue || isClosing) ? pending.filter(isOwed) : [];
     const mustStore = isFinal ? !this.#isFinal : (isOverdue && rest.length > 0) || (isClosing && !this.#hasClosed);
     if (!this.#batch && (mustStore || owesSummary)) {
       const batch = cut(owesSummary && !this.#hasSummarized ? [] : rest);
@@ -451,7 +468,7 @@ export class Log {
       const [isSummary, claim] = [!this.#batch.last, crypto.getRandomValues(new Uint32Array(1))[0]];
       const [fenced, lastReceipt] = [this.#fenced, latest(this.#state.saved.lastReceipt, this.#foundReceipt)];
       const lastSafe = latest(this.#state.saved.lastSafe, fenced, lastReceipt);
-      const isLossy = this.isLossy || undefined;
+      const isLossy = this.loss;
       const ending = (isClosed && this.#state.saved.ending) || undefined;
       // A summary has space for only one of the two.
       const wasAdmitted = (!isClosed && (this.#state.saved.wasAdmitted || this.wasFoundAdmitted)) || undefined;
@@ -491,7 +508,7 @@ export class Log {
     if (record.isSummary) [this.#recorded, this.#handed, this.#kept] = [record.cursors, record.handed, Math.max(this.#kept, record.safe)];
     // The store takes a record only from an incarnation that has read the last.
     this.checked = Math.max(this.checked, record.safe);
-    if (batch.last) this.logged = number;
+    if (batch.last) [this.logged, this.#refusedSince] = [number, Infinity];
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
     if (record.isSummary && this.vouches && !this.#hasCarried) this.#vouch(record.fenced);
     if (!batch.pieces.shift()?.isLast) return;
@@ -539,7 +556,7 @@ export class Log {
     if (!header) return;
     this.#isFinal ||= header.isFinal;
     if (header.isFinal) this.#hooks.denied();
-    if (header.isLossy) this.noteLoss();
+    if (header.isLossy) this.noteLoss(header.isLossy);
     this.wasFoundClosed ||= header.isClosed && !this.isLossy && !this.#wasClosed && header.by !== this.#state.id;
     this.#wasClosed ||= header.isClosed;
     this.foundEnding ??= header.ending;
@@ -559,12 +576,17 @@ export class Log {
     this.hasPeerAnswered ||= header.ending === "peer-hung-up";
     // Records that an earlier incarnation had collected may have expired, and so may its word of that.
     this.#inbox.merge(header.echo ?? [0, false]);
-    if (header.isLossy) this.noteLoss();
+    if (header.isLossy) this.noteLoss(header.isLossy);
     else if (this.#assurance !== "one_copy" && number >= this.#next && !this.#inbox.isFull) this.#early.set(number, plain);
     if (this.#early.size > MOST_EARLY) this.#early.delete(Math.max(...this.#early.keys()));
     // A hole may keep the reader from this record for good.
     if (!this.vouches && header.isFinal) this.#hooks.denied();
     this.#hasReadClosed ||= !this.vouches && header.isClosed;
+    this.#readOn();
+  }
+
+  /** Takes the records that have come, as far as none is missing. */
+  #readOn() {
     for (const [number, plain] of [...this.#early].sort(([a], [b]) => a - b)) {
       const [{ isFirst, isLast, isClosed, isFinal, logged = number - 1 }, bytes] = decode(plain);
       if (logged >= this.#next) break;
@@ -607,7 +629,7 @@ export class Log {
       [this.#check, this.#mayBeReplaced] = [undefined, false];
     }
     if (from === this.#next) this.#expiries = expired ? this.#expiries + 1 : 0;
-    if (this.#expiries >= MOST_EXPIRIES) this.#hooks.trouble("a message waited in the mailbox for too long, and is gone");
+    if (from === this.#next && this.#expiries >= MOST_EXPIRIES) this.#passExpired(answer.next || from);
     this.#inbox.checked = this.#read;
     if (!this.vouches && this.#showsEnd(answer)) this.#inbox.pass(assurance === "replicated" ? highest : this.peerHighest);
     for (const batch of this.#stored) if (batch.number <= own_highest) batch.fence ??= highest;
@@ -617,15 +639,20 @@ export class Log {
     this.#noteAnswer(this.isCurrent ? mayReadOn : !wasCurrent && before !== this.#reported);
   }
 
+  /** Reads on behind a record that has expired. Nobody has a copy, and later ones may be acknowledged too. @param {number} number */
+  #passExpired(number) {
+    this.noteLoss(EXPIRED);
+    [this.#read, this.#batches] = [number, new Batches()];
+    this.#readOn();
+  }
+
   /**
    * Whether the store has no record that could be read next. One behind a hole was put after the loss, and never acknowledged.
-   * One that has expired is reported.
    * @param {Fetched} answer
    */
   #showsEnd({ from, highest, found, next }) {
     const first = found ? from : next;
-    const isUnreadable = this.#early.has(first ?? 0) || this.#expiries >= MOST_EXPIRIES;
-    return from === this.#next && (highest < from || first === 0 || isUnreadable);
+    return from === this.#next && (highest < from || first === 0 || this.#early.has(first ?? 0));
   }
 
   /** The store has lost this party's last records, and takes no summary after them. So it takes over anew. @param {number} last */
