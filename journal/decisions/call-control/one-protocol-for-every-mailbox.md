@@ -37,4 +37,4 @@ A burst from a sender with a state file takes a write for each message: 210 ms w
 - That `former.rs`, `copies.rs` and `former.js` served only running programs of `84367a9`. They read its stored mail, state files and storage, so they stay.
   Only the handling of its notes and proxies went. [Samples](../../../tests/formats/calls/README.md) made by three versions now hold that.
 
-**Still open.** A page stores no message in one file, so [two pages that both answer](../../bugs/pages/bug-two-pages-that-answer-stop-each-other.md) can still stop each other.
+A page stores no message in one file, so [two pages that both answer](../../bugs/pages/bug-two-pages-that-answer-stop-each-other.md) need more than a window.
