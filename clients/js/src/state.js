@@ -75,8 +75,12 @@ const fresh = () => ({
   hasPeerClosed: false,
   /** @type {import("./call.js").Ending | null} Why the call is ending. */
   ending: null,
+  /** @type {import("./call.js").Refusal | undefined} The refusal, if that is why. */
+  refusal: undefined,
   /** The last load has ended settled. No message depends on this state any more, so another call may have its space. */
   isSettled: false,
+  /** That or an earlier one has. One file may forget that. */
+  hadSettled: false,
 });
 
 /** @typedef {ReturnType<typeof fresh>} Saved */
@@ -86,6 +90,8 @@ export class State {
   saved;
   /** Names this load of the page. A later one has a greater name, or takes one: see `control/succession.js`. */
   id;
+  /** The latest load that the storage knew of. */
+  previous;
   #isWritten = true;
   #storage;
   #key;
@@ -110,11 +116,12 @@ export class State {
     // Earlier versions kept the state itself under that key.
     const { owner, ...head } = this.#read(this.#key);
     this.saved = { ...fresh(), ...inherit(this.#read(`meshline/${call}/${party}`)), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
+    this.previous = this.saved.latest;
     this.isHeld = isLate && !this.saved.wasAdmitted;
     this.#owner = this.id = nameAfter(...[this.saved, head, this.#read(this.#keyOf(RIVAL))].map(({ latest = "" }) => latest));
     const writers = [...new Set(this.saved.pending.map(({ from }) => from)), this.id];
     const pending = this.saved.pending.map((it) => ({ ...it, heirs: writers.slice(writers.indexOf(it.from) + 1) }));
-    this.update({ latest: this.id, since, pending, isSettled: false });
+    this.update({ latest: this.id, since, pending, isSettled: false, hadSettled: this.saved.hadSettled || this.saved.isSettled });
   }
 
   /** @returns {string | undefined} A later incarnation that has taken this storage over. */

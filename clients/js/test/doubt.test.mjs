@@ -175,3 +175,20 @@ for (const [sender, isReloaded] of [["its sender", false], ["its sender's next l
     assert.deepEqual([b.delivered, a.acked, b.troubles.length, b.control.isSettled], [["stored", "direct"], 4, 2, false]);
   });
 }
+
+test("a new tab is warned of each repeat, if the cell has lost the record of many", async () => {
+  const [world, a, b] = await doomed();
+  b.isAway = true;
+  say(a, ..."abc");
+  await world.runUntil(() => a.acked === 3);
+  const restore = world.backUp();
+  [a.isAway, b.isAway] = [true, false];
+  await world.runUntil(() => b.delivered.length === 3);
+  b.isAway = true;
+  await world.run(200);
+  restore();
+  b.forget();
+  b.isAway = false;
+  await world.run(5000);
+  assert.deepEqual([b.delivered.slice(3), b.warnings.slice(3)], [[..."abc"], [true, true, true]]);
+});

@@ -907,12 +907,12 @@ test("old storage with a hang-up is not superseded once the other party has hung
   assert.deepEqual([old.ended.reason, old.ended.isSettled], ["hung-up", true]);
 });
 
-test("known_issue_old_storage_ends_a_silent_tab_and_itself_while_the_mailbox_is_down", async () => {
+test("old storage leaves a silent tab alone while the mailbox is down", async () => {
   const { world, phone, reload } = await besideSilentPhone((call) => call.send("unheard"));
   const old = reload();
   for ([world.isStoreDown, phone.page.isAway] of [[true, true], [true, false], [false, false]]) await world.run(5000);
   assert.equal(old.ended.reason, "superseded");
-  assert.throws(() => assert.equal(phone.ended, undefined, "one tab goes on"), /one tab goes on/);
+  assert.equal(phone.ended, undefined, "one tab goes on");
 });
 
 test("known_issue_new_tabs_of_an_admitted_call_are_refused_while_the_mailbox_is_down", async () => {
@@ -949,4 +949,69 @@ test("a page that leaves with messages for which the mailbox has no room still r
   const late = new Tab(b);
   await world.run(3000);
   assert.deepEqual([leaving.ended.unacknowledged, late.bodies, late.ended?.reason], [1, ["stored"], "peer-hung-up"]);
+});
+
+test("old storage with a hang-up does not end the call of a silent tab while the mailbox is down", async () => {
+  const { world, phone, other, reload } = await besideSilentPhone((call) => call.hangUp());
+  const old = reload();
+  for ([world.isStoreDown, phone.page.isAway] of [[true, true], [true, false], [false, false]]) await world.run(5000);
+  assert.deepEqual([old.ended.reason, phone.ending, other.ending], ["superseded", undefined, undefined]);
+});
+
+test("a page that reads of a refusal in one file does not take it for a hang-up", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const refused = new Tab(a, () => ({ refusal: { reason: "capacity", retry_after_ms: 1500 } }));
+  await world.runUntil(() => refused.ended);
+  const other = new Tab(b);
+  await world.runUntil(() => other.ended);
+  assert.deepEqual([other.events[0], other.ended.reason], [{ name: "refused", reason: "capacity", retryAfterMs: 1500 }, "refused"]);
+});
+
+test("a page that has ended settled takes no message after a reload, though one file has forgotten that", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const [goBack, first, other] = [world.backUp(), new Tab(a), new Tab(b)];
+  await world.run(1000);
+  first.call.hangUp();
+  await world.runUntil(() => first.ended?.isSettled && other.ended);
+  goBack();
+  world.assurance = "one_copy";
+  const [again, late] = [new Tab(a, undefined, first.storage), new Tab(b)];
+  late.call.send("too late");
+  await world.runUntil(() => again.ended && late.ended);
+  assert.deepEqual([again.bodies, late.call.counts.acked], [[], 0]);
+});
+
+test("a new tab knows of its party's hang-up, though the messages that came with that have expired", async () => {
+  const [world, a] = empty();
+  const first = new Tab(a);
+  await world.run(6000);
+  first.call.hangUp();
+  await world.runUntil(() => first.ended);
+  a.stored.forEach((_, number) => a.stored.set(number, ""));
+  const again = new Tab(a);
+  await world.run(3000);
+  assert.equal(again.ended?.reason, "hung-up");
+});
+
+test("whichever note of an answer a new tab hears first, it does not take that for a hang-up", async () => {
+  const endings = new Set();
+  for (let ms = 120; ms <= 400; ms += 40) {
+    const [world, a, b] = empty();
+    const [first] = [new Tab(a), new Tab(b)];
+    const notes = [];
+    world.isStoreDown = true;
+    await world.run(ms);
+    a.control.handle = (note) => notes.push(note);
+    first.call.hangUp();
+    await world.run(4000);
+    b.isAway = true;
+    for (const note of notes) {
+      const tab = new Tab(a);
+      await world.run(120);
+      a.control.handle(note);
+      await world.run(120);
+      endings.add(tab.ending);
+    }
+  }
+  assert.deepEqual([...endings], [undefined, "hung-up"]);
 });

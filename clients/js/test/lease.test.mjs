@@ -95,3 +95,18 @@ test("and on a line that is slower than the lease", async () => {
   }
   assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
 });
+
+test("a new tab learns of the earlier one from the other page, if one file has forgotten it", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const [goBack, sender, first] = [world.backUp(), new Tab(a), new Tab(b)];
+  await world.run(2000);
+  const handed = overhear([], first);
+  first.call.on("message", () => cutOff(first));
+  sender.call.send("m");
+  await world.runUntil(() => handed.length > 0);
+  goBack();
+  world.assurance = "one_copy";
+  overhear(handed, beside(world, b));
+  await world.run(5000);
+  assert.deepEqual(handed, ["m", "m?"]);
+});

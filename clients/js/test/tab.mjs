@@ -53,12 +53,14 @@ globalThis.WebSocket = class {
 
   send(text) {
     const message = text.startsWith("{") && JSON.parse(text);
+    if (this.tab.isOffline) return;
     if (this.tab.isUnwelcome) this.onclose?.({ code: 1008 });
     else if (message.type === "status") queueMicrotask(() => this.give(this.status));
     else if (message && !this.status.is_cut_off) this.tab.page.send(message);
   }
 
   give(message) {
+    if (this.tab.isOffline) return;
     running = this.tab;
     this.onmessage?.({ data: JSON.stringify(message) });
   }
@@ -102,7 +104,10 @@ export class Tab {
     globalThis.setInterval = (it) => void (tick = it);
     connections.push(new Connection());
     try {
-      this.call = join(credential, connections.at(-1), { storage: { getItem: storage.get.bind(storage), setItem: storage.set.bind(storage) } });
+      this.call = join(credential, connections.at(-1), {
+        storage: { getItem: storage.get.bind(storage), setItem: storage.set.bind(storage) },
+        window: page.window,
+      });
     } finally {
       Object.assign(globalThis, timers);
     }
@@ -114,8 +119,9 @@ export class Tab {
     this.isOpen = () => page.tab === this && !page.isAway;
     page.control = {
       tick: () => {
-        for (const socket of this.sockets) if (socket.readyState++ === 0) socket.onopen?.();
-        this.sockets.forEach((socket) => (socket.readyState = 1));
+        const sockets = this.isOffline ? [] : this.sockets;
+        for (const socket of sockets) if (socket.readyState++ === 0) socket.onopen?.();
+        sockets.forEach((socket) => (socket.readyState = 1));
         if (!this.ended) tick();
       },
       handle: (message) => [...this.sockets].find(({ status }) => !status.is_cut_off)?.give(message),
@@ -151,4 +157,4 @@ export const MAILBOXES = { "a cell": {}, "one file": { one_file: true } };
 
 /** Another tab of the party of `page`, which lives on. */
 export const beside = (world, page, status, storage, claims = page.claims) =>
-  new Tab(Object.assign(world.copy({ ...page, storage: new Map() }), { claims }), status, storage);
+  new Tab(Object.assign(world.copy({ ...page, storage: new Map() }), { claims, window: page.window }), status, storage);

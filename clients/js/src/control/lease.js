@@ -10,31 +10,23 @@
 /** @typedef {import("./format.js").Message} Message */
 
 /** Over a round trip of the longest path, since a message's age is overstated by one. */
-export const LEASE_MS = 1000;
+const LEASE_MS = 1000;
 
-/** On a line that is slower than the lease, an answer holds for this long. Otherwise no message would ever be handed over. */
-const SHORTEST_MS = 100;
-
-/** What the answers of the mailbox, or of the other page, have shown. */
-class Proof {
-  until = -Infinity;
-  /** When the last answer came too late. */
-  #lateAt = -Infinity;
-
-  /** One late answer may have been held up by an outage. It takes two in a row to show a slow line. @param {number} askedAt @param {number} now */
-  renew(askedAt, now) {
-    const isLate = askedAt + LEASE_MS < now + SHORTEST_MS;
-    const isSlow = isLate && askedAt >= this.#lateAt && askedAt < this.#lateAt + LEASE_MS;
-    this.until = Math.max(this.until, isSlow ? now + SHORTEST_MS : askedAt + LEASE_MS);
-    if (isLate && askedAt >= this.#lateAt) this.#lateAt = now;
-  }
-}
+/** The longest lease that a slow line may ask for. */
+const LONGEST_MS = 16_000;
 
 export class Lease {
-  #byMailbox = new Proof();
-  #byPeer = new Proof();
+  /** How long this load needs an answer to hold. On a slow line that is longer, once its record tells later tabs to wait for it. */
+  neededMs = LEASE_MS;
+  #recordedMs = LEASE_MS;
+  /** The same of earlier loads. */
+  #earlierMs = LEASE_MS;
+  /** When the last question was asked whose answer showed no later tab. */
+  #askedAt = { mailbox: -Infinity, peer: -Infinity };
+  /** The mailbox's last such answer. */
+  #answer = { at: -Infinity, tookMs: 0 };
   #sleptMs = 0;
-  #takenOverAt = -Infinity;
+  #takenOverAt = Infinity;
   /** @type {WeakMap<Message, number>} */
   #cameAt = new WeakMap();
   /** @type {WeakMap<Message, number>} */
@@ -60,6 +52,26 @@ export class Lease {
   /** Whether the next message waits for an earlier tab's lease to end. */
   get isWaiting() {
     return this.now < this.#heldUntil;
+  }
+
+  /** The longest lease that may still be running, for this load's next record. It is nothing if that is the usual one. */
+  get longestMs() {
+    const ms = Math.max(this.neededMs, this.now < this.#takenOverAt + this.#earlierMs ? this.#earlierMs : 0);
+    return ms > LEASE_MS ? ms : undefined;
+  }
+
+  get owesRecord() {
+    return this.neededMs > this.#recordedMs;
+  }
+
+  /** @param {number} ms The `neededMs` of a record that has been stored. */
+  noteRecord(ms) {
+    this.#recordedMs = ms;
+  }
+
+  /** @param {number} [ms] The `longestMs` of an earlier load's record. */
+  noteEarlier(ms = LEASE_MS) {
+    this.#earlierMs = Math.max(this.#earlierMs, ms);
   }
 
   /** @param {number} ms A time that `performance.now` has left out. */
@@ -97,18 +109,23 @@ export class Lease {
 
   /** The mailbox has shown no later tab. @param {number} askedAt */
   noteMailbox(askedAt) {
-    this.#byMailbox.renew(askedAt, this.now);
-    this.#wantedSince = Infinity;
+    [this.#askedAt.mailbox, this.#wantedSince] = [Math.max(this.#askedAt.mailbox, askedAt), Infinity];
+    if (askedAt < this.#answer.at) return;
+    // One slow answer may have been held up by an outage. It takes two in a row to show a slow line.
+    const tookMs = this.now - askedAt;
+    const usualMs = askedAt < this.#answer.at + LEASE_MS ? Math.min(tookMs, this.#answer.tookMs) : 0;
+    if (usualMs > 0.9 * this.neededMs) this.neededMs = Math.min(Math.ceil(2 * usualMs), LONGEST_MS);
+    this.#answer = { at: this.now, tookMs };
   }
 
   /** Nor has the other page. @param {number} askedAt */
   notePeer(askedAt) {
-    this.#byPeer.renew(askedAt, this.now);
+    this.#askedAt.peer = askedAt;
   }
 
   /** Whether an earlier tab may still hand `message` over. @param {Message} message */
   isHeldByEarlier(message) {
-    this.#heldUntil = Math.max(this.#cameAt.get(message) ?? 0, this.#takenOverAt) + LEASE_MS;
+    this.#heldUntil = Math.max(this.#cameAt.get(message) ?? 0, this.#takenOverAt) + this.#earlierMs;
     return this.isWaiting;
   }
 
@@ -118,8 +135,8 @@ export class Lease {
    * @param {boolean} mayBeStored
    */
   covers(message, mayBeStored) {
-    const until = Math.max(this.#byMailbox.until, (message.writtenAt ?? -Infinity) + LEASE_MS);
+    const until = Math.max(this.#askedAt.mailbox + this.#recordedMs, (message.writtenAt ?? -Infinity) + LEASE_MS);
     if (until < this.now + LEASE_MS / 2) this.#wantedSince = Math.min(this.#wantedSince, this.now);
-    return this.now < until || (!mayBeStored && this.now < this.#byPeer.until);
+    return this.now < until || (!mayBeStored && this.now < this.#askedAt.peer + this.#recordedMs);
   }
 }

@@ -61,6 +61,7 @@ const CHECK = 2 ** 48;
  * @property {number} claim The store would take a second record in its place, if that had the same claim.
  * @property {boolean} isFinal The log has ended with a denial, and only summaries follow.
  * @property {boolean} isSummary
+ * @property {number} leaseMs
  * @property {number} [askedAt] When it was first put, by the lease's clock.
  * @property {true} [wasAdmitted]
  * @property {boolean} [isRefused] The store has no space for it.
@@ -94,6 +95,9 @@ const CHECK = 2 ** 48;
  * @property {(by: string, isClosed: boolean) => void} found Another incarnation of this party wrote its last record.
  */
 
+/** @param {any} header Of a record. @returns {import("../call.js").Refusal | undefined} */
+const refusalIn = ({ refusal }) => refusal && { reason: refusal[0], retryAfterMs: refusal[1] ?? 0 };
+
 export class Log {
   /** This party's last record. */
   highest = 0;
@@ -102,6 +106,8 @@ export class Log {
   peerLogged = 0;
   /** Its log up to here may hold acknowledged messages, which later ones must not overtake. */
   follows = 0;
+  /** The last of this incarnation's own messages that may be in its log. */
+  lastAppended = 0;
   /** The other party's last record, as far as is known. */
   peerHighest = 0;
   /** This party is denied, so all that it may still store is summaries. */
@@ -116,9 +122,11 @@ export class Log {
   /** @type {Loss | undefined} */
   loss;
   /** An earlier incarnation had hung up, and may have ended settled. So no new message is stored, and none gets a receipt. */
-  wasFoundClosed = false;
+  wasFoundClosed;
   /** @type {import("../call.js").Ending | undefined} Why, if its record says. */
   foundEnding;
+  /** @type {import("../call.js").Refusal | undefined} The one for which a record of either party says that it has hung up. */
+  refusal;
   /** A record of the other party says that its goodbye only answered this party's. */
   hasPeerAnswered = false;
   /** An earlier incarnation's record says that the call was admitted. */
@@ -195,6 +203,7 @@ export class Log {
     this.#seal = seal;
     this.#inbox = inbox;
     this.#hooks = hooks;
+    this.wasFoundClosed = state.saved.hadSettled;
     const [least, most] = LONGEST_PAUSE_MS;
     // A load's name ends with random digits.
     this.#longestPauseMs = least + (parseInt(state.id.slice(-4), 36) % (most - least));
@@ -208,6 +217,11 @@ export class Log {
   /** Whether the store may have lost messages that it had acknowledged. What it has is still read. */
   get isLossy() {
     return this.#assurance === "unknown";
+  }
+
+  /** Whether it may have lost summaries too. Those outlast the messages that expire. */
+  get mayLackRecords() {
+    return this.loss === IN_DOUBT;
   }
 
   /** Whether this incarnation knows what the others have stored. Until then no message may be sent or handed over. */
@@ -257,7 +271,7 @@ export class Log {
 
   /** Whether this party's hang-up is stored, and the app has all that the other had stored by then. */
   get isSettled() {
-    const isWriting = this.#inbox.hasNews || this.#owesCursor || this.#owesFence || this.#batch !== undefined;
+    const isWriting = this.#inbox.hasNews || this.#owesLastSummary || this.#owesFence || this.#batch !== undefined;
     const hasAll = this.vouches ? this.#hasCollected : this.#hasClosed && !this.isLossy;
     return hasAll && this.#inbox.logged.length === 0 && !isWriting;
   }
@@ -349,10 +363,10 @@ export class Log {
 
   /** The mailbox, or the other page, says that mail may be lost. @param {Loss} loss */
   noteLoss(loss) {
-    if (this.isLossy) return;
+    if (this.mayLackRecords || this.loss === loss) return;
     this.loss = loss;
     this.#dropBatch();
-    this.#inbox.window.noteEarlier();
+    if (this.mayLackRecords) this.#inbox.window.noteLoss();
     // The last summary may be among what is lost.
     [this.#assurance, this.#inbox.hasNews, this.#stored, this.#fenced] = ["unknown", true, [], null];
     this.#hooks.trouble(
@@ -413,9 +427,12 @@ export class Log {
     return this.#state.saved.wasAdmitted && !this.#hasStoredAdmission && !this.#wasClosed;
   }
 
-  /** The last message may have come directly. Its sender may yet store it, when this page has gone. */
-  get #owesCursor() {
-    return this.#hasClosed && this.#handed !== this.#inbox.last;
+  /**
+   * A hang-up that came with messages would expire with them. And the last message may have come directly: its sender may yet
+   * store it, when this page has gone.
+   */
+  get #owesLastSummary() {
+    return this.#hasClosed && (!this.#hasSummarized || this.#handed !== this.#inbox.last);
   }
 
   /**
@@ -445,8 +462,8 @@ export class Log {
     const { pending, cursors, echo, safe } = this.#state.saved;
     const isFinal = this.isDenied || this.#isFinal;
     const owesRenewal = now - this.#storedAt > RENEW_MS && this.hasMail;
-    const owesNews = this.#inbox.hasNews || this.#owesCursor || this.#owesReceipt || this.#owesFence;
-    const owesSummary = !this.hasTakenOver || owesRenewal || owesNews || this.#owesAdmission;
+    const owesNews = this.#inbox.hasNews || this.#owesLastSummary || this.#owesReceipt || this.#owesFence;
+    const owesSummary = !this.hasTakenOver || owesRenewal || owesNews || this.#owesAdmission || this.#inbox.lease.owesRecord;
     // A summary needs no quota, so it does not wait behind messages that do. Nor does a hang-up for good.
     const isCrowdedOut = isClosing && isAway && now - this.#refusedSince > LONGEST_REFUSAL_MS;
     if (this.#batch?.last && (isFinal || ((owesSummary || isCrowdedOut) && this.#record?.isRefused))) this.#dropBatch();
@@ -457,6 +474,7 @@ export class Log {
     if (!this.#batch && (mustStore || owesSummary)) {
       const batch = cut(owesSummary && !this.#hasSummarized ? [] : rest);
       rest.slice(0, rest.findIndex((it) => it === batch.last) + 1).forEach((message) => this.#appended.add(message));
+      if (batch.last?.from === this.#state.id) this.lastAppended = Math.max(this.lastAppended, batch.last.number);
       this.#batch = { ...batch, isClosing: isFinal || (isClosing && batch.last === rest.at(-1)) };
     }
     if (!this.#batch) return;
@@ -473,11 +491,14 @@ export class Log {
       // A summary has space for only one of the two.
       const wasAdmitted = (!isClosed && (this.#state.saved.wasAdmitted || this.wasFoundAdmitted)) || undefined;
       const window = this.#inbox.window.widest > 1 ? this.#inbox.window.widest : undefined;
-      const news = { progress, echo, lastSafe, lastReceipt, isLossy, ending, wasAdmitted, window, cursors: cursors.slice(-CURSORS) };
-      const body = this.#seal.close(number, encode({ by, isFinal, isFirst, isLast, isClosed, logged, ...news }, bytes));
+      const { reason, retryAfterMs } = (ending === "refused" && (this.#state.saved.refusal ?? this.refusal)) || {};
+      const refusal = reason && [reason, retryAfterMs];
+      const news = { progress, echo, lastSafe, lastReceipt, isLossy, ending, refusal, wasAdmitted, window, cursors: cursors.slice(-CURSORS) };
+      const { neededMs: leaseMs, longestMs: lease } = this.#inbox.lease;
+      const body = this.#seal.close(number, encode({ by, isFinal, isFirst, isLast, isClosed, logged, lease, ...news }, bytes));
       // Other records expire, so only a summary counts for that.
       const hasNews = isSummary && this.#inbox.hasNews;
-      this.#record = { number, claim, isFinal, isSummary, wasAdmitted, cursors: isSummary ? news.cursors : [], hasNews, safe, fenced, body };
+      this.#record = { number, claim, isFinal, isSummary, wasAdmitted, cursors: isSummary ? news.cursors : [], hasNews, safe, fenced, leaseMs, body };
       if (isSummary) [this.#record.handed, this.#inbox.hasNews] = [this.#inbox.last, false];
       if (this.#state.saved.writer !== by) this.#state.update({ writer: by });
       this.#put = { dueAt: now, attempt: 0, proxy: this.#proxy };
@@ -500,6 +521,7 @@ export class Log {
     const [batch, record] = [this.#batch, this.#record];
     if (!batch || !record) return;
     if (!this.hasTakenOver) this.#inbox.lease.noteTakeover(record.askedAt ?? -Infinity);
+    this.#inbox.lease.noteRecord(record.leaseMs);
     this.#inbox.lease.noteMailbox(record.askedAt ?? -Infinity);
     this.#isFinal ||= record.isFinal;
     this.#hasStoredAdmission ||= record.isSummary && record.wasAdmitted === true;
@@ -554,12 +576,14 @@ export class Log {
     this.logged = found?.number === number && bytes?.length === 0 ? (header.logged ?? number) : number;
     if (header?.by !== this.#state.id) this.#inbox.window.noteEarlier(header?.window);
     if (!header) return;
+    this.#inbox.lease.noteEarlier(header.lease);
     this.#isFinal ||= header.isFinal;
     if (header.isFinal) this.#hooks.denied();
     if (header.isLossy) this.noteLoss(header.isLossy);
-    this.wasFoundClosed ||= header.isClosed && !this.isLossy && !this.#wasClosed && header.by !== this.#state.id;
+    this.wasFoundClosed ||= header.isClosed && !this.mayLackRecords && !this.#wasClosed && header.by !== this.#state.id;
     this.#wasClosed ||= header.isClosed;
     this.foundEnding ??= header.ending;
+    this.refusal ??= refusalIn(header);
     this.wasFoundAdmitted ||= header.wasAdmitted === true;
     this.#foundReceipt = latest(this.#foundReceipt, header.lastReceipt);
     if (this.vouches) this.#fenced = latest(this.#fenced, header.lastSafe);
@@ -573,6 +597,7 @@ export class Log {
     if (!plain) return;
     const [header] = decode(plain);
     this.receipts.noteRecord(number, header);
+    this.refusal ??= refusalIn(header);
     this.hasPeerAnswered ||= header.ending === "peer-hung-up";
     // Records that an earlier incarnation had collected may have expired, and so may its word of that.
     this.#inbox.merge(header.echo ?? [0, false]);

@@ -29,6 +29,7 @@ export class Succession {
   isAccepted = false;
   #carriesMessages;
   #carriesGoodbye;
+  #hasLaterRival = false;
   /** It carries either, so its log may yet make it give up. It must not have replaced a live tab by then. */
   mayGiveUp;
   /** @type {string | undefined} The writer that was judged last. */
@@ -64,6 +65,16 @@ export class Succession {
   /** @param {string} name The latest load of this party that the other page knows. */
   notePredecessor(name) {
     if (name && name !== this.#state.id && this.#knows(name)) this.mayGiveUp = false;
+    this.#hasLaterRival ||= name > this.#state.previous && !this.#knows(name);
+  }
+
+  /**
+   * Whether the other page knows of a load that has run since this storage's messages, or its goodbye, were written. That stands
+   * in for a log that can't be read.
+   * @param {boolean} isClosed The other party has hung up.
+   */
+  isPassedOver(isClosed) {
+    return this.#hasLaterRival && !this.isAccepted && (this.#carriesMessages || (this.#carriesGoodbye && !isClosed));
   }
 
   /** This load has stood still, or has had no socket. */

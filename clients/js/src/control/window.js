@@ -10,12 +10,13 @@ import { MOST_PENDING_MESSAGES } from "./format.js";
 export class ReceiveWindow {
   /** The largest window that an earlier load may have had, or 0 if there was none. */
   #earlierSize = 0;
-  /** @type {Cursor | undefined} The last message that the other page had written when it learned that this load had taken over. */
+  /** @type {Cursor | undefined} The last message of the other page's load that an earlier load of this one may have. */
   metAfter;
   size;
   /** @type {Cursor[]} The last messages that were handed over, all of one incarnation. */
   #latest = [];
   #handed = 0;
+  #mayBeUnrecorded = false;
 
   constructor(size = 1) {
     if (!Number.isInteger(size) || size < 1 || size > MOST_PENDING_MESSAGES) {
@@ -34,6 +35,11 @@ export class ReceiveWindow {
     this.#earlierSize = Math.max(this.widest, size);
   }
 
+  /** The mailbox may have lost the record of any number of messages. */
+  noteLoss() {
+    this.#mayBeUnrecorded = true;
+  }
+
   /**
    * The message that a later load must know of before the next is handed over, if any.
    * @param {string} from The writer of the next. Receipts for its messages will say nothing of another's.
@@ -45,7 +51,7 @@ export class ReceiveWindow {
   /** Whether an earlier load may have been handed the next message. @param {Cursor} message */
   mayBeRepeat([from, number]) {
     const isOnlyForUs = this.metAfter?.[0] === from && number > this.metAfter[1];
-    return this.#handed < this.#earlierSize && !isOnlyForUs;
+    return (this.#mayBeUnrecorded || this.#handed < this.#earlierSize) && !isOnlyForUs;
   }
 
   /** @param {Cursor} message It has been handed over. */
