@@ -52,8 +52,8 @@ export class Sockets {
   /** @type {Edge[]} */
   #wanted = [];
   #credential;
-  /** Edges' proofs that this load came before its token expired, and that its call is admitted. A later load must earn its own. */
-  #proofs = new URLSearchParams();
+  /** Edges' proofs that this load came before its token expired, and that its call is admitted. Only a reload inherits them. */
+  proofs = new URLSearchParams();
   #hooks;
 
   /** @param {import("./credential.js").Credential} credential @param {Hooks} hooks */
@@ -123,7 +123,7 @@ export class Sockets {
   /** @param {Edge} edge */
   #dial(edge) {
     const url = /** @type {string} */ (edge.web);
-    const query = `${this.#proofs}` && `${url.includes("?") ? "&" : "?"}${this.#proofs}`;
+    const query = `${this.proofs}` && `${url.includes("?") ? "&" : "?"}${this.proofs}`;
     const [socket, now] = [new WebSocket(url + query), performance.now()];
     /** @type {Link} */
     const link = { socket, began: now, asked: now, isAwaited: true, hasAnswered: false, requests: [] };
@@ -139,7 +139,7 @@ export class Sockets {
       const message = JSON.parse(data);
       const askedAt = message.type === "status" ? link.requests.shift() : undefined;
       if (askedAt !== undefined) link.leastRttMs = Math.min(link.leastRttMs ?? Infinity, performance.now() - askedAt);
-      for (const name of ["joined", "admitted"]) if (message[name]) this.#proofs.set(name, message[name]);
+      for (const name of ["joined", "admitted"]) if (message[name]) this.proofs.set(name, message[name]);
       this.#hooks.message(edge, message);
     };
     socket.onclose = ({ code }) => this.#fail(edge, code);

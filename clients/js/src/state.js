@@ -68,6 +68,8 @@ const fresh = () => ({
   /** The call was lost, and has not been admitted since. So a load needs an edge's word on its token, as the first did. */
   wasLost: false,
   wasLetIn: false,
+  /** @type {{at: number, proofs: string} | null} When the last load was unloaded, and the proofs that edges had given it. */
+  unloaded: null,
   /** @type {{sent: number, hasHungUp: boolean} | null} What had been said in time, if no edge has let a load in since. Nothing later has left. */
   inTime: null,
   hasHungUp: false,

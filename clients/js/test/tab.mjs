@@ -93,13 +93,15 @@ Object.defineProperty(globalThis, "navigator", {
 export class Tab {
   sockets = new Set();
   events = [];
+  window = new EventTarget();
 
   constructor(page, status = () => ({}), storage = new Map()) {
     Object.assign(this, { page, status, storage });
     const edges = EDGES.map((it, edge) => (routes.set(`${routes.size}`, { tab: this, edge }), { ...it, web: `${routes.size - 1}` }));
     const token = `.${btoa(JSON.stringify({ cell: 0, pages: true, ...page.claims }))}.`;
     const credential = { ...page.credential, token, edges, ice: { ufrag: "u", pwd: "p", candidates: [] } };
-    const timers = { setInterval, clearInterval };
+    const timers = { setInterval, clearInterval, addEventListener: globalThis.addEventListener };
+    globalThis.addEventListener = (...listener) => this.window.addEventListener(...listener);
     let tick;
     globalThis.setInterval = (it) => void (tick = it);
     connections.push(new Connection());

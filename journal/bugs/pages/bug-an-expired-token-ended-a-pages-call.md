@@ -1,6 +1,6 @@
 # One word of an expired token ended a call for both pages
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -12,7 +12,7 @@ Status: partly mended
 
 At first only the relay with that socket knew that the page came in time. Now it gives the page the library's proof of joining, which the page shows in the URL of any later socket. Every edge honours it for ten minutes after `exp`.
 
-**Still open.** A page that rings beyond its `exp`, and is then reloaded, is refused as `expired`. It still collects its mail. As in the library, the proof is not saved: a load that began after `exp` could then [send](../call-control/bug-an-expired-token-sends-in-its-second-run.md), and replace the one that came in time.
+A page that rang beyond its `exp` was still refused if it was reloaded. It now saves its proofs as it is unloaded (`pagehide`), for a load within 10 s. Any other late load has none, so it can neither [send](../call-control/bug-an-expired-token-sends-in-its-second-run.md) nor replace a page that is open. After a crash of the browser, a page needs a new token, and still collects its mail.
 
 **Tests.** "a page that comes too late…", "a party that has been in the call…" and "a page leaves an edge that has a wrong clock…" in `clients/js/test/joining.test.mjs`; `a_page_that_came_in_time…` in `crates/core/relay/tests/stories/pages.rs`; `a_token_has_expired_only…` and `a_page_that_came_in_time_may_open_another_socket` in `crates/runtime/cli/tests/fleet/pages.rs`.
-Expected to fail: `known_issue_a_page_that_rings_beyond_its_expiry_…` in `joining.test.mjs`.
+For the reload, "a page that rings beyond its expiry rings on…" in `joining.test.mjs`, and `pages/after-expiry.mjs reload` among [the findings' cases](../../../tests/outside/findings/README.md).

@@ -23,6 +23,12 @@ const cases = {
     isControl || (await again.join()), await sleep(5000);
     return [!!a.last("ended"), `the tab that rang: ${a.last("ended")?.reason ?? "rings on"}; the second: ${again.last("ended")?.reason}`];
   },
+  // A rings beyond the expiry, and is reloaded.
+  async reload(a) {
+    await a.join(), await expiry(), await a.page.reload(), await a.join();
+    await a.send("still here"), await until(() => a.acked || a.last("ended"), 10_000);
+    return [!a.acked, `after the reload A ${a.last("ended")?.reason ?? "rings on"}, and has ${a.acked} acknowledged`];
+  },
 };
 let expiry;
 main(async () => {
