@@ -270,6 +270,6 @@ async function play(usual, expires, window = Number(process.env.WINDOW ?? 1)) {
 
 test("in any history, acknowledgements are true, and each message of which a copy is left comes once and in order", () => play("0..60", false));
 
-test("that holds if tokens expire at any moment too, and such a token only collects", () => play("0..40", true));
+test("that holds if tokens expire at any moment too, and such a token only collects", () => play("0..160", true));
 
 test("it holds with a window too, which bounds the repeats", () => play("100..140", false, 4));
