@@ -580,12 +580,25 @@ test("an admitted page shows its latest voucher to relays that have forgotten it
   assert.deepEqual([tab.events, tab.sockets.size > 0], [[], true]);
 });
 
-test("known_issue_a_page_that_rings_beyond_its_expiry_is_refused_if_it_is_reloaded", async () => {
-  const [world, { page, status, storage }] = await ringingTooLong();
-  const reloaded = new Tab(page, status, storage);
-  await world.run(10_000);
-  assert.throws(() => assert.equal(reloaded.refusal, undefined, "it rings on"), /it rings on/);
+test("a page that rings beyond its expiry rings on if it is reloaded", async () => {
+  let [world, tab] = await ringingTooLong();
+  for (let reloads = 0; reloads < 2; reloads++) {
+    tab.window.dispatchEvent(new Event("pagehide"));
+    tab = new Tab(tab.page, tab.status, tab.storage);
+    await world.run(10_000);
+    assert.equal(tab.refusal, undefined, "it rings on");
+  }
 });
+
+for (const isUnloaded of [false, true]) {
+  test(`but a load with its storage is refused if it comes ${isUnloaded ? "much later" : "while that page is open"}`, async () => {
+    const [world, { window, page, status, storage }] = await ringingTooLong();
+    if (isUnloaded) window.dispatchEvent(new Event("pagehide")), stepClock(15_000);
+    const late = new Tab(page, status, storage);
+    await world.run(10_000);
+    assert.equal(late.refusal, "expired");
+  });
+}
 
 /** Party A has been offline until it is `lost`, and has yet to end. */
 async function lostPage() {
@@ -1014,4 +1027,19 @@ test("whichever note of an answer a new tab hears first, it does not take that f
     }
   }
   assert.deepEqual([...endings], [undefined, "hung-up"]);
+});
+
+test("nor does it an answer that is stored while the other page waits for last words", async () => {
+  const [world, a, b] = empty();
+  const [first, other] = [new Tab(a), new Tab(b)];
+  first.page = { send: (message) => message.type === "note" && a.send(message) };
+  await world.run(1000);
+  first.call.hangUp();
+  await world.runUntil(() => other.ending);
+  a.isAway = true;
+  await world.runUntil(() => b.stored.size > 0);
+  b.isAway = true;
+  const again = new Tab(a);
+  await world.runUntil(() => again.ending);
+  assert.equal(again.ending, "hung-up");
 });

@@ -6,7 +6,7 @@ Status: mended
 
 **Cause.** A record comes before the word that closes its answer, and only that word shows a later incarnation. The page's timer handed the message over between the two.
 
-**Fix.** A record waits for the closing word. Two tabs that fetch within one round trip of each other can still both get a message, as with [a lost state](bug-page-without-state.md).
+**Fix.** A record waits for the closing word. Two tabs that fetch within one round trip of each other can still both get a message, as with [a lost state](bug-page-without-state.md). The second copy [is marked](bug-a-replaced-tab-repeated-without-a-mark.md).
 
 **Cost.** Another fetch, if that word is lost or comes first.
 

@@ -1,10 +1,10 @@
 # A tab that can't learn of another may still end the call
 
-Status: open
+Status: partly mended
 
 **Found by** reading the fixes for second tabs.
 
-**How it showed.** Each of these is left by a fix, and shows in virtual time. None was tried in a browser, and no fix was tried.
+**How it showed.** Each of these is left by a fix, and shows in virtual time. None was tried in a browser.
 
 | case | cause |
 |---|---|
@@ -12,4 +12,12 @@ Status: open
 | New tabs of an admitted call end it when they are refused | The mailbox is down, and [neither page knows of the admission](bug-a-new-tabs-refusal-ended-an-admitted-call.md) |
 | A load with an expired token and a copy of the storage replaces a tab that rings | It is in another browser, and so [sees no lock](bug-an-expired-tab-ended-the-ringing-one.md) |
 
-**Tests.** Expected to fail: `known_issue_old_storage_ends_…`, `known_issue_new_tabs_of_an_admitted_call_…` and `known_issue_a_copy_of_the_storage_…` in `clients/js/test/joining.test.mjs`.
+**Fix,** of the first. The other page takes such a load only once that has heard which tab it knows. If that tab is later than the storage, and the log can't be read, the load gives up before it has replaced anyone. The same goes for an unheard hang-up.
+
+**Cost.** One more round trip for such a reload while the mailbox is down.
+
+**The second** looks just like a new call that is refused while the mailbox is down. To wait in both would keep every refusal from its callers for the whole outage.
+
+**The third** has an untried fix: a late load could always watch the log for 63 s. Every page that returns late would then wait so long for its mail.
+
+**Tests.** "old storage leaves a silent tab alone…" and "old storage with a hang-up does not end…". Expected to fail: `known_issue_new_tabs_of_an_admitted_call_…` and `known_issue_a_copy_of_the_storage_…` in `clients/js/test/joining.test.mjs`.

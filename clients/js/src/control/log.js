@@ -11,7 +11,7 @@
 
 import { stampOf } from "../seal.js";
 import { asRecord } from "./former.js";
-import { Batches, covers, cut, decode, encode, latest, upTo } from "./format.js";
+import { Batches, Kind, covers, cut, decode, encode, latest, upTo } from "./format.js";
 import { Receipts } from "./receipts.js";
 
 /** @typedef {import("./format.js").Message} Message */
@@ -487,7 +487,7 @@ export class Log {
       const [fenced, lastReceipt] = [this.#fenced, latest(this.#state.saved.lastReceipt, this.#foundReceipt)];
       const lastSafe = latest(this.#state.saved.lastSafe, fenced, lastReceipt);
       const isLossy = this.loss;
-      const ending = (isClosed && this.#state.saved.ending) || undefined;
+      const ending = ((isClosed || this.#batch.last?.kind === Kind.GOODBYE) && this.#state.saved.ending) || undefined;
       // A summary has space for only one of the two.
       const wasAdmitted = (!isClosed && (this.#state.saved.wasAdmitted || this.wasFoundAdmitted)) || undefined;
       const window = this.#inbox.window.widest > 1 ? this.#inbox.window.widest : undefined;

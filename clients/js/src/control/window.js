@@ -30,6 +30,11 @@ export class ReceiveWindow {
     return Math.max(this.size, this.#earlierSize);
   }
 
+  /** Whether the next message is within the window that an earlier load may still hold. */
+  get isFirst() {
+    return this.#handed < this.#earlierSize;
+  }
+
   /** Notes that an earlier load has run, or may have. @param {number} [size] Its window, if its record says. */
   noteEarlier(size = 1) {
     this.#earlierSize = Math.max(this.widest, size);
@@ -51,7 +56,7 @@ export class ReceiveWindow {
   /** Whether an earlier load may have been handed the next message. @param {Cursor} message */
   mayBeRepeat([from, number]) {
     const isOnlyForUs = this.metAfter?.[0] === from && number > this.metAfter[1];
-    return (this.#mayBeUnrecorded || this.#handed < this.#earlierSize) && !isOnlyForUs;
+    return (this.#mayBeUnrecorded || this.isFirst) && !isOnlyForUs;
   }
 
   /** @param {Cursor} message It has been handed over. */
