@@ -38,7 +38,9 @@ fn two_lite_servers_call_each_other_through_their_sidecars() {
 /// Bids that are over by then wait in their sockets, and neither edge has any media that would draw its party back.
 #[test]
 fn a_call_outlives_a_pause_of_both_its_sidecars() {
-    for pause_ms in [3_000, 4_000, 5_000, 6_000, 10_000] {
+    for (pause_ms, quiet_ms) in
+        [3_000, 4_000, 6_000, 10_000].into_iter().flat_map(|it| [(it, 50), (it, 300), (it, 1_500)])
+    {
         let mut stage = Stage::new();
         let [credential, b] = stage.world.mint_ice(VideoRate::NONE, HOMES);
         let sidecars = [stage.sidecar, stage.world.start_sidecar(HOMES[0])];
@@ -57,7 +59,7 @@ fn a_call_outlives_a_pause_of_both_its_sidecars() {
         // They read all that before any fresh packet of a server's.
         for is_muted in [true, false] {
             [server, browser].into_iter().for_each(|it| stage.world.browser(it).is_muted = is_muted);
-            stage.world.run(ms(if is_muted { 50 } else { 950 }));
+            stage.world.run(ms(if is_muted { quiet_ms } else { 950 }));
         }
         stage.assert_heard(&Call { credential, server, browser });
     }
