@@ -1,6 +1,6 @@
 # A voucher lets a call that has hung up be admitted again
 
-Status: mended, unless an edge never heard of the hang-up or has lost its disk
+Status: mended, unless an edge has yet to hear of the hang-up or has lost its disk
 
 **Found by** a tester.
 
@@ -10,8 +10,11 @@ Status: mended, unless an edge never heard of the hang-up or has lost its disk
 
 **Fix.** An edge tells all of a caller's possible edges when the holder of such a token hangs up (`Ended`), and they remember that for as long as its vouchers last. They then refuse it as expired, unless its ticket is of a later date. It can still finish its hang-up and collect its mail.
 
-**What is left.** An edge that has restarted since, or missed the signal, still admits it. So does any edge if the caller's library is too old to [say that it had a goodbye](bug-a-lost-call-was-taken-for-a-hang-up.md). Refusing every lapsed ticket instead would need no memory, but would end honest calls that have given way or meet a wrong clock, so that was not built.
+**What is left.** An edge that has lost its disk since, or that the signal has yet to reach, still admits it, for five minutes at most. So does any edge if the caller's library is too old to [say that it had a goodbye](bug-a-lost-call-was-taken-for-a-hang-up.md). Refusing every lapsed ticket instead would need no memory, but would end honest calls that have given way or meet a wrong clock, so that was not built.
 
-**Tests.** `a_voucher_does_not_bring_back_a_call_that_has_hung_up` (relay), and `media/revived_by_a_voucher.py` among [the findings' cases](../../../tests/outside/findings/README.md). Expected to fail: `known_issue_it_does_if_every_relay_has_restarted_since`.
+**Tests.** `a_voucher_does_not_bring_back_a_call_that_has_hung_up` (relay), and `media/revived_by_a_voucher.py` among [the findings' cases](../../../tests/outside/findings/README.md).
 
 **Since `61ee3f41`.** A relay keeps those hang-ups in `directory.toml.hang-ups`, within 250 ms, and reads them before it serves. `nor_does_it_if_every_relay_has_restarted_since` and the case `revived_by_a_voucher.py restart` pass. `relays_that_have_also_lost_their_disks_take_it_for_five_minutes_at_most` bounds the rest.
+
+**Since 0.2.0.** The signal was sent once, so an edge that was down or cut off never had it. It is now repeated each second until that edge answers (`EndNoted`), or the sender restarts (`nor_does_it_at_edges_that_were_down_when_the_call_hung_up`).
+That costs one answer for each signal, and up to 256 repeats a second from a lane. A lane awaits 4,096 answers at most, and relays of 0.2.0 give none.

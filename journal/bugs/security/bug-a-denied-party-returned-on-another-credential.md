@@ -14,5 +14,8 @@ No user is forgotten: a session refuses credentials for more than 1,024.
 **What is left.** The party holds a credential that is not denied. That works at a relay which had no session with both when the denial came, or has restarted since.
 There it looks just like the credential's rightful holder. A longer or a shared memory would not close that way in, since the party need never show the credential that names its user. Denying the call stops it.
 
+**Tried.** Refusing every nameless credential while any user is denied passes the test below, and the other stories of denials. It was not kept: one denial would then refuse every anonymous WebRTC call, and stop admitted ones from moving.
+A setting for that would guard only backends that name their users already. The minting service gives no nameless credential.
+
 **Tests** (relay stories). `a_denied_webrtc_user_does_not_return_with_another_credential_that_she_has_shown`.
 `known_issue_a_denied_webrtc_user_returns_with_another_credential_to_relays_that_have_forgotten_her` is expected to fail.

@@ -4,7 +4,7 @@ Status: mended
 
 **Found by** reading.
 
-**How it showed.** In a story, every one of 15,000 polls in six seconds was answered, towards whichever relay it named.
+**How it showed.** Every poll of a flood was answered, towards whichever relay it named.
 
 **Cause.** Polls were exempt from the quota of routed messages, since a thief who used that up would have ended every lease.
 

@@ -358,6 +358,7 @@ impl Edge {
         Context::new(now, parts, &mut self.edge_state).report_load();
         self.edge_state.shortages.forget(now);
         self.edge_state.vouched.forget(now);
+        self.edge_state.vouched.repeat_endings(now, parts);
         self.edge_state.changes.forget(now);
         self.edge_state.window.follow(&parts.view.directory);
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));

@@ -42,6 +42,13 @@ const ENDED_FOR: Span = Span(Span::from_secs(FRESH_FOR_S + 2).0 + VOUCHED_FOR.0)
 /// The most hang-ups that are remembered, which bounds what a stolen relay can make a lane hold.
 const MOST_ENDED: usize = 1 << 16;
 
+/// How often word of a hang-up is repeated to an edge that has not answered, and how many such signals go at a time.
+const REPEAT_EVERY: Span = Span::from_secs(1);
+const MOST_REPEATED: usize = 256;
+
+/// The most answers that are awaited. A relay of 0.2.0 gives none.
+const MOST_UNTOLD: usize = 16 * MOST_REPEATED;
+
 /// A hang-up that must be remembered across a restart, since its voucher is still good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HangUp {
@@ -62,6 +69,9 @@ pub(super) struct Vouched {
     ended: BTreeMap<TokenDigest, (u64, Instant)>,
     /// Whether those have changed since the shell last took them.
     has_unsaved: bool,
+    /// The edges that have yet to answer word of a hang-up here, with its leg, and when each was last told.
+    untold: BTreeMap<(TokenDigest, RelayId), (Leg, Instant)>,
+    next_repeat: Instant,
     next_sweep: Instant,
 }
 
@@ -110,6 +120,25 @@ impl Vouched {
         }
     }
 
+    /// Tells those edges again that have waited longest.
+    pub fn repeat_endings(&mut self, now: Instant, parts: &mut Parts) {
+        if self.untold.is_empty() || now < self.next_repeat {
+            return;
+        }
+        self.next_repeat = now + REPEAT_EVERY;
+        self.untold.retain(|(token, _), _| self.ended.get(token).is_some_and(|&(_, until)| now < until));
+        let mut waiting = Vec::from_iter(&mut self.untold);
+        if waiting.len() > MOST_REPEATED {
+            waiting.select_nth_unstable_by_key(MOST_REPEATED, |(_, (_, told))| *told);
+        }
+        for (&(token, edge), (leg, told)) in waiting.into_iter().take(MOST_REPEATED) {
+            *told = now;
+            parts
+                .out
+                .tell(edge, Signal::Audit(Audit::Ended { leg: *leg, token, date: self.ended[&token].0 }));
+        }
+    }
+
     pub fn forget(&mut self, now: Instant) {
         self.asked.retain(|_, until| now < *until);
         self.good.retain(|_, until| now < *until);
@@ -155,6 +184,10 @@ impl ClientSession {
         let homes = [self.pass.guessed_home, self.pass.homes[0]];
         for edge in other_edges(directory, cx.view.me, homes, leg) {
             cx.out.tell(edge, Signal::Audit(Audit::Ended { leg, token, date }));
+            let untold = &mut cx.edge_state.vouched.untold;
+            if untold.len() < MOST_UNTOLD {
+                untold.insert((token, edge), (leg, cx.now));
+            }
         }
     }
 
@@ -196,7 +229,7 @@ impl Edge {
         for it in
             saved.iter().filter(|it| today.saturating_sub(it.date) <= ENDED_FOR.0 / Span::from_secs(1).0)
         {
-            self.on_ended(now, it.token, it.date);
+            self.edge_state.vouched.note_ended(now, it.token, it.date);
         }
     }
 
@@ -216,8 +249,23 @@ impl Edge {
         self.edge_state.vouched.admitted.insert(leg, (token, now + lasts.min(KNOWN_FOR)));
     }
 
-    pub fn on_ended(&mut self, now: Instant, token: TokenDigest, date: u64) {
+    pub fn on_ended(
+        &mut self,
+        now: Instant,
+        parts: &mut Parts,
+        from: RelayId,
+        (leg, token): (Leg, TokenDigest),
+        date: u64,
+    ) {
         self.edge_state.vouched.note_ended(now, token, date);
+        parts.out.tell(from, Signal::Audit(Audit::EndNoted { leg, token, date }));
+    }
+
+    pub fn on_end_noted(&mut self, from: RelayId, token: TokenDigest, date: u64) {
+        let Vouched { ended, untold, .. } = &mut self.edge_state.vouched;
+        if ended.get(&token).is_some_and(|&(known, _)| known <= date) {
+            untold.remove(&(token, from));
+        }
     }
 
     pub fn on_unknown_token(

@@ -152,6 +152,9 @@ pub enum Audit {
     /// The last edge of a silent party, to the edge of the other, which waits: "this is held for that leg, and so much
     /// video for mine, for so long."
     Kept { leg: Leg, held: Reservation, far: VideoRate, lasts: Span },
+
+    /// The answer to `Ended`, which is repeated until this comes.
+    EndNoted { leg: Leg, token: TokenDigest, date: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -217,6 +220,7 @@ impl Envelope {
             | Signal::Ice(ice::Message::Absent { leg, .. } | ice::Message::Floor { leg, .. })
             | Signal::Ice(ice::Message::Moved { leg, .. })
             | Signal::Audit(Audit::WantsRoom(leg, _) | Audit::HasRoom(leg) | Audit::Kept { leg, .. })
+            | Signal::Audit(Audit::EndNoted { leg, .. })
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _) | Audit::Restarted(leg))
             | Signal::Audit(
@@ -289,7 +293,7 @@ impl Signal {
             | Self::Audit(
                 Audit::Lowered { .. } | Audit::Forgotten { .. } | Audit::Clock(_) | Audit::Restarted(_),
             )
-            | Self::Audit(Audit::Ended { .. } | Audit::Kept { .. })
+            | Self::Audit(Audit::Ended { .. } | Audit::EndNoted { .. } | Audit::Kept { .. })
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

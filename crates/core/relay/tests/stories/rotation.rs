@@ -478,6 +478,32 @@ fn a_voucher_does_not_bring_back_a_call_that_has_hung_up() {
     assert!(!is_revived(75, |world, parties| parties.iter().for_each(|it| world.kill(it.edges[0].address))));
 }
 
+#[test]
+fn nor_does_it_at_edges_that_were_down_when_the_call_hung_up() {
+    let (mut world, none) = (three_sites(100.0), VideoRate::NONE);
+    let credentials = world.mint(none, [1, 0]);
+    let call = credentials.each_ref().map(|it| world.join(it, none));
+    world.run(Span::from_secs(2));
+    remove_issuer(&mut world);
+    let copies = call.map(|it| world.phone(it).caller.checkpoint());
+    let is_edge = |&id: &RelayId| credentials.iter().any(|it| it.edges[0].address == address(id));
+    let (edges, others): (Vec<_>, Vec<_>) = relays(&world).into_iter().partition(is_edge);
+    others.iter().for_each(|&id| world.kill(address(id)));
+    world.run(Span::from_secs(3));
+    let now = world.now;
+    world.phone(call[0]).caller.hang_up(now);
+    world.run(Span::from_secs(75));
+    others.iter().for_each(|&id| world.start(id));
+    world.run(Span::from_secs(10));
+    edges.iter().for_each(|&id| world.kill(address(id)));
+    world.run(Span::from_secs(5));
+    let again = Vec::from_iter(credentials.iter().zip(copies).map(|(it, copy)| world.resume(it, none, copy)));
+    world.run(Span::from_secs(62));
+    for party in again {
+        assert!(world.phone(party).is_refused && world.phone(party).placement.is_none());
+    }
+}
+
 /// Their tickets are too old, and their tokens have expired. Or else the call has hung up, and its issuer was removed.
 #[test]
 fn parties_that_resume_in_vain_are_told_that_they_are_refused() {

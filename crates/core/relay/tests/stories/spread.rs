@@ -374,18 +374,20 @@ fn a_directory_whose_serial_is_too_high_is_not_fetched() {
 #[test]
 fn a_flood_of_polls_in_the_voters_names_gets_few_answers_and_ends_no_lease() {
     let (mut fleet, _) = fleet();
-    let (voters, mut sent) = (fleet.voters.all(), 0);
+    let (voters, mut sent, mut answered) = (fleet.voters.all(), 0, 0);
     fleet.run_with(Span::from_secs(6), |fleet| {
         let now = fleet.world.now;
         for replica in fleet.honest.values_mut() {
             for &author in &voters {
                 sent += 1;
                 let poll = Message::Poll(directory::Poll { tag: sent, sent: now });
+                let before = replica.counters().sent_bytes;
                 replica.handle_message(now, author, poll.channel(), &wire::encode(&poll));
+                answered += usize::from(replica.counters().sent_bytes > before);
             }
         }
         assert_eq!(fleet.unleased(), []);
     });
-    let answered = (sent - total(&fleet, |it| it.policed)) / fleet.honest.len() as u64;
+    let answered = answered / fleet.honest.len();
     assert!(sent > 50_000 && answered < 2_000, "each answered {answered}");
 }

@@ -386,3 +386,21 @@ async fn a_loss_that_is_recorded_only_by_its_date_ends_a_renewal() {
         );
     }
 }
+
+/// The thief uses the port that a proxy's certificate opens, and the proxy that answers is honest.
+#[tokio::test]
+#[should_panic(expected = "the loss is told")]
+async fn known_issue_a_proxys_access_deletes_acknowledged_mail_without_a_trace() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, thief, proxy) = cell(&dir);
+    let ask =
+        async |leg, request: Request| insist(async || proxy.answer(leg, request.clone()).await.pop()).await;
+    let [robbed, silent] = [1, 2].map(|call| Leg { call: CallId(call), party: Party::A });
+    let message = MessageFragment { number: 1, body: vec![2] };
+    assert_eq!(ask(robbed, Request::Put(message.clone(), None)).await, message.stored());
+    let keys = [keys::ledger(robbed), keys::fragment(robbed, 1)];
+    let deletions = keys.map(|key| Operation::Delete(proto::Delete { key }));
+    insist(async || thief.transact(Txn::new(None, deletions.clone())).await.ok()).await;
+    let without_mail = ask(silent.other(), Request::fetch(1)).await;
+    assert_ne!(ask(robbed.other(), Request::fetch(1)).await, without_mail, "the loss is told");
+}

@@ -1,0 +1,16 @@
+# A call's secret that leaks later opens a recording of the call
+
+Status: open
+
+**Found by** reading.
+
+**How it shows.** With the secret and a copy of what the store held, a new party reads a message of a call that has ended. Media keys derive from the same secret. WebRTC media has DTLS, and is not affected.
+
+**Cause.** The parties exchange no keys of their own.
+
+**Tried.** No fix was built. For stored messages none keeps the promises: a party that has yet to join, or has lost its state, must collect them with only its credential, which is just what the thief has.
+Media could use an ephemeral exchange. That needs a new form of packet, a round trip after each restart, and a way to know that the other party is no older version, which a relay could otherwise claim.
+
+**Meanwhile,** never log or keep a call's secret.
+
+**Test.** Expected to fail: `known_issue_a_secret_that_leaks_later_opens_a_recording_of_its_call`.
