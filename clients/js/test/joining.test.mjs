@@ -1043,3 +1043,18 @@ test("nor does it an answer that is stored while the other page waits for last w
   await world.runUntil(() => again.ending);
   assert.equal(again.ending, "hung-up");
 });
+
+test("a page that can't place its messages after a loss of mail is lost, since it knows of no later tab", async () => {
+  const [world, a, b] = empty();
+  const [first] = [new Tab(a), new Tab(b)];
+  await world.run(1000);
+  world.backUp()();
+  b.isAway = true;
+  first.call.send("carried");
+  await world.run(1000);
+  const [reloaded, other] = [new Tab(a, undefined, first.storage), new Tab(b)];
+  await world.runUntil(() => reloaded.ended);
+  assert.deepEqual([reloaded.ended.reason, reloaded.ended.unacknowledged], ["lost", 1]);
+  new Tab(a, undefined, first.storage).call.send("back");
+  await world.runUntil(() => other.bodies.includes("back"));
+});

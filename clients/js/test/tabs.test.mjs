@@ -125,7 +125,7 @@ class History {
   #live = (party) => party.loads.filter(({ runs }) => runs);
 
   statusFor(load) {
-    if (load.isLate && !this.admittedAt) return { is_expired: true };
+    if (load.isLate && (load.isForgotten || !this.admittedAt)) return { is_expired: true };
     if (!this.parties.every((party) => this.#live(party).some(({ isLate }) => this.admittedAt || !isLate))) return {};
     if (this.#isFull) return (this.refusedAt ??= this.#note("call is refused")), { refusal: { reason: "capacity" } };
     this.admittedAt ??= this.#note("call is admitted");
@@ -217,10 +217,13 @@ class History {
     assert.ok(joins.length <= 2, "joining once more takes the call back");
   }
 
-  /** All hang up, and then a new tab of each party collects what is left. */
+  /** All hang up, and then a new tab of each party collects what is left. If it has joined, its token may have expired. */
   async #collect() {
     for (const isNew of this.claims.one_file ? [false] : [false, true]) {
-      if (isNew) this.parties.forEach((party) => new Load(this, party, new Map()));
+      for (const party of isNew ? this.parties : []) {
+        party.isExpired = party.page.ledger.summary !== undefined && this.#chance(0.5);
+        new Load(this, party, new Map()).isForgotten = true;
+      }
       for (const party of this.parties) {
         this.#live(party).forEach((load) => load.hangUp());
         for (let step = this.#pick([0, 1, 25]); step > 0; step--) await this.#step();
