@@ -54,7 +54,13 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     }
 
     let at_senders = sender.zip(at_far_edge).map(|(sender, at_far_edge)| sender.in_full(at_far_edge));
-    let blame = worst_part(&receiver, at_senders.unwrap_or_default(), receiver.in_full(at_edge), at_party);
+    let mut at_receivers = receiver.in_full(at_edge);
+    // Time does not show how much video a failed edge had received, but the sender's edge has counted it.
+    if let Some(sent) = at_far_edge.filter(|_| receiver.has_lost_edge) {
+        let video = &mut at_receivers.video;
+        video.received = video.received.max(sent.video.received.saturating_sub(video.lost));
+    }
+    let blame = worst_part(&receiver, at_senders.unwrap_or_default(), at_receivers, at_party);
     // Without the sender's stretch, only a failure tells the overlay's harm from that of the sender's last mile.
     let is_guess = sender.is_none() && !receiver.is_hit && blame == Some(Blame::Overlay);
     PartyRecord {

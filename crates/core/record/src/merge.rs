@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use wire::reception::{PACKET_MS, Reception};
+use wire::reception::{PACKET_MS, Reception, TOLERABLE_LOSS};
 use wire::{Party, Span};
 
 use super::blame::{judge, packets, was_silenced};
-use super::{Blame, CallRecord, Cause, Media, Placement, RoundTrips, Stretch};
+use super::{Blame, CallRecord, Cause, Media, PartyRecord, Placement, RoundTrips, Stretch};
 use crate::Ending;
 
 /// A name that has had no leg for this many seconds is another call's when it comes again. No ticket lasts longer.
@@ -35,8 +35,14 @@ pub fn merge<'a>(stretches: impl IntoIterator<Item = &'a Stretch>) -> Vec<CallRe
         }
     }
     let mut records = Vec::from_iter(calls.iter().map(|(_, call)| record_of(call)));
-    // What one party received says nothing of the other direction.
-    for record in records.iter_mut().filter(|it| it.parties.len() < 2) {
+    // What one party received says nothing of the other direction, nor of what was sent after its last stretch.
+    let is_unseen = |it: &PartyRecord| {
+        !it.ending.is_final()
+            && it
+                .at_far_edge
+                .is_some_and(|sent| packets(sent) > packets(it.at_edge) + u64::from(TOLERABLE_LOSS))
+    };
+    for record in records.iter_mut().filter(|it| it.parties.len() < 2 || it.parties.iter().any(is_unseen)) {
         record.blame.get_or_insert(Blame::Unknown);
     }
     records

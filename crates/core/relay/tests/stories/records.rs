@@ -549,3 +549,37 @@ fn an_edge_that_lost_a_party_in_its_first_second_does_not_give_its_ending() {
         assert!(record.is_complete, "{record:#?}");
     }
 }
+
+/// The blame of a clean call between stock clients, after an `edit` of both parties' stretches.
+fn blame_after(edit: impl Fn(&mut Stretch, &mut Stretch)) -> Option<Blame> {
+    let (mut world, _, phones) = call(&[2, 2], [0, 1]);
+    hang_up(&mut world, phones[0]);
+    world.run(Span::from_secs(4));
+    let [mut a, mut b] = world.stretches.try_into().unwrap();
+    (a.at_party, b.at_party) = (None, None);
+    edit(&mut a, &mut b);
+    merge([&a, &b]).pop().unwrap().blame
+}
+
+#[test]
+fn a_call_is_not_known_to_be_usable_if_media_was_sent_after_a_partys_last_stretch() {
+    for (more, blame) in [(0, None), (29, Some(Blame::Unknown))] {
+        let edit = |a: &mut Stretch, b: &mut Stretch| {
+            a.ending = Ending::Interrupted;
+            b.carried.from_party.audio.received = a.carried.for_party.audio.received + more;
+        };
+        assert_eq!(blame_after(edit), blame);
+    }
+}
+
+#[test]
+fn video_that_is_lost_with_an_edge_is_weighed_against_all_that_was_sent() {
+    for (sent, blame) in [(424, Some(Blame::Overlay)), (1_044, None)] {
+        let edit = |a: &mut Stretch, b: &mut Stretch| {
+            let video = &mut a.carried.for_party.video;
+            (a.has_lost_edge, video.received, video.lost) = (true, 418, 6);
+            b.carried.from_party.video.received = sent;
+        };
+        assert_eq!(blame_after(edit), blame);
+    }
+}

@@ -13,6 +13,9 @@ use crate::{Instant, Kind, LIFETIME, Span};
 const AUDIBLE_GAP_MS: u32 = 200;
 const SLOW: Span = Span::from_millis(300);
 
+/// So many packets may be lost of however short a stream.
+pub const TOLERABLE_LOSS: u32 = 5;
+
 /// The usual time between two packets of a stream that is being sent. Any more is a pause of the sender's.
 pub const PACKET_MS: u32 = 20;
 
@@ -37,7 +40,7 @@ pub struct Tally {
 impl Tally {
     /// The worst of its gap, loss and delay, each as a share of what makes a stream unusable.
     fn harm(&self) -> f32 {
-        let tolerable_loss = (self.received.saturating_add(self.lost) / 100).max(5);
+        let tolerable_loss = (self.received.saturating_add(self.lost) / 100).max(TOLERABLE_LOSS);
         let share = |part: u32, limit: u32| part as f32 / limit as f32;
         share(self.worst_gap_ms, AUDIBLE_GAP_MS)
             .max(share(self.lost, tolerable_loss + 1))
