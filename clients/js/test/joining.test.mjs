@@ -1058,3 +1058,18 @@ test("a page that can't place its messages after a loss of mail is lost, since i
   new Tab(a, undefined, first.storage).call.send("back");
   await world.runUntil(() => other.bodies.includes("back"));
 });
+
+test("known_issue_a_new_tab_that_is_held_up_is_superseded_by_an_earlier_one_whose_clock_was_ahead", async () => {
+  const [world, a] = empty();
+  stepClock(60_000);
+  new Tab(a);
+  stepClock(-60_000);
+  await world.run(1000);
+  const latest = new Tab(a);
+  await world.step();
+  a.pause();
+  await world.run(3000);
+  a.wake();
+  await world.run(3000);
+  assert.throws(() => assert.notEqual(latest.ending, "superseded", "no later tab has joined"), /no later tab has joined/);
+});
