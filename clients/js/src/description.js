@@ -49,7 +49,7 @@ export const isTiedToPeer = (local) => /^(a=sctp-port|a=simulcast:send)/m.test(l
 
 const STREAM_IDS = /^a=extmap:.*rtp-stream-id\r\n/gm;
 
-const sectionsOf = (sdp = "") => sdp.split(/^(?=m=)/m);
+export const sectionsOf = (sdp = "") => sdp.split(/^(?=m=)/m);
 
 /**
  * Gives an offer the header extensions that name this page's simulcast streams (RFC 8852). libwebrtc answers with simulcast

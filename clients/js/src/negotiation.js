@@ -1,20 +1,27 @@
 // Offers and answers, by the "perfect negotiation" of the W3C's WebRTC, section 10.7. Party B is the polite one.
 
 import { IS_FIREFOX, iceOf, throughEdges, ufragOf, withStreamIds, withoutCandidates, withoutClashes } from "./description.js";
+import { KINDS, offHold, twoWayKinds } from "./hold.js";
+import { SsrcBindings, asksForEver, contentOf } from "./leftovers.js";
 
 /**
  * A description. It is for one incarnation of the other page, and useless to a later one.
- * @typedef {{to: string, type: "offer" | "answer", sdp: string}} Signal
+ * @typedef {{to: string, type: "offer" | "answer", sdp: string, twoWay?: string[]}} Signal
  */
 
 /** Time for libwebrtc to check one edge from two interfaces. */
 const HEAD_START_MS = 200;
+
+/** A browser whose `negotiationneeded` was not obeyed fires no other, so its offer is then looked at this often. */
+const LOOK_MS = 200;
 
 export class Negotiation {
   /** A description has come for this connection, which ties it to one incarnation of the other page. */
   hasDescription = false;
   /** @type {string[] | undefined} This end's ufrag and password. With them an edge can tell it from its address's next owner. */
   ownIce;
+  /** @type {string[]} The kinds of media that have gone both ways, on any connection of this call. See `hold.js`. */
+  twoWay = [];
   #peer;
   #credential;
   #send;
@@ -32,6 +39,9 @@ export class Negotiation {
   #isMeeting = false;
   /** Whether a transceiver's direction differs from that of the last description that was sent. */
   #hasNewDirection = () => false;
+  #lastOffer = { content: "", hasTakenEffect: false };
+  #lookAt = Infinity;
+  #bindings = new SsrcBindings();
   #work = Promise.resolve();
 
   /**
@@ -60,6 +70,10 @@ export class Negotiation {
    * an offer, and so believes that no wider direction can be had. Call it often.
    */
   review() {
+    if (performance.now() >= this.#lookAt) {
+      this.#lookAt = Infinity;
+      this.#queue(() => this.#renegotiate());
+    }
     if (!this.isOffering && this.#hasNewDirection()) this.#queue(async () => (this.#hasNewDirection() ? this.#renegotiate() : undefined));
   }
 
@@ -78,10 +92,11 @@ export class Negotiation {
   }
 
   /** @param {Signal} signal */
-  handle({ to, type, sdp }) {
+  handle({ to, type, sdp, twoWay = [] }) {
     this.hasDescription ||= to === this.#incarnation.id;
     this.#queue(async () => {
       if (to !== this.#incarnation.id) return;
+      this.#noteTwoWay(twoWay);
       const isOffering = this.#isWithdrawn || this.#peer.signalingState === "have-local-offer";
       if (type === "offer" && isOffering && this.#credential.party === "a") return;
       const [proposal, isWithdrawn] = [this.#proposal, this.#isWithdrawn];
@@ -118,16 +133,23 @@ export class Negotiation {
 
   async #renegotiate() {
     if (!this.#peer.remoteDescription || this.isOffering) return;
-    if (this.#credential.party === "a") return this.#offer();
+    const offer = await this.#createOffer();
+    const isNothingNew = this.#lastOffer.hasTakenEffect && this.#lastOffer.content === contentOf(offer.sdp);
+    if (isNothingNew && asksForEver(this.#peer)) return void (this.#lookAt = performance.now() + LOOK_MS);
+    this.#lastOffer = { content: contentOf(offer.sdp), hasTakenEffect: false };
+    if (this.#credential.party === "a") return this.#peer.setLocalDescription(offer).then(() => this.#sendLocal());
     // Chromium keeps the header extensions of an offer that is rolled back, and then rejects Firefox's.
-    this.#sendLocal((this.#proposal = await this.#createOffer()));
+    this.#sendLocal((this.#proposal = offer));
   }
 
   /** @param {string} sdp The other party's offer. */
   async #answer(sdp) {
+    const prelude = (IS_FIREFOX && this.#bindings.release(sdp)) || (!this.#peer.remoteDescription && offHold(sdp, this.twoWay));
+    if (prelude) await this.#answerAlone(prelude);
     await this.#setRemote("offer", sdp);
     await this.#peer.setLocalDescription();
     this.#noteDirections("currentDirection");
+    this.#noteTwoWay(twoWayKinds(this.#peer.localDescription?.sdp));
     this.#sendLocal();
   }
 
@@ -153,6 +175,8 @@ export class Negotiation {
    * @param {string} sdp
    */
   async #takeAnswer(sdp) {
+    this.#lastOffer.hasTakenEffect = true;
+    this.#noteTwoWay(twoWayKinds(sdp));
     const [before, offered] = [this.#peer.currentLocalDescription, this.#peer.pendingLocalDescription].map(ufragOf);
     if (IS_FIREFOX || before === offered) return this.#setRemote("answer", sdp);
     await this.#setRemote("answer", sdp, []);
@@ -191,12 +215,17 @@ export class Negotiation {
     this.#hasNewDirection = () => told.some(({ it, direction }) => it.direction !== "stopped" && it[field] !== direction);
   }
 
+  /** @param {string[]} kinds */
+  #noteTwoWay(kinds) {
+    this.twoWay = KINDS.filter((it) => this.twoWay.includes(it) || kinds.includes(it));
+  }
+
   /** @param {RTCSessionDescriptionInit | null} description */
   #sendLocal(description = this.#peer.localDescription) {
     const { type, sdp } = /** @type {{type: "offer" | "answer", sdp: string}} */ (description);
     // The first offer is party A's, whose edge learns first that the call is admitted. So A begins DTLS.
     const setup = this.#peer.remoteDescription || IS_FIREFOX ? "$&" : "a=setup:active";
-    this.#send({ to: this.#peerIncarnation, type, sdp: withoutCandidates(sdp).replaceAll("a=setup:actpass", setup) });
+    this.#send({ to: this.#peerIncarnation, type, sdp: withoutCandidates(sdp).replaceAll("a=setup:actpass", setup), twoWay: this.twoWay });
   }
 
   /** @param {"offer" | "answer"} type @param {string} sdp */

@@ -2,13 +2,17 @@
 // carries the descriptions, and there are no messages.
 
 import { watchArrivals } from "./arrivals.js";
+import { Load } from "./load.js";
 import { TICK_MS, Transport } from "./transport.js";
 
 /** @typedef {{type: "offer" | "answer", sdp: string}} Description */
-/** @typedef {Pick<import("./call.js").Events, "admitted" | "route" | "refused" | "error">} ServerEvents */
+/** @typedef {Pick<import("./call.js").Events, "admitted" | "route" | "refused" | "error"> & {ended: {reason: "superseded"}}} ServerEvents */
 
 /** A description that the app has failed to carry is given to it again after the first of these, and then ever more slowly. */
 const [RETRY_MS, LONGEST_RETRY_MS] = [1000, 30_000];
+
+/** A handshake that has taken the first of these in an admitted call may be going to an earlier load. That is sought until the second. */
+const [HANDSHAKE_MS, SEEK_UNTIL_MS] = [1500, 30_000];
 
 /** Between pages, an offer may fix the DTLS roles. A server expects the choice (RFC 5763). @param {Description} description */
 const asStandard = ({ type, sdp }) => ({
@@ -22,8 +26,10 @@ export class ServerCall {
   #events = new EventTarget();
   #transport;
   #send;
-  /** @type {Description | undefined} This page's last description, until it is answered. */
-  #latest;
+  /** @type {Description[]} What the app has yet to carry, in order: at most an answer, and then an offer. */
+  #outbox = [];
+  /** When an edge first said that the call is admitted. */
+  #admittedAt = Infinity;
 
   /**
    * @param {import("./credential.js").Credential} credential
@@ -33,14 +39,20 @@ export class ServerCall {
   constructor(credential, peer, send) {
     if (!credential.ice) throw new TypeError("the credential has no `ice` part");
     const trouble = (/** @type {string} */ message) => this.#emit("error", { message });
+    const load = new Load();
     this.#send = send;
     this.#transport = new Transport(credential, peer, {
-      send: (signal) => void this.#carry((this.#latest = asStandard(signal))),
+      send: (signal) => this.#post(asStandard(signal)),
       status: (admission) => this.#onStatus(admission),
       routed: (name, route) => this.#emit(name, (this.route = route)),
       trouble,
       turnedAway: trouble,
       badToken: () => void (this.route || this.#refuse({ reason: "credential", retryAfterMs: 0 })),
+      rivalry: {
+        name: () => load.name,
+        replaced: (name) => void (load.isBefore(name) && this.#giveWay()),
+        isSuspected: () => this.#isHandshakeSlow,
+      },
     });
     this.#transport.negotiation.meet("", { own: false, peer: false });
     this.#run();
@@ -48,7 +60,7 @@ export class ServerCall {
 
   /** Takes the server's answer, or an offer of its own. @param {Description} description */
   handle({ type, sdp }) {
-    if (type === "answer") this.#latest = undefined;
+    if (type === "answer") this.#outbox = [];
     this.#transport.negotiation.handle({ to: "", type, sdp });
   }
 
@@ -86,24 +98,47 @@ export class ServerCall {
     sockets.close();
   }
 
-  /** Neither side can negotiate until this has arrived. @param {Description} description */
-  async #carry(description) {
-    const isNeeded = () => description === this.#latest && this.#transport.peer.signalingState !== "closed";
-    for (let pauseMs = RETRY_MS; isNeeded(); pauseMs = Math.min(2 * pauseMs, LONGEST_RETRY_MS)) {
+  /** @param {Description} description */
+  #post(description) {
+    // The server has made a new offer, so it has no use for anything earlier.
+    if (description.type === "answer") this.#outbox = [];
+    if (this.#outbox.push(description) === 1) this.#carry(this.#outbox);
+  }
+
+  /** Neither side can negotiate until these have arrived. @param {Description[]} outbox */
+  async #carry(outbox) {
+    let pauseMs = RETRY_MS;
+    while (outbox.length > 0 && outbox === this.#outbox && this.#transport.peer.signalingState !== "closed") {
       try {
-        return void (await this.#send(description));
+        await this.#send(outbox[0]);
+        outbox.shift();
+        pauseMs = RETRY_MS;
       } catch (cause) {
         this.#emit("error", { message: String(cause) });
         await new Promise((resolve) => setTimeout(resolve, pauseMs));
+        pauseMs = Math.min(2 * pauseMs, LONGEST_RETRY_MS);
       }
     }
   }
 
   /** @param {import("./transport.js").Admission} admission */
-  #onStatus({ refusal }) {
+  #onStatus({ isAdmitted, refusal }) {
+    if (isAdmitted) this.#admittedAt = Math.min(this.#admittedAt, performance.now());
     // An admitted call tries again if a lone edge refuses it.
     if (refusal && (!this.route || refusal.reason === "denied")) this.#refuse(refusal);
     else if (!this.route && this.#transport.expiry.isFinal) this.#refuse({ reason: "expired", retryAfterMs: 0 });
+  }
+
+  /** @returns {boolean} */
+  get #isHandshakeSlow() {
+    const tookMs = performance.now() - this.#admittedAt;
+    return tookMs > HANDSHAKE_MS && tookMs < SEEK_UNTIL_MS && this.#transport.peer.connectionState === "connecting";
+  }
+
+  /** An edge keeps to the load that it hears. This is no hang-up, since the call goes on. */
+  #giveWay() {
+    this.#emit("ended", { reason: "superseded" });
+    this.#transport.peer.close();
   }
 
   /** @param {import("./call.js").Refusal} refusal */

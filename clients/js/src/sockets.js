@@ -17,6 +17,9 @@ const AVOIDED_MS = 10_000;
 /** The code with which a relay closes the socket of a token that no relay will take. */
 const BAD_TOKEN = 4001;
 
+/** The code with which it closes a socket whose place another has taken. The reason names that one's load. */
+const REPLACED = 4002;
+
 /** The code of a relay that may not be this token's edge (RFC 6455, "policy violation"). */
 const NOT_ITS_EDGE = 1008;
 
@@ -29,6 +32,14 @@ const NOT_ITS_EDGE = 1008;
  * @property {(edge: Edge) => void} lost An edge that had answered has gone.
  * @property {() => void} badToken Two edges have rejected the token.
  * @property {() => void} turnedAway No edge is left to try, and one has said that it is not this token's.
+ * @property {Rivalry} [rivalry]
+ */
+
+/**
+ * @typedef {object} Rivalry For loads that have no other way to learn of each other.
+ * @property {() => string} name This load's.
+ * @property {(name: string) => void} replaced The load of that name has taken one of this one's sockets.
+ * @property {() => boolean} isSuspected An earlier load may be at any edge, so all should be dialled.
  */
 
 /**
@@ -108,6 +119,7 @@ export class Sockets {
     const up = this.#edges.filter((it) => open.includes(it) || !(isSlow(it) || isResting(it)));
     const good = up.filter((edge) => now >= (this.#avoided.get(edge) ?? 0));
     this.#wanted = this.#hooks.choose(good.length > 0 ? good : up);
+    if (this.#hooks.rivalry?.isSuspected()) this.#wanted = [...new Set([...this.#wanted, ...up])];
     this.#wanted.filter((edge) => !this.#links.has(edge)).forEach((edge) => this.#dial(edge));
     if (this.#wanted.every((edge) => this.#links.get(edge)?.hasAnswered)) {
       open.filter((edge) => !this.#wanted.includes(edge)).forEach((edge) => this.#drop(edge));
@@ -123,7 +135,9 @@ export class Sockets {
   /** @param {Edge} edge */
   #dial(edge) {
     const url = /** @type {string} */ (edge.web);
-    const query = `${this.proofs}` && `${url.includes("?") ? "&" : "?"}${this.proofs}`;
+    const parameters = new URLSearchParams(this.proofs);
+    if (this.#hooks.rivalry) parameters.set("load", this.#hooks.rivalry.name());
+    const query = `${parameters}` && `${url.includes("?") ? "&" : "?"}${parameters}`;
     const [socket, now] = [new WebSocket(url + query), performance.now()];
     /** @type {Link} */
     const link = { socket, began: now, asked: now, isAwaited: true, hasAnswered: false, requests: [] };
@@ -142,7 +156,10 @@ export class Sockets {
       for (const name of ["joined", "admitted"]) if (message[name]) this.proofs.set(name, message[name]);
       this.#hooks.message(edge, message);
     };
-    socket.onclose = ({ code }) => this.#fail(edge, code);
+    socket.onclose = ({ code, reason }) => {
+      if (code === REPLACED) this.#hooks.rivalry?.replaced(reason);
+      this.#fail(edge, code);
+    };
   }
 
   /** @param {Edge} edge @param {Link} link */

@@ -29,6 +29,7 @@ const [EAGER_MS, STEADY_MS] = [80, 1000];
  * @property {(edges: Edge[]) => void} [learned] All the relays that have been added since the credential was minted.
  * @property {() => void} [opened] A socket has.
  * @property {() => void} [lost] One that had answered has gone.
+ * @property {import("./sockets.js").Rivalry} [rivalry]
  */
 
 export class Transport {
@@ -75,16 +76,17 @@ export class Transport {
       },
       turnedAway: () => hooks.turnedAway("no edge takes this token's socket; join with a new one"),
       badToken: hooks.badToken,
+      rivalry: hooks.rivalry,
     });
     [this.negotiation, this.failover] = this.#drive();
   }
 
   /** Goes on with another connection, at the same edge. @param {RTCPeerConnection} peer */
   replace(peer) {
-    const { edge } = this.failover;
+    const [{ edge }, { twoWay }] = [this.failover, this.negotiation];
     this.peer = peer;
     [this.negotiation, this.failover] = this.#drive();
-    this.failover.edge = edge;
+    [this.failover.edge, this.negotiation.twoWay] = [edge, twoWay];
   }
 
   /** Follows the device to each new network, until the `signal` is aborted. @param {AbortSignal} signal */

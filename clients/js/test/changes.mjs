@@ -2,6 +2,7 @@
 //
 // SEEDS=1,2,3 and STEPS=40 choose the random calls. On a quiet machine, set LONGEST_GAP_MS=1000.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Apps } from "./app.mjs";
@@ -69,6 +70,42 @@ test("Firefox takes the offer that Chromium makes again, after its first has cro
   await apps.settle();
 });
 
+test("Firefox shows a transceiver's video though its first offer was withdrawn", async (t) => {
+  const [apps, a, b] = await connect(t, ["firefox", "firefox"]);
+  for (const party of [a, b]) {
+    await apps.withdraw(party, { screen: true });
+    await apps.settle();
+  }
+});
+
+test("both parties can still add tracks after the transceiver of a withdrawn offer was stopped", async (t) => {
+  const [apps, a, b] = await connect(t, ["firefox", "chromium"]);
+  for (const party of [a, b]) {
+    await apps.withdraw(party, { screen: true }, { screen: false });
+    await apps.settle();
+  }
+  for (const party of [b, a]) {
+    await apps.change(party, { screen: true });
+    await apps.settle();
+  }
+  await sleep(1000);
+  const offered = () => b.page.evaluate("peer.remoteDescription.sdp.match(/^o=.*/m)[0]");
+  assert.equal(await offered(), await sleep(1500).then(offered));
+});
+
+test("a hold stands, and can be ended, after the other page's reload", async (t) => {
+  const [apps, a, b] = await connect(t, ["chromium", "firefox"]);
+  for (const [party, direction] of [[a, "inactive"], [b, "sendonly"]]) {
+    await apps.change(party, { direction });
+    await apps.settle();
+    await apps.reload(apps.other(party));
+    await sleep(2 * SILENCE_MS);
+    await apps.settle();
+    await apps.change(party, { direction: "sendrecv" });
+    await apps.settle();
+  }
+});
+
 const PAIRS = [["chromium", "chromium"], ["firefox", "chromium"], ["chromium", "firefox"], ["firefox", "firefox"]];
 
 for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {
@@ -79,6 +116,8 @@ for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {
     // that comes in a section in which it sends simulcast.
     const limit = names.includes("firefox") ? { hasOneLayer: true } : { sharesNoSection: true };
     for (const party of apps.parties.filter((_, place) => names[place] === "chromium")) await apps.change(party, limit);
+    const stopsTransceivers = seed % 16 >= 8;
+    if (stopsTransceivers) for (const party of apps.parties) await apps.change(party, { sharesNoSection: true });
     let state = Math.imul(seed, 2654435761);
     const pick = (all) => all[Math.floor(((state = (Math.imul(state, 1664525) + 1013904223) >>> 0) / 2 ** 32) * all.length)];
     const fault = () => pick(["crash", "pause", "isolate"]);
@@ -91,7 +130,11 @@ for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {
       "crossed offers": () => Promise.all(apps.parties.map((it) => apps.change(it, track(it)))),
       fault: (it) => apps.strike(it, fault()).then(() => apps.recovery()),
       "fault and offer": (it) => apps.strike(it, fault(), () => apps.change(it, track(it))).then(() => apps.recovery()),
-      ...(!isServerCall && { reload: (it) => it.reload() }),
+      reload: (it) => apps.reload(it).then(() => apps.settle()).then(() => apps.recovery()),
+      "other devices": (it) => apps.change(it, { otherDevices: !it.wants.otherDevices }),
+      "withdrawn offer": (it) => apps.withdraw(it, track(it)),
+      // Stopping a transceiver also ends what the other party sends in its section.
+      ...(stopsTransceivers && { screen: (it) => apps[pick(["change", "withdraw"])](it, { screen: !it.wants.screen }) }),
     };
     for (let count = 0; count < Number(process.env.STEPS ?? 10); count++) {
       const [name, party] = [pick(Object.keys(steps)), pick(apps.parties)];

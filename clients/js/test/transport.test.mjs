@@ -31,6 +31,7 @@ class Connection extends EventTarget {
   }
 
   async setRemoteDescription(description) {
+    if (this.signalingState === "closed") throw new Error("it is closed");
     const [, ufrag] = description.sdp.match(/ufrag:(\S+)/);
     if (ufrag !== this.ufrag) Object.assign(this, { ufrag, port: this.port + 1, edge: Number(description.sdp.match(/candidate:(\d)/)[1]) });
     this.remoteDescription = this.currentRemoteDescription = description;
@@ -54,7 +55,8 @@ async function connect(t) {
   globalThis.WebSocket = class {
     static OPEN = 1;
     constructor(url) {
-      sockets.set((this.edge = Number(url)), this);
+      this.url = url;
+      sockets.set((this.edge = parseInt(url)), this);
       if (!page.dead.has(this.edge)) queueMicrotask(() => ((this.readyState = 1), this.onopen?.()));
     }
     send(text) {
@@ -141,4 +143,37 @@ test("an offer that the app fails to carry holds up no failover, and is given ag
   page.carry = () => {};
   await page.run(60_000);
   assert.deepEqual(page.sent, ["answer", "offer", "offer", "offer"]);
+});
+
+test("an answer that the app fails to carry is given again, before the offer that follows it", async (t) => {
+  const page = await connect(t);
+  page.carry = () => ((page.carry = () => {}), Promise.reject(new Error("503")));
+  page.call.handle({ type: "offer", sdp: SDP });
+  page.peer.dispatchEvent(new Event("negotiationneeded"));
+  await page.run(5000);
+  assert.deepEqual(page.sent, ["answer", "answer", "answer", "offer"]);
+});
+
+test("a withdrawn offer that is never answered keeps party B from no later exchange", async (t) => {
+  const page = await connect(t);
+  page.peer.dispatchEvent(new Event("negotiationneeded"));
+  await page.run(100);
+  page.kill(0);
+  await page.run(100);
+  page.call.handle({ type: "offer", sdp: SDP });
+  page.peer.dispatchEvent(new Event("negotiationneeded"));
+  await page.run(100);
+  assert.deepEqual(page.sent, ["answer", "offer", "answer", "offer"]);
+});
+
+test("a page gives way to a later load, but not to an earlier one or to a late socket of its own", async (t) => {
+  const [{ call, peer, sockets, run }, endings] = [await connect(t), []];
+  call.on("ended", ({ reason }) => endings.push(reason));
+  const [, own] = sockets.get(peer.edge).url.match(/load=(\w+)/);
+  for (const reason of ["earlier.600000", `${own}.0`, "later.0"]) {
+    assert.deepEqual(endings, []);
+    sockets.get(peer.edge).onclose({ code: 4002, reason });
+    await run(3100);
+  }
+  assert.deepEqual([endings, peer.signalingState], [["superseded"], "closed"]);
 });

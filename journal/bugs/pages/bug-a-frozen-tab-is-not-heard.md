@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** Each frame of audio gets its time stamp in `age-worker.js`, which is frozen with the page.
 
-**Untried fix.** Take the transforms off at the `freeze` event. Chromium ignores one that is set later, so the call would then go on without its check for late packets, or need a new connection.
+**Tried.** Taking the sender's transform off at the `freeze` event. Chromium then sends no audio at all until another is set, even in a tab that is not frozen.
+Only a sender that never had a transform goes on, and without stamps the other page would play late packets.
 
 **Tests.** Expected to fail: `pages/still.mjs frozen` among [the findings' cases](../../../tests/outside/findings/README.md).

@@ -13,4 +13,7 @@ If the signalling is cut too, ICE reaches `failed` after about 30 s, and Firefox
 
 **Not covered.** The second. No restart can finish without signalling, and the connection is the app's, so `failOverTurn` can't replace it. The app must, when its ICE has `failed`. An option like `newConnection` was not tried.
 
+**Tried.** After the outage, a new track, a hold and its end, and another ICE restart each left the sender dead. A new transceiver on the same connection is heard, so that is enough for an app.
+`failOverTurn` adds none itself: the app's mute and hold would not govern it.
+
 **Tests.** "a TURN call restarts again…" in `clients/js/test/firefox.test.mjs`, and `pages/turn-offline.mjs` among [the findings' cases](../../../tests/outside/findings/README.md), where `one` is expected to fail.
