@@ -2,7 +2,10 @@ module sfu
 
 go 1.24.0
 
-require github.com/pion/webrtc/v4 v4.2.32
+require (
+	github.com/pion/rtp v1.10.6
+	github.com/pion/webrtc/v4 v4.2.32
+)
 
 require (
 	github.com/google/uuid v1.6.0 // indirect
@@ -14,7 +17,6 @@ require (
 	github.com/pion/mdns/v2 v2.2.2 // indirect
 	github.com/pion/randutil v0.1.0 // indirect
 	github.com/pion/rtcp v1.2.21 // indirect
-	github.com/pion/rtp v1.10.6 // indirect
 	github.com/pion/sctp v1.12.4 // indirect
 	github.com/pion/sdp/v3 v3.0.20 // indirect
 	github.com/pion/srtp/v3 v3.1.3 // indirect

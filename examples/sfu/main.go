@@ -12,14 +12,55 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync"
+	"time"
 
+	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
 )
 
 type room struct {
 	api *webrtc.API
 	// What each seat says.
-	voices []*webrtc.TrackLocalStaticRTP
+	voices []*voice
+}
+
+// One stream, whichever connection has the seat. Listeners would drop packets whose numbers go back, as replays.
+type voice struct {
+	*webrtc.TrackLocalStaticRTP
+	sync.Mutex
+	// The seat's latest connection, and the one that the last packet came from.
+	owner, source *webrtc.PeerConnection
+	// The numbers of that packet, and what was added to them.
+	last, shift rtp.Header
+	lastAt      time.Time
+}
+
+func (v *voice) giveTo(peer *webrtc.PeerConnection) {
+	v.Lock()
+	defer v.Unlock()
+	if v.owner != nil {
+		go v.owner.Close()
+	}
+	v.owner = peer
+}
+
+func (v *voice) pass(from *webrtc.PeerConnection, packet *rtp.Packet) {
+	v.Lock()
+	defer v.Unlock()
+	if from != v.owner {
+		return
+	}
+	if from != v.source {
+		v.shift.SequenceNumber = v.last.SequenceNumber + 1 - packet.SequenceNumber
+		v.shift.Timestamp = v.last.Timestamp + uint32(time.Since(v.lastAt).Milliseconds()*48) - packet.Timestamp
+	}
+	packet.SequenceNumber += v.shift.SequenceNumber
+	packet.Timestamp += v.shift.Timestamp
+	// They name the sender's media section, which is not the receiver's.
+	packet.Extension, packet.Extensions = false, nil
+	v.source, v.last, v.lastAt = from, packet.Header, time.Now()
+	v.WriteRTP(packet)
 }
 
 func main() {
@@ -33,7 +74,7 @@ func main() {
 	r := room{api: webrtc.NewAPI(webrtc.WithSettingEngine(settings))}
 	for seat := range *seats {
 		opus, name := webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus}, strconv.Itoa(seat)
-		r.voices = append(r.voices, must(webrtc.NewTrackLocalStaticRTP(opus, name, name)))
+		r.voices = append(r.voices, &voice{TrackLocalStaticRTP: must(webrtc.NewTrackLocalStaticRTP(opus, name, name))})
 	}
 
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -60,19 +101,18 @@ func (r room) join(request *http.Request) (string, error) {
 	peer := must(r.api.NewPeerConnection(webrtc.Configuration{}))
 	for other, voice := range r.voices {
 		if other != seat {
-			must(peer.AddTrack(voice))
+			must(peer.AddTrack(voice.TrackLocalStaticRTP))
 		}
 	}
 	peer.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) {
 		for packet, _, err := track.ReadRTP(); err == nil; packet, _, err = track.ReadRTP() {
-			// They name the sender's media section, which is not the receiver's.
-			packet.Extension, packet.Extensions = false, nil
-			r.voices[seat].WriteRTP(packet)
+			r.voices[seat].pass(peer, packet)
 		}
 	})
 	if err := answer(peer, string(offer)); err != nil {
 		return "", errors.Join(err, peer.Close())
 	}
+	r.voices[seat].giveTo(peer)
 	return peer.LocalDescription().SDP, nil
 }
 

@@ -1,5 +1,6 @@
 // Pages that use `joinServer`, with the SFU and the backend of examples/sfu. Two sites of three relays.
 //   reopen        Ada closes her tab, and joins in a new one 2 s later.    --control: the backend DELETEs the party first
+//   rejoins       Ada does so six times, with that DELETE. Does Bob hear her? --control: she stays
 //   second-tab    With that DELETE, Ada opens her call in a second tab.    --control: she closes the first tab as she does
 //   second-device The same, in another browser.                            --control: likewise
 //   online        Ada talks, and the server sends no audio. Her network changes, and the page gets `online`.
@@ -68,6 +69,17 @@ await main(async () => {
     await sleep(2000);
     const hears = await (await again.join()).hears(70_000);
     return [!hears, `the new tab ${hears ? "hears" : "heard nothing in 70 s"} (${again.all("admitted").length} admitted, ${again.last("state")?.state}). The party is ${(await room.party("GET", 0)).state}`];
+  }
+
+  if (CASE === "rejoins") {
+    room.deletesFirst = true;
+    for (let [count, tab] = [1, ada]; count <= 6; count++) {
+      if (!isControl) tab = await tab.page.close().then(() => room.open(browser, `ada ${count}`, 0, calls[0])).then((it) => it.join());
+      await need("audio", () => tab.hears());
+      await sleep(1000);
+      if (!(await bob.hears(5000))) return [true, `Bob did not hear Ada after rejoin ${count}`];
+    }
+    return [false, "Bob heard Ada each time"];
   }
 
   if (!CASE?.startsWith("second-")) throw new Error("no such case");

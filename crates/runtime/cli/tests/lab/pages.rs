@@ -58,6 +58,11 @@ fn calls_in_browsers_outlive_holds_mutes_new_tracks_reloads_and_faults() {
 }
 
 #[test]
+fn the_example_sfu_numbers_a_seats_packets_on_when_its_page_joins_again() {
+    passes(Command::new("go").args(["test", "-C", "../../examples/sfu", "-buildvcs=false"]));
+}
+
+#[test]
 fn the_calling_app_rings_two_devices_outlives_an_edge_and_leaves_a_lasting_record() {
     passes(node_test().arg("test/calling.mjs"));
 }
