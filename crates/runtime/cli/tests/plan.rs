@@ -177,3 +177,10 @@ fn what_it_says_fits_is_admitted_and_outlives_single_failures() {
     println!("calls: {calls:?}");
     assert!(calls.len() == fleets && wrong.concat().is_empty(), "{:#?}", wrong.concat());
 }
+
+#[test]
+#[should_panic(expected = "of 6 admitted")]
+fn known_issue_the_last_calls_that_fit_are_refused_at_first() {
+    let (calls, wrong) = fill_and_fail(15, 7);
+    assert!(calls > 0 && wrong.is_empty(), "{calls}: {wrong:#?}");
+}
