@@ -111,8 +111,9 @@ impl Load {
 
     /// The share of the allowed CPU time that this relay would need in a failure.
     fn processor_load(&self, now: Instant, view: &View) -> f64 {
-        let needed =
-            if self.cpu_overload.is_recent(now) { f64::MAX } else { self.processor.needed(self.work) };
+        // A nearly idle lane falls behind only when its host stalls. Refusing calls would spare no other call that.
+        let is_overloaded = self.cpu_overload.is_recent(now) && !self.processor.is_nearly_idle(self.work);
+        let needed = if is_overloaded { f64::MAX } else { self.processor.needed(self.work) };
         (needed / view.policy.most_busy).min(1.0 + DECAY)
     }
 

@@ -48,6 +48,9 @@ const LEAST_SENT: f64 = 0.85;
 /// Fewer packets a second than this don't show what one costs, since most of the time is then spent on other work.
 const TELLING_PACKETS: f64 = 20_000.0;
 
+/// So many packets a second are about a hundredth of a core's work.
+const FEW_PACKETS: f64 = 2_500.0;
+
 /// How long room is kept for a caller that is about to come.
 const PROMISED_FOR: Span = Span::from_secs(2);
 
@@ -130,6 +133,14 @@ impl Processor {
 
     pub fn is_measured(&self) -> bool {
         self.readings[0].is_some()
+    }
+
+    /// Whether its calls take less time than its wake-ups, and so few packets that this is no error of measurement.
+    pub fn is_nearly_idle(&self, callers: Work) -> bool {
+        let forwarded = self.readings.iter().flatten().map(|it| it.packets.forwarded).fold(0.0, f64::max);
+        self.is_measured()
+            && self.usual_busy(callers, |it| it) < 2.0 * WAKING
+            && forwarded.max(callers.packets()) < FEW_PACKETS
     }
 
     /// Takes the work of each sibling that answers.

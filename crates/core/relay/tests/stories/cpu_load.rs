@@ -90,6 +90,30 @@ fn a_busy_relay_reports_its_load_across_the_links_that_are_in_use_and_not_to_the
     assert_eq!(world.lost(call), 0);
 }
 
+/// The world's datagrams never wait, so the relay is driven by hand meanwhile.
+fn fall_behind(world: &mut World, edge: RelayId, behind: Span) {
+    world.pause(address(edge));
+    for wait in (60..140).map(|it| ms(it).min(behind)) {
+        let (now, lane) = (world.now, world.relay(edge));
+        lane.handle_waited(now, now - wait, address(relay(0, 99)), &mut []);
+        lane.note_backlog(now);
+        lane.advance(now, &mut wire::Outbox::default());
+        world.run(ms(1));
+    }
+    world.wake(address(edge));
+    assert!(world.status(edge).lane_loads[0].overloaded);
+}
+
+#[test]
+fn a_stall_of_its_host_closes_a_relay_only_if_it_has_work() {
+    for (busy, is_open) in [(0.06, true), (0.3, false)] {
+        let (mut world, edge) = (World::new(attack::directory(&[1, 1, 1], 100.0)), relay(0, 0));
+        assert_ne!(path(&mut world, &[edge], &[busy; 4]), REFUSED);
+        fall_behind(&mut world, edge, ms(140));
+        assert_eq!(path(&mut world, &[edge], &[busy]) != REFUSED, is_open);
+    }
+}
+
 /// A relay is fully busy for 2 s, and falls so far `behind`. Its callers then stay, but send no video for `lull`.
 /// Returns whether it admits a call after that.
 fn admits_after_a_lull(behind: Span, lull: Span) -> bool {
@@ -102,17 +126,7 @@ fn admits_after_a_lull(behind: Span, lull: Span) -> bool {
         }
     };
     read(&mut world, 1.0, ms(2_000));
-    // The world's datagrams never wait, so the relay is driven by hand meanwhile.
-    world.pause(address(edge));
-    for wait in (60..140).map(|it| ms(it).min(behind)) {
-        let (now, lane) = (world.now, world.relay(edge));
-        lane.handle_waited(now, now - wait, address(relay(0, 99)), &mut []);
-        lane.note_backlog(now);
-        lane.advance(now, &mut wire::Outbox::default());
-        world.run(ms(1));
-    }
-    world.wake(address(edge));
-    assert!(world.status(edge).lane_loads[0].overloaded);
+    fall_behind(&mut world, edge, behind);
 
     calls.as_flattened().iter().for_each(|&party| world.phone(party).has_video = false);
     read(&mut world, 0.3, lull);
