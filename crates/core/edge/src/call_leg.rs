@@ -37,6 +37,9 @@ const REFUSAL_LIFETIME: Span = Span::from_secs(2);
 /// moving to another edge may never see its refusal, and be admitted there. News of that move must arrive first.
 const REFUSAL_DOUBT: Span = Span::from_secs(1);
 
+/// The most bytes in the names of a path's sites. Longer ones are cut short, so that a status fits in a datagram.
+const PATH_NAMES: usize = 280;
+
 pub(super) struct CallLeg {
     pub id: AccessId,
     pub pass: Pass,
@@ -298,7 +301,10 @@ impl CallLeg {
     /// The status to send to the caller, if it has changed.
     pub fn news(&mut self, cx: &Context) -> Option<State> {
         let names = |path: Path| {
-            path.sites().iter().map(|&site| cx.view.directory.site_name(site).to_owned()).collect()
+            let names = || path.sites().iter().map(|&site| cx.view.directory.site_name(site));
+            let fit = names().map(str::len).sum::<usize>() <= PATH_NAMES;
+            let most = if fit { PATH_NAMES } else { PATH_NAMES / path.sites().len() };
+            names().map(|name| name[..name.floor_char_boundary(most)].to_owned()).collect()
         };
         let far_access = self.contact.peer.map_or(Span::ZERO, |peer| peer.last_mile_delay);
         self.read_flow(cx.flows);

@@ -238,3 +238,12 @@ fn a_place_at_home_is_given_up_however_its_holder_leaves() {
         assert_eq!(kept(&mut world), 0.0);
     }
 }
+
+#[test]
+fn parties_hear_of_their_admission_however_long_the_names_of_sites() {
+    let mut directory = directory(&[2, 2, 2], 100.0);
+    directory.sites.values_mut().for_each(|site| site.name += &"é".repeat(130));
+    let mut world = World::new(directory);
+    let call = world.call(VideoRate::NONE, [0, 2]);
+    assert!(call.iter().all(|&party| world.phone(party).has_heard()));
+}
