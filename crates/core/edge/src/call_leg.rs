@@ -15,6 +15,7 @@ use super::phase::{Phase, Prospect, Tenure};
 use super::rate::Rates;
 use super::rejoining::Inheritance;
 use super::remote_access::RemoteAccess;
+use super::rich_audio::RichAudio;
 use super::route_state::RouteState;
 use super::ticket::TicketContents;
 use super::way_back::WayBack;
@@ -54,6 +55,7 @@ pub(super) struct CallLeg {
     pub way_back: WayBack,
     pub way_in: WayIn,
     pub rates: Rates,
+    pub rich_audio: RichAudio,
     /// The number of the caller's latest request for a rate.
     video_request: Option<u32>,
     pub load: LegLoad,
@@ -119,6 +121,7 @@ impl CallLeg {
             way_back: WayBack::default(),
             way_in: WayIn::default(),
             rates: Rates { far, ..Rates::default() },
+            rich_audio: RichAudio::default(),
             video_request: None,
             load: LegLoad::default(),
             startup_copies: StartupCopies::default(),

@@ -150,6 +150,7 @@ impl CallLeg {
         self.keep_place_at_home(cx);
         self.claim_way_back(cx);
         self.claim_way_in(cx);
+        self.claim_rich_audio(cx);
     }
 
     /// Leaves the leg's reservation to the edge that the party is moving to. If both refreshed it, it would count twice.

@@ -12,6 +12,7 @@
 //! - `contact`: signalling with the other party's edge
 //! - `request_window`: flow control for the reservation requests of admitted calls
 //! - `rate`: raising and lowering a leg's video rate
+//! - `rich_audio`: room for audio that is over its reservation
 //! - `startup_copies`: copies of a new leg's media, on its backup
 //! - `balance`: moving callers to a sibling that has less load
 //! - `island`: being cut off together with a few other relays
@@ -63,6 +64,7 @@ mod rejoining;
 mod rekeying;
 mod remote_access;
 mod request_window;
+mod rich_audio;
 mod room;
 mod route_state;
 mod shortages;

@@ -93,8 +93,13 @@ impl LocalReservations {
     /// Keeps new calls from what a displaced stream of this much `video` will need of these `resources` if `sign` is 1.
     /// Undoes that if it is -1.
     pub fn claim(&mut self, resources: &[Resource], video: VideoRate, sign: i32) {
+        self.claim_load(resources, Load::of(video), sign);
+    }
+
+    /// The same for any `load`.
+    pub fn claim_load(&mut self, resources: &[Resource], load: Load, sign: i32) {
         for &resource in resources {
-            let demand = Demand { primary: Load::default(), backups: vec![(Risk::RETURN, Load::of(video))] };
+            let demand = Demand { primary: Load::default(), backups: vec![(Risk::RETURN, load)] };
             let site = self.sites.entry(resource.owner()).or_default();
             site.demands.entry(resource).or_default().adjust(&demand, sign);
         }

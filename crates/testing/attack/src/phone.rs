@@ -39,6 +39,8 @@ pub struct Phone {
     pub has_video: bool,
     /// The size of each of its three packets of video in a frame.
     pub video_bytes: usize,
+    /// The size of each packet of audio.
+    pub audio_bytes: usize,
     /// It sends no audio.
     pub is_muted: bool,
     /// Which frames of the other party's audio a stolen relay passed off as new, and when.
@@ -69,6 +71,7 @@ impl Phone {
             frames: 0,
             has_video,
             video_bytes: VIDEO_BYTES,
+            audio_bytes: AUDIO_BYTES,
             is_muted: false,
             next_frame,
         }
@@ -95,7 +98,7 @@ impl Phone {
             self.next_frame = now + FRAME;
             self.longest_gap = self.longest_gap.max(now - self.last_heard.unwrap_or(now));
             if !self.is_muted {
-                self.say(now, Stream::Audio, 0, AUDIO_BYTES);
+                self.say(now, Stream::Audio, 0, self.audio_bytes);
             }
             (1..if self.has_video { 4 } else { 0 })
                 .for_each(|n| self.say(now, Stream::Video, n, self.video_bytes));

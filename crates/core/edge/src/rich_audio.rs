@@ -1,0 +1,48 @@
+//! Audio that is over its reservation, in a leg that has no video to give up for it.
+//!
+//! No relay knows a call's codec before it has heard the call. So the excess goes as best effort, and the leg claims it on
+//! its path, where new calls then leave room for it.
+
+use routing::Load;
+use wire::Path;
+
+use super::{CallLeg, Context};
+
+/// The excess is measured over so many packets. The lesser of two measurements in a row counts, so a replay does not.
+const SAMPLE: u64 = 50;
+
+/// The most that is claimed, in kbit/s on the wire: what Opus at 128 kbit/s has beyond its reservation.
+const MOST_KBPS: u64 = 90;
+
+#[derive(Default)]
+pub(super) struct RichAudio {
+    /// The counts of all packets and of those over the reservation, and the excess in kbit/s, at the last measurement.
+    last: (u64, u64, u64),
+    /// The greatest excess so far, since a party that is silent will speak again.
+    kbps: u64,
+    claimed: Option<(Path, u64)>,
+}
+
+impl CallLeg {
+    /// Measures the excess, and keeps the claim up to date.
+    pub fn claim_rich_audio(&mut self, cx: &mut Context) {
+        let counts = self.uplink(cx.flows).map(|uplink| (uplink.packets, uplink.policed));
+        let (held, audio) = (self.refreshed.filter(|it| !it.video.is_some()), &mut self.rich_audio);
+        if let Some((packets, policed)) = counts.filter(|it| it.0 >= audio.last.0 + SAMPLE) {
+            let (all, over) = (packets - audio.last.0, policed.saturating_sub(audio.last.1));
+            let kbps =
+                held.map_or(0, |it| it.video.wire_rate().0 / 1_000 * over / all.saturating_sub(over).max(1));
+            audio.kbps = audio.kbps.max(kbps.min(audio.last.2)).min(MOST_KBPS);
+            audio.last = (packets, policed, kbps);
+        }
+        let claim = held.filter(|_| audio.kbps > 0).map(|it| (it.route.primary, audio.kbps));
+        let before = std::mem::replace(&mut audio.claimed, claim);
+        for (claim, sign) in [(before, -1), (claim, 1)].into_iter().filter(|_| before != claim) {
+            if let Some((path, kbps)) = claim {
+                let load = Load { video_kbps: kbps as i32, ..Load::default() };
+                let resources = Vec::from_iter(routing::resources(&path));
+                cx.edge_state.local_reservations.claim_load(&resources, load, sign);
+            }
+        }
+    }
+}
