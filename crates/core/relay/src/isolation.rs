@@ -137,11 +137,19 @@ impl IsolationWatch {
         let gateways = Vec::from_iter(gateways.copied().collect::<BTreeSet<_>>());
         let lost_gateways = self.gateways.review(now, neighbours, &gateways, trouble, |_| gateways.clone());
         let are_all_down = own_links().count() > 0 && own_links().all(|(far, _)| is_down(far));
+        // A site's only relay has no sibling to find it slow. If hosts are late, other sites' links look slow too.
+        let is_slow_from_here = |far| {
+            let onward = view.table.lsas().get(SiteId::index(far)).into_iter().flat_map(|lsa| &lsa.links);
+            view.table.said(here, far).is_too_slow()
+                && neighbours.endpoint.overload(now) == Span::ZERO
+                && onward.into_iter().any(|link| link.works() && !link.is_too_slow())
+        };
+        let are_all_useless = own_links().all(|(far, _)| is_down(far) || is_slow_from_here(far));
         self.down_since = are_all_down.then(|| self.down_since.unwrap_or(now));
         let believed_at = self.down_since.map_or(Instant::NEVER, |since| since + ONLY_LINK_DOWN);
         let verdict = if lost_gateways {
             Isolation::Relay
-        } else if are_all_down && own_links().count() > 1 {
+        } else if are_all_useless && own_links().count() > 1 {
             Isolation::Site
         } else if lost_links && (lost_siblings || siblings.is_empty()) || lost_siblings && needs_siblings {
             Isolation::Relay

@@ -78,6 +78,11 @@ impl LinkMetrics {
         matches!(self.link_status, LinkStatus::Up | LinkStatus::Unsettled)
     }
 
+    /// Whether media that crosses it is late.
+    pub fn is_too_slow(self) -> bool {
+        self.delay() > wire::MAX_AGE
+    }
+
     /// The one-way latency.
     pub fn delay(self) -> Span {
         Span::from_micros(u64::from(self.quarter_millis) * 250)

@@ -447,13 +447,12 @@ fn a_leader_does_not_stand_aside_for_a_relay_of_an_earlier_version() {
 }
 
 #[test]
-#[should_panic(expected = "media stopped")]
-fn known_issue_callers_stay_at_a_lone_relay_that_is_slow_to_the_others() {
-    let mut world = World::new(directory(&[1, 2, 2], 100.0));
-    let call = world.call(AUDIO, [0, 1]);
+fn callers_leave_a_lone_relay_that_is_slow_to_the_others() {
+    let mut world = World::new(directory(&[2, 1, 2], 100.0));
+    let call = world.call(AUDIO, [1, 2]);
     world.run(secs(6));
     world.slow_paths =
-        world.directory.relays().map(|to| ([address(relay(0, 0)), address(to)], ms(450))).collect();
+        world.directory.relays().map(|to| ([address(relay(1, 0)), address(to)], ms(450))).collect();
     world.run(secs(15));
     world.slow_paths.clear();
     world.run(secs(5));

@@ -179,8 +179,7 @@ fn a_party_leaves_an_edge_that_is_suddenly_slow_only_towards_it() {
 }
 
 #[test]
-#[should_panic(expected = "media flows again")]
-fn known_issue_a_party_stays_at_an_edge_that_gradually_grows_slow_only_towards_it() {
+fn a_party_leaves_an_edge_that_gradually_grows_slow_only_towards_it() {
     assert!(is_heard_after_its_edge_grew_slow_towards_it(15), "media flows again");
 }
 
