@@ -140,11 +140,14 @@ impl IsolationWatch {
         // A site's only relay has no sibling to find it slow. If hosts are late, other sites' links look slow too.
         let is_slow_from_here = |far| {
             let onward = view.table.lsas().get(SiteId::index(far)).into_iter().flat_map(|lsa| &lsa.links);
-            view.table.said(here, far).is_too_slow()
+            view.table.said(here, far).delay() > wire::MAX_AGE / 2
                 && neighbours.endpoint.overload(now) == Span::ZERO
-                && onward.into_iter().any(|link| link.works() && !link.is_too_slow())
+                && onward.into_iter().any(|link| link.works() && link.delay() <= wire::MAX_AGE / 2)
         };
-        let are_all_useless = own_links().all(|(far, _)| is_down(far) || is_slow_from_here(far));
+        // Only a link that carries media shows which of its directions is the slow one.
+        let are_all_useless = are_all_down
+            || own_links().any(|(far, _)| view.table.said(here, far).is_too_slow())
+                && own_links().all(|(far, _)| is_down(far) || is_slow_from_here(far));
         self.down_since = are_all_down.then(|| self.down_since.unwrap_or(now));
         let believed_at = self.down_since.map_or(Instant::NEVER, |since| since + ONLY_LINK_DOWN);
         let verdict = if lost_gateways {

@@ -248,13 +248,14 @@ fn parties_hear_of_their_admission_however_long_the_names_of_sites() {
     assert!(call.iter().all(|&party| world.phone(party).has_heard()));
 }
 
-/// How many calls with so many `bytes` in each packet of audio a link of 1 Mbit/s admits, if they come so far `apart`.
-fn audio_calls_admitted(bytes: usize, apart: Span) -> usize {
+/// How many calls with so many `bytes` in each packet of audio a link of 1 Mbit/s admits, if they speak at once or `are_muted`.
+fn audio_calls_admitted(bytes: usize, are_muted: bool) -> usize {
     let mut world = World::new(directory(&[2, 2], 1.0));
     let calls = [(); 11].map(|_| {
         let call = world.mint(VideoRate::NONE, [0, 1]).map(|it| world.join(&it, VideoRate::NONE));
         call.iter().for_each(|&party| world.phone(party).audio_bytes = bytes);
-        world.run(apart);
+        call.iter().for_each(|&party| world.phone(party).is_muted = are_muted);
+        world.run(Span::from_secs(7));
         call
     });
     world.run(Span::from_secs(2));
@@ -269,11 +270,11 @@ fn audio_calls_admitted(bytes: usize, apart: Span) -> usize {
 /// G.711 takes 111 kbit/s on the wire, and 880 may be reserved.
 #[test]
 fn new_calls_leave_room_for_audio_that_is_over_its_reservation() {
-    assert_eq!([100, 172].map(|bytes| audio_calls_admitted(bytes, Span::from_secs(7))), [10, 8]);
+    assert_eq!([100, 172].map(|bytes| audio_calls_admitted(bytes, false)), [10, 8]);
 }
 
 #[test]
 #[should_panic(expected = "no more are admitted than fit")]
-fn known_issue_calls_that_come_together_are_admitted_before_their_codec_is_known() {
-    assert!(audio_calls_admitted(172, ms(100)) <= 8, "no more are admitted than fit");
+fn known_issue_calls_that_are_muted_are_admitted_before_their_codec_is_known() {
+    assert!(audio_calls_admitted(172, true) <= 8, "no more are admitted than fit");
 }

@@ -515,3 +515,15 @@ fn known_issue_a_stock_webrtc_party_stays_at_an_edge_that_is_slow_towards_it_alo
     world.run(secs(25));
     assert_ne!(crate::webrtc::edge_of(&mut world, parties[0]), slow, "the party has moved");
 }
+
+#[test]
+fn calls_leave_a_link_that_has_grown_too_slow_in_one_direction() {
+    let mut world = World::new(directory(&[1, 1, 1], 100.0));
+    let call = world.call(AUDIO, [0, 1]);
+    let [london, paris, madrid] = [0, 1, 2].map(|site| address(relay(site, 0)));
+    world.slow_paths.extend([([london, madrid], ms(220)), ([madrid, london], ms(220))]);
+    world.run(secs(30));
+    world.slow_paths.insert([london, paris], ms(420));
+    world.run(secs(40));
+    assert_heard(&mut world, &[call], secs(1));
+}

@@ -341,10 +341,10 @@ impl Clock {
     }
 
     /// By how much ages are overstated, as the mean of the two directions. A link that is still being proven gives zero.
-    /// To that is added what the wall clocks say of the way out.
+    /// To that is added what the wall clocks, or a rise of the RTT, say of the way out.
     pub fn age_error(&self, now: Instant) -> Span {
         let is_proving = self.hop == Hop::LINK && self.windows < PROVING_WINDOWS;
         let width = self.bounds().width(now).filter(|_| !is_proving).unwrap_or_default();
-        (width - self.symmetric(width).1) / 2 + self.skews(now)[1]
+        (width - self.symmetric(width).1) / 2 + self.skews(now)[1] + self.rise().outward_excess()
     }
 }

@@ -26,6 +26,11 @@ impl Rise {
         Span(self.outward.0.saturating_add(self.inward.0))
     }
 
+    /// How much more than half of it is on the way out, unless that is within the error of measurement.
+    pub fn outward_excess(self) -> Span {
+        Some((self.outward - self.inward) / 2).filter(|&excess| excess > NOTABLE * 5).unwrap_or_default()
+    }
+
     pub fn is_well_above(self, other: Self) -> bool {
         self.total() > other.total() + NOTABLE
     }
