@@ -1,6 +1,6 @@
 # With very long names of sites, parties are never told of their admission
 
-Status: open
+Status: mended
 
 **Found by** a tester, on real processes, at `cc437d93`.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The status names the sites of both paths, and one that exceeds a datagram is dropped.
 
-**Tried.** Nothing. A limit on new names must still let stored directories open.
+**Fix.** If the names on a path take over 280 bytes, the status cuts each short (`CallLeg::news`). They are only for display. A limit in the directory would have kept stored ones from opening.
 
-**Test.** Expected to fail: `load/long_names.py sites`.
+**Tests.** `parties_hear_of_their_admission_however_long_the_names_of_sites` (relay stories), and the case `load/long_names.py sites`.

@@ -1,6 +1,6 @@
 # Media that keeps to the documents is over its reservation
 
-Status: mended for calls with video; open for audio alone
+Status: partly mended
 
 **Found by** a tester.
 
@@ -12,6 +12,8 @@ Status: mended for calls with video; open for audio alone
 
 **Tried for audio.** Reserving 29 kbit/s more for each party without video ends the loss for G.711. But that link then admits 7 calls where 10 fit, whatever their codec, and a codec above 64 kbit/s would still lose. Four pinned worlds also failed, which was not traced. So it was undone.
 
-**Still to try.** A call without video has nothing to give up, and relays can't know its codec before they admit it. So a token must name its audio rate, and every ledger must count that beside the video.
+**Fix for audio.** A call without video has nothing to give up. So its edge measures the excess, and claims up to 90 kbit/s more on its primary path, which new calls then leave free (`edge/rich_audio.rs`). That link now admits 8 calls of G.711 if they come 7 s apart, and still 10 that keep to 40 kbit/s.
 
-**Tests.** `an_app_whose_packets_cost_more_headers_is_told_the_rate_at_which_they_fit` (caller), and `media/does_not_fit.py video`. Expected to fail, among [the findings' cases](../../../tests/outside/findings/README.md): `media/does_not_fit.py audio`.
+**Still to try.** The excess shows only after some seconds of speech, so calls that come together, or muted, still overfill a link. Nor does a backup have room for it. To know a codec in advance, a token must name its audio rate, and every ledger must count that beside the video.
+
+**Tests.** `an_app_whose_packets_cost_more_headers_is_told_the_rate_at_which_they_fit` (caller), `new_calls_leave_room_for_audio_that_is_over_its_reservation` (relay stories), and `media/does_not_fit.py video`. Expected to fail: `known_issue_calls_that_are_muted_are_admitted_before_their_codec_is_known`, and among [the findings' cases](../../../tests/outside/findings/README.md): `media/does_not_fit.py audio`.
