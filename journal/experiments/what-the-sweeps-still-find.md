@@ -50,3 +50,27 @@ The changes were made for these seeds, so fresh ones may gain less. None broke p
 Ledgers and moves without a grant can explain at most the rows for parties away from home and for small relays: 9 seeds of 59. That agrees with [an earlier count](what-the-sweep-blames-on-ledgers.md), so again nothing was built for them.
 
 Two leads were not followed. In the library's 279, a last mile was cut for a queue of 21 ms, with no fault, and video was lower for 2 s. In 550, a right cut was undone because a full queue's delay does not move, and the next estimate was a tenth of the link's rate.
+
+## Since 0.2.0
+
+These are 600 seeds from 97,100,000, just after the fixes for rejoins and for overloaded transit sites. They fail as often as those of 0.2.0.
+
+| sweep | seeds that fail |
+|---|---|
+| first | 7 |
+| second | 9 |
+| second, with WebRTC | 52 |
+
+None broke promise 2 or 3. The library's are sorted by their faults and by what the judge said, and those with WebRTC not at all.
+
+| cause | first sweep | second |
+|---|---|---|
+| A link is congested, with no way round | 565 | 007 461 |
+| The only path left is too slow, or nearly so | 345 355 | |
+| A call is too slow from another site or on a detour | 100 303 324 | 255 552 |
+| A site's only relay loses over half of its packets | 574 | |
+| A link is overfilled outside the call's faults | | 167 243 599 |
+| Not sorted | | 407 |
+| Callers flee from a stall to a full site | | 346 |
+
+Only the last overbooked a ledger. It is like seed 93400369 at 0.2.0: before any fault, lone relays stall for about 40 ms, and the site that is overbooked has just taken over callers from another, which need no grant.

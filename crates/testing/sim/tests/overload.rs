@@ -152,3 +152,22 @@ fn calls_leave_a_site_that_has_no_time_to_pass_them_on() {
     assert_eq!(figure(&report, "groups.through.calls.admitted"), 20.0);
     assert!(figure(&report, "groups.through.audio_gap_ms.max") < 1_000.0, "{report}");
 }
+
+#[test]
+#[should_panic(expected = "the calls that were hit stay usable")]
+fn known_issue_the_callers_of_a_full_site_hear_its_outage() {
+    let text = "duration_s = 10\n\
+        calls = [{ name = 'london', count = 110, from = 'london', to = 'london', ramp_s = 6 },\n\
+          { name = 'paris', count = 110, from = 'paris', to = 'paris', ramp_s = 6 }]\n\
+        fault = [{ at_s = 8, target = 'london', kind = 'outage' }]\n\
+        [world]\nsites = ['london', 'paris']\nrelays_per_site = 2\nlanes = 1\n\
+        relay_mbps = 25000\nlink_mbps = 25000\nhost_scale = 0.1";
+    let scenario = Scenario::parse(text, "overload.toml".as_ref(), Atlas::built_in()).unwrap();
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    let report = check::judge(&run, &recordings);
+    assert!(figure(&report, "groups.london.audio_gap_ms.max") < 1_000.0, "{report}");
+    assert!(
+        figure(&report, "groups.london.calls.usable_share") >= 0.99,
+        "the calls that were hit stay usable"
+    );
+}

@@ -192,7 +192,10 @@ impl Figures {
                 ("deliv", reaches(self.delivered, GOODPUT / times)),
                 ("clean", is_clean),
             ],
-            Aim::SpareNeighbour | Aim::SpareAdmitted => vec![("others", reaches(self.others, USABLE))],
+            Aim::SpareNeighbour => {
+                vec![("hit", reaches(self.hit, USABLE)), ("others", reaches(self.others, USABLE))]
+            }
+            Aim::SpareAdmitted => vec![("others", reaches(self.others, USABLE))],
         };
         // Trouble may cost time, but never a right answer.
         aims.push(("promises", !self.broken.contains(&2) && !self.broken.contains(&3)));

@@ -125,7 +125,7 @@ pub(super) enum Aim {
     Recover,
     /// A lane that has so many times the work that it can do gives up video, and then whole calls.
     Shed(f64),
-    /// The calls of the site that did not fail stay usable.
+    /// The calls of the site that did not fail stay usable, as do those that it takes over.
     SpareNeighbour,
     /// Admitted calls stay usable, where nothing fails.
     SpareAdmitted,
