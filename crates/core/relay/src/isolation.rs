@@ -12,6 +12,7 @@ use wire::{Instant, RelayId, SiteId, Span};
 use forward::neighbours::Neighbours;
 use forward::parts::Parts;
 use forward::signal::Signal;
+use forward::view::View;
 
 /// A silence that ends sooner than this causes no probes.
 const LASTING: Span = Span::from_millis(40);
@@ -129,30 +130,19 @@ impl IsolationWatch {
             && (siblings.is_empty() || self.siblings.open.is_some())
             && self.links.review(now, neighbours, &far, trouble, |it| nearest(it, &far));
 
-        let here = view.me.site;
         let own_links = || links.iter().filter(|(_, link)| !link.near.ranked.is_empty());
         let needs_siblings = own_links().any(|(_, link)| !link.is_served);
-        let is_down = |far| view.table.said(here, far).link_status == routing::LinkStatus::Down;
+        let is_down = |far| view.table.said(view.me.site, far).link_status == routing::LinkStatus::Down;
         let gateways = own_links().filter(|_| far.is_empty()).flat_map(|(_, link)| &link.near.ranked);
         let gateways = Vec::from_iter(gateways.copied().collect::<BTreeSet<_>>());
         let lost_gateways = self.gateways.review(now, neighbours, &gateways, trouble, |_| gateways.clone());
         let are_all_down = own_links().count() > 0 && own_links().all(|(far, _)| is_down(far));
-        // A site's only relay has no sibling to find it slow. If hosts are late, other sites' links look slow too.
-        let is_slow_from_here = |far| {
-            let onward = view.table.lsas().get(SiteId::index(far)).into_iter().flat_map(|lsa| &lsa.links);
-            view.table.said(here, far).delay() > wire::MAX_AGE / 2
-                && neighbours.endpoint.overload(now) == Span::ZERO
-                && onward.into_iter().any(|link| link.works() && link.delay() <= wire::MAX_AGE / 2)
-        };
-        // Only a link that carries media shows which of its directions is the slow one.
-        let are_all_useless = are_all_down
-            || own_links().any(|(far, _)| view.table.said(here, far).is_too_slow())
-                && own_links().all(|(far, _)| is_down(far) || is_slow_from_here(far));
+        let is_site_slow = || are_all_slow(now, view, neighbours, own_links().map(|(far, _)| far));
         self.down_since = are_all_down.then(|| self.down_since.unwrap_or(now));
         let believed_at = self.down_since.map_or(Instant::NEVER, |since| since + ONLY_LINK_DOWN);
         let verdict = if lost_gateways {
             Isolation::Relay
-        } else if are_all_useless && own_links().count() > 1 {
+        } else if (are_all_down || is_site_slow()) && own_links().count() > 1 {
             Isolation::Site
         } else if lost_links && (lost_siblings || siblings.is_empty()) || lost_siblings && needs_siblings {
             Isolation::Relay
@@ -228,6 +218,28 @@ impl Check {
         self.open = Some((asked, verdict));
         now >= verdict
     }
+}
+
+/// Whether this site's links to these `sites` are all slow or down. A site's only relay has no sibling to find it slow.
+///
+/// Only a link that carries media shows which direction is the slow one, and the others give each half. If hosts are
+/// late, other sites' links look slow too.
+fn are_all_slow(
+    now: Instant,
+    view: &View,
+    neighbours: &Neighbours,
+    mut sites: impl Iterator<Item = SiteId>,
+) -> bool {
+    let is_slow = |link: &routing::LinkMetrics| link.delay() > wire::MAX_AGE / 2;
+    let mut is_any_late = false;
+    let are_all = sites.all(|far| {
+        let link = view.table.said(view.me.site, far);
+        let mut onward = view.table.lsas().get(far.index()).into_iter().flat_map(|lsa| &lsa.links);
+        is_any_late |= link.is_too_slow();
+        link.link_status == routing::LinkStatus::Down
+            || is_slow(&link) && onward.any(|it| it.works() && !is_slow(it))
+    });
+    are_all && is_any_late && neighbours.endpoint.overload(now) == Span::ZERO
 }
 
 fn trunks<'a>(neighbours: &'a Neighbours, group: &'a [RelayId]) -> impl Iterator<Item = Quality> + 'a {
