@@ -114,9 +114,12 @@ async fn turn(Authorized(snapshot, request): Authorized<TurnClient>) -> Answer<V
         let urls = Vec::from_iter(snapshot.turn_urls.iter().map(fill));
         json!({ "urls": urls, "username": username, "credential": turn::password(secret, &username) })
     };
-    let servers = Vec::from_iter(
-        mint.turn_servers(request.site(&mint.listing, &snapshot.places)?).into_iter().map(server),
-    );
+    let relays = mint.turn_servers(request.site(&mint.listing, &snapshot.places)?, &snapshot.without_turn);
+    if relays.is_empty() {
+        let why = "TURN is not set up: no relay's configuration has a [turn] table";
+        return Err(Refusal(StatusCode::NOT_IMPLEMENTED, why.into()));
+    }
+    let servers = Vec::from_iter(relays.into_iter().map(server));
     Ok(Json(json!({ "expires": expires, "iceServers": servers, "iceTransportPolicy": "relay" })))
 }
 

@@ -11,7 +11,7 @@ use directory::{Head, Signed, Version};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use crate::health::{Health, State};
+use crate::health::{Health, Reading, State};
 use crate::keys::Keys;
 use crate::places::Places;
 use crate::{Config, Mint};
@@ -34,11 +34,13 @@ pub struct Snapshot {
     pub places: Places,
     pub turn_secret: Option<String>,
     pub turn_urls: Vec<String>,
+    /// The relays that are known to serve no TURN.
+    pub without_turn: BTreeSet<wire::RelayId>,
 }
 
 /// What the relay at a URL has answered.
 enum Answer {
-    Readiness(String, State),
+    Readiness(String, Reading),
     /// Its directory's file, unless that is the known one.
     Directory(String, Result<Option<String>, Problem>),
 }
@@ -103,6 +105,7 @@ impl Follower {
     }
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
+        let urls = self.held.iter().flat_map(|(_, it)| it.admin.iter());
         Arc::new(Snapshot {
             token: self.keys.token.clone(),
             mint: self.mint(),
@@ -110,6 +113,7 @@ impl Follower {
             places: self.held.as_ref().map(|(_, it)| Places::of(&it.directory)).unwrap_or_default(),
             turn_secret: self.keys.turn_secret.clone(),
             turn_urls: self.config.turn_urls.clone(),
+            without_turn: urls.filter_map(|(&id, url)| self.health.lacks_turn(url).then_some(id)).collect(),
         })
     }
 
@@ -148,7 +152,7 @@ impl Follower {
             return file;
         }
         let answers = self.answers.0.clone();
-        let tell = move |url, state| _ = answers.send(Answer::Readiness(url, state));
+        let tell = move |url, reading| _ = answers.send(Answer::Readiness(url, reading));
         self.health.ask_some(urls, &self.config.relays, tell);
         if self.held.is_some() {
             self.first_round.get_or_insert_with(|| self.health.awaited_first_answers());
@@ -166,8 +170,8 @@ impl Follower {
         while let Ok(answer) = self.answers.1.recv_timeout(end.saturating_duration_since(Instant::now())) {
             let before = (self.version(), self.is_confirmed, self.knows_relays());
             match answer {
-                Answer::Readiness(url, state) => {
-                    self.health.note(&url, state);
+                Answer::Readiness(url, reading @ Reading { state, .. }) => {
+                    self.health.note(&url, reading);
                     self.first_round.iter_mut().for_each(|it| _ = it.remove(&url));
                     fetches += usize::from(state == State::Ready && fetches < SOURCES && self.fetch(url));
                 }

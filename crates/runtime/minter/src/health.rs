@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use daemon::admin::TURN_HEADER;
 use ureq::{Agent, Error};
 
 /// How many relays are asked in one round, whatever the size of the fleet.
@@ -21,10 +22,19 @@ pub enum State {
     Unheard,
 }
 
+/// What one relay has answered.
+pub struct Reading {
+    pub state: State,
+    /// Whether it serves TURN, if it said.
+    has_turn: Option<bool>,
+}
+
 pub struct Health {
     agent: Agent,
     /// That of each admin URL when it was last asked.
     states: BTreeMap<String, State>,
+    /// Those that last said that they serve no TURN.
+    without_turn: BTreeSet<String>,
     /// Those whose answers are awaited.
     asked: BTreeSet<String>,
     /// Those that have yet to be asked in this pass over the fleet.
@@ -35,8 +45,9 @@ impl Health {
     pub fn new() -> Self {
         let config = Agent::config_builder().proxy(None).max_redirects(0).timeout_global(Some(TIMEOUT));
         Self {
-            agent: config.max_idle_connections(0).build().into(),
+            agent: config.http_status_as_error(false).max_idle_connections(0).build().into(),
             states: BTreeMap::new(),
+            without_turn: BTreeSet::new(),
             asked: BTreeSet::new(),
             waiting: Vec::new(),
         }
@@ -49,6 +60,10 @@ impl Health {
         relays.iter().filter_map(|&(relay, url)| is_down(url).then_some(relay)).collect()
     }
 
+    pub fn lacks_turn(&self, url: &str) -> bool {
+        self.without_turn.contains(url)
+    }
+
     fn has_heard(&self, url: &str) -> bool {
         self.states.get(url).is_some_and(|&it| it != State::Unheard)
     }
@@ -59,11 +74,12 @@ impl Health {
         &mut self,
         listed: impl Iterator<Item = &'a String>,
         seeds: &[String],
-        tell: impl Fn(String, State) + Clone + Send + 'static,
+        tell: impl Fn(String, Reading) + Clone + Send + 'static,
     ) {
         if self.waiting.is_empty() {
             let listed = BTreeSet::from_iter(listed.cloned());
             self.states.retain(|url, _| listed.contains(url) || seeds.contains(url));
+            self.without_turn.retain(|url| self.states.contains_key(url));
             self.waiting = shuffled(listed);
         }
         let next = self.waiting.drain(self.waiting.len().saturating_sub(PER_ROUND)..);
@@ -77,7 +93,12 @@ impl Health {
     }
 
     /// Notes what was told.
-    pub fn note(&mut self, url: &str, state: State) {
+    pub fn note(&mut self, url: &str, Reading { state, has_turn }: Reading) {
+        match has_turn {
+            Some(true) => _ = self.without_turn.remove(url),
+            Some(false) => _ = self.without_turn.insert(url.into()),
+            None => {}
+        }
         let has_fallen_silent = state == State::Unheard && self.has_heard(url);
         self.states.insert(url.into(), if has_fallen_silent { State::Down } else { state });
         self.asked.remove(url);
@@ -89,13 +110,15 @@ impl Health {
     }
 }
 
-fn ask(agent: &Agent, url: &str) -> State {
-    match agent.get(format!("{}/readyz", url.trim_end_matches('/'))).call() {
-        Ok(_) => State::Ready,
-        Err(Error::StatusCode(_)) => State::Down,
+fn ask(agent: &Agent, url: &str) -> Reading {
+    let answer = agent.get(format!("{}/readyz", url.trim_end_matches('/'))).call();
+    let state = match &answer {
+        Ok(response) if response.status().is_success() => State::Ready,
+        Ok(_) => State::Down,
         Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => State::Down,
         Err(_) => State::Unheard,
-    }
+    };
+    Reading { state, has_turn: answer.ok().and_then(|it| Some(it.headers().get(TURN_HEADER)? == "on")) }
 }
 
 fn shuffled(urls: impl IntoIterator<Item = String>) -> Vec<String> {

@@ -199,6 +199,30 @@ fn it_avoids_a_relay_that_was_silent_before_it_started() {
 }
 
 #[test]
+fn it_names_only_relays_that_serve_turn() {
+    let mut fleet = Deployment::plan(&["london", "london", "paris"], ipv4, "");
+    fleet.start();
+    crate::confirming::edit_hosts(&fleet, |hosts| format!("{hosts}{} london\n{} paris\n", ipv4(), ipv4()));
+    fleet.run("fleet hosts --turn");
+    let minter = Minter::start(&fleet, &format!("--relay {}", fleet.url("london/0")));
+    let ask = || minter.post("/v1/turn", &json!({ "user": "ada", "site": "london" }));
+    eventually("it says that there are none", || ask().0 == 501);
+
+    fleet.run("publish");
+    fleet.start();
+    let directory = fleet.listing().directory;
+    let url = |name| {
+        format!("turn:{}:3478", directory.member(directory.relay_named(name).unwrap()).unwrap().address.ip())
+    };
+    eventually("it knows the new relays", || ask().0 == 200);
+    for _ in 0..20 {
+        let servers = ask().1["iceServers"].take();
+        let urls = [0, 1].map(|it| servers[it]["urls"][0].as_str().unwrap());
+        assert!(["london/2", "paris/1"].iter().all(|it| urls.contains(&&*url(it))), "{urls:?}");
+    }
+}
+
+#[test]
 fn coturns_client_allocates_with_its_signed_name() {
     let mut fleet = Deployment::plan(&["london", "london", "paris"], ipv4, "--turn");
     for relay in fleet.names() {

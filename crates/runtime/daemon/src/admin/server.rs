@@ -99,7 +99,14 @@ async fn turn_figures(node: &Node) -> Answer<Option<(turn::Counters, turn::Popul
     }
 }
 
-async fn readiness(State(node): Shared) -> Answer<&'static str> {
+/// The header in which `/readyz` says whether the relay serves TURN, as `on` or `off`.
+pub const TURN_HEADER: &str = "meshline-turn";
+
+async fn readiness(State(node): Shared) -> impl IntoResponse {
+    ([(TURN_HEADER, if node.turn.is_some() { "on" } else { "off" })], is_ready(&node).await)
+}
+
+async fn is_ready(node: &Node) -> Answer<&'static str> {
     let lanes = promptly(node.lanes.ask(|lane, _| lane.relay.is_ready())).await?;
     if node.is_stopping() || lanes.contains(&false) {
         return Err((StatusCode::SERVICE_UNAVAILABLE, "starting, cut off or draining\n".into()));
