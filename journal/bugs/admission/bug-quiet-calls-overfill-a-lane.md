@@ -1,6 +1,6 @@
 # Calls that join with their cameras off overfill a lane
 
-Status: open
+Status: mended
 
 **Found by** a tester, on real processes, at `cc437d93`.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** A reading of the processor is taken for the cost of all that is reserved, however little of it is sent.
 
-**Tried.** Nothing. Each reading could be scaled by the packets reserved over those carried.
+**Fix.** For new calls, each reading is scaled up as if callers sent 85% of the packets that they have reserved (`Reading::at_full_rates`). Callers that fail over may still use that time. The case now admits 60 and 67 calls, against 61 and 68 with cameras on from the start.
+Those runs were on a crowded machine, where the lane was overloaded either way.
 
-**Test.** Expected to fail: `load/quiet_calls.py video`, on six cores.
+**Cost.** A lane whose callers are mostly muted, or send far less than they reserve, admits fewer. Three rows of the simulator's `bench peak` admit just as many as before.
+
+**Tests.** `time_is_kept_for_cameras_that_are_off_but_a_caller_in_flight_may_have_it`, and the case `load/quiet_calls.py video`, on six cores.
