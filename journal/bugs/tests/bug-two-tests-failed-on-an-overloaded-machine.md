@@ -5,9 +5,10 @@ Status: open
 **Found by** `scripts/test`, beside other work, with three to six runnable threads for each core.
 
 **`a_node_with_an_empty_disk_copies_each_fragment_once`** counted 2,529,868 bytes, where it allows 2,500,000. That is not new. With eight runs of each version at once, this one gave 2.31 to 2.48 MB, and `cc437d93` 2.30 to 2.55, so it failed twice.
-Probably puts that time out in the set-up are made again, and lengthen the log. That was not shown.
+Puts that time out in the set-up are made again, and lengthen the log. Four traced runs had logged 1,851 (no repeat), 1,883, 1,935 and 2,019 fragments, and counted 2.43, 2.45, 2.49 and 2.60 MB. Each copied its log once.
+The test now counts those repeats in the leader's log, and leaves out 1,024 bytes for each. Its limit is the same.
 
 **`the_calling_app_rings_two_devices_…`** waited 45 s for the lab to show new processes after an outage of every site. Three more runs passed, and so did 100 such outages alone. The lab's files were gone, so it was not traced.
 A build had just written gigabytes, and may have stalled the lab's disk.
 
-**Tried.** Neither test was changed.
+**What is left.** The second test, which is unchanged.

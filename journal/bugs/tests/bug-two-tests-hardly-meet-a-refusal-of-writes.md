@@ -1,6 +1,6 @@
 # Two tests hardly meet the refusal of writes that they are about
 
-Status: open
+Status: mended
 
 **Found by** a tester.
 
@@ -13,9 +13,12 @@ Status: open
 Each began only once a put was answered with "too many requests". Six to ten cells ran at once, on five cores of a busy machine.
 
 - There was no refusal in 6 cells of 18. With an earlier wait for each store's first comparison (`member/copied`), there was none in 6 of 45.
-- With that wait and up to three cells for each test, one run of 40 still met no refusal, and failed. So the change was not kept.
+- With that wait and up to three cells for each test, one run of 40 still met no refusal, and failed.
 - The misses were not traced. In the four that were examined, a snapshot had come and there had been no election.
 
 **What it showed.** Every run that met the refusal passed. Without the code that passes over such a store, each test failed in two runs of two. So that code works, and is still needed.
 
-**Tests.** None shows this gap.
+**Fix.** Both tests now have that form (`store/refusals.rs`), and prepare up to eight cells. Only the preparation is repeated: each judges once, in a cell whose store has just refused a write, and fails if there is none.
+The case `restores/refuses_writes.py` is unchanged.
+
+**Tests.** The two themselves.

@@ -4,17 +4,19 @@
 //! Notes outside it say how far it had come. A file that is behind one counts as made afresh, so earlier calls are told.
 
 use std::fs;
+use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 use tracing::warn;
 use wire::Leg;
 use wire::mail::{Assurance, FETCH_LIMIT, MessageFragment, Rejection, Reply, Request};
 
+use crate::etcd::Sight;
 use crate::etcd::history::date_of_loss;
 use crate::job::{Job, Posting};
 use crate::reserve::Space;
@@ -63,6 +65,8 @@ pub struct Embedded {
     next_compaction: Instant,
     /// The latest failure, which is logged only once.
     failure: String,
+    /// Whether the last commit failed, and not for want of space.
+    is_failing: bool,
 }
 
 impl Embedded {
@@ -80,6 +84,7 @@ impl Embedded {
             sweep: SWEEP,
             next_compaction: now,
             failure,
+            is_failing: false,
         };
         _ = this.attempt(|_, _| Ok(()));
         this
@@ -136,7 +141,7 @@ impl Embedded {
         Ok(database)
     }
 
-    pub async fn serve(mut self, mut queue: mpsc::Receiver<Job>) {
+    pub async fn serve(mut self, mut queue: mpsc::Receiver<Job>, sight: watch::Sender<Sight>) {
         let mut jobs = Vec::new();
         while timeout(TICK, queue.recv_many(&mut jobs, BATCH)).await != Ok(0) {
             jobs.retain(Job::is_open);
@@ -146,6 +151,10 @@ impl Embedded {
                     let replies = self.attempt(|database, _| fetch(database, job.asker.other(), from));
                     self.finish(&mut job, replies.unwrap_or_default());
                 }
+            }
+            match self.is_failing {
+                false => _ = sight.send_replace(Sight::confirmed(None)),
+                true => sight.send_modify(Sight::note_failed_look),
             }
             tokio::task::yield_now().await;
         }
@@ -185,6 +194,7 @@ impl Embedded {
         let made = Some(crate::unix_time()).filter(|&now| self.made > date_of_loss(now)).unwrap_or(self.made);
         let (fitting, sweep) = (&puts[..self.room_for(wanted)], self.sweep);
         let commit = |database: &mut Database, now| Ok((commit(database, fitting, now, made, sweep)?, now));
+        self.is_failing = false;
         let mut verdicts = match self.attempt(commit) {
             Ok((verdicts, clock)) => {
                 (self.made, self.sweep) = (made, SWEEP.min(2 * sweep));
@@ -192,11 +202,16 @@ impl Embedded {
                 self.progress_notes().for_each(|it| _ = note::update(&it, [made, clock]));
                 verdicts
             }
-            Err(redb::Error::Io(_)) => {
+            Err(redb::Error::Io(error))
+                if [StorageFull, QuotaExceeded, FileTooLarge].contains(&error.kind()) =>
+            {
                 self.sweep = 1;
                 Vec::new()
             }
-            Err(_) => return,
+            Err(_) => {
+                self.is_failing = true;
+                return;
+            }
         };
         // Even for a repeat, since its retention could not be renewed.
         verdicts.resize(puts.len(), Err(Rejection::DiskFull));

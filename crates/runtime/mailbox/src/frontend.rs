@@ -85,7 +85,7 @@ impl Mailbox {
         match &config.backend {
             Backend::Redb { path } => {
                 let embedded = Embedded::open(path, config.limits);
-                Self::start(role, news, |queue| embedded.serve(queue))
+                Self::start(role, news, |queue| embedded.serve(queue, send_sight))
             }
             Backend::Remote { address } => {
                 let socket = remote::connect(*address)?;
@@ -159,11 +159,13 @@ impl Mailbox {
     }
 
     /// How many of the cell's stores do not serve, as far as this proxy can tell. A file has none.
+    /// While their databases differ, at least one can't be counted on.
     pub fn stores_out(&self) -> usize {
-        self.0.news.terms.borrow().iter().filter(|term| term.is_none()).count()
+        let silent = self.0.news.terms.borrow().iter().filter(|term| term.is_none()).count();
+        silent.max(self.history().is_some_and(|it| it.are_nodes_apart).into())
     }
 
-    /// Whether the cell answers no caller of this proxy, whatever its stores say of themselves. It is false for a file.
+    /// Whether the cell answers no caller of this proxy, whatever its stores say of themselves.
     pub fn is_down(&self) -> bool {
         self.0.news.sight.borrow().is_down()
     }

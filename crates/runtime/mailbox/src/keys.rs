@@ -12,6 +12,7 @@
 //! h                           in etcd, the date of the cell's history
 //! d                           in etcd, a copy of that, which shows if it is damaged
 //! e epoch                     in etcd, the name of the present epoch
+//! e epoch apart               in etcd, empty: the stores' databases differ, and none gives way
 //! e epoch began               in etcd, that name again, and the date that a proxy first saw with it
 //! e epoch check               in etcd, the proxies' votes after a cold start, until they have decided
 //! e memory <seconds>          in etcd, when the latest call began that had a ledger written under that `memory_s`
@@ -38,6 +39,7 @@ pub const FULL_FILE_SYSTEMS: &[u8] = b"f file systems";
 pub const DATE: &[u8] = b"h";
 pub const DATE_COPY: &[u8] = b"d";
 pub const EPOCH: &[u8] = b"e epoch";
+pub const APART: &[u8] = b"e epoch apart";
 pub const FIRST_DATE: &[u8] = b"e epoch began";
 pub const CHECK: &[u8] = b"e epoch check";
 

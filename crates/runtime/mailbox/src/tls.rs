@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
@@ -14,6 +15,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
 use crate::Error;
+
+/// The least time between two readings of the files.
+const REREAD: Duration = Duration::from_secs(1);
 
 /// One machine's PEM files. A store's certificate serves both ways, and names its advertised hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +43,12 @@ impl Tls {
     }
 
     /// Client and server settings for connections between gates.
-    pub(crate) fn for_gates(&self) -> Result<(TlsConnector, TlsAcceptor), Error> {
+    pub(crate) fn for_gates(&self) -> Result<GateTls, Error> {
+        let files = self.clone();
+        Current::new(Some(self.clone()), move || files.both_ways())
+    }
+
+    fn both_ways(&self) -> Result<(TlsConnector, TlsAcceptor), Error> {
         let (ca, cert, key) = (read(&self.ca)?, read(&self.cert)?, read(&self.key)?);
         let build = || -> Result<_, Box<dyn std::error::Error>> {
             let mut roots = RootCertStore::empty();
@@ -63,6 +72,56 @@ impl Tls {
         };
         build().map_err(|error| Error::Setting(format!("check the PEM files under `tls`: {error}")))
     }
+}
+
+/// Something that was made from PEM files, and is made again when those are renewed.
+#[derive(Clone)]
+pub struct Current<T>(Arc<Mutex<Made<T>>>);
+
+struct Made<T> {
+    value: T,
+    make: Box<dyn Fn() -> Result<T, Error> + Send>,
+    files: Option<Tls>,
+    contents: Option<[Vec<u8>; 3]>,
+    read_at: Instant,
+}
+
+impl<T: Clone> Current<T> {
+    pub fn new(
+        files: Option<Tls>,
+        make: impl Fn() -> Result<T, Error> + Send + 'static,
+    ) -> Result<Self, Error> {
+        let (contents, read_at) = (files.as_ref().and_then(contents), Instant::now());
+        Ok(Self(Arc::new(Mutex::new(Made {
+            value: make()?,
+            make: Box::new(make),
+            files,
+            contents,
+            read_at,
+        }))))
+    }
+
+    /// Files that can't be used, as in the middle of a renewal, change nothing.
+    pub fn get(&self) -> T {
+        let mut made = self.0.lock().expect("nothing panics under this lock");
+        if made.read_at.elapsed() >= REREAD {
+            made.read_at = Instant::now();
+            let contents = made.files.as_ref().and_then(contents);
+            if contents != made.contents
+                && let Ok(value) = (made.make)()
+            {
+                (made.value, made.contents) = (value, contents);
+            }
+        }
+        made.value.clone()
+    }
+}
+
+/// A gate's settings as a client and as a server.
+pub type GateTls = Current<(TlsConnector, TlsAcceptor)>;
+
+fn contents(files: &Tls) -> Option<[Vec<u8>; 3]> {
+    Some([read(&files.ca).ok()?, read(&files.cert).ok()?, read(&files.key).ok()?])
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, Error> {

@@ -315,6 +315,29 @@ async fn a_cell_with_mutual_tls_serves_its_own_and_no_stranger() {
     assert_eq!(stranger.counters().unanswered, 1);
 }
 
+/// The first certificate is for another host, so nobody accepts it, as if it had expired.
+#[tokio::test]
+async fn renewed_certificates_are_used_without_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = store::Config::local(dir.path());
+    let host = stores[0].listen.gate.ip().to_string();
+    let files = Some(certify(dir.path(), "ours", "192.0.2.1".into()));
+    let endpoints = stores[0].nodes.iter().map(|it| it.client.clone()).collect();
+    let backend = Backend::Etcd { endpoints, tls: files.clone() };
+    let proxy = Mailbox::open(&Config { backend, limits: AMPLE }).unwrap();
+    let [one, two, three] = stores.map(|store| store::serve(store::Config { tls: files.clone(), ..store }));
+    let renewal = async {
+        assert_eq!(proxy.answer(sender(1).other(), Request::fetch(1)).await, []);
+        certify(dir.path(), "ours", host);
+        insist(&proxy, sender(1), Request::put(fragment(1, "hello"))).await
+    };
+    tokio::select! {
+        biased;
+        ended = async { tokio::try_join!(one, two, three) } => panic!("{ended:?}"),
+        replies = renewal => assert_eq!(replies, [fragment(1, "hello").stored()]),
+    }
+}
+
 /// A host that loses power closes none of its connections.
 #[tokio::test]
 async fn a_proxy_dials_again_if_a_store_vanishes_during_the_handshake() {
@@ -550,6 +573,23 @@ async fn a_damaged_file_is_a_failure_until_it_is_moved_away() {
             assert_eq!(insist(&mailbox, sender(0), put).await, [mail.carried()], "page {page}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_file_that_can_not_be_opened_is_down_and_not_full() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, put) = (dir.path().join("mail.redb"), Request::put(fragment(1, "mail")));
+    std::fs::write(&path, [0; 65_536]).unwrap();
+    let mailbox = Mailbox::open(&Config::redb(&path)).unwrap();
+    for _ in 0..4 {
+        assert_eq!(mailbox.answer(sender(0), put.clone()).await, []);
+    }
+    assert!(mailbox.is_down());
+    std::fs::remove_file(&path).unwrap();
+    for _ in 0..2 {
+        insist(&mailbox, sender(0), put.clone()).await;
+    }
+    assert!(!mailbox.is_down());
 }
 
 /// What a call is told at each of two starts, once those of a mailbox's files that are `restored` have gone back.

@@ -111,7 +111,6 @@ fn a_comparison_holds_up_no_write() {
     rig.crash(2, Disk::Empty);
     rig.start(2);
     wait_until("a comparison", || file(&rig, 2, "member/copied").exists());
-    let version = Command::new("etcd").arg("--version").output().unwrap().stdout;
-    let keeps_hashes = !version.starts_with(b"etcd Version: 3.4.");
+    let keeps_hashes = !is_etcd_3_4();
     assert_eq!([0, 1, 2].map(|place| stalls(&rig, place) == 0), [keeps_hashes; 3]);
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use super::calls::{collect, quick, ring};
 use super::damage::{ROTTEN, committed_database, flip_its_key_in};
-use super::sound_disks::{file, lengthen_log, log, rig};
+use super::sound_disks::{answer_to, file, lengthen_log, log, rig};
 use super::*;
 
 /// Puts a running store's present `part` of etcd's folder in its backup.
@@ -203,4 +203,83 @@ fn a_database_with_more_mail_does_not_give_way_to_the_other_two() {
     });
     assert!(!log(&rig, 0).contains("so it is replaced"), "the only good database stays");
     assert_eq!(count_lost(&rig.proxy(0, 1), &fragments), 0);
+}
+
+/// Gives the stopped store at `place` the index that its database had so many `entries` before its last leaf.
+fn set_index_back(rig: &Rig, place: usize, entries: u64) {
+    let (path, name) = (file(rig, place, "member/snap/db"), b"consistent_index");
+    let mut bytes = fs::read(&path).unwrap();
+    for at in name.len()..bytes.len() {
+        if bytes[..at].ends_with(name) {
+            let index = bytes[at..].first_chunk_mut().unwrap();
+            *index = u64::from_be_bytes(*index).saturating_sub(entries).to_be_bytes();
+        }
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+/// Flips a `bit` of the eighth byte of this `text`, in the database of the stopped store at `place`.
+fn flip_in(rig: &Rig, place: usize, text: &[u8], bit: u8) {
+    let path = file(rig, place, "member/snap/db");
+    let mut bytes = fs::read(&path).unwrap();
+    while let Some(at) = bytes.windows(text.len()).position(|it| it == text) {
+        bytes[at + 7] ^= bit;
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn a_database_that_has_lost_its_index_is_replaced() {
+    let (mut rig, fragments) = (Rig::serving(quick), [(ROTTEN, 1)].into());
+    store(&rig.proxy(0, 3), &fragments);
+    assert_eq!(count_lost(&rig.proxy(1, 1), &fragments), 0);
+    rig.cell.stop(1);
+    flip_in(&rig, 1, b"consistent_index", 32);
+    rig.start(1);
+    rig.settle();
+    assert!(log(&rig, 1).contains("starts afresh"), "it would apply its log twice");
+    assert_sound(&mut rig, fragments, 0);
+}
+
+#[test]
+fn last_leaves_that_are_newer_than_their_indexes_leave_no_databases_that_differ() {
+    for entries in [[0, 6, 12], [4, 8, 12]] {
+        let mut rig = Rig::serving(quick);
+        wait_until("the first comparisons", || {
+            (0..3).all(|place| file(&rig, place, "member/copied").exists())
+        });
+        let (proxy, fragments): (_, Fragments) = (rig.proxy(0, 3), (10..50).map(|call| (call, 1)).collect());
+        fragments.iter().for_each(|&it| store(&proxy, &[it].into()));
+        (0..3).for_each(|place| rig.cell.stop(place));
+        (0..3).for_each(|place| set_index_back(&rig, place, entries[place]));
+        rig.restart_all([Disk::Kept; 3]);
+        store(&proxy, &[(3, 1)].into());
+        let mail = |place| {
+            let all = r#"{"key":"bQ==","range_end":"bg=="}"#;
+            let answer = answer_to(rig.cell.config(place).listen.client, "range", all)?;
+            Some(answer.split_once("kvs")?.1.to_owned())
+        };
+        wait_until("the three to be alike", || mail(0).is_some() && mail(0) == mail(1) && mail(1) == mail(2));
+        assert_sound(&mut rig, fragments, 0);
+    }
+}
+
+/// Each has another flip in bytes that nothing reads, so none is shown to be worse.
+#[test]
+fn three_databases_that_all_differ_are_shown() {
+    let mut rig = Rig::serving(quick);
+    let proxy = rig.proxy(0, 3);
+    store(&proxy, &[(1, 1)].into());
+    let unused = r#"{"key":"Y2M=","value":"dW51c2VkIGJ5dGVz"}"#;
+    answer_to(rig.cell.config(0).listen.client, "put", unused).unwrap();
+    (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &[(1, 1)].into()), 0));
+    (0..3).for_each(|place| rig.cell.stop(place));
+    for place in 0..3 {
+        flip_in(&rig, place, b"unused bytes", 1 << place);
+    }
+    rig.restart_all([Disk::Kept; 3]);
+    store(&proxy, &[(2, 1)].into());
+    // Far longer than a proxy takes to see that all three serve.
+    std::thread::sleep(Duration::from_secs(3));
+    wait_until("the difference to be shown", || proxy.stores_out() == 1);
 }

@@ -161,17 +161,41 @@ fn the_same_backup_does_not_bring_back_the_epoch_that_it_has_ended() {
 }
 
 #[test]
-fn a_cold_start_is_no_loss_only_if_most_proxies_have_run_throughout() {
+fn a_cold_start_is_no_loss_only_if_all_proxies_have_run_throughout() {
     let mut rig = Rig::serving(quick);
     let mut proxies = vec![one_of(3, &rig), one_of(3, &rig), one_of(3, &rig)];
     let kept = ring(&proxies[0], 1);
-    // A proxy that is left alone might have been cut off while the others acknowledged.
-    for (left, assurance) in [(2, Assurance::Replicated), (1, Assurance::Unknown)] {
+    // The two that are left might have been cut off while the third acknowledged.
+    for (left, assurance) in [(3, Assurance::Replicated), (2, Assurance::Unknown)] {
         proxies.iter().for_each(|proxy| _ = collect(proxy, 1, kept));
         proxies.truncate(left);
         rig.restart_all([Disk::Kept; 3]);
-        proxies.push(one_of(3, &rig));
-        assert_eq!(collect(&proxies[left], 1, kept), (true, assurance));
+        proxies.resize_with(3, || one_of(3, &rig));
+        assert_eq!(collect(&proxies[2], 1, kept), (true, assurance));
+    }
+}
+
+/// The other two know only a store that has missed the write. The third dies with the cell, and may be taken out meanwhile.
+#[test]
+fn a_lost_write_that_only_one_proxy_of_three_had_seen_is_told() {
+    for voters in [3, 2] {
+        let mut rig = Rig::serving(quick);
+        let (config, role) = (mailbox::Config::etcd(rig.cell.endpoints(2)[..1].to_vec()), |voters| Role {
+            voters: Some(voters),
+            ..Role::ALONE
+        });
+        let others = [(); 2].map(|()| Mailbox::open_as(&config, role(3)).unwrap());
+        others.iter().for_each(|proxy| _ = ring(proxy, 0));
+        rig.back_up(2);
+        rig.crash(2, Disk::Kept);
+        let third = one_of(3, &rig);
+        ring(&third, 3);
+        (0..2).for_each(|place| rig.back_up(place));
+        let lost = ring(&third, 1);
+        drop(third);
+        others.iter().for_each(|proxy| proxy.take_role(role(voters)));
+        rig.restart_all([Disk::Old; 3]);
+        assert_loss_is_told(&others[0], lost);
     }
 }
 

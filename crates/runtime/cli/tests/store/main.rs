@@ -16,6 +16,7 @@ mod losses;
 mod members;
 mod mid_rejoin;
 mod random_faults;
+mod refusals;
 mod restores;
 mod slow_copy;
 mod sound_disks;
@@ -126,6 +127,10 @@ impl Drop for Rig {
 
 fn run(command: &mut Command) {
     assert!(command.status().unwrap().success(), "{command:?} failed");
+}
+
+fn is_etcd_3_4() -> bool {
+    Command::new("etcd").arg("--version").output().unwrap().stdout.starts_with(b"etcd Version: 3.4.")
 }
 
 fn wait_until(what: &str, is_so: impl Fn() -> bool) {

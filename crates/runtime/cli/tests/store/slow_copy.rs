@@ -146,8 +146,7 @@ fn a_node_that_etcd_stops_catching_up_borrows_the_rest() {
     let log = std::fs::read_to_string(log).unwrap();
     let has_borrowed = |(_, since): (_, &str)| since.contains("copied what the log lacked");
     // etcd 3.4 always gets stuck here. A later one may catch up by itself.
-    let may_catch_up =
-        !Command::new("etcd").arg("--version").output().unwrap().stdout.starts_with(b"etcd Version: 3.4.");
+    let may_catch_up = !is_etcd_3_4();
     assert!(log.split_once("stopped catching up").map_or(may_catch_up, has_borrowed), "{log}");
     paths.are_slow.store(false, Relaxed);
     rig.crash(near, Disk::Kept);
@@ -160,7 +159,22 @@ fn a_node_that_etcd_stops_catching_up_borrows_the_rest() {
     assert_eq!(count_lost(&rig.proxy(far, 1), &(&fragments | &[(0, 2)].into())), 0);
 }
 
+/// How many fragments the log at `place` has. Each is eight bytes, over and over.
+fn fragments_logged(rig: &Rig, place: usize) -> usize {
+    let file = sound_disks::file(rig, place, "member/wal/0000000000000000-0000000000000000.wal");
+    let log = std::fs::read(file).unwrap();
+    let (mut rest, mut count) = (&log[..], 0);
+    while let Some(piece) = rest.first_chunk::<1_024>().filter(|it| **it != [0; 1_024]) {
+        let is_fragment = piece[8..] == piece[..1_016];
+        count += usize::from(is_fragment);
+        rest = &rest[if is_fragment { 1_024 } else { 1 }..];
+    }
+    count
+}
+
 /// The bytes that cross until a follower, back with `disk`, stands in for the other. It had 1.5 MB, and missed 0.5.
+///
+/// On a busy machine some puts are made twice, and the log then has both. Those bytes are left out.
 fn cost_of_rejoining(disk: Disk) -> usize {
     let (mut rig, paths) = rig(Copier::StartupGate);
     let leader = rig.settle();
@@ -169,13 +183,15 @@ fn cost_of_rejoining(disk: Disk) -> usize {
     store(&rig.proxy(far, 1), &[(0, 2)].into());
     rig.back_up(far);
     rig.crash(far, disk);
+    let before = if disk == Disk::Empty { 1_401 } else { fragments_logged(&rig, leader) };
     store(&proxy, &(0..450).map(|call| (call, 3)).collect());
+    let repeats = fragments_logged(&rig, leader) - before - 450;
     paths.are_slow.store(true, Relaxed);
     rig.start(far);
     wait_until("it to serve", || rig.cell.store_status(far).serving);
     rig.crash(near, Disk::Kept);
     store(&proxy, &[(0, 4)].into());
-    let crossed = paths.crossed.load(Relaxed);
+    let crossed = paths.crossed.load(Relaxed) - 1_024 * repeats;
     println!("{disk:?} disk: {crossed} bytes");
     assert_eq!(
         count_lost(&rig.proxy(far, 1), &(0..450).flat_map(|call| [(call, 1), (call, 3)]).collect()),

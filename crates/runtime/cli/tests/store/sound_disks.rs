@@ -29,10 +29,15 @@ pub fn log(rig: &Rig, place: usize) -> String {
 
 /// Has the etcd at `address` carry out a `request`.
 pub fn post(address: SocketAddr, request: &str, json: &str) -> Option<()> {
+    answer_to(address, request, json).filter(|answer| answer.contains("revision")).map(drop)
+}
+
+/// What the etcd at `address` answers to a `request`.
+pub fn answer_to(address: SocketAddr, request: &str, json: &str) -> Option<String> {
     let (mut etcd, mut answer) = (TcpStream::connect(address).ok()?, String::new());
     let request = format!("POST /v3/kv/{request} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{json}", json.len());
     etcd.write_all(request.as_bytes()).ok()?;
-    etcd.read_to_string(&mut answer).ok().filter(|_| answer.contains("revision")).map(drop)
+    etcd.read_to_string(&mut answer).ok().map(|_| answer)
 }
 
 /// Has the cell commit so many writes, through the node at `place`.
@@ -44,7 +49,7 @@ pub fn lengthen_log(rig: &Rig, place: usize, entries: usize) {
 }
 
 /// Stores a fragment on all three disks, with a snapshot after it.
-fn leave_mail(rig: &Rig) -> Fragments {
+pub fn leave_mail(rig: &Rig) -> Fragments {
     let fragments = [(1, 1)].into();
     store(&rig.proxy(0, 3), &fragments);
     lengthen_log(rig, 0, 400);
@@ -313,36 +318,6 @@ fn a_copy_of_a_damaged_leader_is_replaced_by_one_of_the_sound_store() {
         assert_eq!(count_lost(&rig.proxy(place, 1), &[(1, 1)].into()), 0);
     }
     assert!(!log(&rig, sound).contains("so it is replaced"));
-}
-
-/// etcd 3.7 refuses writes after a snapshot, until it has applied another entry.
-#[test]
-fn a_proxy_passes_over_a_store_that_refuses_writes() {
-    let rig = rig();
-    let fragments = leave_mail(&rig);
-    let away = leave_behind(&rig, 1);
-    // The last compaction is an entry too.
-    sleep(Duration::from_secs(5));
-    rig.cell.resume(away);
-    assert_eq!(count_lost(&rig.proxy(away, 1), &fragments), 0);
-    let proxy = rig.proxy(away, 3);
-    (0..20).for_each(|_| assert_eq!(count_lost(&proxy, &fragments), 0));
-    store(&proxy, &[(1, 2)].into());
-}
-
-#[test]
-fn a_store_rejoins_beside_one_that_refuses_writes() {
-    let mut rig = rig();
-    let fragments = leave_mail(&rig);
-    let away = leave_behind(&rig, 2);
-    sleep(Duration::from_secs(5));
-    rig.cell.resume(away);
-    assert_eq!(count_lost(&rig.proxy(away, 1), &fragments), 0);
-    // This one asks it first. It is a follower, since an election would add an entry.
-    let before = (away + 2) % 3;
-    rig.crash(before, Disk::Kept);
-    rig.start(before);
-    rig.settle();
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! The check after a cold start: the cell's proxies vote on whether it still has everything.
 //!
 //! No disk can show that it was not restored, so only memory counts. A proxy votes *yes* if it has run since before the
-//! cold start, and the cell has the last write that it saw. It takes most of the proxies, since one may have been cut off
-//! while the others went on. If they can't be had, the cell begins a new [epoch](super::history).
+//! cold start, and the cell has the last write that it saw. It takes every proxy, since only the one that acknowledged
+//! a write is sure to have seen it. If they can't all be had, the cell begins a new [epoch](super::history).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use tonic::Status;
 use tracing::{info, warn};
 
@@ -17,10 +18,10 @@ use super::proto::{Compare, Delete, Operation, Put, Range, Txn};
 use crate::keys;
 use crate::rules::{checked, with_checksum};
 
-/// How long a majority waits for the rest, one of which may know of a write from the cell's last moment.
-const FOR_STRAGGLERS: Duration = Duration::from_secs(1);
-/// How long mail is held up for a majority. A proxy that runs finds a cell again within half of this.
-const FOR_A_MAJORITY: Duration = Duration::from_secs(10);
+/// How long mail is held up for the last vote. A proxy that runs finds a cell again within half of this.
+const FOR_ALL: Duration = Duration::from_secs(10);
+/// The most of that which one look at the cell uses up. A cell that is slow or away takes no other proxy's vote either.
+const MOST_PER_LOOK: Duration = Duration::from_millis(500);
 
 /// An open check, as the cell stores it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,6 +43,22 @@ pub struct Voter {
     pub waited: Duration,
 }
 
+/// For how long a proxy has seen one check open, in a cell that answered.
+#[derive(Default)]
+pub struct Wait {
+    last_look: Option<(u64, Instant)>,
+    total: Duration,
+}
+
+impl Wait {
+    /// Counts a look that has found this `check` open.
+    pub fn note(&mut self, check: u64, now: Instant) -> Duration {
+        let last = self.last_look.replace((check, now)).filter(|&(id, _)| id == check);
+        self.total = last.map_or(Duration::ZERO, |(_, then)| self.total + MOST_PER_LOOK.min(now - then));
+        self.total
+    }
+}
+
 #[derive(Debug, PartialEq)]
 enum Outcome {
     Open,
@@ -60,11 +77,10 @@ impl Check {
     }
 
     fn outcome(&self, proxies: usize, waited: Duration) -> Outcome {
-        let yes = self.votes.values().filter(|&&vote| vote).count();
-        if 2 * yes > proxies {
-            let is_complete = self.votes.len() >= proxies || waited >= FOR_STRAGGLERS;
-            if is_complete { Outcome::Passed } else { Outcome::Open }
-        } else if 2 * (self.votes.len() - yes) >= proxies || waited >= FOR_A_MAJORITY {
+        let is_unanimous = self.votes.values().all(|&vote| vote);
+        if is_unanimous && self.votes.len() >= proxies {
+            Outcome::Passed
+        } else if !is_unanimous || waited >= FOR_ALL {
             Outcome::Failed
         } else {
             Outcome::Open
@@ -95,12 +111,12 @@ pub async fn vote(client: &Client, history: History, voter: Voter) -> Result<(),
         Outcome::Open if has_voted => return Ok(()),
         Outcome::Open => vec![check.put()],
         Outcome::Passed => {
-            info!("most proxies find that the cell has lost nothing in its cold start");
+            info!("all proxies find that the cell has lost nothing in its cold start");
             let close = Operation::Delete(Delete { key: keys::CHECK.into() });
             vec![close, Operation::Txn(history.confirm_date(client).await?)]
         }
         Outcome::Failed => {
-            warn!("too few proxies remember the cell from before its cold start, so it may have lost mail");
+            warn!("not all proxies remember the cell from before its cold start, so it may have lost mail");
             return history.end(client, history.epoch, Some(unchanged)).await;
         }
     };
@@ -112,24 +128,31 @@ mod tests {
     use super::Outcome::*;
     use super::*;
 
-    /// The outcome at once, after the wait for stragglers, and after the longest wait.
-    fn outcomes(yes: u64, no: u64, proxies: usize) -> [Outcome; 3] {
+    /// The outcome at once, and after the longest wait.
+    fn outcomes(yes: u64, no: u64, proxies: usize) -> [Outcome; 2] {
         let check = Check { id: 1, votes: (0..yes + no).map(|name| (name, name < yes)).collect() };
-        [Duration::ZERO, FOR_STRAGGLERS, FOR_A_MAJORITY].map(|waited| check.outcome(proxies, waited))
+        [Duration::ZERO, FOR_ALL].map(|waited| check.outcome(proxies, waited))
     }
 
     #[test]
-    fn only_most_of_the_proxies_can_pass_a_check() {
-        assert_eq!(outcomes(2, 0, 2), [Passed, Passed, Passed]);
-        assert_eq!(outcomes(4, 1, 6), [Open, Passed, Passed]);
-        assert_eq!(outcomes(1, 0, 2), [Open, Open, Failed]);
-        assert_eq!(outcomes(3, 2, 6), [Open, Open, Failed]);
+    fn only_all_of_the_proxies_can_pass_a_check() {
+        assert_eq!(outcomes(2, 0, 2), [Passed, Passed]);
+        assert_eq!(outcomes(1, 0, 2), [Open, Failed]);
+        assert_eq!(outcomes(5, 0, 6), [Open, Failed]);
+    }
+
+    #[test]
+    fn the_time_in_which_a_cell_does_not_answer_is_no_wait_for_a_vote() {
+        let (mut wait, start) = (Wait::default(), Instant::now());
+        let waited = [(1, 0), (1, 250), (1, 20_000), (2, 20_250)]
+            .map(|(check, ms)| wait.note(check, start + Duration::from_millis(ms)).as_millis());
+        assert_eq!(waited, [0, 250, 750, 0]);
     }
 
     #[test]
     fn a_check_that_can_no_longer_pass_holds_up_no_mail() {
-        for (yes, no, proxies) in [(0, 1, 1), (1, 1, 2), (0, 3, 6)] {
-            assert_eq!(outcomes(yes, no, proxies), [Failed, Failed, Failed]);
+        for (yes, no, proxies) in [(0, 1, 1), (1, 1, 2), (0, 3, 6), (3, 2, 6), (4, 1, 6)] {
+            assert_eq!(outcomes(yes, no, proxies), [Failed, Failed]);
         }
     }
 }

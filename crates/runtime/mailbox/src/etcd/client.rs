@@ -1,42 +1,53 @@
 //! A connection to one etcd node.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use prost::Message;
 use tokio::time::timeout;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{self, Channel};
 use tonic::{Request, Status};
 use tonic_prost::ProstCodec;
 
 use super::proto::*;
+use crate::tls::Current;
 use crate::{Error, Tls};
 
 /// Connect and keepalive timeout: several RTTs to the far side of the world. After it the client reconnects, rather
 /// than wait for TCP's exponential backoff.
 const SILENCE: Duration = Duration::from_secs(2);
 
+/// How to reach one node, by the present PEM files, and the connection once there is one. Its clients share that.
+pub type Endpoint = Current<Arc<(transport::Endpoint, OnceLock<Channel>)>>;
+
 /// Builds a gRPC endpoint for each of `addresses`.
 pub fn endpoints(addresses: &[String], tls: Option<&Tls>) -> Result<Vec<Endpoint>, Error> {
     if addresses.is_empty() {
         return Err(Error::Setting("list the cell's nodes under `endpoints`".into()));
     }
-    // The handshake comes after the connect timeout and before the first ping, and a host can vanish during it.
-    let settings = tls.map(Tls::for_grpc).transpose()?.map(|it| it.timeout(SILENCE));
     let prepare = |address: &String| {
-        let mut endpoint = Endpoint::from_shared(url(address, tls)).map_err(|error| {
-            Error::Setting(format!("write the address `{address}` as host:port ({error})"))
-        })?;
-        if let Some(settings) = &settings {
-            let advise = |error| Error::Setting(format!("check the PEM files under `tls`: {error:?}"));
-            endpoint = endpoint.tls_config(settings.clone()).map_err(advise)?;
-        }
-        // etcd hangs up on clients that ping more often than its `grpc-keepalive-min-time` of 5 s.
-        let pinging = endpoint.http2_keep_alive_interval(Duration::from_secs(6)).keep_alive_timeout(SILENCE);
-        Ok(pinging.connect_timeout(SILENCE))
+        let (address, files) = (address.clone(), tls.cloned());
+        Current::new(tls.cloned(), move || {
+            Ok(Arc::new((endpoint(&address, files.as_ref())?, OnceLock::new())))
+        })
     };
     addresses.iter().map(prepare).collect()
+}
+
+fn endpoint(address: &str, tls: Option<&Tls>) -> Result<transport::Endpoint, Error> {
+    // The handshake comes after the connect timeout and before the first ping, and a host can vanish during it.
+    let settings = tls.map(Tls::for_grpc).transpose()?.map(|it| it.timeout(SILENCE));
+    let mut endpoint = transport::Endpoint::from_shared(url(address, tls))
+        .map_err(|error| Error::Setting(format!("write the address `{address}` as host:port ({error})")))?;
+    if let Some(settings) = settings {
+        let advise = |error| Error::Setting(format!("check the PEM files under `tls`: {error:?}"));
+        endpoint = endpoint.tls_config(settings).map_err(advise)?;
+    }
+    // etcd hangs up on clients that ping more often than its `grpc-keepalive-min-time` of 5 s.
+    let pinging = endpoint.http2_keep_alive_interval(Duration::from_secs(6)).keep_alive_timeout(SILENCE);
+    Ok(pinging.connect_timeout(SILENCE))
 }
 
 /// `host:port` as etcd writes it.
@@ -47,7 +58,7 @@ pub fn url(address: &str, tls: Option<&Tls>) -> String {
 /// A gRPC client that connects when first used, and again after any failure.
 #[derive(Clone)]
 pub struct Client {
-    channel: Channel,
+    endpoint: Endpoint,
     /// Of each request.
     timeout: Duration,
 }
@@ -55,7 +66,7 @@ pub struct Client {
 impl Client {
     /// One whose requests have no timeout.
     pub fn new(endpoint: &Endpoint) -> Self {
-        Self { channel: endpoint.connect_lazy(), timeout: Duration::MAX }
+        Self { endpoint: endpoint.clone(), timeout: Duration::MAX }
     }
 
     /// One on the same connection, which gives up each request after this `timeout`.
@@ -68,7 +79,9 @@ impl Client {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
-        let mut grpc = Grpc::new(self.channel.clone()).max_decoding_message_size(usize::MAX);
+        let (endpoint, channel) = &*self.endpoint.get();
+        let channel = channel.get_or_init(|| endpoint.connect_lazy());
+        let mut grpc = Grpc::new(channel.clone()).max_decoding_message_size(usize::MAX);
         let answer = timeout(self.timeout, async {
             grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
             let path = PathAndQuery::from_static(method);

@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tonic::transport::Endpoint;
 
-use super::Client;
 use super::proto::Range;
+use super::{Client, Endpoint};
 use crate::job::REQUEST_TIMEOUT;
 use crate::keys;
 

@@ -73,6 +73,8 @@ pub struct History {
     /// The identifier of the check that is open.
     pub(crate) check: Option<u64>,
     pub(crate) has_shelves: bool,
+    /// Whether the last comparison of the three databases has left them different.
+    pub(crate) are_nodes_apart: bool,
 }
 
 /// One node's answer to [`History::ranges`].
@@ -127,9 +129,14 @@ impl History {
         let noted = value(keys::FIRST_DATE).and_then(|it| wire::decode::<(u64, u64)>(checked(it)?).ok());
         let first_date = noted.filter(|&(name, _)| epoch == Some(Epoch(name))).map(|(_, date)| date);
         match (parse_date(date).filter(|_| is_like_copy), epoch) {
-            (Some(date), Some(epoch)) => {
-                Recorded::History(Self { epoch, date, first_date, check, has_shelves })
-            }
+            (Some(date), Some(epoch)) => Recorded::History(Self {
+                epoch,
+                date,
+                first_date,
+                check,
+                has_shelves,
+                are_nodes_apart: value(keys::APART).is_some(),
+            }),
             _ => Recorded::Damaged,
         }
     }

@@ -10,8 +10,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tonic::Status;
 
-use super::Client;
+use super::confirm::Opinions;
+use super::contact::Nodes;
 use super::proto::{Compare, KeyValue, Operation, Put, Range, Txn};
+use super::watermark::Stamp;
 use crate::{keys, note};
 
 /// How long a reading of the cell's [`Uses`] is good. No ledger expires so soon after it was written.
@@ -41,7 +43,8 @@ impl Uses {
 pub struct RecentUses(Mutex<Option<(Instant, Uses)>>);
 
 impl RecentUses {
-    pub async fn get(&self, client: &Client) -> Result<Uses, Status> {
+    /// It has the entries of two nodes, so a damaged one can only add doubt.
+    pub async fn get(&self, nodes: &Nodes) -> Result<Uses, Status> {
         let last = self.0.lock().unwrap().clone();
         if let Some((_, uses)) = last.filter(|(asked, _)| asked.elapsed() < FRESH) {
             return Ok(uses);
@@ -49,7 +52,11 @@ impl RecentUses {
         let (asked, all) =
             (Instant::now(), Range { end: keys::memory(u64::MAX), ..Range::of(keys::memory(0)) });
         let parse = |it: &KeyValue| (keys::number(&it.key), keys::number(&it.value));
-        let uses = Uses(client.range(all).await?.found.iter().map(parse).collect());
+        let mut others = Opinions::ask(&nodes.others, vec![[Some(all.clone())]], Stamp::default());
+        let first = nodes.chosen.range(all).await?;
+        let second = others.next().await.ok_or(Status::unavailable("no other node answers"))?;
+        let both = second.items.iter().flatten().chain([&first]);
+        let uses = Uses(both.flat_map(|it| &it.found).map(parse).collect());
         *self.0.lock().unwrap() = Some((asked, uses.clone()));
         Ok(uses)
     }

@@ -29,11 +29,11 @@ mod watching;
 pub mod watermark;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-pub use client::{Client, endpoints, url};
+pub use client::{Client, Endpoint, endpoints, url};
 use contact::{Contact, Nodes};
 pub use contact::{Probe, Terms};
 use expiry::Groups;
@@ -46,7 +46,6 @@ use task::Task;
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use tonic::transport::Endpoint;
 use tonic::{Code, Status};
 use tracing::debug;
 use watermark::Watermark;
@@ -82,6 +81,7 @@ pub async fn serve(
         sight,
         trial: Semaphore::new(1),
         open_check: Mutex::default(),
+        voters: AtomicUsize::new(0),
     });
     tokio::spawn(proxy.clone().watch());
     tokio::spawn(proxy.clone().remember());
@@ -101,8 +101,9 @@ struct Proxy {
     sight: watch::Sender<Sight>,
     /// Held by the one batch that is tried while the cell is down.
     trial: Semaphore,
-    /// The last check that it has seen open, and since when.
-    open_check: Mutex<Option<(u64, Instant)>>,
+    open_check: Mutex<check::Wait>,
+    /// How many proxies the cell had when it last answered callers.
+    voters: AtomicUsize,
 }
 
 impl Proxy {
@@ -185,7 +186,7 @@ impl Proxy {
     /// The cell's uses of `memory_s`, if any of the `tasks` is of a call that may have outlasted a ledger.
     async fn uses(&self, nodes: &Nodes, tasks: &mut [Task]) -> Result<Uses, Status> {
         let is_overdue = tasks.iter().filter_map(|task| task.job.validity).any(|token| token.overdue_s > 0);
-        if is_overdue { self.uses.get(&nodes.chosen).await } else { Ok(Uses::default()) }
+        if is_overdue { self.uses.get(nodes).await } else { Ok(Uses::default()) }
     }
 
     /// Answers `job`, and says how far that can be relied on. A caller gets no answer from a cell that has no history yet.

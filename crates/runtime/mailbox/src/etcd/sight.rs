@@ -19,7 +19,7 @@ pub struct Sight {
 
 impl Sight {
     /// Two nodes have just agreed on this `history`, or that there is none yet.
-    pub(super) fn confirmed(history: Option<History>) -> Self {
+    pub(crate) fn confirmed(history: Option<History>) -> Self {
         Self { history: history.map(|it| (it, Instant::now())), failed_looks: 0 }
     }
 
@@ -28,7 +28,7 @@ impl Sight {
         self.history = None;
     }
 
-    pub(super) fn note_failed_look(&mut self) {
+    pub(crate) fn note_failed_look(&mut self) {
         self.failed_looks += 1;
     }
 

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout_at};
@@ -112,6 +113,7 @@ impl Proxy {
             history.end(&nodes.chosen, history.epoch, None).await?;
             return Err(Status::aborted("the cell has begun a new epoch"));
         }
+        self.voters.store(self.role.borrow().voters.unwrap_or(0), Relaxed);
         self.sight.send_replace(Sight::confirmed(Some(history)));
         Ok(Some(Recorded::History(history)))
     }
@@ -133,11 +135,10 @@ impl Proxy {
 
     async fn vote(&self, nodes: &Nodes, history: History, check: u64) -> Result<(), Status> {
         let Some(proxies) = self.role.borrow().voters else { return Ok(()) };
-        let waited = {
-            let mut open = self.open_check.lock().expect("nothing panics under this lock");
-            open.take_if(|(id, _)| *id != check);
-            open.get_or_insert((check, Instant::now())).1.elapsed()
-        };
+        // One that was taken out while the cell was down may have acknowledged its last write.
+        let proxies = proxies.max(self.voters.load(Relaxed));
+        let waited =
+            self.open_check.lock().expect("nothing panics under this lock").note(check, Instant::now());
         let says_yes = self.watermark.get().watched.is_some_and(|it| it.epoch == history.epoch);
         check::vote(&nodes.chosen, history, Voter { name: self.name, says_yes, proxies, waited }).await
     }

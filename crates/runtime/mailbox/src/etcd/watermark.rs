@@ -192,6 +192,7 @@ mod tests {
             first_date: None,
             check: None,
             has_shelves: false,
+            are_nodes_apart: false,
         }
     }
 

@@ -60,6 +60,16 @@ pub fn last_mail(member_dir: &Path, count: usize) -> Option<Vec<Vec<u8>>> {
     Some(puts.iter().map(Put::encode_to_vec).collect())
 }
 
+/// The last put of a ledger in its last leaf.
+pub fn last_ledger(member_dir: &Path) -> Option<KeyValue> {
+    let (database, mut last) = (Database { skips_to_last_leaf: true, ..Database::open(member_dir)? }, None);
+    database.walk_bucket(b"key", &mut |_, value| {
+        let is_ledger = |it: &KeyValue| keys::sender_of(&it.key).is_some() && !it.value.is_empty();
+        last = KeyValue::decode(value).ok().filter(is_ledger).or(last.take());
+    })?;
+    last
+}
+
 /// Whether its pages are shown to be of different times. A running etcd soon reuses those that a slow copy has yet to
 /// read, and may start from the result without a sign. It reads all of the file.
 pub fn is_torn(member_dir: &Path, has_history: bool) -> bool {
@@ -80,6 +90,7 @@ struct Database {
     file: File,
     root: u64,
     page_size: u64,
+    skips_to_last_leaf: bool,
 }
 
 /// Is given each key and its value, in order.
@@ -97,7 +108,7 @@ impl Database {
             None => PAGE_SIZES.into_iter().find_map(second_at),
         };
         let (_, root, page_size) = first.max(second)?;
-        Some(Self { file, root, page_size })
+        Some(Self { file, root, page_size, skips_to_last_leaf: false })
     }
 
     /// Visits the bucket `name`, which a new database may lack. Returns `None` if it is no sound tree.
@@ -121,7 +132,8 @@ impl Database {
     fn walk(&self, page: &[u8], depth: u32, last: &mut Vec<u8>, visit: &mut Visit) -> Option<()> {
         let [kind, count] = [8, 10].map(|at| bytes_at(page, at).map(u16::from_ne_bytes));
         let kind = kind.filter(|kind| [BRANCH, LEAF].contains(kind) && depth < DEEPEST)?;
-        for number in 0..count? {
+        let first = if kind == BRANCH && self.skips_to_last_leaf { count?.checked_sub(1)? } else { 0 };
+        for number in first..count? {
             let (key, rest) = element(page, number)?;
             if kind == BRANCH {
                 let child = self.page(u64::from_ne_bytes(bytes_at(rest, 0)?))?;
@@ -198,32 +210,6 @@ mod tests {
             file.write_all_at(&meta, offset + PAGE_HEADER as u64).unwrap();
         }
         (member_dir, file)
-    }
-
-    fn write_leaf(file: &File, number: u64, items: &[(&[u8], &[u8])]) {
-        let mut page = number.to_ne_bytes().to_vec();
-        page.extend([LEAF, items.len() as u16, 0, 0].map(u16::to_ne_bytes).concat());
-        let mut data = Vec::new();
-        for (place, &(key, value)) in items.iter().enumerate() {
-            let ahead = (items.len() - place) * ELEMENT + data.len();
-            page.extend([0, ahead, key.len(), value.len()].map(|it| (it as u32).to_ne_bytes()).concat());
-            data.extend([key, value].concat());
-        }
-        page.extend(data);
-        page.resize(4096, 0);
-        file.write_all_at(&page, number * 4096).unwrap();
-    }
-
-    /// The index was copied before the last leaf had its second revision. A sound database of another log has these very bytes.
-    #[test]
-    #[should_panic(expected = "the tear is seen")]
-    fn known_issue_a_last_leaf_that_is_newer_than_the_index_is_not_seen_as_a_tear() {
-        let (dir, file) = disk(&[(0, 4096, 2)]);
-        write_leaf(&file, 2, &[(b"key", &3u64.to_ne_bytes()), (b"meta", &4u64.to_ne_bytes())]);
-        write_leaf(&file, 4, &[(b"consistent_index", &7u64.to_be_bytes())]);
-        write_leaf(&file, 3, &[(&1u64.to_be_bytes(), b"of entry 7"), (&2u64.to_be_bytes(), b"of entry 8")]);
-        assert_eq!(applied_index(dir.path()), Some(7));
-        assert!(is_torn(dir.path(), false), "the tear is seen");
     }
 
     #[test]

@@ -14,7 +14,6 @@ use std::time::Duration;
 use nix::fcntl::{FallocateFlags, fallocate};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsConnector;
 use tonic::Status;
 use tracing::warn;
 
@@ -23,6 +22,7 @@ use super::{Config, janitor, port, wal};
 use crate::etcd::Client;
 use crate::keys::FULL_FILE_SYSTEMS;
 use crate::reserve::Space;
+use crate::tls::GateTls;
 
 /// Space for records, and for what is written until the cell says that it is full, if something else has filled the file system at once.
 const RESERVE: u64 = 16 << 20;
@@ -93,7 +93,7 @@ fn allocate(path: &Path, bytes: u64) -> io::Result<()> {
 pub async fn stop_writes(
     own: Client,
     gates: [String; 2],
-    tls: Option<TlsConnector>,
+    tls: Option<GateTls>,
     report: watch::Receiver<Report>,
 ) {
     loop {
@@ -108,7 +108,7 @@ pub async fn stop_writes(
 async fn keep_flag(
     own: &Client,
     gates: &[String; 2],
-    tls: Option<&TlsConnector>,
+    tls: Option<&GateTls>,
     report: Report,
 ) -> Result<(), Status> {
     let is_up = janitor::is_flagged(own, FULL_FILE_SYSTEMS).await?;

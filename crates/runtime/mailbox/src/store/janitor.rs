@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::TlsConnector;
 use tonic::Status;
 use tracing::info;
 
@@ -12,6 +11,7 @@ use crate::etcd::expiry::SecondClock;
 use crate::etcd::proto::{Alarm, AlarmRequest, Delete, Operation, Put, Range, Txn};
 use crate::etcd::{Client, expiry, sweep};
 use crate::keys;
+use crate::tls::GateTls;
 
 /// The least time between two runs of a task.
 const REST: Duration = Duration::from_secs(2);
@@ -25,7 +25,7 @@ const SHELVE_ABOVE: u64 = 50_000;
 const LOOK: Duration = Duration::from_millis(100);
 
 /// Maintains the node that `own` connects to, for ever.
-pub async fn tend(own: Client, config: Config, gates: [String; 2], tls: Option<TlsConnector>) {
+pub async fn tend(own: Client, config: Config, gates: [String; 2], tls: Option<GateTls>) {
     let (second, quota) = (SecondClock::default(), config.quota_bytes());
     let reopening = async {
         loop {
@@ -52,7 +52,7 @@ pub async fn tend(own: Client, config: Config, gates: [String; 2], tls: Option<T
 }
 
 /// Advances `second` by the clock of one of the other `gates` for as long as that answers, and then by the next.
-async fn follow_clock(gates: &[String; 2], tls: Option<&TlsConnector>, second: &SecondClock) {
+async fn follow_clock(gates: &[String; 2], tls: Option<&GateTls>, second: &SecondClock) {
     for gate in gates.iter().cycle() {
         let mut last = None;
         loop {
@@ -80,7 +80,7 @@ pub async fn is_flagged(own: &Client, flag: &[u8]) -> Result<bool, Status> {
     Ok(own.range(Range::local(flag)).await?.count > 0)
 }
 
-/// Raises or lowers one of the flags that say that the cell is full.
+/// Raises or lowers a flag, such as one that says that the cell is full.
 pub async fn set_flag(own: &Client, flag: &[u8], is_up: bool) -> Result<(), Status> {
     let change = match is_up {
         true => Operation::Put(Put { key: flag.into(), ..Put::default() }),

@@ -17,7 +17,7 @@ pub type Members = BTreeMap<u64, Member>;
 #[derive(Debug)]
 pub struct Member {
     pub is_learner: bool,
-    /// Its peer address, if the log still says that.
+    /// Its peer URL, if the log still says that.
     pub address: Option<String>,
 }
 
@@ -40,8 +40,7 @@ impl Config {
             let Ok(Stored { id, peer_urls: [url], is_learner }) = serde_json::from_slice(value) else {
                 return false;
             };
-            let is_same =
-                |it: Member| it.is_learner == is_learner && it.address.is_none_or(|it| self.url(it) == url);
+            let is_same = |it: Member| it.is_learner == is_learner && it.address.is_none_or(|it| it == url);
             *key == format!("{id:x}").as_bytes() && expected.remove(&id).is_some_and(is_same)
         };
         !(database::members(&self.member_dir()).is_some_and(|all| all.iter().all(is_expected))

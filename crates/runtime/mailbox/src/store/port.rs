@@ -9,11 +9,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::connection::{Connection, read_line, write_line};
 use super::copy::Lender;
 use super::report::Report;
+use crate::tls::GateTls;
 
 /// Timeout for a report: three RTTs, which TLS needs, on a link that has been rerouted over a long path.
 const SLOWEST_REPORT: Duration = Duration::from_secs(3);
@@ -27,7 +27,7 @@ const SLOWEST_PAGE: Duration = Duration::from_secs(1);
 /// Gives the current report to everyone who connects, and passes those who then request the log to the `lender`.
 pub async fn publish(
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<GateTls>,
     report: watch::Receiver<Report>,
     lender: Lender,
 ) {
@@ -51,10 +51,10 @@ pub async fn publish(
     }
 }
 
-async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, report: &Report) -> io::Result<Connection> {
+async fn greet(stream: TcpStream, tls: Option<GateTls>, report: &Report) -> io::Result<Connection> {
     stream.set_nodelay(true)?;
     let mut reader = Connection::new(match tls {
-        Some(tls) => Box::new(tls.accept(stream).await?),
+        Some(tls) => Box::new(tls.get().1.accept(stream).await?),
         None => Box::new(stream),
     });
     write_line(&mut reader, report).await?;
@@ -63,7 +63,7 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, report: &Report) -> 
 
 /// Connects to the gate at `address`. Returns its report, which was true at some moment during this call, and the open
 /// connection.
-pub async fn ask(address: &str, tls: Option<&TlsConnector>) -> io::Result<(Report, Connection)> {
+pub async fn ask(address: &str, tls: Option<&GateTls>) -> io::Result<(Report, Connection)> {
     let exchange = async {
         let mut gate = secure(TcpStream::connect(address).await?, address, tls).await?;
         Ok((read_line(&mut gate).await?, gate))
@@ -72,12 +72,12 @@ pub async fn ask(address: &str, tls: Option<&TlsConnector>) -> io::Result<(Repor
 }
 
 /// Whether an etcd answers on the peer port at `address`, which the other nodes call `name`.
-pub async fn is_etcd(address: SocketAddr, name: &str, tls: Option<&TlsConnector>) -> bool {
+pub async fn is_etcd(address: SocketAddr, name: &str, tls: Option<&GateTls>) -> bool {
     get(address, name, tls, "/version").await.is_some()
 }
 
 /// The whole answer of such an etcd to an HTTP request for `path`, if that succeeds.
-pub async fn get(address: SocketAddr, name: &str, tls: Option<&TlsConnector>, path: &str) -> Option<String> {
+pub async fn get(address: SocketAddr, name: &str, tls: Option<&GateTls>, path: &str) -> Option<String> {
     let mut answer = Vec::new();
     let exchange = async {
         let mut etcd = secure(TcpStream::connect(address).await?, name, tls).await?;
@@ -101,12 +101,12 @@ fn is_whole(answer: &[u8]) -> bool {
 }
 
 /// Adds `tls` to a connection with the host of this `address`.
-async fn secure(stream: TcpStream, address: &str, tls: Option<&TlsConnector>) -> io::Result<Connection> {
+async fn secure(stream: TcpStream, address: &str, tls: Option<&GateTls>) -> io::Result<Connection> {
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
     Ok(Connection::new(match tls {
-        Some(tls) => {
-            Box::new(tls.connect(host.to_owned().try_into().map_err(io::Error::other)?, stream).await?)
-        }
+        Some(tls) => Box::new(
+            tls.get().0.connect(host.to_owned().try_into().map_err(io::Error::other)?, stream).await?,
+        ),
         None => Box::new(stream),
     }))
 }

@@ -18,12 +18,16 @@ pub struct Report {
     /// Whether its disk has a log that it could not read, and that `phase` therefore omits.
     #[serde(default)]
     pub unreadable: bool,
-    /// Whether etcd can't start from its disk as it is: it has `exits`, or its database is ahead of its log.
+    /// Whether etcd can't start from its disk as it is: it has `exits`, or its database is ahead of its log or of its index.
+    /// A slow disk [says so too](Self::should_stand_back).
     #[serde(default)]
     pub is_unfit: bool,
     /// How often its etcd has exited by itself since it last started.
     #[serde(default)]
     pub exits: u32,
+    /// Whether its disk was slow as it came to the gate.
+    #[serde(default)]
+    pub is_slow: bool,
     /// Always true. A gate of `61ee3f41` would else take this one for an older one.
     #[serde(default)]
     pub can_salvage: bool,
@@ -133,6 +137,17 @@ impl Report {
             (true, false) => Fitness::Failed(self.exits),
         };
         Disk { log: self.log(), history: self.history, fitness }
+    }
+
+    /// Whether its disk is slow, and both `others` can start without it. A cold start takes its host and guest a hundred syncs.
+    pub fn should_stand_back(&self, others: &[Self; 2]) -> bool {
+        let is_peer = |log: &Log| {
+            log.voters.contains(&log.member) && self.log().is_some_and(|own| own.voters == log.voters)
+        };
+        let will_do = |it: &Self| {
+            !it.is_slow && !it.is_unfit && it.history == self.history && it.log().is_some_and(is_peer)
+        };
+        self.is_slow && others.iter().all(will_do)
     }
 
     /// Whether it lends its log beyond what that knows to be committed: etcd can't start from it, and it waits.

@@ -14,18 +14,18 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::TlsConnector;
 use tonic::Status;
 use tracing::{info, warn};
 
 use super::rejoin::step;
 use super::report::Report;
 use super::wal::Wal;
-use super::{Config, copy, hashes, port};
+use super::{Config, copy, hashes, janitor, port};
 use crate::etcd::history::Recorded;
 use crate::etcd::proto::{Operation, Range, Txn};
 use crate::etcd::{Client, audit, history};
 use crate::job::REQUEST_TIMEOUT;
+use crate::tls::GateTls;
 use crate::{keys, note};
 
 /// The wait for the first comparison, in election timeouts. A node that has just started has enough to do.
@@ -46,7 +46,7 @@ pub struct Scrubber {
     pub others: [Client; 2],
     /// The addresses of the other two gates.
     pub gates: [String; 2],
-    pub tls: Option<TlsConnector>,
+    pub tls: Option<GateTls>,
     pub report: watch::Sender<Report>,
     /// Whether this node's last start ended before it served.
     pub has_failed: bool,
@@ -86,6 +86,7 @@ impl Scrubber {
             if let Some(hashes @ [own, one, other]) = self.compare(all).await {
                 if own == one && one == other {
                     self.mend_history().await;
+                    self.tell_proxies(false).await;
                     if *snapshots.borrow() == received {
                         _ = note::update(&self.copy_note(), [received, received]);
                         self.report.send_modify(|report| report.is_copy = false);
@@ -102,12 +103,23 @@ impl Scrubber {
                     continue;
                 }
                 match self.verdict(hashes).await {
+                    Ok(None) => {
+                        self.tell_proxies(true).await;
+                        return None;
+                    }
                     Ok(verdict) => return verdict,
                     Err(status) => warn_of_failed_audit(status),
                 }
             }
             // A pause makes a comparison seem long, and often ends in a snapshot. That must not wait.
             _ = timeout(self.rest(began), snapshots.changed()).await;
+        }
+    }
+
+    /// Notes in the cell whether its nodes `are_apart`, for the alerts. A store has no metrics of its own.
+    async fn tell_proxies(&self, are_apart: bool) {
+        if step(janitor::is_flagged(&self.own, keys::APART)).await.ok() != Some(are_apart) {
+            _ = step(janitor::set_flag(&self.own, keys::APART, are_apart)).await;
         }
     }
 

@@ -4,18 +4,23 @@
 //! holds no election. Each store reports how long its etcd's syncs take, and a leader compares its own with those.
 //! A cell that is only overloaded, or whose disks are all slow, keeps its leader.
 
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tokio_rustls::TlsConnector;
 use tracing::warn;
 
 use super::rejoin::step;
 use super::report::Report;
 use super::{Config, port};
 use crate::etcd::Client;
+use crate::tls::GateTls;
 
+/// With syncs as long as this, a cold start takes over ten seconds.
+const SLOW_AT_THE_GATE: Duration = Duration::from_millis(100);
 const LOOK: Duration = Duration::from_secs(1);
 /// A disk is slow if its syncs take this long, and so many times as long as another's.
 const SLOW_MS: u64 = 50;
@@ -27,8 +32,24 @@ pub struct DiskWatch {
     pub config: Config,
     pub place: usize,
     pub clients: Vec<Client>,
-    pub tls: Option<TlsConnector>,
+    pub tls: Option<GateTls>,
     pub report: watch::Sender<Report>,
+}
+
+/// Whether three syncs in a row in this `folder` each take as long as a cold start can bear. It is for a store whose etcd is stopped.
+pub async fn is_slow(folder: PathBuf) -> bool {
+    let file = folder.join("timed");
+    let time_all = move || {
+        let is_slow = (0..3).all(|_| {
+            let began = std::time::Instant::now();
+            let sync =
+                File::create(&file).and_then(|it| it.write_all_at(&[0], 0).and_then(|()| it.sync_data()));
+            sync.is_ok() && began.elapsed() >= SLOW_AT_THE_GATE
+        });
+        _ = fs::remove_file(file);
+        is_slow
+    };
+    tokio::task::spawn_blocking(time_all).await.unwrap_or(false)
 }
 
 impl DiskWatch {

@@ -65,6 +65,10 @@ impl StartupGate {
         if plan.host != self.place {
             return Err("all three are at the gate, and another store starts first");
         }
+        if !is_founding && wal.and_then(Wal::uses_tls) == Some(self.config.tls.is_none()) {
+            return Err("`tls` can't be turned on or off once a cell has served: \
+                 keep the disks, undo that in all three stores, and make a new cell with the new setting");
+        }
         if padding::is_damaged(all, self.place) {
             return Err("this store's database is damaged: if no other store starts, \
                  stop this one, move its data_dir away, and start it");
@@ -209,6 +213,19 @@ mod tests {
         assert_eq!(verdict([used(0, true), used(1, false), used(2, false)]), Verdict::Complete);
         assert_eq!(verdict([used(0, false), used(1, true), used(2, true)]), Verdict::Unchecked);
         assert_eq!(verdict([used(0, false), used(1, true), waiting_with(2, None)]), Verdict::Unchecked);
+    }
+
+    #[test]
+    fn one_slow_disk_is_neither_host_nor_guest_unless_it_is_needed() {
+        let slow = |place| Report { is_slow: true, ..used(place, true) };
+        let starters = |others: [Report; 2]| {
+            let own = Report { is_unfit: slow(0).should_stand_back(&others), ..slow(0) };
+            let logs = candidates([&own, &others[0], &others[1]].map(Report::disk));
+            plan(logs, [false; 3], [true; 3], 0).map(|plan| (plan.host, plan.guest)).unwrap()
+        };
+        assert_eq!(starters([used(1, true), used(2, true)]), (1, 2));
+        assert_eq!(starters([used(1, true), waiting_with(2, None)]), (0, 1));
+        assert_eq!(starters([used(1, true), slow(2)]), (0, 1));
     }
 
     #[test]

@@ -17,10 +17,11 @@ use format::{Change, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotM
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::database::{applied_index, last_mail};
+use super::database::{applied_index, last_ledger, last_mail};
 use super::members::{Member, Members};
 use super::node::SNAPSHOT_COUNT;
 use super::plan::LAST_INDEX_WITHOUT_FRAGMENTS;
+use crate::etcd::proto::{Compare, Put};
 use crate::keys;
 
 /// The longest log that is copied to an empty disk. A leader keeps 5,000 entries from before its last snapshot, and takes
@@ -66,6 +67,9 @@ pub struct Log {
     /// Whether it ends in [padding](Wal::pad).
     #[serde(default)]
     pub is_padded: bool,
+    /// Whether that database [has a write from beyond its index](Wal::look_for_later_write). Only a waiting gate finds that out.
+    #[serde(default)]
+    pub is_replayed_twice: bool,
 }
 
 impl Log {
@@ -111,7 +115,7 @@ pub struct Wal {
     pub received: u64,
     /// The members as of the last entry that the database has applied, if the log covers that.
     pub applied_members: Option<Members>,
-    /// The peer address of each member.
+    /// The peer URL of each member.
     addresses: BTreeMap<u64, String>,
     state: HardState,
     snapshots: Vec<SnapshotMark>,
@@ -208,6 +212,25 @@ impl Wal {
         }
     }
 
+    /// Finds out whether the database's last ledger is from an entry that it claims not to have applied. A copy of a running
+    /// store can have a last leaf that is newer than its index. etcd then applies entries twice, and numbers its revisions
+    /// as no other node does.
+    pub fn look_for_later_write(&mut self, member_dir: &Path) {
+        let Some(ledger) = last_ledger(member_dir) else { return };
+        // A repeat puts the same bytes, on the condition that they are there.
+        let repeat = Compare::unchanged(ledger.key.clone(), ledger.mod_revision).encode_to_vec();
+        let put = Put { key: ledger.key, value: ledger.value }.encode_to_vec();
+        let is_origin = |location: &EntryLocation| {
+            let has = |entry: &[u8], part: &[u8]| entry.windows(part.len()).any(|it| it == part);
+            self.entry(location).is_ok_and(|entry| has(&entry, &put) && !has(&entry, &repeat))
+        };
+        let applied = self.locations.partition_point(|it| it.mark.index <= self.log.applied);
+        // Without an index, etcd applies the whole log again.
+        self.log.is_replayed_twice = self.log.applied == 0
+            || self.locations.range(applied..).take(REACH).any(is_origin)
+                && !self.locations.range(..applied).rev().take(REACH).any(is_origin);
+    }
+
     /// Whether each of the `puts` is in one of the last [`REACH`] entries.
     fn has_all(&self, mut puts: Vec<Vec<u8>>) -> bool {
         let mut entries = self.locations.iter().rev().take(REACH).map_while(|it| self.entry(it).ok());
@@ -233,7 +256,13 @@ impl Wal {
 
     /// The member that has this peer address.
     pub fn membership_at(&self, peer: &str) -> Option<u64> {
-        self.addresses.iter().find_map(|(&member, address)| (address == peer).then_some(member))
+        let is_there = |url: &str| url.split_once("://").is_some_and(|(_, address)| address == peer);
+        self.addresses.iter().find_map(|(&member, url)| is_there(url).then_some(member))
+    }
+
+    /// Whether its members call each other with TLS, if it names any.
+    pub fn uses_tls(&self) -> Option<bool> {
+        self.addresses.values().next().map(|url| url.starts_with("https:"))
     }
 
     /// Whether this log has come at least as far as an `earlier` one of the same cell, knows all its members, and has no
@@ -412,10 +441,9 @@ fn snapshot_file(member_dir: &Path, SnapshotMark { index, term }: SnapshotMark) 
     member_dir.join(format!("snap/{term:016x}-{index:016x}.snap"))
 }
 
-/// The first peer address in etcd's `json`, whose quotes may be escaped.
+/// The first peer URL in etcd's `json`, whose quotes may be escaped.
 fn peer_address(json: &str) -> Option<String> {
-    let (_, url) = json.split_once("peerURLs")?.1.split_once("://")?;
-    url.split(['"', '\\']).next().map(String::from)
+    json.split_once("peerURLs")?.1.split(['"', '\\']).find(|it| it.contains("://")).map(String::from)
 }
 
 fn damaged(how: &str) -> io::Error {
