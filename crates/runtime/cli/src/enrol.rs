@@ -37,6 +37,8 @@ impl Args {
         info!(
             "Run that on each new host, with its address and its site at the end. While this runs, hosts can also leave, and silent voters are replaced."
         );
+        let directory = self.fleet.out.join("directory.toml");
+        std::thread::spawn(move || crate::renew::keep_renewing(&directory));
         let registrar = Registrar {
             options: self.fleet.options(),
             list: self.fleet.hosts,

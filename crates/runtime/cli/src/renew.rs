@@ -1,11 +1,14 @@
-//! `meshline renew`
+//! `meshline renew`, and the same as a chore of `meshline enrol`
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use daemon::admin::{Client, Console};
+use daemon::admin::{Client, Console, Report};
+use daemon::publish::Change;
 use daemon::{CellEpoch, Problem};
+use tracing::{info, warn};
 use wire::{CellId, Directory, Renewal};
 
 use crate::{Exit, Outcome, publish};
@@ -17,6 +20,10 @@ const LOWEST_NUMBER: u16 = 1_000;
 const PATIENCE: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(250);
 
+/// The rest between two looks of the registrar, and how much longer it is for each relay, since a look reads the directory.
+const ROUND: Duration = Duration::from_secs(1);
+const ROUND_PER_RELAY: Duration = Duration::from_millis(1);
+
 #[derive(clap::Args)]
 #[group(id = "renew")]
 pub struct Args {
@@ -27,9 +34,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let (seen, unseen) = self.ask_proxies()?;
-        let in_doubt = seen.iter().filter(|it| it.is_in_doubt);
-        let epochs: BTreeMap<_, _> =
-            in_doubt.filter_map(|it| Some((it.cell, u64::from_str_radix(&it.epoch, 16).ok()?))).collect();
+        let epochs = in_doubt(seen);
         let mut exit = Exit::OK;
         if !epochs.is_empty() {
             // A directory that was restored has forgotten its later numbers, so the next in order may be in tokens.
@@ -63,15 +68,70 @@ impl Args {
         let listed = if tunnels.is_empty() { None } else { whereabouts.console().ok() };
         let directory = &console.listing.directory;
         let ask = || {
-            let asker = listed.as_ref().unwrap_or(&console);
-            let proxies =
-                asker.listing.directory.cells.values().flat_map(|cell| cell.proxies.clone()).collect();
-            let listed = asker.ask_each(proxies, Client::status).into_values();
+            let listed = reports_of_proxies(listed.as_ref().unwrap_or(&console));
             let reports = listed.chain(tunnels.iter().map(|url| Client::new(url, None).status()));
             reports.flatten().flat_map(|report| report.epochs).collect()
         };
         Ok(wait_for_epochs(directory, ask))
     }
+}
+
+/// Renews each cell that comes into doubt, for ever, in the fleet whose directory is at `path`.
+pub fn keep_renewing(path: &Path) -> ! {
+    let mut logged = None;
+    loop {
+        sleep(ROUND);
+        // The registrar has its own word for a folder that can't be read.
+        let Ok(mut console) = Console::open(path, None) else { continue };
+        let directory = &console.listing.directory;
+        if directory.cells.keys().all(|cell| directory.one_file.contains(cell)) {
+            continue;
+        }
+        _ = console.catch_up(path);
+        let epochs = in_doubt(reports_of_proxies(&console).flatten().flat_map(|it| it.epochs).collect());
+        let problem =
+            renew_unattended(path, &console.listing.directory, &epochs).err().map(|it| it.in_full());
+        if let Some(problem) = problem.as_ref().filter(|_| problem != logged) {
+            warn!("a cell is in doubt, and was not renewed: {problem}");
+        }
+        logged = problem;
+        sleep(ROUND_PER_RELAY * console.listing.directory.relays().count() as u32);
+    }
+}
+
+/// Publishes a number for each of these `epochs`, unless the `fleet` has them all. A number for an epoch that is over does
+/// no harm: the cell stays in doubt, and is renewed again.
+fn renew_unattended(path: &Path, fleet: &Directory, epochs: &BTreeMap<CellId, u64>) -> Result<(), Problem> {
+    let seed = rand::random();
+    if renewed(fleet, epochs, seed) == fleet.renewals {
+        return Ok(());
+    }
+    let _lock = daemon::publish::lock(path)?;
+    let amendment: daemon::publish::Amendment = &|fleet, listing| {
+        listing.directory.renewals = renewed(&fleet.listing.directory, epochs, seed);
+        Ok(())
+    };
+    let confirmed =
+        daemon::publish::publish(path, &Change { amendment: Some(amendment), ..Change::default() })??;
+    info!(cells = ?epochs.keys(), "renewed what may have lost mail, so new calls are acknowledged again");
+    daemon::fleet::note_published(path, &confirmed.file)
+}
+
+/// The latest of each cell's readings.
+fn latest(mut seen: Vec<CellEpoch>) -> BTreeMap<CellId, CellEpoch> {
+    seen.sort_by_key(|it| (it.epoch.clone(), it.is_in_doubt));
+    seen.into_iter().map(|it| (it.cell, it)).collect()
+}
+
+/// The epoch of each cell that is in doubt.
+fn in_doubt(seen: Vec<CellEpoch>) -> BTreeMap<CellId, u64> {
+    let in_doubt = latest(seen).into_values().filter(|it| it.is_in_doubt);
+    in_doubt.filter_map(|it| Some((it.cell, u64::from_str_radix(&it.epoch, 16).ok()?))).collect()
+}
+
+fn reports_of_proxies(console: &Console) -> impl Iterator<Item = Result<Report, Problem>> {
+    let proxies = console.listing.directory.cells.values().flat_map(|cell| cell.proxies.clone()).collect();
+    console.ask_each(proxies, Client::status).into_values()
 }
 
 /// The latest epoch that a proxy has seen of each cell since this began, and one that takes new calls and that none has seen.
@@ -85,9 +145,8 @@ fn wait_for_epochs(
     let is_wanted = |id: &CellId| !directory.one_file.contains(id) && !directory.retiring.contains(id);
     loop {
         let waited_ms = began.elapsed().as_millis() as u64;
-        let (mut seen, earlier): (Vec<_>, Vec<_>) = ask().into_iter().partition(|it| it.age_ms <= waited_ms);
-        seen.sort_by_key(|it| (it.epoch.clone(), it.is_in_doubt));
-        let latest: BTreeMap<_, _> = seen.into_iter().map(|it| (it.cell, it)).collect();
+        let (seen, earlier): (Vec<_>, Vec<_>) = ask().into_iter().partition(|it| it.age_ms <= waited_ms);
+        let latest = latest(seen);
         let unseen = directory.cells.keys().copied().find(|id| is_wanted(id) && !latest.contains_key(id));
         let is_whole = unseen.is_none() && earlier.iter().all(|it| latest.contains_key(&it.cell));
         if is_whole || began.elapsed() > PATIENCE {

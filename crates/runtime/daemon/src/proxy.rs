@@ -44,13 +44,13 @@ pub(crate) fn role(settings: &Settings, cell: CellId) -> Role {
     }
 }
 
-/// The `mailboxes` whose cells are in the directory. A relay's file may still name one that was taken out.
+/// The `mailboxes` of which the directory makes this relay a proxy. Its file may still name others.
 pub(crate) fn listed<'a>(
     settings: &Settings,
     mailboxes: &'a BTreeMap<CellId, Mailbox>,
 ) -> impl Iterator<Item = (CellId, &'a Mailbox)> {
-    let cells = settings.listing.directory.cells.keys();
-    cells.filter_map(|cell| Some((*cell, mailboxes.get(cell)?)))
+    let cells = settings.listing.directory.cells.iter().filter(|(_, it)| it.proxies.contains(&settings.id));
+    cells.filter_map(|(cell, _)| Some((*cell, mailboxes.get(cell)?)))
 }
 
 pub(crate) fn epochs(settings: &Settings, mailboxes: &BTreeMap<CellId, Mailbox>) -> Vec<CellEpoch> {

@@ -7,6 +7,7 @@ use wire::Claims;
 
 use crate::admin::fetch;
 use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
+use crate::joining::Registrar;
 
 /// The cell's number in a new call's token, and whether the mailbox acknowledges a message for a party who is away.
 fn ring(fleet: &Deployment) -> (u16, bool) {
@@ -24,10 +25,7 @@ fn ring(fleet: &Deployment) -> (u16, bool) {
 
 #[test]
 fn after_each_power_cut_of_everything_one_command_has_the_cell_acknowledge_again() {
-    let hosts = ["london", "london", "london store=0", "london store=0", "london store=0"];
-    let mut fleet = Deployment::plan(&hosts, ipv4, "");
-    let config = |place| Config::read(&fleet.shared(&format!("store-0-{place}/store.toml"))).unwrap();
-    let mut cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), [0, 1, 2].map(config));
+    let (mut fleet, mut cell) = with_a_cell();
     let start = |fleet: &mut Deployment, cell: &mut LocalCell| {
         (0..3).for_each(|place| cell.start(place).unwrap());
         cell.settle(3 * PATIENCE).unwrap();
@@ -59,12 +57,86 @@ fn after_each_power_cut_of_everything_one_command_has_the_cell_acknowledge_again
     assert_eq!(ring(&fleet), (numbers[2], true));
 }
 
+/// Two proxies, and a cell that has yet to start.
+fn with_a_cell() -> (Deployment, LocalCell) {
+    let hosts = ["london", "london", "london store=0", "london store=0", "london store=0"];
+    let fleet = Deployment::plan(&hosts, ipv4, "");
+    let config = |place| Config::read(&fleet.shared(&format!("store-0-{place}/store.toml"))).unwrap();
+    let cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), [0, 1, 2].map(config));
+    (fleet, cell)
+}
+
+fn start_stores(cell: &mut LocalCell) {
+    (0..3).for_each(|place| cell.start(place).unwrap());
+    cell.settle(3 * PATIENCE).unwrap();
+}
+
+#[test]
+fn the_registrar_renews_a_cell_after_a_power_cut_and_earlier_calls_are_told() {
+    let (mut fleet, mut cell) = with_a_cell();
+    start_stores(&mut cell);
+    fleet.start();
+    assert_eq!(ring(&fleet), (0, true));
+    let [earlier, _] = fleet.mint("london", "london");
+
+    (0..3).for_each(|place| cell.crash(place));
+    fleet.names().iter().for_each(|name| _ = fleet.stop(name, SIGKILL));
+    let _registrar = Registrar::with(&fleet, "");
+    start_stores(&mut cell);
+    fleet.start();
+    eventually("a renewal", || !fleet.listing().directory.renewals.is_empty());
+    assert!(ring(&fleet).1, "a new call is acknowledged");
+    let call = Call::join(&earlier, sdk::Config::default()).unwrap();
+    assert!(
+        std::iter::from_fn(|| call.next_event(Some(PATIENCE)))
+            .any(|it| matches!(it, Event::ControlFailed(_)))
+    );
+}
+
+#[test]
+fn a_former_proxy_does_not_speak_for_its_cell() {
+    let (mut fleet, mut cell) = with_a_cell();
+    start_stores(&mut cell);
+    fleet.start();
+    eventually("the cell is seen", || !fleet.report("london/1").epochs.is_empty());
+    let mut listing = fleet.listing();
+    let proxies = vec![listing.directory.relay_named("london/0").unwrap()];
+    listing.directory.cells.insert(wire::CellId(0), wire::Cell { proxies });
+    fleet.publish(&listing);
+    let report = fleet.report("london/1");
+    assert!(report.epochs.is_empty() && report.stores_out.is_empty());
+}
+
+#[test]
+fn turning_tls_on_has_no_disk_called_damaged() {
+    let (fleet, mut cell) = with_a_cell();
+    start_stores(&mut cell);
+    (0..3).for_each(|place| cell.stop(place));
+    let hosts = [0, 1, 2].map(|place| cell.config(place).listen.gate.ip().to_string());
+    let (own, cert, key) = (
+        rcgen::generate_simple_self_signed(hosts).unwrap(),
+        fleet.shared("own.pem"),
+        fleet.shared("own.key"),
+    );
+    std::fs::write(&cert, own.cert.pem()).unwrap();
+    std::fs::write(&key, own.signing_key.serialize_pem()).unwrap();
+    let tls = Some(mailbox::Tls { ca: cert.clone(), cert, key });
+    let changed = [0, 1, 2].map(|place| Config { tls: tls.clone(), ..cell.config(place).clone() });
+    let mut changed = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), changed);
+    (0..3).for_each(|place| changed.start(place).unwrap());
+    let log = |place| std::fs::read_to_string(cell.config(place).data_dir.with_extension("log")).unwrap();
+    eventually("the cause is named", || {
+        let logs = [0, 1, 2].map(log).concat();
+        assert!(!logs.contains("damaged"), "{logs}");
+        logs.contains("`tls` can't be turned on or off")
+    });
+    (0..3).for_each(|place| changed.crash(place));
+    start_stores(&mut cell);
+}
+
 #[test]
 fn a_cell_that_is_down_or_in_doubt_is_shown_while_it_retires_and_not_once_it_is_gone() {
-    let hosts = ["london", "london", "london store=0", "london store=0", "london store=0"];
-    let mut fleet = Deployment::plan(&hosts, ipv4, "");
-    let config = |place| Config::read(&fleet.shared(&format!("store-0-{place}/store.toml"))).unwrap();
-    let mut cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), [0, 1, 2].map(config));
+    let (mut fleet, mut cell) = with_a_cell();
     // Without this file, a new cell starts in doubt.
     std::fs::remove_file(cell.config(0).data_dir.join("new")).unwrap();
     (0..3).for_each(|place| cell.start(place).unwrap());
