@@ -19,8 +19,8 @@ No disk can tell a restore from a power cut, so only memory counts. After a *col
 | what is found | the cell |
 |---|---|
 | two stores kept running, or were stopped by their unit with no reboot, and their disks are as they left them | goes on |
-| more than half of its proxies have run since before, and it has the last write that each of them saw | goes on. It answers nobody until they have voted, for 10 s at most |
-| neither, as after **a power cut of the stores and half of the proxies** | is in doubt, though it may have lost nothing |
+| all of its proxies have run since before, and it has the last write that each of them saw | goes on. It answers nobody until they have voted, for 10 s at most |
+| neither, as after **a power cut of the stores and any one proxy** | is in doubt, though it may have lost nothing |
 | two disks are empty; or three, with no file `new` | is in doubt |
 | its log is behind a `witness` file, or lacks a write that any proxy remembers in its `cell-N.mark` | is in doubt |
 

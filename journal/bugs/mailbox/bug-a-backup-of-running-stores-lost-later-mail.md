@@ -20,6 +20,6 @@ And a copy of a busy database of 25 MB was torn, yet etcd started from it, with 
 **Cost.** Such a restore sets two disks aside, and takes about 10 s more. Mail that was stored during the backup may be only on those.
 
 **What is left.** Pages have no checksum and no date, so a tear that leaves a well-formed tree is not seen. One such database is outvoted like any damaged one; two may not be. No run has shown one.
-No check of the file can find them all. A last leaf that is newer than the index gives the very bytes of a sound database, whose log had those writes earlier and then entries that wrote nothing. Only the whole log could tell, and etcd deletes its start.
+No check of the file can find them all. A last leaf that is newer than the index [is found with the log](bug-a-database-applied-its-log-twice.md), and databases that stay different raise an alert.
 
-**Tests.** `live_backups.rs` (store), and the cases of `restores/live_backups.py`. Expected to fail: `known_issue_a_last_leaf_that_is_newer_than_the_index_is_not_seen_as_a_tear` (`store/database.rs`).
+**Tests.** `live_backups.rs` (store), and the cases of `restores/live_backups.py`.

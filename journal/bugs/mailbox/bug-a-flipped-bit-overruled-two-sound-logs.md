@@ -21,4 +21,4 @@ But what matters is whether the database has mail that its log lacks. So the gat
 If the flip is in a store that itself runs `072be367` or earlier, that starts its etcd, and neither serves nor returns to the gate. The cell is down until that store is upgraded, and no log names it. The fault is in that version, and no way round it was tried.
 By the code, a flip is still believed if no other store can copy the log and start, or if those puts are over 10,000 entries old and a second disk is bad too. The loss is then reported.
 
-**Tests.** `a_flipped_index_beside_an_empty_disk_costs_no_mail_and_shows_no_loss` (store), and those in `store/gate/padding.rs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `restores/flip_wins.py` and `restores/flip_beside.py`, whose case `old` is expected to fail, as are those of `restores/flip_earlier.py`.
+**Tests.** `a_flipped_index_beside_an_empty_disk_costs_no_mail_and_shows_no_loss` (store), and those in `store/gate/padding.rs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `restores/flip_wins.py` and `restores/flip_beside.py`.

@@ -1,6 +1,6 @@
 # One slow disk stops the mail of a cell whose other two stores are healthy
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -19,8 +19,12 @@ Overload slows all three alike, so it moves nothing. Nor does a leader hand over
 The case `leader` now has 293 to 299 messages acknowledged. At 1,000 calls a second, the cell stood still for about 5 s. In the four stretches of 5 s from 10 s after the fault, p99 was 116, 50, 103 and 731 ms.
 On a host that was short of processor time it was 970, 241, 707 and 1,903, and 650 before the fault. With a slow follower, p99 over the whole run was 625 ms.
 
-**What is left.** The cold start. Since [each request has its own timeout](bug-a-cold-start-under-load-never-ended.md), the slow host does come to serve, and the third store joins. But that takes 40 to 70 s.
-The proxies may also fail to vote within their 10 s, which leaves the cell in doubt: mail then flows, and none is acknowledged until `renew`. That came in one run of four.
-A longer timeout for etcd's status did not help (in doubt in two runs of three), and was taken back. A host that does not serve in time could say that it is unfit, so that an equal log stands in. That was not tried.
+**The cold start.** A slow host took 40 to 70 s to serve, and the proxies' 10 s for their votes could run out meanwhile, which left the cell in doubt.
+That wait now counts only time in which the cell answers. By itself that gave the first acknowledgement after 70 s, and none in 90 s in three runs of six.
 
-**Tests.** `restores/slow_disk.py leader`, and `meshline bench store --fault slow-leader`. Expected to fail, within a few tries: its case `cold`.
+So a gate times three syncs as it begins to wait. If each takes 100 ms, and both other disks are fit and quick, it says that it is unfit. They copy the end of its log and start, and it joins as a learner, with its own disk.
+Earlier gates already understand that, so all three still agree on the host.
+
+**Cost.** One more sync at each start. With two slow disks, or one beside an empty one, a cold start is as slow as before.
+
+**Tests.** `one_slow_disk_is_neither_host_nor_guest_unless_it_is_needed` and `the_time_in_which_a_cell_does_not_answer_is_no_wait_for_a_vote` (mailbox), both cases of `restores/slow_disk.py`, and `meshline bench store --fault slow-leader`.

@@ -1,5 +1,7 @@
 # An epoch in place of a date
 
+**Since this was written.** [Every proxy must vote yes](../../bugs/mailbox/bug-most-proxies-vouched-for-a-lost-write.md), and [the registrar renews a cell by itself](../../bugs/mailbox/bug-a-power-cut-needed-an-operator.md).
+
 ## The problem
 
 A cell that has lost mail must say so. Until `61ee3f41` it recorded the *date* of each loss, and compared that with a token's `since`. Whether a cold start was a loss at all went by the age and the `ctime` of files.
