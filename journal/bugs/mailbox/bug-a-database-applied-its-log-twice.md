@@ -14,6 +14,8 @@ It is set aside and copied anew. It hosts only if no other disk has its log. A r
 
 A comparison that leaves the databases different raises a key in the cell, and the proxies then count one store as out. Earlier programs pass over that key, so no format changes.
 
+Proxies also read the keys `e memory` from two nodes now, and not one. That has no test with a damaged node.
+
 **Cost.** Each start reads the entries beyond the index once more.
 
 **What is left.** A tear is not seen if the last leaf has no ledger, or the log ends before that put. The comparison then outvotes it, or raises the alert.

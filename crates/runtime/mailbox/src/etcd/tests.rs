@@ -143,7 +143,8 @@ async fn the_cell_keeps_the_start_of_the_latest_call_under_a_memory_whatever_the
             replies.await.ok()?.pop()
         })
         .await;
-        let uses = insist(async || RecentUses::default().get(&client).await.ok()).await;
+        let nodes = super::contact::Nodes { chosen: client.clone(), others: vec![client.clone()] };
+        let uses = insist(async || RecentUses::default().get(&nodes).await.ok()).await;
         assert!(uses.of_call(latest) < u64::MAX && uses.of_call(latest + SKEW_S + 1) == u64::MAX);
     }
 }

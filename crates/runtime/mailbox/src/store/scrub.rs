@@ -57,8 +57,10 @@ impl Scrubber {
     pub async fn differs(self) -> &'static str {
         let (received, mut snapshots) = watch::channel(0);
         let comparing = async {
+            // That is forgotten once the node serves, which may be before its log has been read.
+            let may_be_backup = self.report.borrow().may_be_backup;
             _ = snapshots.changed().await;
-            let Report { is_copy, may_be_backup, .. } = *self.report.borrow();
+            let is_copy = self.report.borrow().is_copy;
             let is_urgent = is_copy || may_be_backup || !self.config.disks_aside().is_empty();
             let mut rest = if is_urgent { 0 } else { FIRST };
             loop {
