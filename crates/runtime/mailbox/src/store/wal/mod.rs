@@ -256,7 +256,7 @@ impl Wal {
 
     /// The member that has this peer address.
     pub fn membership_at(&self, peer: &str) -> Option<u64> {
-        let is_there = |url: &str| url.split_once("://").is_some_and(|(_, address)| address == peer);
+        let is_there = |url: &str| url.rsplit("://").next() == Some(peer);
         self.addresses.iter().find_map(|(&member, url)| is_there(url).then_some(member))
     }
 
