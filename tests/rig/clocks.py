@@ -43,6 +43,7 @@ class Clock:
         self.file, self.wall, self.monotonic = open(folder + "/offsets", "w+b", 0), 0, 0
         self.step(wall_s)
         self.env = os.environ | {"LD_PRELOAD": Clock.library, "CLOCK_OFFSETS": folder + "/offsets"}
+        need(abs(float(subprocess.check_output(["date", "+%s.%N"], env=self.env)) - time.time() - wall_s) < 5, "the clock did not move")
 
     def step(self, wall_s, monotonic_s=0):
         self.wall, self.monotonic = self.wall + int(wall_s * 1e9), self.monotonic + int(monotonic_s * 1e9)
