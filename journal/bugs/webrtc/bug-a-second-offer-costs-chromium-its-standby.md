@@ -18,3 +18,5 @@ Its own restarts are all of that kind, and its offer after the other page's relo
 **What is left.** A bare client that offers first, and leaves that step out, still loses its standby at the next offer, or its edge if that is not its first candidate. A pair that was pruned is never used again. Once it is deleted only a signed check could make another, and no relay knows the party's password.
 
 **Tests.** `Chromium keeps its standby through later offers, whoever makes them` (`clients/js/test/calls.test.mjs`). Among [the findings' cases](../../../tests/outside/findings/README.md): `pages/bare-offer.mjs`, `pages/tracks.mjs both-reload` and `listener-crash`, and the `…-crash` cases of `pages/plain-pages.mjs`. `pages/bare-offer.mjs ONLY_EDIT=1` is expected to fail.
+
+[Signed challenges](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md) do not mend this. A relay learns a browser's password only from a page's socket, and such a client has none.

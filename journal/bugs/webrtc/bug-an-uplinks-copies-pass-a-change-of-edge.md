@@ -21,3 +21,6 @@ To drop it, it would have to drop the first 400 ms from every party that comes t
 
 **Tests** (relay stories). `a_copy_from_the_senders_uplink_is_not_sent_by_the_receivers_next_edge`, `a_packet_that_its_sender_repeats_at_its_next_edge_is_sent_once` and the one after it. Among [the findings' cases](../../../tests/outside/findings/README.md): `stock/webrtc_copies.py` and `stock/streams.py copies-crash FOLLOW=1`.
 `known_issue_a_senders_first_repeat_is_the_first_packet_at_its_next_edge` is expected to fail.
+
+**Since then,** a sidecar sends no packet of RTP to one edge that it has sent to another in the last 2 s. Servers resend under the old number, and outlive an edge only through a sidecar, while browsers resend video under new ones.
+It costs a digest of each packet, and such a resend no longer repairs what a dead edge lost. The test is `a_packet_that_went_to_one_edge_is_not_resent_to_the_next`. What is left above holds for a browser whose audio is repeated.

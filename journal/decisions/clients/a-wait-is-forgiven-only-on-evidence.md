@@ -35,4 +35,4 @@ A client without ICE can't be asked. Once all its packets have been late for 10 
 - An answer that followed a lost one counted as a long round trip. It now moves the RTT only as far as it must.
 
 Two kinds were taken out of the stories, since no relay could know: [a last frame that straggles](../../bugs/packet-age/bug-a-last-frame-straggles-beside-audio.md), and one stream that is delayed whole while the others pass it.
-Loss in a call's first second is not judged. Seeds 0 to 1,599 now pass. The stories use TURN alone, and judge what the faulty client sends.
+Loss in a call's first second is not judged. Seeds 0 to 1,599 now pass. The stories now also run by TURN on TCP, and by ICE on UDP (`relay/tests/stories/ages.rs`). They judge what the faulty client sends.

@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 
+use rtp::RecentPackets;
 use wire::{Instant, Span};
 
 use crate::probe::{PATIENCE, Probe};
@@ -25,6 +26,9 @@ const WAITING_INTERVAL: Span = Span::from_millis(500);
 const MOST_STREAMS: usize = 64;
 const STREAM_CHECK_SPACING: Span = Span::from_millis(10);
 
+/// A server resends a packet, after a NACK, within this time.
+const RESENT_WITHIN: Span = Span::from_secs(2);
+
 pub struct Edges {
     /// Best first.
     candidates: Vec<Probe>,
@@ -39,6 +43,8 @@ pub struct Edges {
     refusal: Option<String>,
     /// The SSRCs that have been sent to this edge, and when the last was added.
     streams: (Vec<u32>, Instant),
+    /// The packets that each edge has lately been sent.
+    sent: Vec<(SocketAddr, RecentPackets)>,
 }
 
 impl Edges {
@@ -54,6 +60,7 @@ impl Edges {
             heard: now,
             refusal: None,
             streams: Default::default(),
+            sent: Vec::new(),
         };
         edges.edge = edge.and_then(|it| edges.find(it));
         edges.check_all(now);
@@ -63,7 +70,7 @@ impl Edges {
     /// Takes a new credential. Of the candidates that it does not list, the edge stays, and so do those that answer.
     pub fn renew(&mut self, now: Instant, signer: Signer, addresses: &[SocketAddr]) {
         let old = std::mem::replace(self, Self::new(now, signer, addresses, self.edge()));
-        self.is_admitted = old.is_admitted;
+        (self.is_admitted, self.sent) = (old.is_admitted, old.sent);
         for probe in old.candidates {
             match self.find(probe.address) {
                 Some(index) => self.candidates[index].answered = probe.answered,
@@ -127,6 +134,22 @@ impl Edges {
         }
         self.heard = cx.now;
         true
+    }
+
+    /// Whether a `packet` that is to go `to` one edge has gone to another. If not, it is remembered. An edge drops copies
+    /// only of what it has had itself.
+    pub fn went_elsewhere(&mut self, now: Instant, to: SocketAddr, packet: &[u8]) -> bool {
+        self.sent.retain(|(edge, sent)| *edge == to || !sent.is_idle(now));
+        if rtp::position(packet).is_none() {
+            return false;
+        } else if self.sent.iter().any(|(edge, sent)| *edge != to && sent.contains(packet)) {
+            return true;
+        }
+        match self.sent.iter_mut().find(|(edge, _)| *edge == to) {
+            Some((_, sent)) => sent.insert(now, packet),
+            None => self.sent.push_mut((to, RecentPackets::new(RESENT_WITHIN))).1.insert(now, packet),
+        };
+        false
     }
 
     /// Follows the first packet of a stream with a check. An SFU may send one SSRC in many calls, and until its next check

@@ -228,6 +228,9 @@ impl Party {
         match side {
             Side::Server if !self.delivered.insert(cx.now, packet) => return cx.counters.repeats += 1,
             Side::Server => cx.counters.to_server += 1,
+            Side::Overlay if self.edges.went_elsewhere(cx.now, to, packet) => {
+                return cx.counters.repeats += 1;
+            }
             Side::Overlay => cx.counters.to_overlay += 1,
         }
         self.passed[side as usize] += 1;

@@ -17,8 +17,11 @@ fn is_rtp(datagram: &[u8]) -> bool {
 /// How many packets the `parties` were sent since the tap was opened, and how many of them were copies.
 fn sent_to(world: &mut World, parties: &[Handle]) -> (usize, usize) {
     let tap = world.tap.take().unwrap();
-    let sent: Vec<_> =
-        tap.iter().filter(|it| parties.contains(&it.1) && is_rtp(&it.2)).map(|it| &it.2).collect();
+    let sent: Vec<_> = tap
+        .iter()
+        .filter(|it| parties.contains(&it.1) && (is_rtp(&it.2) || it.2[0] == 23))
+        .map(|it| &it.2)
+        .collect();
     (sent.len(), sent.len() - sent.iter().collect::<BTreeSet<_>>().len())
 }
 
@@ -38,6 +41,23 @@ fn hold(world: &mut World, paths: &[[Handle; 2]], span: Span) {
 
 /// Faults overlap, and follow each other within a failover's time. Gives the packets sent, and the copies.
 fn under_random_faults(seed: u64, overloads: bool) -> (usize, usize) {
+    with_traffic(seed, overloads, |world, _, span| world.run(span))
+}
+
+/// Lets a `span` pass, in which each of the `parties` also sends on a data channel.
+fn send_data(world: &mut World, parties: &[Handle], span: Span) {
+    for _ in 0..span.0 / ms(10).0 {
+        for (n, &party) in (0..).zip(parties) {
+            let record =
+                [&[23, 0xfe, 0xfd, 0, 1][..], &(world.now.0 / 10_000).to_be_bytes()[2..], &[0, 1, n]]
+                    .concat();
+            world.browser(party).client.edge().inspect(|&edge| world.inject(party, edge, &record));
+        }
+        world.run(ms(10));
+    }
+}
+
+fn with_traffic(seed: u64, overloads: bool, run: fn(&mut World, &[Handle], Span)) -> (usize, usize) {
     let mut dice = Dice::new(seed, Use::Sweep, 0);
     let relays = 2 + dice.below(3) as u8;
     let mut world = World::new(directory(&[relays; 3], dice.pick(&[3.0, 5.0, 100.0]).unwrap()));
@@ -78,7 +98,7 @@ fn under_random_faults(seed: u64, overloads: bool) -> (usize, usize) {
         if overloads && !dead.contains(&victim) && dice.chance(0.3) {
             overload(&mut world, victim);
         }
-        world.run(dice.within(ms(300)));
+        run(&mut world, &parties, dice.within(ms(300)));
     }
     sent_to(&mut world, &parties)
 }
@@ -87,6 +107,31 @@ fn under_random_faults(seed: u64, overloads: bool) -> (usize, usize) {
 fn no_mix_of_faults_gets_a_packet_sent_twice() {
     let outcomes: Vec<_> = (0..24).map(|seed| under_random_faults(seed, seed >= 12)).collect();
     assert!(outcomes.iter().all(|&(sent, copies)| sent > 100 && copies == 0), "{outcomes:?}");
+}
+
+#[test]
+fn nor_one_of_a_data_channel() {
+    let outcomes: Vec<_> = (0..24).map(|seed| with_traffic(seed, seed >= 12, send_data)).collect();
+    assert!(outcomes.iter().all(|&(sent, copies)| sent > 100 && copies == 0), "{outcomes:?}");
+}
+
+/// The sender's uplink repeats it after 0.9 s. A sidecar does the same on purpose, until the other party answers.
+#[test]
+#[should_panic(expected = "each packet is sent to a party at most once")]
+fn known_issue_a_late_copy_of_a_handshakes_packet_is_passed_on() {
+    let mut world = three_sites(100.0);
+    let (_, [a, b]) = call(&mut world, VideoRate::NONE);
+    let (edge, record) = (address(edge_of(&mut world, a)), [22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 1, 7]);
+    world.tap = Some(Vec::new());
+    for _ in 0..2 {
+        world.inject(a, edge, &record);
+        world.run(ms(900));
+    }
+    assert_eq!(
+        world.tap.take().unwrap().iter().filter(|it| it.1 == b && it.2 == record).count(),
+        1,
+        "each packet is sent to a party at most once"
+    );
 }
 
 /// Its siblings' datagrams wait for 80 ms, as they would in its backlog, so no lease holds.

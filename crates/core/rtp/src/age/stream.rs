@@ -65,6 +65,8 @@ pub struct Stream {
     /// The packets that have come in order since the newest, though it has overtaken them.
     behind: Option<Behind>,
     history: History,
+    /// The number of the last packet, if only that was behind.
+    renumbered: Option<u16>,
 }
 
 #[derive(Clone, Copy)]
@@ -149,6 +151,25 @@ impl Stream {
             self.count_from(arrived, header, wait);
         }
         if goes_on { Span::ZERO } else { lag }
+    }
+
+    /// Takes the new numbers of a stream if two packets in a row are behind by those, and their timestamps keep time.
+    pub fn follow_renumbering(&mut self, arrived: Instant, header: Header) {
+        let (step, ticks) = self.lead_of(header);
+        let is_due = || {
+            self.rate.likeliest().time_of(ticks.unsigned_abs().into())
+                <= arrived - self.arrived + self.wait + NOTABLE
+        };
+        let number = (step < 0 && ticks > 0 && is_due()).then_some(header.sequence);
+        let before = header.sequence.wrapping_sub(1);
+        if std::mem::replace(&mut self.renumbered, number) == Some(before) && number.is_some() {
+            (self.sequence, self.highest.0) = (before.wrapping_sub(1), before.wrapping_sub(1));
+            self.history = History::default();
+        }
+    }
+
+    pub fn is_anchored(&self) -> bool {
+        self.prompt.is_some()
     }
 
     /// Whether a packet's timestamp does not say when it was sent. So it is if the packet is ahead by one count and behind

@@ -79,6 +79,11 @@ impl Uplink {
         self.stream_of(Header::of(packet)).is_some_and(|it| it.rate.is_settled())
     }
 
+    /// Whether an echo has met no queue since that stream was first timed.
+    pub fn is_anchored(&self, packet: &[u8]) -> bool {
+        self.stream_of(Header::of(packet)).is_some_and(Stream::is_anchored)
+    }
+
     /// Prefetches what [`Self::wait`] will need.
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch(&self.streams[..]);
@@ -120,6 +125,7 @@ impl Uplink {
         let Some(index) = self.streams.iter().position(|it| it.ssrc == header.ssrc) else {
             return self.begin(arrived, header, is_video, evidence);
         };
+        self.streams[index].follow_renumbering(arrived, header);
         if self.streams[index].is_undated(header, evidence) {
             let bound = self.bound(arrived, evidence);
             let stream = &mut self.streams[index];

@@ -201,17 +201,20 @@ impl LastMile {
             wait = round_trips[1].map_or(wait, |before| wait.min(now - *asked - least + (before - least)));
         }
         // Its next answer may be seconds away. Timestamps that have shown a queue also show when that has gone.
-        let is_timed = !*echoes && uplink.keeps_time(packet);
-        let sent = (arrived - if is_timed { self.way_down() } else { self.round_trip() })
-            .min(now - wait - least)
-            - lag;
+        // If they have been followed since an answer met no queue, all that they do not show is on the downlink.
+        let way_up = match !*echoes && !seems_to_wait && uplink.keeps_time(packet) {
+            true if uplink.is_anchored(packet) => least,
+            true => self.way_down(),
+            false => self.round_trip(),
+        };
+        let sent = (arrived - way_up).min(now - wait - least) - lag;
         let sent = self.answered.map_or(sent, |answered| sent.min(answered));
         if lag == Span::ZERO {
             self.note_age(now, now - sent, packet);
         }
         // Other data is dated only by the RTT, which must not stay high for want of a check.
         if self.last_rtp == now || (self.has_queue() && now >= self.last_rtp + LONGEST_UNHEARD) {
-            self.peer_checks.on_packet(sent);
+            self.peer_checks.on_packet(now, sent);
         }
         self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
         self.has_sent_data |= is_data(packet);

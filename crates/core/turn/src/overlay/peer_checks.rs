@@ -26,6 +26,12 @@ const PEER_SILENCE: Span = Span::from_secs(10);
 /// An answer is lost if a packet has come that was sent this long after the check was handed over.
 const LOST: Span = Span::from_secs(2);
 
+/// An agent that goes on checking does so at least this often (RFC 7675, section 5.1).
+const CHECK_INTERVAL: Span = Span::from_secs(6);
+
+/// No backlog is coming in if, for so long, packets' ages have changed by no more than this.
+const STEADY: (Span, Span) = (Span::from_secs(1), Span::from_millis(150));
+
 struct Check {
     bytes: Vec<u8>,
     /// When it was handed over, for each answer that is owed.
@@ -46,6 +52,10 @@ pub struct PeerChecks {
     /// The newest first.
     checks: VecDeque<Check>,
     peer_heard: Instant,
+    /// When the newest came.
+    last_new: Instant,
+    /// Since when the client's packets have had about this age.
+    steady: (Instant, Span),
     /// When a check was last repeated or answered, and whether an answer is awaited.
     repeated: (Instant, bool),
 }
@@ -57,6 +67,7 @@ impl PeerChecks {
             return;
         }
         let Some(check) = self.find(packet) else {
+            self.last_new = now;
             self.checks.truncate(MOST_CHECKS - 1);
             return self.checks.push_front(Check {
                 bytes: packet.into(),
@@ -96,10 +107,19 @@ impl PeerChecks {
         now >= self.peer_heard + PEER_SILENCE
     }
 
-    /// Notes a packet of the client's that was `sent` then at the earliest. Lost answers are written off only if every
-    /// check is owed some, as when its peer has stopped checking.
-    pub fn on_packet(&mut self, sent: Instant) {
-        if self.checks.iter().all(|it| !it.owed.is_empty()) {
+    /// Notes a packet of the client's that was `sent` then at the earliest, and writes off lost answers if it must.
+    ///
+    /// One that still came would pass for the answer to the next repeat. So none is written off while the peer sends new
+    /// checks, or another is usable, or a backlog may be coming in.
+    pub fn on_packet(&mut self, now: Instant, sent: Instant) {
+        let age = now - sent;
+        if age.0.abs_diff(self.steady.1.0) > STEADY.1.0 {
+            self.steady = (now, age);
+        }
+        if now >= self.last_new + CHECK_INTERVAL
+            && now >= self.steady.0 + STEADY.0
+            && self.checks.iter().all(|it| !it.owed.is_empty())
+        {
             let is_lost = |it: &&mut Check| it.owed.back().is_some_and(|&last| sent >= last + LOST);
             self.checks.iter_mut().filter(is_lost).for_each(|it| it.owed.clear());
         }

@@ -375,6 +375,16 @@ fn it_keeps_it_behind_a_long_queue_too_which_no_refresh_hides() {
     assert!(Story { up: Fault::Queue(2_000..30_000), ..story }.assert_sound().has_allocation);
 }
 
+#[test]
+fn a_queue_on_its_downlink_costs_a_client_that_ignores_challenges_nothing_that_it_sends() {
+    let story = Story {
+        down: Fault::Queue(4_000..25_000),
+        length_ms: 30_000,
+        ..Story::new(Agent::Pion, &[OPUS, VIDEO])
+    };
+    story.play().assert_sound(1_000..30_000, &story);
+}
+
 /// Its peer has checked only once. Its timestamps stand still, and its next answers are lost.
 #[test]
 fn a_check_whose_answers_were_lost_can_be_used_again() {
@@ -430,9 +440,36 @@ fn random_story(seed: u64) -> Story {
 /// `SEEDS=100..5000` runs others.
 #[test]
 fn whatever_the_streams_and_the_last_mile_nothing_comes_late_or_twice_and_media_is_back_within_a_second() {
+    assert_all_sound(random_story);
+}
+
+/// TCP turns a loss or a straggler into a stall. After one, the shell may never see that the client has caught up.
+fn story_on_tcp(seed: u64) -> Story {
+    let story = random_story(seed);
+    let [up, down] = [&story.up, &story.down].map(|fault| match fault.clone() {
+        Fault::Loss(time) => Fault::Stall(time, 2 * story.one_way_ms),
+        Fault::Stragglers(time, delay) => Fault::Stall(time.start..time.start + delay, 0),
+        other => other,
+    });
+    let backlog_since = if let (Fault::Stall(time, _), 0) = (&up, seed % 2) { time.start } else { u64::MAX };
+    Story { is_tcp: true, up, down, backlog_since, ..story }
+}
+
+#[test]
+fn so_it_is_on_tcp() {
+    assert_all_sound(story_on_tcp);
+}
+
+fn assert_all_sound(story: fn(u64) -> Story) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| random_story(seed).assert_sound()).is_err();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| story(seed).assert_sound()).is_err();
     let failed: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).filter(fails).collect();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
+}
+
+#[test]
+#[should_panic(expected = "packets that were in time were dropped")]
+fn known_issue_a_browser_on_tcp_loses_packets_long_after_both_ways_have_stalled() {
+    story_on_tcp(196).assert_sound();
 }

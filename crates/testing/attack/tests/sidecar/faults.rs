@@ -257,3 +257,40 @@ fn after_random_faults_every_call_is_heard_and_no_packet_was_late_or_repeated() 
         calls.iter().for_each(|call| _ = stage.assert_heard(call));
     }
 }
+
+/// Candidates bid for it meanwhile, and it then follows the last, whose bid is over. No media comes that would draw it back.
+#[test]
+fn a_sidecar_that_was_paused_for_seconds_finds_its_edge_again() {
+    for pause_ms in [2_000, 4_000, 6_000] {
+        let mut stage = Stage::new();
+        let call = stage.call(Lite);
+        let Stage { world, sidecar } = &mut stage;
+        world.run(ms(3_000));
+        world.browser(call.browser).is_muted = true;
+        world.sidecar(*sidecar).stalled_until = world.now + ms(pause_ms);
+        world.run(ms(pause_ms + 1_000));
+        let before = world.browser(call.browser).heard[0];
+        world.run(ms(1_000));
+        assert!(world.browser(call.browser).heard[0] >= before + 49, "{pause_ms}");
+    }
+}
+
+/// The server resends its last packet, as after a NACK, just after the edge of both parties has died.
+#[test]
+fn a_packet_that_went_to_one_edge_is_not_resent_to_the_next() {
+    let mut stage = Stage::new();
+    let credentials = stage.world.mint_ice(wire::VideoRate::NONE, [1, 1]);
+    let call = stage.connect(credentials, Lite);
+    stage.world.run(ms(3_000));
+    let (from, to, packet) =
+        stage.capture(ms(20)).into_iter().rfind(|it| it.0 == call.server && it.2[0] >> 6 == 2).unwrap();
+    stage.world.browser(call.server).is_muted = true;
+    stage.world.run(ms(10));
+    let edge = stage.edge(&call);
+    stage.world.kill(address(edge));
+    stage.world.run(ms(300));
+    stage.world.inject(from, to, &packet);
+    stage.world.run(ms(50));
+    stage.world.browser(call.server).is_muted = false;
+    stage.assert_heard(&call);
+}

@@ -276,3 +276,17 @@ fn a_stream_that_begins_again_a_little_way_back_loses_under_half_a_second() {
         assert_eq!((&ages[624..650], ages[650]), (&[0; 26][..], 1_000), "{numbers} numbers, {frames} frames");
     }
 }
+
+#[test]
+fn numbers_that_go_back_while_the_timestamps_keep_time_cost_nothing() {
+    for (back, ticks) in [(30, 960), (1_000, 960), (1_000, 1_800)] {
+        let mut uplink = Uplink::default();
+        for n in 0..1_300_u16 {
+            let sequence = if n < 1_100 { n } else { n - back };
+            assert_eq!(
+                wait_ms(&mut uplink, u64::from(n) * 20, sequence, u32::from(n) * ticks, ticks == 1_800),
+                0
+            );
+        }
+    }
+}

@@ -1,0 +1,11 @@
+# A few timely packets are lost after faults on both ways of a last mile
+
+Status: open
+
+**Found by** the random stories of a last mile, in 500 seeds each by ICE, by TURN on UDP and by TURN on TCP. Nothing came late or twice.
+
+**How it shows.** Over a second after the last fault, a browser with sixteen streams lost 10 packets of 667 by TURN on TCP. One with only video lost a frame by ICE.
+
+**Cause.** Neither was traced. In the first, the shell never sees the connection catch up, so a stream whose rate is not settled is dated by the last echo.
+
+**Tests.** Expected to fail: `known_issue_a_browser_on_tcp_loses_packets_long_after_both_ways_have_stalled` and `known_issue_a_frame_is_lost_long_after_a_downlink_was_cut`.
