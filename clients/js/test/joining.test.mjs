@@ -1073,3 +1073,15 @@ test("known_issue_a_new_tab_that_is_held_up_is_superseded_by_an_earlier_one_whos
   await world.run(3000);
   assert.throws(() => assert.notEqual(latest.ending, "superseded", "no later tab has joined"), /no later tab has joined/);
 });
+
+test("a refused tab that hears neither the mailbox nor the other page does not end an admitted call", async () => {
+  const [world, a, b] = empty();
+  const [, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  const refused = new Tab(a, FULL);
+  a.control.handle = () => {};
+  await world.runUntil(() => refused.ended);
+  new Tab(a, ADMITTED, refused.storage).call.send("back");
+  await world.run(5000);
+  assert.deepEqual([refused.refusal, other.ending, other.bodies], ["capacity", undefined, ["back"]]);
+});

@@ -110,3 +110,19 @@ test("a new tab learns of the earlier one from the other page, if one file has f
   await world.run(5000);
   assert.deepEqual(handed, ["m", "m?"]);
 });
+
+test("known_issue_a_repeat_has_no_mark_if_one_file_and_the_sender_have_both_forgotten_the_earlier_tab", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const [goBack, sender, first] = [world.backUp(), new Tab(a), new Tab(b)];
+  await world.run(2000);
+  const handed = overhear([], first);
+  first.call.on("message", () => cutOff(first));
+  sender.call.send("m");
+  await world.runUntil(() => handed.length > 0);
+  goBack();
+  world.assurance = "one_copy";
+  new Tab(a, undefined, sender.storage);
+  overhear(handed, beside(world, b));
+  await world.runUntil(() => handed.length > 1);
+  assert.throws(() => assert.deepEqual(handed, ["m", "m?"], "it is marked"), /it is marked/);
+});

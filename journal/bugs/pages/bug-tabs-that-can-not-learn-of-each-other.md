@@ -17,7 +17,8 @@ Status: partly mended
 **Cost.** One more round trip for such a reload while the mailbox is down.
 
 **The second** looks just like a new call that is refused while the mailbox is down. To wait in both would keep every refusal from its callers for the whole outage.
+A tab that has not heard the other page either now says no goodbye, so it can join again. A random history showed that case.
 
 **The third** has an untried fix: a late load could always watch the log for 63 s. Every page that returns late would then wait so long for its mail.
 
-**Tests.** "old storage leaves a silent tab alone…" and "old storage with a hang-up does not end…". Expected to fail: `known_issue_new_tabs_of_an_admitted_call_…` and `known_issue_a_copy_of_the_storage_…` in `clients/js/test/joining.test.mjs`.
+**Tests.** "a refused tab that hears neither…", "old storage leaves a silent tab alone…" and "old storage with a hang-up does not end…". Expected to fail: `known_issue_new_tabs_of_an_admitted_call_…` and `known_issue_a_copy_of_the_storage_…` in `clients/js/test/joining.test.mjs`.
