@@ -247,3 +247,15 @@ test("a page keeps to the proxy that answers", async () => {
   await world.run(5000);
   assert.equal(a.acked, 1);
 });
+
+test("a page does not wait for ever for the last words of a tab whose successor has not hung up", async () => {
+  const [world, a, b] = await calm();
+  world.isStoreDown = true;
+  a.reload();
+  hangUp(a);
+  await world.runUntil(() => b.hasPeerHungUp);
+  a.forget();
+  world.isStoreDown = false;
+  hangUp(b);
+  await world.runUntil(() => b.control.isSettled);
+});

@@ -1085,3 +1085,22 @@ test("a refused tab that hears neither the mailbox nor the other page does not e
   await world.run(5000);
   assert.deepEqual([refused.refusal, other.ending, other.bodies], ["capacity", undefined, ["back"]]);
 });
+
+test("a new tab knows of a refusal, though it is first told only that the other party has left", async () => {
+  const [world, a, b] = empty();
+  const refused = new Tab(a, FULL);
+  refused.call.send("ring");
+  await world.runUntil(() => refused.ended);
+  world.quota = 0;
+  new Tab(b).call.send("crowded out");
+  await world.run(3000);
+  world.isStoreDown = true;
+  new Tab(a);
+  await world.run(200);
+  // The other page tells this one how far its party had come.
+  const again = new Tab(b);
+  await world.run(300);
+  [a.isAway, world.isStoreDown] = [true, false];
+  await world.runUntil(() => again.ending);
+  assert.equal(again.ending, "refused");
+});

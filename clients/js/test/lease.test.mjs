@@ -126,3 +126,19 @@ test("known_issue_a_repeat_has_no_mark_if_one_file_and_the_sender_have_both_forg
   await world.runUntil(() => handed.length > 1);
   assert.throws(() => assert.deepEqual(handed, ["m", "m?"], "it is marked"), /it is marked/);
 });
+
+test("a replaced tab does not hand over a marked message either", async () => {
+  const [world, a, b] = empty();
+  const [sender] = [new Tab(a), new Tab(b).deafen()];
+  sender.call.send("m");
+  await world.run(1000);
+  const second = new Tab(b);
+  second.deafen();
+  await world.run(1000);
+  cutOff(second);
+  const handed = overhear([], beside(world, b));
+  await world.run(3000);
+  overhear(handed, second);
+  await world.run(3000);
+  assert.deepEqual(handed, ["m?"]);
+});

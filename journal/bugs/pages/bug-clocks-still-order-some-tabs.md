@@ -11,3 +11,5 @@ Status: open
 **Untried fix.** Order loads by the number of their first record, and use names only while the mailbox is down.
 
 **Test.** Expected to fail: `known_issue_a_new_tab_that_is_held_up_is_superseded_…` in `clients/js/test/joining.test.mjs`.
+
+With right clocks, seed 10530 with one file shows an untrue `superseded` too. Two loads with expired tokens share a storage that holds messages, and begin 80 ms apart. Both are refused, and both then end so.

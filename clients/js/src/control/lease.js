@@ -1,7 +1,7 @@
 // The lease under which the app is handed a message. It fences a tab that was replaced without knowing.
 //
 // Two tabs may hold the same message, and only the later one marks it as a possible repeat. So the earlier one's copy must
-// come first. A tab hands an unmarked message over only within `LEASE_MS` of a time at which no later tab could.
+// come first. A tab hands a message over only within `LEASE_MS` of a time at which no later tab could.
 // A marked one waits for `LEASE_MS`, from when its tab both has it and has taken over.
 //
 // Such a time is when the message was written, or when a question was asked whose answer knows of no later tab. The mailbox's

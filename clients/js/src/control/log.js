@@ -386,7 +386,8 @@ export class Log {
     } else if (type === "fetched") {
       if (!["replicated", "one_copy"].includes(message.assurance)) this.noteLoss(IN_DOUBT);
       else if (this.vouches) this.#assurance = message.assurance;
-      if (summary && (!this.vouches || summary.number >= this.#next || message.from === this.#check?.from)) {
+      // An earlier incarnation may have read it, and recorded the hang-up without its reason.
+      if (summary && (!this.isCurrent || !this.vouches || summary.number >= this.#next || message.from === this.#check?.from)) {
         const plain = await this.#open(this.#seal.open(summary.number, summary.body));
         // Even a party that is denied can store one, so no message is taken from it.
         this.#onRecord(summary.number, plain && encode(asRecord(decode(plain)[0])));
