@@ -1,6 +1,6 @@
 # A party whose cell was taken out is not told that its mail is gone
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -11,6 +11,9 @@ It got no error, and ended `lost` after 65 s, unsettled. With the cell still lis
 
 **Fix.** The manual and the advice of `publish` now add `memory_s` to the wait. By default that is the day in which a party may come back.
 
-**What is left.** If a cell is taken out sooner, its parties still get no answer. An edge that has a lease could tell them that their mail may be lost. That was not tried: a party also waits for its record to be stored, which an edge can't do.
+If the cell is taken out sooner, the edge answers each fetch under an expired token as an empty cell in doubt would (`Client::post`). The party is told at once that mail may be lost.
+A token that has not expired gets no such answer, since its cell may be one that the edge has yet to hear of.
 
-**Test.** Expected to fail: the case `upgrades/retired_cell.py told`, which keeps the shorter wait.
+**Cost.** No edge can store a record, so the party still takes 65 s to end, unsettled. A long call whose cell is unlisted by mistake gets that error, and keeps it.
+
+**Tests.** `a_fetch_from_a_cell_that_is_not_listed_is_told_of_a_loss_once_its_token_has_expired` (relay), and the case `upgrades/retired_cell.py told`.

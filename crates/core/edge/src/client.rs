@@ -488,11 +488,22 @@ impl ClientSession {
         if is_parting {
             cx.edge_state.parting.insert(self.pass.leg, self.id);
         }
-        if let Some((cell, term)) = self.pass.cell.filter(|_| is_parting || !self.is_void(cx))
-            && let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt)
-        {
+        let Some((cell, term)) = self.pass.cell.filter(|_| is_parting || !self.is_void(cx)) else { return };
+        if let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt) {
             let validity = Some(term.validity(&request, cx.unix_time()));
             cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request, validity, is_own: false });
+        } else if let mail::Request::Fetch { from, .. } = request
+            && !cx.view.directory.cells.contains_key(&cx.view.directory.cell_named(cell).0)
+            && let mail::Validity { since, lasts_s, .. } = term.validity(&request, cx.unix_time())
+            && since.saturating_add(lasts_s.into()) < cx.unix_time()
+        {
+            // The cell of an expired token is not one that this relay has yet to hear of. It was taken out, with its mail.
+            let (assurance, records) = (mail::Assurance::Unknown, mail::Records::default());
+            let (highest, own_highest, expired, found) = (0, 0, false, false);
+            self.on_mail(
+                cx,
+                mail::Reply::Fetched { from, highest, expired, own_highest, found, assurance, records },
+            );
         }
     }
 

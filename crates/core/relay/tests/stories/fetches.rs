@@ -145,3 +145,25 @@ fn a_party_that_is_denied_can_record_its_goodbye_and_collect_but_store_nothing_e
     world.run(ms(50));
     assert_eq!(world.rogue(caller).messages().filter(|down| matches!(down, Down::Mail(_))).count(), 2);
 }
+
+#[test]
+fn a_fetch_from_a_cell_that_is_not_listed_is_told_of_a_loss_once_its_token_has_expired() {
+    let mut world = World::new(fleet());
+    let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
+    let claims = wire::Claims { cell: Some(CellId(9)), ..wire::Claims::peek(&credential.token).unwrap() };
+    let party =
+        crate::attach(&mut world, relay(0, 0), &wire::Issuer::new(&attack::APP_KEY).sign(&claims), None);
+    let mut is_told_after = |seconds| {
+        for _ in 0..seconds {
+            world.rogue(party).tell(&FETCH);
+            world.run(Span::from_secs(1));
+        }
+        world.rogue(party).messages().any(|it| {
+            matches!(
+                it,
+                wire::access::Down::Mail(Reply::Fetched { assurance: wire::mail::Assurance::Unknown, .. })
+            )
+        })
+    };
+    assert_eq!([is_told_after(50), is_told_after(15)], [false, true]);
+}
