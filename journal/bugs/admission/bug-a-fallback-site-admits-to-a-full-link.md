@@ -1,6 +1,6 @@
 # A fallback site admits calls to a link that is full from their home
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -16,4 +16,7 @@ Once admitted, the leg claims that direction, so that the home gives it to no ne
 
 **Cost.** A call that rang at a fallback site takes one more round trip to its home, and 120 ms more if that is silent. Silence counts as yes, since the home may be dark.
 
+**What is left.** A tester found two ways round that. Calls that begin there within 0.4 s of each other all get the last room, since each gives its grant back before it is admitted. And an increase does not ask the home's leader. Such calls have minimum video once they are home. Keeping the grant until the claim is made, and asking for increases too, are untried.
+
 **Tests.** `a_call_that_begins_away_from_home_needs_room_on_the_link_from_there` (relay stories), and the cases `stock/fallback_admits.py` and `stock/waits.py`.
+Expected to fail: `known_issue_a_caller_that_is_away_raises_its_rate_without_room_on_the_link_from_home`. The calls that begin together have no test.

@@ -13,7 +13,7 @@ Status: partly mended
 **Cost.** One synced write every 2 s while calls come and go, of about 35 bytes a party. Above 200 kB the interval grows, to keep to 100 kB/s.
 A party that hung up while its relay was down can use its credential there until those two minutes are over.
 
-**What is left.** If all its candidates lose their disks too, nothing shows that the call was admitted, and to let it in would be to ignore expiry. Mint credentials that last as long as a call may. Pages that use the package [carry a voucher](../pages/bug-an-old-call-of-pages-died-with-the-fleet.md).
+**What is left.** If all its candidates lose their disks too, nothing shows that the call was admitted, and to let it in would be to ignore expiry. A tester found that relays which start with clocks over two minutes ahead forget it too. Mint credentials that last as long as a call may. Pages that use the package [carry a voucher](../pages/bug-an-old-call-of-pages-died-with-the-fleet.md).
 
 **Tests.** `a_webrtc_call_that_has_outlasted_its_credential_outlives_a_restart_of_all_its_candidates` (relay stories), and the case `stock/restart_after_expiry.py`.
 Expected to fail: `known_issue_a_webrtc_call_that_has_outlasted_its_credential_dies_with_all_its_candidates_disks`.

@@ -278,3 +278,23 @@ fn new_calls_leave_room_for_audio_that_is_over_its_reservation() {
 fn known_issue_calls_that_are_muted_are_admitted_before_their_codec_is_known() {
     assert!(audio_calls_admitted(172, true) <= 8, "no more are admitted than fit");
 }
+
+#[test]
+#[should_panic(expected = "the increase is refused")]
+fn known_issue_a_caller_that_is_away_raises_its_rate_without_room_on_the_link_from_home() {
+    let (mut world, video, none) = (World::new(directory(&[1, 1], 3.0)), VideoRate::USUAL, VideoRate::NONE);
+    let [_, away] = [video, none].map(|sent| {
+        let [mut a, b] = world.mint(video, [1, 0]);
+        a.edges.retain(|edge| sent.is_some() || edge.id.site == SiteId(0));
+        let [a, _] = [(a, sent), (b, none)].map(|(credential, video)| {
+            world.join_with(&credential, video, caller::Options { video: Some(video), ..Default::default() })
+        });
+        world.run(Span::from_secs(3));
+        assert!(world.phone(a).placement.is_some());
+        a
+    });
+    let now = world.now;
+    world.phone(away).caller.request_video(now, video).unwrap();
+    world.run(Span::from_secs(3));
+    assert_eq!(world.phone(away).allowed, none, "the increase is refused");
+}
