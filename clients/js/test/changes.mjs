@@ -106,6 +106,19 @@ test("a hold stands, and can be ended, after the other page's reload", async (t)
   }
 });
 
+test("a second tab takes a server's call over, though the first has moved to another edge", async (t) => {
+  const [apps, first, server] = await connect(t, ["chromium", "chromium"], true);
+  await apps.strike(first, "crash");
+  await apps.recovery();
+  await first.page.evaluate("call.on('ended', (event) => record.push({ name: 'ended', ...event }))");
+  await server.page.evaluate("peer.close()");
+  await server.join();
+  const second = await apps.browsers[0].party(first.credential);
+  await apps.add(0, Object.assign(second, { credential: first.credential, nat: first.nat }));
+  await apps.settle();
+  assert.equal((await first.event("ended")).reason, "superseded");
+});
+
 const PAIRS = [["chromium", "chromium"], ["firefox", "chromium"], ["chromium", "firefox"], ["firefox", "firefox"]];
 
 for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {

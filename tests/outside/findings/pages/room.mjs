@@ -53,7 +53,7 @@ export class Room {
         const peer = (window.peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" }));
         peer.addTrack(microphone.getAudioTracks()[0]);
         const call = (window.call = joinServer(credential, peer, async (offer) => call.handle(await post(offer))));
-        for (const name of ["admitted", "route", "refused", "error"]) call.on(name, (fields) => report({ name, ...fields }));
+        for (const name of ["admitted", "route", "refused", "error", "ended"]) call.on(name, (fields) => report({ name, ...fields }));
         peer.onconnectionstatechange = () => report({ name: "state", state: peer.connectionState });
         // The longest time without a new packet of audio, and the longest between two looks.
         window.longest = { gap: 0, look: 0 };

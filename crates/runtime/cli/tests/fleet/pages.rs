@@ -103,6 +103,18 @@ fn a_token_opens_only_its_own_call_and_a_forged_one_nothing() {
 }
 
 #[test]
+fn a_socket_that_is_replaced_is_told_by_which_load() {
+    let (fleet, certificate) = start();
+    let [mut a, _] = fleet.mint("london", "london");
+    let mut earlier = Page::open(&a, &certificate).unwrap();
+    earlier.flush();
+    a.edges[0].web = Some(format!("wss://{NAME}:{PORT}/?load=later.5"));
+    Page::open(&a, &certificate).unwrap().flush();
+    let Ok(Message::Close(Some(frame))) = earlier.0.read() else { panic!("it was not told") };
+    assert_eq!((u16::from(frame.code), frame.reason.as_str()), (4_002, "later.5"));
+}
+
+#[test]
 fn a_summary_replaces_the_last_unless_it_is_late_and_both_pages_can_read_it() {
     let (fleet, certificate) = start();
     let [a, b] = fleet.mint("london", "london");

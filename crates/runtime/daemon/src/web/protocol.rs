@@ -18,13 +18,22 @@ pub(super) struct Proofs {
 impl Proofs {
     /// Those in the `query` of a socket's URL.
     pub fn of(query: &str) -> Self {
-        let find = |name| {
-            let text = query.split('&').find_map(|it| it.strip_prefix(name))?;
-            BASE64_URL_SAFE_NO_PAD.decode(text).ok()
-        };
+        let find = |name| BASE64_URL_SAFE_NO_PAD.decode(parameter(query, name)?).ok();
         let admitted = find("admitted=").and_then(|it| it.try_into().ok());
         Self { joined: find("joined=").map(Ticket), admitted: admitted.map(Voucher) }
     }
+}
+
+/// The longest name of a load. It must fit a close frame.
+const LONGEST_LOAD: usize = 64;
+
+/// What a load calls itself in the `query` of a socket's URL. A relay only passes it to the socket that this one replaces.
+pub(super) fn load_of(query: &str) -> Option<String> {
+    parameter(query, "load=").filter(|it| it.len() <= LONGEST_LOAD).map(String::from)
+}
+
+fn parameter<'a>(query: &'a str, prefix: &str) -> Option<&'a str> {
+    query.split('&').find_map(|it| it.strip_prefix(prefix))
 }
 
 /// A message from a page. Any may be lost in the overlay, so a page retransmits until it is answered.
