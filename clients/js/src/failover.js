@@ -34,12 +34,15 @@ const RENEW_MS = 2000;
 /** Each renewal makes the remote description longer. A restart clears it. */
 const MOST_RENEWALS = 200;
 
+/** An edge may send to a party for this long after its last check (RFC 7675). */
+const CONSENT_MS = 30_000;
+
 export class Failover {
   /** @type {Edge | undefined} Where the party's media goes. */
   edge;
   /** Audio is overdue, and the edge should be asked at once. */
   isInDoubt = false;
-  /** No audio comes that could show a failure, so the edge should be asked often. */
+  /** Audio could not show a failure, so the edge should be asked often. */
   isBlind = false;
   /** Once its ICE has failed, Firefox sends nothing on a connection, though a restart connects it again. */
   isSpoilt = false;
@@ -54,6 +57,8 @@ export class Failover {
   #restartedAt = -Infinity;
   /** @type {Edge[]} Those that the last restart may choose from. */
   #targets = [];
+  /** Until then an edge that Firefox has checked and not chosen may take over. Firefox then hears that one, and sends to the failed one. */
+  #mayHearOthersUntil = -Infinity;
   /** The local port of the selected pair, and its edge. Each restart has new ports. */
   #pair = "";
   /** When that was first seen. */
@@ -123,7 +128,7 @@ export class Failover {
     const patienceMs = !isEdgeWell ? 0 : IS_FIREFOX ? FAR_END_MS : MOVED_WITHIN_MS;
     const isSilent = hasCarried && arrivals.hasStopped && overdueMs > patienceMs;
     this.isInDoubt = overdueMs > DOUBT_MS && overdueMs < FAR_END_MS;
-    this.isBlind = !hasCarried || arrivals.hasStopped;
+    this.isBlind = !hasCarried || arrivals.hasStopped || performance.now() < this.#mayHearOthersUntil;
     const isUnanswered = IS_FIREFOX && this.edge === before && waitedMs > UNANSWERED_MS;
     const isBroken = ["disconnected", "failed"].includes(this.#peer.iceConnectionState);
     this.#hasTried &&= isSilent;
@@ -182,6 +187,7 @@ export class Failover {
   restart(edges = this.#credential.edges) {
     this.#restartedAt = this.#renewedAt = performance.now();
     [this.#renewals, this.#targets] = [0, edges];
+    if (IS_FIREFOX && edges.length > 1) this.#mayHearOthersUntil = performance.now() + CONSENT_MS;
     const later = IS_FIREFOX || !this.edge ? [] : edges.filter((edge) => edge !== this.edge);
     const first = edges.filter((edge) => !later.includes(edge));
     this.#negotiation.restartAlone(candidatesOf(this.#credential, first), candidatesOf(this.#credential, later));

@@ -143,14 +143,24 @@ for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {
       "crossed offers": () => Promise.all(apps.parties.map((it) => apps.change(it, track(it)))),
       fault: (it) => apps.strike(it, fault()).then(() => apps.recovery()),
       "fault and offer": (it) => apps.strike(it, fault(), () => apps.change(it, track(it))).then(() => apps.recovery()),
+      "fault under an open offer": (it) =>
+        apps.whileDeaf(apps.other(it), () => apps.change(it, { camera: !it.wants.camera }).then(() => apps.strike(it, fault()))).then(() => apps.recovery()),
+      "hold and resume": async (it) => {
+        await steps.resume().then(() => apps.settle());
+        await steps.hold(it).then(() => sleep(SILENCE_MS)).then(() => apps.settle());
+        await steps.hold(it);
+      },
       reload: (it) => apps.reload(it).then(() => apps.settle()).then(() => apps.recovery()),
       "other devices": (it) => apps.change(it, { otherDevices: !it.wants.otherDevices }),
       "withdrawn offer": (it) => apps.withdraw(it, track(it)),
       // Stopping a transceiver also ends what the other party sends in its section.
       ...(stopsTransceivers && { screen: (it) => apps[pick(["change", "withdraw"])](it, { screen: !it.wants.screen }) }),
     };
-    for (let count = 0; count < Number(process.env.STEPS ?? 10); count++) {
-      const [name, party] = [pick(Object.keys(steps)), pick(apps.parties)];
+    // Each kind of step is taken once before any is repeated.
+    for (let [count, left] = [0, []]; count < Number(process.env.STEPS ?? Object.keys(steps).length); count++) {
+      if (left.length === 0) left = Object.keys(steps);
+      const [name, party] = [pick(left), pick(apps.parties)];
+      left = left.filter((it) => it !== name);
       t.diagnostic(`${name} at ${party.credential.party}, after ${JSON.stringify(apps.parties.map(({ wants }) => wants))}`);
       await steps[name](party);
       await apps.settle();

@@ -40,6 +40,7 @@ class Connection extends EventTarget {
 
   getStats = async () => [
     { type: "outbound-rtp", id: "audio", packetsSent: Math.floor(now / this.packetMs), timestamp: now },
+    ...(this.hearsAudio ? [{ type: "inbound-rtp", id: "voice", kind: "audio", packetsReceived: now / 20, lastPacketReceivedTimestamp: now, timestamp: now }] : []),
     { type: "candidate-pair", selected: true, localCandidateId: "own", remoteCandidateId: "edge" },
     { id: "own", port: this.port },
     { id: "edge", address: "192.0.2.1", port: this.edge },
@@ -176,4 +177,14 @@ test("a page gives way to a later load, but not to an earlier one or to a late s
     await run(3100);
   }
   assert.deepEqual([endings, peer.signalingState], [["superseded"], "closed"]);
+});
+
+test("a page leaves a paused edge though another, which it checked in a restart, sends it audio", async (t) => {
+  const { peer, window, sockets, run } = await connect(t);
+  peer.hearsAudio = true;
+  window.dispatchEvent(new Event("online"));
+  await run(5000);
+  sockets.get(0).send = () => {};
+  await run(600);
+  assert.equal(peer.edge, 1);
 });
