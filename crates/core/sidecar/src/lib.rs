@@ -71,6 +71,9 @@ pub trait Sockets {
     /// On the server's side it chooses none that a party of any process has had within [`QUIET_TIME`].
     fn open(&mut self, slot: usize, side: Side, port: u16) -> Result<u16, String>;
 
+    /// Exchanges the sockets that two slots have on the server's side.
+    fn swap(&mut self, slots: [usize; 2]);
+
     /// Closes a pair.
     fn close(&mut self, slot: usize);
 
@@ -246,6 +249,9 @@ impl Sidecar {
     pub fn advance(&mut self, now: Instant, sockets: &mut dyn Sockets) {
         for _ in 0..BATCH {
             let Some(slot) = self.timers.due(now).map(|it| it as usize) else { return };
+            if self.slots[slot].party.as_mut().is_some_and(|party| party.leaves_port(now)) {
+                self.change_port(now, slot, sockets);
+            }
             match &self.slots[slot].party {
                 Some(party) if party.is_abandoned(now) => {
                     self.counters.abandoned += 1;
@@ -263,6 +269,15 @@ impl Sidecar {
                 }
             }
         }
+    }
+
+    /// Gives a party a new port towards its server, which learns of it from the checks. The old one goes into quarantine.
+    fn change_port(&mut self, now: Instant, slot: usize, sockets: &mut dyn Sockets) {
+        let Ok(spare) = self.restore(now, Saved::in_quarantine([0; 2]), sockets) else { return };
+        sockets.swap([slot, spare]);
+        let (own, spare) = self.slots.get2_mut(slot, spare).expect("both are open");
+        std::mem::swap(&mut own.ports[0], &mut spare.ports[0]);
+        self.changed.insert(slot);
     }
 
     /// When [`Self::advance`] is next needed.

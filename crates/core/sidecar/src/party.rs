@@ -23,6 +23,10 @@ const ABANDONED: Span = Span::from_secs(600);
 /// A DTLS handshake has no deadline, but a packet that is older than this may be of an earlier one.
 const HANDSHAKE_WAIT: Span = Span::from_secs(1);
 
+/// A server with one port may sort packets by their source, and give a new connection's checks to the one before it. So
+/// if nothing comes from the new one for this long, the party takes another port.
+const TAKEOVER: Span = Span::from_millis(500);
+
 pub struct Party {
     server: Server,
     edges: Edges,
@@ -34,6 +38,8 @@ pub struct Party {
     first_flight: Option<FirstFlight>,
     /// When the app last spoke of it, or its server was last heard.
     wanted: Instant,
+    /// See [`TAKEOVER`].
+    leaves_port: Instant,
     /// What the app has said, and what was learned before the last start.
     given: Box<SavedParty>,
     renewal: Option<Box<Renewal>>,
@@ -53,6 +59,7 @@ impl Party {
             passed: [0; 2],
             first_flight: Some(FirstFlight::default()),
             wanted: now,
+            leaves_port: Instant::NEVER,
             given: given.into(),
             renewal: None,
             claims,
@@ -116,8 +123,13 @@ impl Party {
         }
         let given = &mut *self.given;
         let servers = given.server.as_ref().zip(request.server.as_ref());
-        let is_restart = request.generation.is_some_and(|it| it != given.generation)
-            || servers.is_some_and(|(old, new)| (&old.ufrag, &old.pwd) != (&new.ufrag, &new.pwd));
+        let change = servers.filter(|(old, new)| (&old.ufrag, &old.pwd) != (&new.ufrag, &new.pwd));
+        let is_restart = request.generation.is_some_and(|it| it != given.generation) || change.is_some();
+        if let Some((old, new)) = change {
+            let [old, new] = [old, new].map(|it| reachable(&it.candidates, self.ips[0]));
+            let shares_port = new.iter().any(|it| old.contains(it));
+            self.leaves_port = if shares_port { cx.now + TAKEOVER } else { Instant::NEVER };
+        }
         given.generation = request.generation.unwrap_or(given.generation);
         given.server = request.server.or(given.server.take());
         if is_restart {
@@ -126,6 +138,16 @@ impl Party {
             self.first_flight = Some(FirstFlight::default());
         }
         self.describe_server(cx.now);
+    }
+
+    /// Whether it must now have another port towards its server. It says so once, and checks the server again.
+    pub fn leaves_port(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.leaves_port;
+        if is_due {
+            self.leaves_port = Instant::NEVER;
+            self.describe_server(now);
+        }
+        is_due
     }
 
     fn describe_server(&mut self, now: Instant) {
@@ -165,6 +187,9 @@ impl Party {
             Side::Server => self.server.on_stun(cx, from, &message, datagram.len())?,
             Side::Overlay if was_present => self.edges.on_stun(cx, from, &message, datagram.len())?,
             Side::Overlay => {}
+        }
+        if side == Side::Server && (message.is_request() || self.is_present(cx.now)) {
+            self.leaves_port = Instant::NEVER;
         }
         if self.is_present(cx.now) && side == Side::Server {
             self.wanted = cx.now;
@@ -257,7 +282,7 @@ impl Party {
 
     pub fn deadline(&self, now: Instant) -> Instant {
         let renewal = self.renewal.as_ref().map_or(Instant::NEVER, |it| it.due);
-        let own = self.server.deadline().min(self.wanted + ABANDONED).min(renewal);
+        let own = self.server.deadline().min(self.wanted + ABANDONED).min(self.leaves_port).min(renewal);
         if !self.is_present(now) {
             return own;
         }

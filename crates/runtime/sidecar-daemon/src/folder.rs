@@ -98,7 +98,11 @@ impl Folder {
     pub fn save(&mut self, slot: usize, saved: Option<&Saved>) -> io::Result<()> {
         self.unsaved.remove(&slot);
         if let Some(old) = self.ports.remove(&slot).filter(|&old| saved.is_none_or(|it| it.ports != old)) {
-            fs::remove_file(self.file(old)).ok();
+            // A party that has changed its port keeps its file, in case the next write fails.
+            match saved.filter(|it| it.ports[1] == old[1]) {
+                Some(moved) => fs::rename(self.file(old), self.file(moved.ports)).ok(),
+                None => fs::remove_file(self.file(old)).ok(),
+            };
         }
         let Some(saved) = saved else { return Ok(()) };
         self.ports.insert(slot, saved.ports);
@@ -175,6 +179,16 @@ mod tests {
             assert!(folder.load(|_| Err(error.clone())).is_err());
             assert_eq!(load(&mut folder), [party([1, 2], 0)]);
         }
+    }
+
+    #[test]
+    fn a_party_that_changes_its_port_on_a_failing_disk_is_not_lost() {
+        let path = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open(path.path()).unwrap();
+        folder.save(0, Some(&party([1, 2], 0))).unwrap();
+        fs::create_dir(path.path().join("parties/draft")).unwrap();
+        folder.save(0, Some(&party([3, 2], 0))).unwrap_err();
+        assert_eq!(load(&mut folder), [party([1, 2], 0)]);
     }
 
     #[test]

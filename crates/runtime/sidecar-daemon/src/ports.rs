@@ -95,6 +95,16 @@ impl sidecar::Sockets for Ports {
         Ok(port)
     }
 
+    fn swap(&mut self, slots: [usize; 2]) {
+        let indices = slots.map(|slot| slot * 2 + Side::Server as usize);
+        self.sockets.swap(indices[0], indices[1]);
+        for index in indices {
+            let (socket, _) = self.sockets[index].as_ref().expect("both are open");
+            let mut input = EpollEvent::new(EpollFlags::EPOLLIN, index as u64);
+            self.epoll.modify(socket, &mut input).expect("it is registered");
+        }
+    }
+
     fn close(&mut self, slot: usize) {
         self.sockets.iter_mut().skip(slot * 2).take(2).for_each(|socket| *socket = None);
     }

@@ -91,6 +91,11 @@ impl Sockets for Ports {
         Ok(port)
     }
 
+    fn swap(&mut self, slots: [usize; 2]) {
+        let [one, other] = slots.map(|slot| (slot, Side::Server));
+        self.open.extend([(one, self.open[&other]), (other, self.open[&one])]);
+    }
+
     fn close(&mut self, slot: usize) {
         self.open.retain(|&(own, _), _| own != slot);
     }

@@ -7,6 +7,7 @@ mod overlapping;
 mod renewals;
 mod requests;
 mod streams;
+mod takeovers;
 
 use emulation::ServerKind;
 use meshline_attack::{Handle, World, address, directory};
