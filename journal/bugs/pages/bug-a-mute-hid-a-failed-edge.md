@@ -1,6 +1,6 @@
 # While the other party was muted, a page missed failures
 
-Status: partly mended. [Chromium can still take 3 s](bug-chromium-is-slow-to-take-a-quiet-path.md) on a new network
+Status: mended, with [a nudge on Chromium's new path](bug-chromium-is-slow-to-take-a-quiet-path.md)
 
 **Found by** a tester.
 

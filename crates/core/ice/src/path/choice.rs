@@ -13,6 +13,13 @@ const FOLLOWING: Span = Span::from_millis(100);
 /// A party is drawn to a newer path for at most this long.
 const LONGEST_DRAW: Span = Span::from_millis(600);
 
+impl Path {
+    /// Whether the party has yet to send media on it.
+    pub fn is_unused(&self) -> bool {
+        self.sent == Instant(0)
+    }
+}
+
 impl Paths {
     /// The path to send on: in the party's newest generation, the one that it sends from, or else that it prefers.
     ///

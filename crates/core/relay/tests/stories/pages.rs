@@ -63,3 +63,24 @@ fn notes_reach_a_page_whose_home_has_been_removed() {
         assert!(world.page_relays.contains(&address(to)), "{homes:?}");
     }
 }
+
+/// After an ICE restart libwebrtc goes on sending from its former socket, until data comes to the new one.
+#[test]
+fn a_page_on_a_new_network_is_drawn_to_its_new_path_though_the_other_party_sends_nothing() {
+    let mut world = three_sites(100.0);
+    let ([credential, _], [former, other]) = crate::webrtc::call(&mut world, VideoRate::NONE);
+    world.browser(other).is_muted = true;
+    world.run(Span::from_secs(2));
+    world.kill(former);
+    world.run(ms(400));
+    let party = world.browse(&credential);
+    world.browser(party).is_muted = true;
+    let mut nudges_within = |span| {
+        world.tap = Some(Vec::new());
+        world.run(span);
+        world.tap.take().unwrap().iter().filter(|(_, to, it)| *to == party && *it == [15; 4]).count()
+    };
+    assert!(nudges_within(ms(400)) > 0);
+    nudges_within(Span::from_secs(3));
+    assert_eq!(nudges_within(Span::from_secs(1)), 0);
+}
