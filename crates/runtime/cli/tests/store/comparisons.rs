@@ -56,7 +56,13 @@ fn an_audit_that_fails_does_not_evict_the_only_sound_database() {
     let (mut rig, are_brittle) = with_brittle_links();
     store(&rig.proxy(0, 3), &(100..1_100).chain([ROTTEN]).map(|call| (call, 1)).collect());
     rig.crash(0, Disk::Kept);
-    (1..3).for_each(|place| flip_its_key_in(&committed_database(&rig, place)));
+    for place in 1..3 {
+        // A running etcd can move the page between the search for the key and its flip.
+        let database = committed_database(&rig, place);
+        rig.cell.pause(place);
+        flip_its_key_in(&database);
+        rig.cell.resume(place);
+    }
     are_brittle.store(true, Relaxed);
     rig.start(0);
     keeps_its_database_and_says(&rig, 0, "could not be read to the end");
