@@ -18,5 +18,6 @@ A start in the future is ignored, so a fast clock keeps nobody out. Two processe
 **What failed.** [An attempt to order them by the other party's word](bug-two-incarnations-fight-over-the-media.md) ended the live one, and was undone.
 To record each writer's age in place of a date needs the time of the write. A reader that had no answer during the outage can't bound that, so it would take a clock in the store, which a restore or a change of leader can step too.
 To yield to any unknown record after a long wait would end every process that restarts without state during an outage.
+To go by the store's order alone would give the call to whichever process retries first, so the earlier would win half of these races even with right clocks. The clocks only decide which of two unrecorded runs yields. All that is acknowledged is in the store's order.
 
 **Tests.** `one_that_stays_awake_through_an_outage_…` and `a_predecessors_fast_clock_…` in the caller's `takeovers.rs`, with the expected failure between them, and `endings/earlier_wins.py`.

@@ -18,3 +18,4 @@ The receiver no longer waits for its record before it leaves the stream, and the
 0.2.0 still skips the fields of a goodbye that name its last message. It then says `peer_hung_up` without an unacknowledged message, as it always did.
 
 **Tests.** `the_released_versions_read_no_receipt_from_beyond_a_gap` and `the_released_versions_refuse_a_checkpoint_of_this_one` (caller).
+With the real program of 0.2.0, a sender reported nothing as delivered, a receiver without state stopped at the gap with `Expired`, and one with the new state exited with 2.

@@ -21,6 +21,7 @@ A paused one could know, though. The caller took no message after a pause until 
 
 **The lease** (`control/lease.rs`). The app gets a message only within 0.5 s of a proof that no later run can have had it: a read or write of the record, or a note of the sender if the message was not stored.
 A message that may be a repeat waits 0.5 s after it has come. So the earlier run's copy is always the first, and the repeat is the one with the mark. A message that is taken at once has its own note as proof, and costs nothing.
+The first form of it failed in one of 100,000 random histories: a replaced run whose edge gave every answer to its successor took that for an outage. The mailbox now counts as silent only while the sender is heard.
 
 **Tried.** A process that was cut off marked its queue. That keeps the repeats, and it warned parties that had never restarted, in 105 of 4,000 random histories.
 
@@ -30,7 +31,8 @@ While neither the mailbox nor the sender answers, it gets no message. If the cal
 
 **What is left.** Each of these repeats keeps its `stream` and `seq`, so an app that checks every message is safe.
 
-- A replaced process reaches the sender but not the mailbox, its successor only the mailbox, and the sender neither of those. The first sees just what a party's only run sees while the cell is down, and must go on. The second sees what it would if the sender had gone, and must collect.
+- A replaced process reaches the sender but not the mailbox, and its successor the mailbox but not the sender. The first sees just what a party's only run sees while the cell is down, and must go on. The second sees what it would if the sender had gone, and must collect.
+  One of 102,000 fresh histories had such a repeat, with a quarter of all packets lost and a successor that could not reach the sender (seed 47015057 of `nor_is_it_if_the_parties_disks_fill`). The sender could read the records when it is asked for its word, which was not built.
 - An answer of the mailbox that took over 0.4 s still counts for 0.1 s, or a distant party could take no message.
 - A `--first-join` run never reached the mailbox, and its sender has gone, or the next run says `--first-join` too and has no state. One message comes again. To mark it would mark the ring of every call.
 

@@ -490,8 +490,13 @@ impl ClientSession {
         }
         let Some((cell, term)) = self.pass.cell.filter(|_| is_parting || !self.is_void(cx)) else { return };
         if let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt) {
-            let validity = Some(term.validity(&request, cx.unix_time()));
-            cx.out.tell(proxy, Signal::Mail { cell, leg: self.pass.leg, request, validity, is_own: false });
+            let (leg, is_over) =
+                (self.pass.leg, self.call_leg.as_ref().is_some_and(|it| it.have_both_hung_up()));
+            let goodbye = cx.edge_state.goodbyes.handle_request(cx.now, leg, &request, is_over);
+            for request in goodbye.into_iter().chain([request]) {
+                let validity = Some(term.validity(&request, cx.unix_time()));
+                cx.out.tell(proxy, Signal::Mail { cell, leg, request, validity, is_own: false });
+            }
         } else if let mail::Request::Fetch { from, .. } = request
             && !cx.view.directory.cells.contains_key(&cx.view.directory.cell_named(cell).0)
             && let mail::Validity { since, lasts_s, .. } = term.validity(&request, cx.unix_time())

@@ -53,6 +53,7 @@ pub(super) struct EdgeState {
     pub far_edges: super::stretch_end::FarEdges,
     pub vouched: Vouched,
     pub changes: FleetChanges,
+    pub goodbyes: super::goodbyes::Goodbyes,
     random: u64,
     pub is_draining: bool,
     /// The sites out of its reach, while this relay is on an [island](super::island).
@@ -87,6 +88,7 @@ impl EdgeState {
             forgotten: Default::default(),
             far_edges: Default::default(),
             changes: FleetChanges::default(),
+            goodbyes: Default::default(),
             vouched: Vouched::default(),
             random,
             is_draining: false,

@@ -52,6 +52,7 @@ mod embedded;
 mod failover;
 mod fallback_site;
 mod flow;
+mod goodbyes;
 mod history;
 mod island;
 mod orphans;
@@ -246,6 +247,7 @@ impl Edge {
     }
 
     pub fn on_mail(&mut self, now: Instant, parts: &mut Parts, leg: Leg, reply: mail::Reply) {
+        self.edge_state.goodbyes.handle_reply(leg, &reply);
         if let Some(id) = parts.flows.session_of(leg).or(self.parting(leg)) {
             self.with(now, parts, id, |client, cx| client.on_mail(cx, reply));
         }
@@ -362,6 +364,7 @@ impl Edge {
         self.edge_state.vouched.forget(now);
         self.edge_state.vouched.repeat_endings(now, parts);
         self.edge_state.changes.forget(now);
+        self.edge_state.goodbyes.forget(now);
         self.edge_state.window.follow(&parts.view.directory);
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
         self.edge_state.states_sent.retain(|_, bucket| bucket.debt(now) > Span::ZERO);

@@ -51,6 +51,14 @@ impl Lease {
         (self.by_record, self.unanswered_since) = (self.by_record.max(end_of_proof(now, sent_at)), None);
     }
 
+    /// Notes that the sender is heard, and returns whether it had been asked in vain. The mailbox's answers may then have gone
+    /// to another incarnation too, so its silence is timed afresh.
+    pub fn end_deafness(&mut self, now: Instant) -> bool {
+        let was_deaf =
+            self.renewal.is_some_and(|[from, _]| now > (from + LEASE).max(self.by_note.0 + ASK_EVERY));
+        self.unanswered_since.take_if(|_| was_deaf).is_some()
+    }
+
     /// Handles a note of the latest `stream`, whose writer may have filled the numbers up to `stored`.
     pub fn handle_note(&mut self, now: Instant, sent_at: Instant, stream: Slot, stored: u64) {
         self.by_note = self

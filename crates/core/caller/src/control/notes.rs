@@ -115,6 +115,9 @@ impl Control {
     fn handle_word(&mut self, now: Instant, sent_at: Instant, note: &Note, vouching: Vouching) {
         let stream = slot::stream_of(note.written);
         if stream > 0 && stream == self.receiver.incoming.latest && self.is_live() {
+            if self.lease.end_deafness(now) {
+                self.sender.check.hurry();
+            }
             self.lease.handle_note(now, sent_at, stream, note.stored);
             self.peer.unvouched_since.take_if(|since| vouching.vouches && sent_at >= *since);
             self.notes.owes_vouching |= vouching.asks;

@@ -142,6 +142,10 @@ impl App {
             if matches!(event, Event::Ended(_)) {
                 // What it could not take is left to the next incarnation.
                 self.queue.retain(|it| !is_delivery(it));
+                if self.durable && !cannot_save && caller.summary().reason == EndReason::Superseded {
+                    // As the library does before it reports such an end.
+                    (self.disk, self.syncing) = (Some(caller.checkpoint()), None);
+                }
             } else if is_delivery(&event) {
                 if self.pace.is_some() && caller.summary().reason == EndReason::Superseded {
                     continue;

@@ -1133,6 +1133,17 @@ fn an_incarnation_that_wakes_reads_the_record_before_it_writes() {
     play_with_full_disks(10_412_384, false);
 }
 
+/// The mailbox's answers go to its successor, and then a note gets through.
+#[test]
+fn a_replaced_incarnation_does_not_take_its_own_deafness_for_an_outage() {
+    play_with_full_disks(31_010_087, false);
+}
+
+#[test]
+fn a_hang_up_is_void_in_a_run_that_starts_as_soon_as_the_last_was_superseded() {
+    play_with_full_disks(31_000_775, false);
+}
+
 fn play_with_full_disks(seed: u64, is_loud: bool) -> usize {
     let mut history = History::new(seed, seed % 2 == 1, is_loud);
     for _ in 0..history.random.random_range(5..40) {

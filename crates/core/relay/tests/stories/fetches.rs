@@ -167,3 +167,34 @@ fn a_fetch_from_a_cell_that_is_not_listed_is_told_of_a_loss_once_its_token_has_e
     };
     assert_eq!([is_told_after(50), is_told_after(15)], [false, true]);
 }
+
+#[test]
+fn a_goodbye_that_the_mailbox_missed_goes_ahead_of_its_partys_next_requests() {
+    for hang_ups in [1, 2] {
+        let mut world = World::new(fleet());
+        let credentials = world.mint(VideoRate::NONE, [0, 2]);
+        let options = caller::Options { linger: ms(5_000), ..Default::default() };
+        let phones = credentials.each_ref().map(|it| world.join_with(it, VideoRate::NONE, options.clone()));
+        world.run(ms(2_000));
+        let now = world.now;
+        phones[..hang_ups].iter().for_each(|&phone| world.phone(phone).caller.hang_up(now));
+        if hang_ups == 1 {
+            world.kill(phones[1]);
+        }
+        world.run(ms(15_000));
+        world.mail.clear();
+        world.join(&credentials[0], VideoRate::NONE);
+        world.run(ms(1_000));
+        let is_goodbye = |it: &Request| matches!(it, Request::Put(..)) && it.is_parting();
+        let (_, first) = world.mail.remove(0);
+        assert_eq!(is_goodbye(&first.request), hang_ups == 2);
+        if let Request::Put(record, _) = &first.request {
+            let now = world.now;
+            world.relay(PROXY).handle_mail(now, first.reply_to, record.stored());
+        }
+        world.run(ms(500));
+        world.mail.clear();
+        world.run(ms(5_000));
+        assert!(!world.mail.is_empty() && !world.mail.iter().any(|(_, job)| is_goodbye(&job.request)));
+    }
+}
