@@ -17,8 +17,11 @@ That cost proved to be [much higher on long links](../../decisions/one-hop/the-o
 **Tried first.** Without the wait of 70 ms it was 32. On 1,000 sweep seeds from 75,000,000, that form mended three worlds with a fall in MTU and five congested ones, but broke six congested ones, five of them behind policers.
 With the wait, the three stay mended, and four of the six pass again.
 
-**What is left.** In one world, 1 seed of 12 still has a gap where 6 had. A change of timing has since moved that from seed 3 to seed 4; of 48 seeds, 3 failed before it and 1 after. Another has moved it to seed 10; of 120 seeds, 6 failed before and 6 after. In two worlds of large sites, the first form left 3 seeds of 24, as before, and in one of those the link shed its calls all the same. They were not traced.
+**A second fix.** In one world, 6 seeds of 120 still had a gap, and each change of timing moved them. In the three that were traced, the gateway that had cut took delay to have risen.
+That test tripped at a quarter of the detector's threshold, or 5 ms. In a black hole few datagrams come back, so jitter probably moves the least delay that far. It now takes the 0.6 that the detector elsewhere allows for jitter, and none of the 120 fails.
+
+**What is left.** In two worlds of large sites, the first form left 3 seeds of 24, as before, and in one of those the link shed its calls all the same. They were not traced.
 
 **Test.** `a_long_link_whose_mtu_falls_is_not_taken_for_a_narrow_one`, in `crates/testing/sim/tests/recovery/swept.rs`.
 The first world has a later fault too, a short queue, in which video still stops as [in other narrow links](../webrtc/bug-webrtc-shaper-spoils-video.md). `known_issue_a_browsers_video_stops_when_a_long_link_narrows_behind_a_short_queue` shows this.
-`a_browsers_video_survives_a_fall_in_mtu_on_seed_10` was the expected failure for what is left, and now asserts the promise on the same seed. The bug stays open: nothing was done to mend it, and no pinned seed shows it now.
+`a_browsers_video_survives_a_fall_in_mtu_on_seed_10` fails without the second fix.

@@ -23,6 +23,9 @@ const STEPS: f32 = 3.5;
 const LEAST_RISE: f32 = 20.0;
 const FALLS_PER_RISE: f32 = 9.0;
 
+/// The share of that threshold that jitter can't explain.
+const BEYOND_JITTER: f64 = 0.6;
+
 /// The sum of rises decays by this share of the elapsed time, so that small steps don't add up.
 const LEAK: f32 = 0.002;
 
@@ -149,7 +152,7 @@ impl Detector {
 
     /// Whether delay has risen by more than jitter does.
     pub fn has_risen(&self) -> bool {
-        self.rise.sum >= 0.9 / STEPS
+        f64::from(self.rise.sum) >= BEYOND_JITTER
     }
 
     /// Whether most of the evidence is loss.
@@ -173,7 +176,7 @@ impl Detector {
 
     /// The least change in delay that jitter can't explain.
     pub fn least_change(&self) -> Span {
-        Span::from_millis(1).scaled(f64::from(self.least_rise()) * 0.6)
+        Span::from_millis(1).scaled(f64::from(self.least_rise()) * BEYOND_JITTER)
     }
 
     /// A shallow queue makes delay rise by one step before it overflows, and that step adds to the evidence of loss.

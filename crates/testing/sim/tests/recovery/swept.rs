@@ -128,7 +128,7 @@ fn a_long_link_whose_mtu_falls_is_not_taken_for_a_narrow_one() {
     assert!(broken <= 4, "media stopped for a second on {broken} seeds of 48");
 }
 
-/// The bug that this seed showed is still open. The test above bounds how often it shows.
+/// Jitter passed for a queue, so the cut stood.
 #[test]
 fn a_browsers_video_survives_a_fall_in_mtu_on_seed_10() {
     reseeded(include_str!("webrtc-mtu-falls-2.toml"), 10..=10).for_each(|text| recovers(&text));
