@@ -15,6 +15,7 @@
 - [Failures at peak load, before and after the redesign](peak-load-before-and-after.md)
 - [Failures at peak load, with bids at once](peak-load-with-bids-at-once.md)
 - [Failures at peak load, with the flow table](peak-load-with-the-flow-table.md)
+- [Random flips and restores of a cell](random-flips-and-restores.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [Tests that changed after 0.2.0](tests-that-changed-after-0-2-0.md)
 - [The baseline](the-baseline.md)
@@ -37,6 +38,7 @@
 - [How much of the sweep's failures comes from ledgers and grants](what-the-sweep-blames-on-ledgers.md)
 - [What the sweep found](what-the-sweep-found.md)
 - [What the sweeps still find](what-the-sweeps-still-find.md)
+- [Who held the late packets](who-held-the-late-packets.md)
 - [Whole calls beside coturn, over veth](whole-calls-beside-coturn-over-veth.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
 

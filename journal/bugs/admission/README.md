@@ -3,20 +3,19 @@
 ## Open
 
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](bug-a-lossy-leader-overfills-a-link.md)
-- [An idle relay on a busy host refuses calls](bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
-- [With very long names of sites, parties are never told of their admission](bug-long-names-hide-an-admission.md)
-- [Calls that join with their cameras off overfill a lane](bug-quiet-calls-overfill-a-lane.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 
 ## Partly mended
 
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
+- [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
 - [A WebRTC party that came back to its call was admitted to a full link](bug-a-returning-party-had-no-grant.md)
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
 - [A relay admitted a call between two spells of overload](bug-admitted-between-two-overloads.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
+- [Media that keeps to the documents is over its reservation](bug-media-within-its-rate-is-over-its-reservation.md)
 - [Relays had no processor time for a dead sibling's calls](bug-no-time-for-a-dead-siblings-calls.md)
 - [A call that a fault had displaced did not get its video back](bug-no-way-home.md)
 - [Refused calls made admitted calls unusable](bug-refused-calls-spoil-admitted-ones.md)
@@ -31,7 +30,6 @@
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
 - [A drained relay counted as room](bug-a-drained-relay-counted-as-room.md)
-- [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
 - [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
 - [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)
@@ -46,6 +44,7 @@
 - [A caller that missed its admission was sent away by a drain](bug-admitted-and-sent-away.md)
 - [Calls were admitted, and then every packet was dropped as late](bug-admitted-into-silence.md)
 - [A call is admitted though its way back is known to be too slow](bug-admitted-though-the-way-back-is-too-slow.md)
+- [An idle relay on a busy host refuses calls](bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
 - [An increase is refused because the other direction is full](bug-an-increase-is-refused-for-the-other-direction.md)
 - [A leader that nobody had heard granted a full link](bug-an-unheard-leader-granted-a-full-link.md)
 - [In an upgrade, a leader that stands aside leaves its site with none](bug-an-upgrade-left-a-site-without-a-leader.md)
@@ -57,7 +56,8 @@
 - [A call lost its video when it went home](bug-going-home-without-a-reservation.md)
 - [Idle lanes keep bandwidth that a dead sibling's calls need](bug-idle-lanes-keep-bandwidth.md)
 - [Ledgers held more than the running calls, 40 s after a link had flapped](bug-ledgers-hold-too-much-after-flaps.md)
-- [Media that keeps to the documents is over its reservation](bug-media-within-its-rate-is-over-its-reservation.md)
+- [With very long names of sites, parties are never told of their admission](bug-long-names-hide-an-admission.md)
+- [Calls that join with their cameras off overfill a lane](bug-quiet-calls-overfill-a-lane.md)
 - [Requests that came together were all refused](bug-requests-together-all-refused.md)
 - [A call without a reservation stayed on a path that was too slow](bug-stranded-on-a-slow-path.md)
 - [Up to twice as many calls were admitted as fit](bug-too-many-admitted.md)

@@ -3,20 +3,18 @@
 ## Open
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
+- [A device with a fast clock that hung up offline ends the live call](bug-a-fast-clock-lets-an-old-device-hang-up.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
-- [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
 - [In a deep overload, a suspended call's messages wait up to 15 s](bug-a-suspended-calls-messages-wait.md)
-- [While the cell is down, messages stop after a cut or one slow receipt](bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
-- [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 
 ## Partly mended
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
-- [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
 - [A message came after `peer_hung_up`](bug-a-message-after-a-hang-up.md)
-- [A party's own hang-up came back as the other's, or is forgotten](bug-a-partys-own-hang-up-came-back.md)
+- [While the cell is down, messages stop after a cut or one slow receipt](bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
 - [A message can come again without its mark](bug-repeats-without-a-mark.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
+- [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 
 ## No fix is possible
 
@@ -38,6 +36,7 @@
 - [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
 - [A former state file was given up too early](bug-a-former-state-was-given-up-too-early.md)
 - [A state file that could not be written hid a hang-up for a minute](bug-a-full-disk-hid-a-hang-up.md)
+- [A full mailbox hides a hang-up](bug-a-full-mailbox-hides-a-hang-up.md)
 - [A goodbye overtook its stream's messages, after one file had gone back](bug-a-goodbye-overtook-its-stream.md)
 - [A denied party's goodbye waited behind another write](bug-a-goodbye-waited-behind-a-write.md)
 - [`peer_hung_up` came without the party's last message](bug-a-hang-up-came-without-the-last-message.md)
@@ -52,6 +51,7 @@
 - [A party that has been started 1,024 times in a call is never heard again](bug-a-party-is-not-heard-after-1024-starts.md)
 - [A party that had left wrote that it was still reading](bug-a-party-that-had-left-said-it-was-reading.md)
 - [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
+- [A party's own hang-up came back as the other's, or is forgotten](bug-a-partys-own-hang-up-came-back.md)
 - [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
 - [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
 - [Messages came again because a receipt named only the last writer](bug-a-receipt-named-only-the-last-writer.md)
@@ -79,6 +79,7 @@
 - [One flipped bit rolled a state file back, and two processes could share one](bug-a-state-file-rolled-back-or-had-two-users.md)
 - [A state file that was cut short was taken for a sound one](bug-a-state-file-that-was-cut-short.md)
 - [A state file that was a link, or had a relative path, was written somewhere else](bug-a-state-file-was-written-elsewhere.md)
+- [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
 - [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
 - [After many restarts, a message was acknowledged and never sent](bug-a-writer-many-restarts-ago.md)
 - [After one party was denied, the other's messages were acknowledged for nobody](bug-acknowledged-after-a-denial.md)

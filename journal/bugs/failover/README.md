@@ -2,6 +2,7 @@
 
 ## Open
 
+- [At the peak, nearly all callers of a site that goes dark hear a gap](bug-a-full-sites-outage-is-heard.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 
 ## Partly mended

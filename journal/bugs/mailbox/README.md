@@ -1,11 +1,14 @@
 # Bugs: Mailbox
 
+## Open
+
+- [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
+
 ## Partly mended
 
 - [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
-- [A party whose cell was taken out is not told that its mail is gone](bug-a-removed-cell-tells-nobody.md)
+- [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)
 - [One file that had gone back handed out old messages, and said nothing](bug-a-restored-file-said-nothing.md)
-- [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
 
 ## No fix is possible
 
@@ -20,6 +23,7 @@
 - [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
 - [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)
 - [A cell whose lines had been taken out was published](bug-a-cell-without-lines-was-published.md)
+- [Turning TLS on had three sound disks called damaged](bug-a-change-of-tls-passed-for-damage.md)
 - [A cell that started under load stayed down until the load stopped](bug-a-cold-start-under-load-never-ended.md)
 - [A copy of a damaged store stays, and the sound store freezes](bug-a-copy-of-a-damaged-store-stays.md)
 - [A crash amid the rewriting of a log made its disk pass for an empty one](bug-a-crash-amid-a-logs-rewriting-emptied-its-disk.md)
@@ -30,6 +34,7 @@
 - [One flipped bit in a database's list of members kept the cell down](bug-a-damaged-list-of-members-kept-a-cell-down.md)
 - [One flipped bit in a stamp's key freezes a store, unseen](bug-a-damaged-stamp-freezes-a-store.md)
 - [A store whose etcd could not start took the last write with it](bug-a-damaged-stores-last-write-was-dropped.md)
+- [A database applied part of its log twice, and differed for good](bug-a-database-applied-its-log-twice.md)
 - [A disk from before a restore was deleted with the last copy of its mail](bug-a-disk-from-before-a-restore-was-deleted.md)
 - [A disk of another store kept a cell down, and nothing said why](bug-a-disk-of-another-store-kept-a-cell-down.md)
 - [A disk of unknown age passed for a fresh one](bug-a-disk-of-unknown-age-passed-for-fresh.md)
@@ -38,9 +43,11 @@
 - [A state could be confirmed as saved after its write had failed](bug-a-failed-sync-was-told-to-another.md)
 - [A mailbox file that was first made on a full disk never worked](bug-a-file-made-on-a-full-disk.md)
 - [A file that had filled its disk stayed full](bug-a-file-that-filled-its-disk-stayed-full.md)
+- [One file that answered nobody looked well](bug-a-file-that-was-down-looked-well.md)
 - [What filled a store's file system took its reserve too](bug-a-filler-took-the-reserve-too.md)
 - [One flipped bit in one database made the cell report a loss](bug-a-flipped-index-passed-for-a-loss.md)
 - [A flipped index overruled a sound disk, while the third store could not start](bug-a-flipped-index-won-beside-an-unfit-store.md)
+- [A former proxy hid a cell that answered no caller](bug-a-former-proxy-hid-a-cell-that-was-down.md)
 - [A witness that could not be written hid a restore](bug-a-frozen-witness-hid-a-restore.md)
 - [A cell beyond etcd's quota never came back from a long power cut](bug-a-full-cell-could-not-record-a-loss.md)
 - [A full cell might never expire its mail](bug-a-full-cell-may-not-expire-mail.md)
@@ -66,10 +73,12 @@
 - [A proxy's wrong clock misdated the last use of a `memory_s`](bug-a-proxys-clock-misdated-the-memory.md)
 - [Rolling a proxy back made acknowledged mail undeliverable](bug-a-proxys-rollback-dropped-records.md)
 - [A quick loss was dated before a token that was 2 s ahead](bug-a-quick-loss-was-dated-too-early.md)
+- [A store that served quickly could put off its first comparison](bug-a-quick-start-put-off-the-first-comparison.md)
 - [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [A loss that was recorded was declared again](bug-a-recorded-loss-was-declared-again.md)
 - [A rejoin that etcd refused, and one lost disk, kept a cell down](bug-a-refused-learner-kept-a-cell-down.md)
 - [After a rejoin, a store's log had no space allocated](bug-a-rejoined-log-had-no-space.md)
+- [A party whose cell was taken out is not told that its mail is gone](bug-a-removed-cell-tells-nobody.md)
 - [A renewed cell ignored a loss that stores of `61ee3f41` had recorded](bug-a-renewal-ignored-an-earlier-gates-loss.md)
 - [A restore in the middle of an upgrade goes untold](bug-a-restore-amid-an-upgrade-goes-untold.md)
 - [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
@@ -100,15 +109,18 @@
 - [A cell on full file systems gave no error, and no mail](bug-full-file-systems-gave-no-error.md)
 - [Later writes hid a restore from the proxies that remembered the cell](bug-later-writes-hid-a-restore.md)
 - [One user's mail passed for a database's meta page](bug-mail-passed-for-a-meta-page.md)
+- [Most proxies vouched for a cell that had lost a write](bug-most-proxies-vouched-for-a-lost-write.md)
 - [A new call had no messages while the one-file mailbox was down](bug-new-calls-waited-for-one-file.md)
 - [One damaged database lost a later write, or kept the cell down](bug-one-damaged-database.md)
 - [One reset connection kept a cell down after a flipped index](bug-one-reset-kept-a-cell-down.md)
+- [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
 - [One token could hold up other calls' mail](bug-one-token-held-up-the-mailbox.md)
 - [One token stopped a mailbox for everybody](bug-one-token-stops-a-mailbox.md)
 - [A relay with an old disk never caught up while a lower-numbered one was silent](bug-only-the-first-silent-neighbour-was-offered.md)
 - [Proxies were certified by an authority that was not their cell's](bug-proxies-got-another-authoritys-certificates.md)
 - [Raising `memory_s` hid a loss](bug-raising-the-memory-hid-a-loss.md)
 - [Through a tunnel, `renew` went by an old folder](bug-renew-went-by-an-old-folder.md)
+- [A cell's renewed certificates were not read](bug-renewed-certificates-were-not-read.md)
 - [Setting two stores' clocks right invented a loss](bug-setting-clocks-right-invented-a-loss.md)
 - [Slow clocks that are set right still hide a loss, if they differed or were very slow](bug-steps-of-unequal-clocks-are-not-followed.md)
 - [After a long power cut the gate wiped both sound disks](bug-the-gate-wiped-sound-disks.md)

@@ -4,6 +4,7 @@
 
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [The last frame of a stream can straggle past its audio, and come late](bug-a-last-frame-straggles-beside-audio.md)
+- [A few timely packets are lost after faults on both ways of a last mile](bug-timely-packets-are-lost-after-two-faults.md)
 
 ## Partly mended
 
@@ -44,6 +45,7 @@
 - [Packets were late after a wrong step that followed many right ones](bug-late-after-many-right-steps.md)
 - [Packets were delivered late behind two full links that grew longer](bug-late-behind-two-full-links.md)
 - [A packet from a WebRTC party that is away was delivered late](bug-late-from-a-party-that-is-away.md)
+- [Numbers that went back cost a TURN client 0.8 s](bug-numbers-that-went-back-cost-a-second.md)
 - [Video frames that are sent out of order can come late after a stall](bug-reordered-frames-come-late-after-a-stall.md)
 - [Calls went silent some minutes after their link's route had grown longer](bug-silent-after-a-longer-route.md)
 - [A TURN client's timestamps that went back hid its queue](bug-timestamps-that-went-back-hid-a-queue.md)

@@ -3,26 +3,26 @@
 ## Open
 
 - [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
-- [While the other party sends nothing, a change of network costs Chromium up to 3 s](bug-chromium-is-slow-to-take-a-quiet-path.md)
-- [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
-- [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
+- [With wrong clocks, the latest tab can end `superseded`](bug-clocks-still-order-some-tabs.md)
 
 ## Partly mended
 
-- [While the other party was muted, a page missed failures](bug-a-mute-hid-a-failed-edge.md)
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
+- [After its store had gone back, a page left repeats unmarked, and took messages after it had settled](bug-a-store-that-went-back-misled-a-page.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
-- [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
 - [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
+- [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
 
 ## Mended
 
 - [In the calling example, a bad position made a user uncallable](bug-a-bad-position-made-a-user-uncallable.md)
 - [A call ended as `lost` while its video played](bug-a-call-was-lost-while-its-video-played.md)
+- [A step of the clock removed a live call's storage](bug-a-clock-step-removed-a-live-calls-storage.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A dialog that was open for a minute ended a healthy call](bug-a-dialog-ended-a-call.md)
 - [In Firefox, a listener's dialog repeated one message and lost the next](bug-a-dialog-lost-a-message.md)
+- [A full mailbox hid a page's hang-up](bug-a-full-mailbox-hid-a-pages-hang-up.md)
 - [A page whose storage was nearly full was handed a message twice](bug-a-full-storage-repeated-a-message.md)
 - [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
 - [In Chromium, a call that was put on hold never resumed](bug-a-held-call-never-resumed.md)
@@ -33,6 +33,7 @@
 - [A page that had been offline hung up a call that went on elsewhere](bug-a-lost-page-hung-up-a-live-call.md)
 - [A lost page never ended while the other sent messages](bug-a-lost-page-never-ended.md)
 - [A page that was lost gave a dropped message's number to a later one](bug-a-lost-page-reused-numbers.md)
+- [While the other party was muted, a page missed failures](bug-a-mute-hid-a-failed-edge.md)
 - [A new module of the pages' package blanked the dashboard](bug-a-new-module-blanked-the-dashboard.md)
 - [A new tab can name the wrong party as having hung up](bug-a-new-tab-names-the-wrong-party.md)
 - [An app that dropped repeats by their `seq` lost acknowledged messages](bug-a-new-tab-numbered-messages-from-one.md)
@@ -55,16 +56,21 @@
 - [A page's `send` altered anything but a string](bug-a-page-sent-what-was-no-string.md)
 - [A page stayed on a relay that was cut off from the others](bug-a-page-stayed-on-a-relay-that-was-cut-off.md)
 - [A message was acknowledged for a page that had ended settled](bug-a-page-took-a-message-after-it-had-settled.md)
+- [A page waited for ever for a goodbye that was gone](bug-a-page-waited-for-a-goodbye-that-was-gone.md)
 - [A page's messages waited for ever after its cell was in doubt](bug-a-page-waited-for-a-lost-record.md)
 - [With one file, the other page was not told of a denial](bug-a-page-was-not-told-of-a-denial.md)
+- [After a loss of mail, a page ended `superseded` with no later tab](bug-a-page-was-superseded-by-nobody.md)
 - [A page whose clock was behind had to join three times](bug-a-page-whose-clock-was-behind-joined-three-times.md)
 - [A page whose home site was removed never got its mail](bug-a-page-whose-home-was-removed.md)
 - [A page with an expired token sends, and can end a page that rings](bug-a-page-with-an-expired-token-sends.md)
 - [A party that moved to a device whose clock was behind was not heard for 8 s](bug-a-page-with-another-clock-was-not-heard.md)
 - [A page's socket was read at 800 Mbit/s](bug-a-pages-socket-was-not-paced.md)
+- [A page was told `peer-hung-up`, though the other party had not hung up](bug-a-refusal-or-an-answer-was-told-as-a-hang-up.md)
 - [No `ending` came for a token that was expired or forged](bug-a-refused-page-had-no-ending.md)
 - [The other page's reload ended Chromium's simulcast and data channels](bug-a-reload-ended-simulcast-and-data.md)
+- [The other page's reload half undid a hold, and every later one](bug-a-reload-half-undid-a-hold.md)
 - [A replaced tab that joined again ended both itself and the live tab](bug-a-replaced-tab-ended-both-tabs.md)
+- [A replaced tab was handed a repeat without its mark](bug-a-replaced-tab-repeated-without-a-mark.md)
 - [A replaced tab's hang-up ended the live call when that tab joined again](bug-a-replaced-tabs-hang-up-ended-a-live-call.md)
 - [A restart of ICE withdrew the offer to a reloaded page, and the call stayed silent](bug-a-restart-withdrew-the-offer-to-a-reloaded-page.md)
 - [After offers had crossed, Firefox refused Chromium's next](bug-a-second-offer-used-a-number-twice.md)
@@ -72,17 +78,24 @@
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
 - [A standby renews a page's voucher after its call has ended](bug-a-standby-renews-a-voucher-after-the-call.md)
+- [Soon after an ICE restart, Firefox heard a standby and went on sending to its failed edge](bug-a-standbys-audio-hid-a-failed-edge.md)
 - [After one page had stopped its first transceiver, the other could not negotiate](bug-a-stopped-transceiver-ended-negotiation.md)
+- [A transceiver that was stopped after its offer was withdrawn made offers without end](bug-a-stopped-transceiver-made-offers-without-end.md)
 - [A tab that woke overwrote a later tab's storage](bug-a-tab-that-woke-overwrote-the-storage.md)
 - [A tab that woke was handed a message that a later tab had had](bug-a-tab-that-woke-repeated-a-message.md)
 - [A voucher lets a call that has hung up be admitted again](bug-a-voucher-outlives-a-hang-up.md)
 - [After an issuer's removal, callers were slow to reach a relay of an earlier version](bug-a-voucher-shuts-out-an-earlier-relay.md)
+- [Firefox never showed a camera whose first offer was withdrawn](bug-a-withdrawn-offer-hid-a-camera.md)
+- [One expired record held back all of a page's later mail](bug-an-expired-record-held-back-a-pages-mail.md)
 - [A second tab with an expired token ended the tab that was ringing](bug-an-expired-tab-ended-the-ringing-one.md)
 - [A tab with an expired token ended `superseded` at every load](bug-an-expired-tab-never-collected.md)
+- [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
+- [`joinServer` never gave a failed answer again if the page offered next](bug-an-offer-overtook-a-failed-answer.md)
 - [A call of pages that had outlasted its token did not survive a restart of the whole fleet](bug-an-old-call-of-pages-died-with-the-fleet.md)
 - [Old storage with a hang-up ended `superseded` again and again](bug-an-old-hang-up-was-superseded-again-and-again.md)
 - [A message of an old tab was acknowledged after those of a later one](bug-an-old-tab-followed-a-later-one.md)
 - [Firefox did not leave a failed edge while its offer was open](bug-an-open-offer-held-up-failover.md)
+- [While the other party sends nothing, a change of network costs Chromium up to 3 s](bug-chromium-is-slow-to-take-a-quiet-path.md)
 - [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)
 - [Chromium could not restart ICE once its simulcast had been declined](bug-declined-simulcast-ended-restarts.md)
 - [Ended calls filled `localStorage`, and then no message was delivered](bug-ended-calls-filled-the-storage.md)
@@ -112,5 +125,6 @@
 - [The spare connection went on sending a microphone that was muted](bug-the-spare-sent-a-muted-microphone.md)
 - [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
 - [Two tabs that were opened together after expiry were handed the same message](bug-two-late-tabs-had-the-same-message.md)
+- [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -1,5 +1,10 @@
 # Bugs: Records
 
+## Open
+
+- [A step of the edges' clocks goes into a call's recorded length](bug-a-step-of-the-clock-lengthens-a-record.md)
+- [The last calls that `plan` says fit can be refused at first](bug-the-last-calls-of-a-plan-are-refused-at-first.md)
+
 ## Partly mended
 
 - [The library dropped large packets that its edge would have carried](bug-key-frames-of-large-packets-were-dropped.md)
@@ -55,5 +60,6 @@
 - [`status` and `trace` left out relays that the file lacked](bug-the-status-left-out-new-relays.md)
 - [`trace` gave part of an answer as the whole](bug-trace-gave-part-of-an-answer-as-the-whole.md)
 - [Two small faults of `status`](bug-two-small-faults-of-the-status.md)
+- [Two verdicts ignored what the sender's edge had counted](bug-two-verdicts-ignored-the-senders-count.md)
 
 <!-- Written by scripts/journal_index.py. -->

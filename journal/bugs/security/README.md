@@ -1,5 +1,10 @@
 # Bugs: Security
 
+## Open
+
+- [A call's secret that leaks later opens a recording of the call](bug-a-leaked-secret-opens-recordings.md)
+- [A proxy's certificate can delete acknowledged mail, and nobody is told](bug-a-proxys-certificate-deletes-mail-unseen.md)
+
 ## Partly mended
 
 - [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
@@ -43,6 +48,7 @@
 - [One caller turned its attaches into top-priority traffic on a link](bug-attaches-draw-a-flood-of-signals.md)
 - [A WebRTC party turned its checks into top-priority traffic on a link](bug-checks-draw-a-flood-of-signals.md)
 - [`deny --undo` and `trace` took one user's name for another's hash](bug-deny-took-a-name-for-a-hash.md)
+- [Dependencies had never been checked for advisories](bug-dependencies-were-never-checked.md)
 - [Expired WebRTC credentials drew a flood of offers](bug-expired-credentials-drew-a-flood-of-offers.md)
 - [One user's false signatures shut out all new WebRTC calls](bug-false-signatures-shut-out-webrtc-calls.md)
 - [One credential disturbed others' calls over TCP](bug-one-credential-evicts-tcp-calls.md)

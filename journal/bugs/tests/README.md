@@ -3,7 +3,6 @@
 ## Open
 
 - [Two tests failed on an overloaded machine](bug-two-tests-failed-on-an-overloaded-machine.md)
-- [Two tests hardly meet the refusal of writes that they are about](bug-two-tests-hardly-meet-a-refusal-of-writes.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)
@@ -37,9 +36,11 @@
 - [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)
 - [The judge let a packet that reached a WebRTC party twice pass](bug-the-judge-let-webrtc-copies-pass.md)
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
+- [Twelve cases about wrong clocks ran with right ones](bug-the-rigs-wrong-clocks-were-right.md)
 - [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
 - [Three checks from outside had been loosened](bug-three-checks-had-been-loosened.md)
 - [A comma shifted `relays.csv`, and a second row overruled the first in `rtt.csv`](bug-two-tables-were-misread.md)
 - [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
+- [Two tests hardly meet the refusal of writes that they are about](bug-two-tests-hardly-meet-a-refusal-of-writes.md)
 
 <!-- Written by scripts/journal_index.py. -->

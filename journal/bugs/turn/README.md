@@ -18,6 +18,7 @@
 - [A congested uplink, or timestamps that lagged, ended a TURN call](bug-a-congested-uplink-ended-a-turn-call.md)
 - [A drained relay still makes TURN allocations](bug-a-drained-relay-makes-allocations.md)
 - [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)
+- [A full downlink stopped what pion sent through TURN](bug-a-full-downlink-stopped-an-uplink.md)
 - [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
 - [A reload of `rules.realm` ends allocations whose credentials have expired](bug-a-new-realm-ends-an-allocation.md)
 - [A denied TURN user kept its allocation by refreshing it often](bug-a-refresh-revived-a-denied-allocation.md)
@@ -36,6 +37,7 @@
 - [Dead pieces of video kept out a TURN call's large datagrams](bug-dead-pieces-kept-out-large-datagrams.md)
 - [A TURN client's queued packets were late once its media had moved to another pair](bug-late-on-a-turn-clients-second-pair.md)
 - [A TURN client's repeated messages were taken for copies](bug-repeated-messages-were-taken-for-copies.md)
+- [The minter named relays that serve no TURN](bug-the-minter-named-relays-without-turn.md)
 - [A burst cost a TURN call 15 s of audio](bug-turn-audio-taken-for-video.md)
 - [A TURN call dies with its own server](bug-turn-call-dies-with-its-server.md)
 - [TURN calls of aiortc and werift ended after five minutes](bug-turn-calls-ended-after-five-minutes.md)

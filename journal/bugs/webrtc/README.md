@@ -3,8 +3,6 @@
 ## Open
 
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
-- [A user who has closed her tab can't rejoin an SFU with one port](bug-a-closed-tab-can-not-rejoin-an-sfu.md)
-- [With `joinServer`, a second tab silences both](bug-a-second-tab-silences-a-servers-call.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](bug-a-young-browser-has-no-other-site.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](bug-relays-add-to-a-last-miles-loss.md)
@@ -44,6 +42,7 @@
 - [A browser kept a place at home that it never took](bug-a-browser-keeps-a-place-it-never-takes.md)
 - [A browser was not heard for 2 s after a move, or heard nothing](bug-a-browser-sent-to-its-former-edge.md)
 - [A WebRTC call that is minted while a relay restarts has no sibling for its whole life](bug-a-call-minted-in-a-restart-has-no-sibling.md)
+- [A user who has closed her tab can't rejoin an SFU with one port](bug-a-closed-tab-can-not-rejoin-an-sfu.md)
 - [A site that is cut off keeps a party whose other party is at a site with one link](bug-a-cut-off-hub-kept-its-party.md)
 - [A sidecar answered a good renewal with 422](bug-a-good-renewal-got-422.md)
 - [A sidecar's held renewal undid a later request](bug-a-held-renewal-undid-a-later-request.md)
@@ -52,6 +51,7 @@
 - [After a sidecar's pause, calls between two of its parties stayed silent](bug-a-paused-party-followed-an-old-bid.md)
 - [A browser on TCP waits 3 to 4 s for a standby that has restarted](bug-a-restarted-standby-is-waited-for-on-tcp.md)
 - [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
+- [With `joinServer`, a second tab silences both](bug-a-second-tab-silences-a-servers-call.md)
 - [A sidecar forgot packets before their deadline](bug-a-sidecar-forgot-packets-before-their-deadline.md)
 - [A sidecar whose folder fails crosses calls, or loses them](bug-a-sidecars-folder-fails.md)
 - [A slow sender's packets wait for a lease until they are late](bug-a-slow-senders-packets-wait-for-a-lease.md)
@@ -70,6 +70,7 @@
 - [News of a browser's move could cross two calls](bug-news-of-a-move-crossed-two-calls.md)
 - [By ICE over UDP, every packet over the MTU was lost](bug-packets-over-the-mtu-were-lost.md)
 - [Resets silence a browser on TCP whose downlink loses many segments](bug-resets-silence-a-lossy-tcp-client.md)
+- [The example's SFU lost the voice of a user who joined again](bug-the-example-sfu-lost-a-voice-that-rejoined.md)
 - [Two WebRTC calls with one SSRC were crossed when their NAT restarted](bug-two-calls-with-one-ssrc-were-crossed.md)
 - [A party on TCP went home after a cut, and was unheard for as long again](bug-unheard-on-its-way-home-over-tcp.md)
 - [A WebRTC call was admitted onto a path on which all its packets were dropped](bug-webrtc-admitted-into-silence.md)
