@@ -254,3 +254,11 @@ async function play(usual, isOneFile) {
 test("in any history of several tabs with a cell, all that an app is told is true", () => play("0..60", false));
 
 test("and with one file", () => play("0..60", true));
+
+for (const [name, seed, isOneFile] of [["a_new_tab_of_a_refused_call", 101186, false], ["a_page_whose_file_goes_back", 101571, true]]) {
+  test(`known_issue_an_untrue_hang_up_is_told_to_${name}`, async () => {
+    const history = new History(seed, isOneFile);
+    await history.run();
+    assert.throws(() => judge(history), /an untrue peer-hung-up/);
+  });
+}
