@@ -255,10 +255,12 @@ test("in any history of several tabs with a cell, all that an app is told is tru
 
 test("and with one file", () => play("0..60", true));
 
-for (const [name, seed, isOneFile] of [["a_new_tab_of_a_refused_call", 101186, false], ["a_page_whose_file_goes_back", 101571, true]]) {
-  test(`known_issue_an_untrue_hang_up_is_told_to_${name}`, async () => {
-    const history = new History(seed, isOneFile);
-    await history.run();
-    assert.throws(() => judge(history), /an untrue peer-hung-up/);
-  });
+async function showsUntrueHangUp(seed, isOneFile) {
+  const history = new History(seed, isOneFile);
+  await history.run();
+  assert.throws(() => judge(history), /an untrue peer-hung-up/);
 }
+
+test("known_issue_an_untrue_hang_up_is_told_to_a_new_tab_of_a_refused_call", () => showsUntrueHangUp(101186, false));
+
+test("known_issue_an_untrue_hang_up_is_told_to_a_page_whose_file_goes_back", () => showsUntrueHangUp(101571, true));
