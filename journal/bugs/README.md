@@ -12,12 +12,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Failover](failover/README.md) | 2 | 12 | 0 | 28 |
 | [Mailbox](mailbox/README.md) | 1 | 3 | 2 | 111 |
 | [Packet age](packet-age/README.md) | 3 | 5 | 4 | 30 |
-| [Pages](pages/README.md) | 2 | 6 | 0 | 110 |
+| [Pages](pages/README.md) | 3 | 6 | 0 | 110 |
 | [Records](records/README.md) | 2 | 1 | 0 | 50 |
 | [Security](security/README.md) | 2 | 6 | 3 | 32 |
 | [Tests](tests/README.md) | 5 | 2 | 1 | 23 |
 | [TURN](turn/README.md) | 1 | 6 | 0 | 32 |
-| [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 44 |
+| [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 45 |
 
 ## Open
 
@@ -41,6 +41,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
 - [With wrong clocks, the latest tab can end `superseded`](pages/bug-clocks-still-order-some-tabs.md)
+- [A page can still be told `peer-hung-up` untruly](pages/bug-two-untrue-hang-ups-are-left.md)
 - [A step of the edges' clocks goes into a call's recorded length](records/bug-a-step-of-the-clock-lengthens-a-record.md)
 - [The last calls that `plan` says fit can be refused at first](records/bug-the-last-calls-of-a-plan-are-refused-at-first.md)
 - [A call's secret that leaks later opens a recording of the call](security/bug-a-leaked-secret-opens-recordings.md)

@@ -4,6 +4,7 @@
 
 - [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
 - [With wrong clocks, the latest tab can end `superseded`](bug-clocks-still-order-some-tabs.md)
+- [A page can still be told `peer-hung-up` untruly](bug-two-untrue-hang-ups-are-left.md)
 
 ## Partly mended
 

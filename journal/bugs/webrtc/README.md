@@ -70,6 +70,7 @@
 - [News of a browser's move could cross two calls](bug-news-of-a-move-crossed-two-calls.md)
 - [By ICE over UDP, every packet over the MTU was lost](bug-packets-over-the-mtu-were-lost.md)
 - [Resets silence a browser on TCP whose downlink loses many segments](bug-resets-silence-a-lossy-tcp-client.md)
+- [Signed echoes made a sidecar refuse good renewals while its server was away](bug-signed-echoes-stopped-a-renewal.md)
 - [The example's SFU lost the voice of a user who joined again](bug-the-example-sfu-lost-a-voice-that-rejoined.md)
 - [Two WebRTC calls with one SSRC were crossed when their NAT restarted](bug-two-calls-with-one-ssrc-were-crossed.md)
 - [A party on TCP went home after a cut, and was unheard for as long again](bug-unheard-on-its-way-home-over-tcp.md)

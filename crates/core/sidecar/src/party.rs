@@ -183,6 +183,10 @@ impl Party {
             self.carry_out(cx, renewal.request);
             return Some(());
         }
+        let renewal = self.renewal.as_ref().filter(|_| side == Side::Overlay);
+        if let Some(echo) = renewal.and_then(|it| it.echo(&message, from, self.edges.target(cx.now))) {
+            return (echo.len() <= datagram.len()).then(|| cx.send(side, from, &echo));
+        }
         match side {
             Side::Server => self.server.on_stun(cx, from, &message, datagram.len())?,
             Side::Overlay if was_present => self.edges.on_stun(cx, from, &message, datagram.len())?,

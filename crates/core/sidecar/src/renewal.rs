@@ -47,6 +47,13 @@ impl Renewal {
         self.request.generation.take_if(|_| later.generation.is_some());
     }
 
+    /// The echo of a challenge that a relay which it asks has signed with the new credential. That relay may answer only then.
+    pub fn echo(&self, challenge: &Binding, from: SocketAddr, edge: Option<SocketAddr>) -> Option<Vec<u8>> {
+        let is_asked = edge == Some(from) || self.candidates.contains(&from);
+        (is_asked && challenge.is_request() && challenge.is_signed())
+            .then(|| self.signer.echo(challenge, from))?
+    }
+
     /// A refusal for lack of capacity is signed too, and so shows that the credential is good.
     pub fn is_taken_by(&self, message: &Binding) -> bool {
         message.id() == self.id && self.signer.read(message).is_some()

@@ -1393,3 +1393,9 @@ fn play_all(is_split: bool) {
 fn a_receiver_with_a_backlog_does_not_pause_between_two_of_its_senders_restarts() {
     play_with_a_long_cut(4_003_640, false, false);
 }
+
+#[test]
+#[should_panic(expected = "the promise broke")]
+fn known_issue_a_replaced_run_that_hears_only_the_sender_repeats_without_a_mark() {
+    play_each("47015057..47015058", 0, play_with_full_disks);
+}

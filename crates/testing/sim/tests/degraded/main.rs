@@ -121,7 +121,7 @@ fn known_issue_video_has_a_gap_seconds_after_a_relay_has_stopped_losing_packets(
 #[test]
 #[should_panic(expected = "recovery did not hold")]
 fn known_issue_media_stops_while_a_sites_only_relay_loses_a_third_of_its_packets() {
-    holds("recovery", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 346), 500);
+    holds("recovery", &seeded(include_str!("guests-on-a-link-that-was-lossy.toml"), 99), 500);
 }
 
 /// About one seed in thirty showed it, of which the first was 10.
@@ -146,5 +146,5 @@ fn known_issue_a_second_outage_takes_the_room_that_a_call_needs_at_home() {
 #[test]
 #[should_panic(expected = "recovery did not hold")]
 fn known_issue_media_stops_when_a_busy_sites_only_relay_loses_half_behind_thin_links() {
-    holds("recovery", &seeded(include_str!("../found/through-the-lossy-relay.toml"), 83), 100);
+    holds("recovery", &seeded(include_str!("../found/through-the-lossy-relay.toml"), 41), 100);
 }

@@ -52,7 +52,8 @@ fn the_trickle_of_video_does_not_wait_behind_the_rest() {
 #[test]
 #[should_panic(expected = "media flows again within a second")]
 fn known_issue_video_stops_for_a_second_behind_that_gate() {
-    for report in crate::on_more_seeds(include_str!("trickle-behind-the-gate.toml"), 100) {
+    let world = include_str!("trickle-behind-the-gate.toml").replace("seed = 108843", "seed = 58");
+    for report in crate::on_more_seeds(&world, 100) {
         assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
     }
 }
