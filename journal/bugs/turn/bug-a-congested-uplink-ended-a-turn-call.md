@@ -16,7 +16,7 @@ Status: mended
 1. When every check is owed answers, they are written off once a packet comes that was sent 2 s after them.
    At first that was all, and a random story on TCP then delivered packets 3.9 s old, after both ways had stalled. So the peer must also have sent no new check for 6 s, and ages must have been steady for a second.
    A queue that timestamps have shown ends when they catch up.
-2. Only an allocation on TCP is ended. The next request of a client that seems to wait gets a new nonce, and its retry times the uplink. One that has gone unheard is then told a lifetime of 10 s, so that it asks often. It still has the usual one.
+2. Only an allocation on TCP is ended. The next request of a client that seems to wait gets a new nonce, and its retry times the uplink. One [without ICE](bug-a-short-lifetime-ended-a-firefox-call.md) that has gone unheard is then told a lifetime of 10 s, so that it asks often. It still has the usual one.
 
 **What it cost.** One more round trip for such a request. A slow clock whose checks were all lost is heard about 2.5 s after the fault.
 An answer that was written off could still come, if its check was held for over 2 s on the downlink while the uplink had a standing queue. It would then hide that queue until the next answer.

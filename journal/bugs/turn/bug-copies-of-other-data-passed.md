@@ -13,6 +13,6 @@ To filter everything would drop frames of silence and heartbeats in calls with n
 
 **What it cost.** In such a format, the first deliberate repeat of a packet within two seconds is lost.
 
-**What is left.** A copy passes among a format's first 16 packets, in a format that repeats itself, or if the uplink makes two. STUN and the open part of a DTLS handshake are not filtered.
+**What is left.** A copy passes among a format's first 16 packets, in a format that repeats itself, if the uplink makes two, or [after 64 copies in a row](bug-repeats-that-alternated-were-dropped.md). STUN and the open part of a DTLS handshake are not filtered.
 
 **Tests** (TURN stories). `a_copy_is_dropped_in_any_format_whose_packets_have_all_differed`. `what_is_not_rtp_may_be_repeated` shows what still passes.

@@ -3,7 +3,7 @@
 //! Nearly every packet has a sequence number that its stream has not had lately. That is known from the range of those
 //! numbers, so the digests are only appended to, and seldom searched.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
 use arrayvec::ArrayVec;
@@ -22,6 +22,9 @@ const LONGEST_LIST: usize = 4_096;
 /// A format of a client's own counts as one that numbers its packets once so many in a row have differed.
 const NUMBERED: u8 = 16;
 
+/// So many of its copies are kept, to know a third sending by. A longer run of copies counts as repeated on purpose.
+const MOST_COPIES: u8 = 64;
+
 /// The packets that have lately passed in one direction.
 pub struct RecentPackets {
     /// Each is remembered for at least this long.
@@ -32,9 +35,11 @@ pub struct RecentPackets {
     /// A handshake of DTLS has passed, or a stream's numbers have gone up by one (RFC 3550, A.1). Until then, what looks
     /// like RTP may be other data.
     has_rtp: bool,
-    /// How many packets of another format have differed since one was last repeated on purpose, and the digest of the last copy.
+    /// How many packets of another format have differed since one was last repeated on purpose.
     distinct: u8,
-    last_copy: u64,
+    /// The digests of the latest that came again, and how many have done so since the last new one.
+    copies: VecDeque<u64>,
+    copies_in_a_row: u8,
 }
 
 #[derive(Default)]
@@ -68,7 +73,8 @@ impl RecentPackets {
             periods: Default::default(),
             has_rtp: false,
             distinct: 0,
-            last_copy: 0,
+            copies: VecDeque::new(),
+            copies_in_a_row: 0,
         }
     }
 
@@ -131,6 +137,7 @@ impl RecentPackets {
             Protocol::Dtls if crate::is_dtls_data(packet) => !is_new,
             _ if is_new => {
                 self.distinct = self.distinct.saturating_add(1);
+                self.copies_in_a_row = 0;
                 false
             }
             _ => self.is_unlike_its_format(packet),
@@ -138,10 +145,16 @@ impl RecentPackets {
     }
 
     /// Whether a `packet` that has come before is the first repeat in a format that has had none. One that comes a third
-    /// time is meant to, as a heartbeat or a frame of silence is.
+    /// time is meant to, as a heartbeat or a frame of a tone is, whatever came between.
     fn is_unlike_its_format(&mut self, packet: &[u8]) -> bool {
-        let is_first = std::mem::replace(&mut self.last_copy, digest(packet)) != digest(packet);
-        if !is_first || self.distinct < NUMBERED {
+        let digest = digest(packet);
+        let is_first = !self.copies.contains(&digest);
+        if is_first {
+            self.copies.truncate(usize::from(MOST_COPIES) - 1);
+            self.copies.push_front(digest);
+        }
+        self.copies_in_a_row = self.copies_in_a_row.saturating_add(1);
+        if !is_first || self.copies_in_a_row > MOST_COPIES || self.distinct < NUMBERED {
             self.distinct = 0;
         }
         self.distinct > 0
@@ -231,6 +244,14 @@ mod tests {
             recent.remove(&removed);
             assert!(!recent.contains(&packet(1, 0, 0)) && !recent.contains(&removed));
         }
+    }
+
+    #[test]
+    fn a_cycle_of_more_packets_than_are_kept_as_copies_comes_to_pass_too() {
+        let mut recent = RecentPackets::default();
+        let frame = |n: u64| [&[200][..], &(n % 300).to_be_bytes()].concat();
+        let dropped = (0..3_000).filter(|&n| recent.is_copy(Instant(n * 100), &frame(n)));
+        assert_eq!(Vec::from_iter(dropped), Vec::from_iter(300..364));
     }
 
     #[test]

@@ -336,6 +336,11 @@ impl LastMile {
         self.measured.uplink.prefetch(pass);
     }
 
+    /// Whether the client has sent a check of ICE.
+    pub fn is_ice(&self) -> bool {
+        self.is_ice
+    }
+
     /// Whether the client has echoed a challenge.
     pub fn has_answered(&self) -> bool {
         self.measured.echoes

@@ -65,6 +65,8 @@ struct Outcome {
     requests: Vec<u64>,
     answers: BTreeMap<Vec<u8>, usize>,
     has_allocation: bool,
+    /// When A sent each Refresh.
+    refreshes: Vec<u64>,
 }
 
 impl Heard {
@@ -137,14 +139,15 @@ impl Story {
     fn play_between(&self, mut world: World, [mut a, mut b]: [User; 2]) -> Outcome {
         a.bind(&mut world, CHANNEL, b.relayed).unwrap();
         b.bind(&mut world, CHANNEL, a.relayed).unwrap();
-        let (sent, by_a, by_b, requests, answers) = Default::default();
-        let mut outcome = Outcome { sent, by_a, by_b, requests, answers, has_allocation: true };
+        let (sent, by_a, by_b, requests, answers, refreshes) = Default::default();
+        let mut outcome = Outcome { sent, by_a, by_b, requests, answers, has_allocation: true, refreshes };
         let (began, mut sequences) = (world.now, vec![65_000_u16; self.tracks.len()]);
         let [mut up, mut down] = [&self.up, &self.down].map(|fault| Way::new(fault, self.one_way_ms));
         let mut refreshes_at = self.refreshes_at;
         for now in 0..self.length_ms + LIFETIME_MS {
             if now == refreshes_at {
                 up.push(now, a.write(MessageClass::Request, REFRESH, &[], &[]));
+                outcome.refreshes.push(now);
             }
             if self.agent != Agent::None && now % 2_000 == 0 {
                 up.push(now, check(now));
@@ -373,6 +376,18 @@ fn a_client_without_ice_whose_timestamps_stood_still_keeps_its_allocation_and_is
 fn it_keeps_it_behind_a_long_queue_too_which_no_refresh_hides() {
     let story = Story { refreshes_at: 18_000, length_ms: 33_000, ..Story::new(Agent::None, &[OPUS]) };
     assert!(Story { up: Fault::Queue(2_000..30_000), ..story }.assert_sound().has_allocation);
+}
+
+/// Firefox gives up an allocation whose lifetime is 10 s. This Refresh comes after 3 s of late packets with no answer.
+#[test]
+fn a_client_of_ice_that_refreshes_while_unheard_is_told_the_usual_lifetime() {
+    for agent in AGENTS {
+        let (up, down) = (Fault::Queue(2_000..20_000), Fault::Loss(12_000..16_000));
+        let story = Story { up, down, refreshes_at: 15_200, length_ms: 30_000, ..Story::new(agent, &[OPUS]) };
+        let outcome = story.assert_sound();
+        let is_hurried = outcome.refreshes.iter().any(|&it| it > 20_000);
+        assert_eq!(is_hurried, agent == Agent::None, "{agent:?} refreshed at {:?}", outcome.refreshes);
+    }
 }
 
 #[test]

@@ -1165,6 +1165,22 @@ fn a_copy_is_dropped_in_any_format_whose_packets_have_all_differed() {
     }
 }
 
+/// Raw audio: a second of speech, and then a tone whose frames come in a cycle.
+#[test]
+fn packets_that_are_repeated_in_turn_pass_from_their_third_round() {
+    for cycle in [2, 5, 20] {
+        let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+        let mut frames = Vec::from_iter((100..150).chain((0..200).map(|it| it % cycle)));
+        for &frame in &frames {
+            a.send_on_channel(&mut world, &[&[200][..], &[frame; 20]].concat());
+            world.run(Span::from_millis(20));
+        }
+        let heard: Vec<_> = b.collect(&mut world).iter().map(|it| it.payload[1]).collect();
+        frames.drain(usize::from(50 + cycle)..usize::from(50 + 2 * cycle));
+        assert_eq!(heard, frames);
+    }
+}
+
 #[test]
 fn a_copy_is_dropped_though_the_packet_before_it_was_lost() {
     assert_eq!(heard_between_reports([0, 1, 2, 4, 4, 6, 6]), [1, 2, 4, 6]);
