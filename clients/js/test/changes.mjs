@@ -1,6 +1,7 @@
 // Calls in real browsers whose apps change their media, while pages are reloaded and edges fail.
 //
 // SEEDS=1,2,3 and STEPS=40 choose the random calls. On a quiet machine, set LONGEST_GAP_MS=1000.
+// Seeds under 8 draw ten basic steps freely. Seeds 8 to 15 take each further step once, and higher ones each of both lists.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -14,9 +15,12 @@ const SILENCE_MS = 2500;
 
 /** Each of the `names` is a party's browser. */
 async function connect(t, names, isServerCall) {
+  // Hooks run in order, so this one runs before any browser closes.
+  let isEnding = false;
+  t.after(() => void (isEnding = true));
   const started = new Map([...new Set(names)].map((name) => [name, Browser.start(t, name)]));
   const [lab, ...browsers] = await Promise.all([Lab.start(t, { sites: ["london", "new-york"], relays: 3 }), ...names.map((it) => started.get(it))]);
-  const apps = await Apps.connect(lab, browsers, isServerCall);
+  const apps = await Apps.connect(lab, browsers, isServerCall, () => isEnding);
   await apps.recovery();
   return [apps, ...apps.parties];
 }
@@ -121,7 +125,7 @@ test("a second tab takes a server's call over, though the first has moved to ano
 
 const PAIRS = [["chromium", "chromium"], ["firefox", "chromium"], ["chromium", "firefox"], ["firefox", "firefox"]];
 
-for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {
+for (const seed of (process.env.SEEDS ?? "1,6,13").split(",").map(Number)) {
   const [names, isServerCall] = [PAIRS[seed % 4], seed % 8 >= 4];
   test(`random steps of seed ${seed}: ${names.join(" and ")}, by ${isServerCall ? "joinServer" : "join"}`, async (t) => {
     const [apps] = await connect(t, names, isServerCall);
@@ -135,7 +139,8 @@ for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {
     const pick = (all) => all[Math.floor(((state = (Math.imul(state, 1664525) + 1013904223) >>> 0) / 2 ** 32) * all.length)];
     const fault = () => pick(["crash", "pause", "isolate"]);
     const track = ({ wants }) => pick([{ camera: !wants.camera }, { camera: !wants.camera }, { simulcast: true }, { channel: true }]);
-    const steps = {
+    // A change to this list changes what every seed under 8 draws. Add steps to `further`.
+    const basic = {
       hold: (it) => apps.change(it, { direction: it.wants.direction === "sendrecv" ? pick(["sendonly", "recvonly", "inactive"]) : "sendrecv" }),
       mute: (it) => apps.change(it, { isMuted: !it.wants.isMuted }),
       resume: () => Promise.all(apps.parties.map((it) => apps.change(it, { direction: "sendrecv", isMuted: false }))),
@@ -143,24 +148,28 @@ for (const seed of (process.env.SEEDS ?? "1,6").split(",").map(Number)) {
       "crossed offers": () => Promise.all(apps.parties.map((it) => apps.change(it, track(it)))),
       fault: (it) => apps.strike(it, fault()).then(() => apps.recovery()),
       "fault and offer": (it) => apps.strike(it, fault(), () => apps.change(it, track(it))).then(() => apps.recovery()),
+      ...(seed < 8 && !isServerCall && { reload: (it) => it.reload() }),
+    };
+    const further = {
       "fault under an open offer": (it) =>
         apps.whileDeaf(apps.other(it), () => apps.change(it, { camera: !it.wants.camera }).then(() => apps.strike(it, fault()))).then(() => apps.recovery()),
       "hold and resume": async (it) => {
-        await steps.resume().then(() => apps.settle());
-        await steps.hold(it).then(() => sleep(SILENCE_MS)).then(() => apps.settle());
-        await steps.hold(it);
+        await basic.resume().then(() => apps.settle());
+        await basic.hold(it).then(() => sleep(SILENCE_MS)).then(() => apps.settle());
+        await basic.hold(it);
       },
-      reload: (it) => apps.reload(it).then(() => apps.settle()).then(() => apps.recovery()),
+      "reload and recovery": (it) => apps.reload(it).then(() => apps.settle()).then(() => apps.recovery()),
       "other devices": (it) => apps.change(it, { otherDevices: !it.wants.otherDevices }),
       "withdrawn offer": (it) => apps.withdraw(it, track(it)),
       // Stopping a transceiver also ends what the other party sends in its section.
       ...(stopsTransceivers && { screen: (it) => apps[pick(["change", "withdraw"])](it, { screen: !it.wants.screen }) }),
     };
-    // Each kind of step is taken once before any is repeated.
-    for (let [count, left] = [0, []]; count < Number(process.env.STEPS ?? Object.keys(steps).length); count++) {
+    const steps = seed < 8 ? basic : seed < 16 ? further : { ...basic, ...further };
+    const length = Number(process.env.STEPS ?? (steps === basic ? 10 : Object.keys(steps).length));
+    for (let [count, left] = [0, []]; count < length; count++) {
       if (left.length === 0) left = Object.keys(steps);
       const [name, party] = [pick(left), pick(apps.parties)];
-      left = left.filter((it) => it !== name);
+      if (steps !== basic) left = left.filter((it) => it !== name);
       t.diagnostic(`${name} at ${party.credential.party}, after ${JSON.stringify(apps.parties.map(({ wants }) => wants))}`);
       await steps[name](party);
       await apps.settle();
