@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { ADMITTED, MAILBOXES, Tab, beside, empty } from "./tab.mjs";
-import { calm, now, say } from "./world.mjs";
+import { calm, hangUp, now, say } from "./world.mjs";
 
 /** Gives the messages that the tabs are handed from now on, in one list. A possible repeat ends with a question mark. */
 function overhear(handed, tab) {
@@ -141,4 +141,74 @@ test("a replaced tab does not hand over a marked message either", async () => {
   overhear(handed, second);
   await world.run(3000);
   assert.deepEqual(handed, ["m?"]);
+});
+
+test("while the mailbox is down, a page is handed the last messages of one that has hung up", async () => {
+  const [world, a, b] = await calm();
+  [world.isStoreDown, b.isListening] = [true, false];
+  say(a, "m");
+  hangUp(a);
+  await world.run(1200);
+  b.isListening = true;
+  await world.run(3000);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
+});
+
+/** A page holds an acknowledged message, and the mailbox has gone down. */
+async function backlog() {
+  const [world, a, b] = await calm();
+  b.isListening = false;
+  say(a, "m");
+  await world.runUntil(() => a.acked === 1);
+  world.isStoreDown = true;
+  await world.run(1500);
+  b.isListening = true;
+  return [world, a, b];
+}
+
+test("and an acknowledged message that it holds", async () => {
+  const [world, , b] = await backlog();
+  await world.run(3000);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
+});
+
+test("known_issue_a_held_message_waits_for_the_mailbox_if_its_sender_has_gone", async () => {
+  const [world, a, b] = await backlog();
+  a.isAway = true;
+  await world.run(20_000);
+  assert.throws(() => assert.deepEqual(b.delivered, ["m"], "it is handed over"), /it is handed over/);
+});
+
+test("a page whose line is slower than the lease is handed a message while the mailbox is down", async () => {
+  const [[world, a, b], queue] = [await calm(), []];
+  const { send } = b;
+  b.send = (message) => queue.push([now + 1300, message]);
+  world.isStoreDown = true;
+  for (let step = 0; step < 300; step++, await world.step()) {
+    if (step === 150) say(a, "m");
+    while (queue[0]?.[0] <= now) send(queue.shift()[1]);
+  }
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
+});
+
+test("a replaced tab does not take answers that were held up for a sign that the mailbox is down", async () => {
+  for (let ms = 400; ms < 1400; ms += 200) {
+    const [world, a, b] = empty();
+    const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+    await world.run(2000);
+    first.deafen();
+    sender.call.send("m");
+    await world.run(3000);
+    const [{ handle }, held, handed] = [b.control, [], overhear([], first)];
+    b.control.handle = (message) => message.type === "note" && handle(message);
+    await world.run(ms);
+    b.control.handle = (message) => message.type === "note" && held.push(message);
+    await world.run(2000);
+    const stale = held.splice(0);
+    overhear(handed, beside(world, b, ADMITTED));
+    await world.runUntil(() => handed.length > 0);
+    stale.forEach(handle);
+    await world.run(4000);
+    assert.deepEqual(handed, ["m?"], `after ${ms} ms`);
+  }
 });

@@ -17,14 +17,18 @@ const IN_FLIGHT = 16;
 /** Most that are sent again at the first two timeouts, and one at each later. The sockets are TCP, so they are more often queued than lost. */
 const RESENT = 4;
 
+/** The least time between probes. */
+const PROBE_MS = 250;
+
 export class Channel {
   /** The last of the unbroken run of fragments that has come. It is no receipt: the app may not have them yet. */
   arrived = 0;
-  /** @type {(Fragment & {isSent: boolean})[]} Those that have not arrived at the other page. */
+  /** @type {(Fragment & {isSent: boolean, probedAt?: number})[]} Those that have not arrived at the other page. */
   unarrived = [];
   /** The retransmission timer. It starts again whenever a fragment arrives (RFC 6298, 5.3). */
   #timer = { dueAt: Infinity, timeouts: 0 };
   #written = 0;
+  #probedAt = -Infinity;
   /** @type {WeakSet<Message>} */
   #taken = new WeakSet();
   /** @type {Map<number, Fragment>} */
@@ -51,6 +55,16 @@ export class Channel {
     }
   }
 
+  /**
+   * Writes an empty batch, if one is due. Any page confirms that, even one that echoes no question because it is storing.
+   * @param {number} probedAt The lease's time.
+   */
+  probe(probedAt) {
+    if (probedAt < this.#probedAt + PROBE_MS || this.unarrived.length >= IN_FLIGHT) return;
+    this.#probedAt = probedAt;
+    this.unarrived.push({ ...cut([]).pieces[0], number: ++this.#written, after: 0, probedAt, isSent: false });
+  }
+
   /** The next fragment to send, if one is due. @param {number} now */
   poll(now) {
     const timer = this.#timer;
@@ -71,11 +85,13 @@ export class Channel {
     this.#timer = { dueAt: Infinity, timeouts: 0 };
   }
 
-  /** @param {number} arrived The other page's. @param {number} now */
+  /** Gives the times of the probes that this answers. @param {number} arrived The other page's. @param {number} now */
   confirm(arrived, now) {
+    const answered = this.unarrived.flatMap(({ number, probedAt }) => (number <= arrived ? (probedAt ?? []) : []));
     const rest = this.unarrived.filter(({ number }) => number > arrived);
     if (rest.length < this.unarrived.length) this.#timer = { dueAt: rest[0]?.isSent ? now + OVERDUE_MS : Infinity, timeouts: 0 };
     this.unarrived = rest;
+    return answered;
   }
 
   /** @param {Fragment} fragment @returns {(Message & {after: number})[]} The messages that it completes. */

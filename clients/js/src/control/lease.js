@@ -6,6 +6,9 @@
 //
 // Such a time is when the message was written, or when a question was asked whose answer knows of no later tab. The mailbox's
 // answer holds for any message, and the other page's for those that it has not stored.
+//
+// If the mailbox is silent while the other page answers, that page's word holds for any message, however slow it was to come.
+// Or a party with one tab would have none of those during an outage.
 
 /** @typedef {import("./format.js").Message} Message */
 
@@ -14,6 +17,9 @@ const LEASE_MS = 1000;
 
 /** The longest lease that a slow line may ask for. */
 const LONGEST_MS = 16_000;
+
+/** While the mailbox is silent no longer lease can be recorded, so a slow answer holds for this long. */
+const SHORTEST_MS = 100;
 
 export class Lease {
   /** How long this load needs an answer to hold. On a slow line that is longer, once its record tells later tabs to wait for it. */
@@ -25,6 +31,8 @@ export class Lease {
   #askedAt = { mailbox: -Infinity, peer: -Infinity };
   /** The mailbox's last such answer. */
   #answer = { at: -Infinity, tookMs: 0 };
+  /** @type {{since: number, at: number, until: number} | undefined} The unbroken run of probes that were answered after that. */
+  #probed;
   #sleptMs = 0;
   #takenOverAt = Infinity;
   /** @type {WeakMap<Message, number>} */
@@ -110,6 +118,7 @@ export class Lease {
   /** The mailbox has shown no later tab. @param {number} askedAt */
   noteMailbox(askedAt) {
     [this.#askedAt.mailbox, this.#wantedSince] = [Math.max(this.#askedAt.mailbox, askedAt), Infinity];
+    this.#probed = undefined;
     if (askedAt < this.#answer.at) return;
     // One slow answer may have been held up by an outage. It takes two in a row to show a slow line.
     const tookMs = this.now - askedAt;
@@ -121,6 +130,21 @@ export class Lease {
   /** Nor has the other page. @param {number} askedAt */
   notePeer(askedAt) {
     this.#askedAt.peer = askedAt;
+  }
+
+  /**
+   * The other page has answered a probe, and knows of no later tab. Says whether the mailbox is taken to be down.
+   * @param {number} askedAt
+   */
+  noteProbe(askedAt) {
+    const [now, last] = [this.now, this.#probed];
+    if (askedAt < this.#wantedSince) return false;
+    // A tab that was cut off could not have heard the mailbox either, so its silence is timed afresh.
+    const isUnbroken = last && now <= Math.max(last.at, askedAt) + LEASE_MS && now <= last.at + 2 * LEASE_MS;
+    const since = isUnbroken ? last.since : now;
+    const isDown = now >= since + this.#recordedMs;
+    this.#probed = { since, at: now, until: isDown ? Math.max(askedAt + this.#recordedMs, now + SHORTEST_MS) : -Infinity };
+    return isDown;
   }
 
   /** Whether an earlier tab may still hand `message` over. @param {Message} message */
@@ -137,6 +161,7 @@ export class Lease {
   covers(message, mayBeStored) {
     const until = Math.max(this.#askedAt.mailbox + this.#recordedMs, (message.writtenAt ?? -Infinity) + LEASE_MS);
     if (until < this.now + LEASE_MS / 2) this.#wantedSince = Math.min(this.#wantedSince, this.now);
+    if (this.#probed && this.now < this.#probed.until) return true;
     return this.now < until || (!mayBeStored && this.now < this.#askedAt.peer + this.#recordedMs);
   }
 }

@@ -229,6 +229,11 @@ export class Log {
     return this.#reported !== undefined && this.#reported <= this.highest;
   }
 
+  /** Takes a check that is unanswered for lost. */
+  retryCheck() {
+    if (this.#check) this.#check.dueAt = 0;
+  }
+
   /** Whether the mailbox seems to be down. */
   get isSilent() {
     return this.#unanswered >= MOST_UNANSWERED;
