@@ -9,6 +9,9 @@ use wire::{Leg, Party, Trouble, UserId};
 use crate::merge::ANOTHER_CALL_S;
 use crate::{Blame, CallRecord, Stretch, merge};
 
+/// A relay's log dates an admission a moment after its edge has.
+const LOGGED_WITHIN_S: u64 = 2;
+
 /// One line about a call.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "kebab-case")]
@@ -127,7 +130,7 @@ pub struct CallReport {
     pub period: RangeInclusive<u64>,
     /// Its record, if it was admitted.
     pub record: Option<CallRecord>,
-    /// The admissions of its parties that have no stretch, earliest first.
+    /// The admissions that no stretch follows, earliest first.
     pub unlogged: Vec<AdmissionRecord>,
     /// Its refusals, earliest first.
     pub refusals: Vec<RefusalRecord>,
@@ -151,9 +154,9 @@ impl CallReport {
             Line::Refusal(refusal) => self.refusals.push(refusal),
             Line::Admission(admission) => {
                 let record = self.record.get_or_insert_with(|| admission.record());
-                if record.parties.iter().all(|it| it.party != admission.party) {
-                    self.unlogged.push(admission);
-                }
+                record.is_complete = false;
+                record.blame.get_or_insert(Blame::Unknown);
+                self.unlogged.push(admission);
             }
             // During an upgrade, a call can be logged in both forms.
             Line::Record(new)
@@ -182,6 +185,14 @@ pub fn reports(lines: impl IntoIterator<Item = Line>) -> Vec<CallReport> {
     refusals.dedup();
     let merged =
         merge(stretches.iter().map(Box::as_ref)).into_iter().map(|it| (Line::Record(it.into()), true));
+    let mut logged = BTreeMap::<_, Vec<_>>::new();
+    for it in &stretches {
+        let period = it.admitted.saturating_sub(ANOTHER_CALL_S)..=it.ended.saturating_add(LOGGED_WITHIN_S);
+        logged.entry((it.call.clone(), it.party)).or_default().push(period);
+    }
+    admissions.retain(|it| {
+        logged.get(&(it.call.clone(), it.party)).into_iter().flatten().all(|period| !period.contains(&it.at))
+    });
     records.extend(admissions.into_iter().map(Line::Admission));
     let others = records.into_iter().chain(refusals.into_iter().map(Line::Refusal)).map(|it| (it, false));
     let mut calls = BTreeMap::<String, Vec<CallReport>>::new();

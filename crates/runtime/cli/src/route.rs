@@ -56,7 +56,15 @@ impl Args {
 
     /// As an edge does, tries route after route until the leaders on one have room.
     fn rehearse(&self, console: &Console) -> Result<Rehearsal, Problem> {
-        console.listing.site(&self.to)?;
+        let directory = &console.listing.directory;
+        for name in [&self.from, &self.to] {
+            if directory.relays_at(console.listing.site(name)?).all(|it| directory.drained.has_relay(it)) {
+                return Err(Problem::new(
+                    format!("{name} is drained, so no new call ends there"),
+                    "name another site",
+                ));
+            }
+        }
         let mut refused = Refused::default();
         loop {
             let route = self.next_route(console, &refused)?;

@@ -1,7 +1,7 @@
 //! What a call's record says, beside what happened to the call.
 
 use attack::{Handle, World, address, directory};
-use meshline_relay::{Blame, CallRecord, Ending, Stretch, merge};
+use meshline_relay::{AdmissionRecord, Blame, CallRecord, Ending, Line, Stretch, merge, reports};
 use wire::{Credential, Party, RelayId, SiteId, Span, VideoRate};
 
 use crate::webrtc::edge_of;
@@ -581,5 +581,19 @@ fn video_that_is_lost_with_an_edge_is_weighed_against_all_that_was_sent() {
             b.carried.from_party.video.received = sent;
         };
         assert_eq!(blame_after(edit), blame);
+    }
+}
+
+#[test]
+fn a_call_is_not_complete_if_a_party_was_admitted_after_its_last_stretch() {
+    let (mut world, credentials, phones) = call(&[2, 2], [0, 1]);
+    hang_up(&mut world, phones[0]);
+    world.run(Span::from_secs(4));
+    let leg = wire::Leg { call: wire::CallId::named(&credentials[0].call), party: Party::A };
+    for (at, blame) in [(world.stretches[0].admitted, None), (world.unix_time() + 40, Some(Blame::Unknown))] {
+        let admission = Line::Admission(AdmissionRecord::new(leg, None, "london/0".into(), at));
+        let lines = world.stretches.iter().map(|it| Line::Stretch(it.clone().into())).chain([admission]);
+        let record = reports(lines).pop().unwrap().record.unwrap();
+        assert_eq!((record.is_complete, record.blame, record.parties.len()), (blame.is_none(), blame, 2));
     }
 }

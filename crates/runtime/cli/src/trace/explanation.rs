@@ -69,7 +69,7 @@ fn verdict(record: &CallRecord) -> String {
         Some(Blame::Overlay) => "unusable because of the overlay".into(),
         Some(Blame::LastMile(party)) => format!("unusable because of {party:?}'s own network or device"),
         Some(Blame::Unknown) if record.parties.iter().all(|it| it.blame.is_none()) => {
-            "usable one way, and the other is not known".into()
+            "usable as far as is known, but a stretch is missing".into()
         }
         Some(Blame::Unknown) => "unusable because of the overlay, or of the sender's own network".into(),
     };

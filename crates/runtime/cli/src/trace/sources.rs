@@ -70,16 +70,21 @@ impl Source {
         reports.retain(|it| {
             query.overlaps(&it.period) && (query.calls.is_empty() || query.calls.contains(&it.call))
         });
-        reports.retain(|it| {
-            !it.record.as_ref().is_some_and(|record| record.parties.is_empty() && self.is_live(&it.call))
-        });
+        let unlogged =
+            Vec::from_iter(reports.iter().filter(|it| has_no_stretch(it)).map(|it| it.call.clone()));
+        let live = self.live_among(&unlogged);
+        reports.retain(|it| !(has_no_stretch(it) && live.contains(&it.call)));
         Ok(reports)
     }
 
-    /// Whether a relay carries the `call`. Logs can't tell that from its relays' having died.
-    fn is_live(&self, call: &str) -> bool {
-        let Self::Relays(console, _) = self else { return false };
-        console.ask_all(&[], |it| it.call(call)).into_values().flatten().any(|legs| !legs.is_empty())
+    /// Those `calls` that a relay carries. Logs can't tell that from their relays' having died.
+    fn live_among(&self, calls: &[String]) -> BTreeSet<String> {
+        let Self::Relays(console, sites) = self else { return BTreeSet::new() };
+        let carried = console.ask_all(sites, |relay| {
+            let answers = calls.iter().map_while(|call| Some((call, relay.call(call).ok()?)));
+            Vec::from_iter(answers.filter(|(_, legs)| !legs.is_empty()).map(|(call, _)| call.clone()))
+        });
+        carried.into_values().flatten().collect()
     }
 
     fn lines(&self, query: &Query, warnings: &Warnings) -> Result<Vec<Line>, Problem> {
@@ -140,4 +145,8 @@ fn unreadable(log: &Path, why: &io::Error) -> Problem {
     let remedy =
         "give a relay's log as plain text, or pipe it in, as in `zcat -f FILE | meshline trace --log -`";
     Problem::new(format!("cannot read {}: {why}", log.display()), remedy)
+}
+
+fn has_no_stretch(report: &CallReport) -> bool {
+    report.record.as_ref().is_some_and(|it| it.parties.is_empty())
 }

@@ -78,6 +78,9 @@ fn a_call_whose_relays_logged_no_stretch_has_a_record_that_says_unknown() {
     let record = json(&fleet.run("trace --log fleet/all.log"));
     assert_eq!([&record["call"], &record["blame"]], [&CallId::named(&call.call).to_string(), "unknown"]);
     assert!(fleet.run("trace --log fleet/all.log --explain").contains("B was admitted at paris/0"));
+    let history = |query| fetch("POST", &format!("{}/v1/history{query}", url(&fleet)));
+    eventually("it is in the files", || history("?admissions").contains("admission"));
+    assert!(!history("").contains("admission"), "0.2.0 can't read those");
 
     // Nor is it usable if the stretch of only one party is left.
     call.finish();
@@ -124,6 +127,10 @@ fn route_shows_a_path_only_while_a_new_call_is_admitted() {
         calls.push(call);
     };
     assert!(!calls.is_empty() && refusal.contains("no room on the relays at london"), "{refusal}");
+    fleet.run("drain --wait --site london");
+    assert!(
+        String::from_utf8_lossy(&fleet.attempt("route paris london").stderr).contains("london is drained")
+    );
 }
 
 #[test]

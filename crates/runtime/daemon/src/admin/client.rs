@@ -121,7 +121,7 @@ impl Client {
     /// The stretches and refusals that the relay has for a `query`. It reads its files, which may take long.
     pub fn history(&self, query: &Query) -> Result<Found, Problem> {
         let patient = self.clone().with_timeout(self.timeout + SEARCH_LIMIT);
-        let request = patient.request(Agent::post, "/v1/history");
+        let request = patient.request(Agent::post, "/v1/history?admissions");
         self.read(request.config().timeout_connect(Some(self.timeout)).build().send_json(query))
     }
 

@@ -228,10 +228,13 @@ async fn stretches(State(node): Shared, Path(name): Path<String>) -> Json<Vec<St
     Json(node.records().find(&name))
 }
 
-async fn history(State(node): Shared, query: String) -> Answer<Json<records::Found>> {
+async fn history(State(node): Shared, uri: axum::http::Uri, query: String) -> Answer<Json<records::Found>> {
     let query = serde_json::from_str(if query.is_empty() { "{}" } else { &query });
     let query = query.map_err(|error| (StatusCode::BAD_REQUEST, format!("this is no query: {error}\n")))?;
-    Ok(Json(records::search(&node, query).await))
+    let mut found = records::search(&node, query).await;
+    // A client that does not ask for them may refuse an answer that has one.
+    found.lines.retain(|it| uri.query() == Some("admissions") || !matches!(it, relay::Line::Admission(_)));
+    Ok(Json(found))
 }
 
 /// The legs of one call.
