@@ -12,11 +12,11 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Failover](failover/README.md) | 2 | 12 | 0 | 28 |
 | [Mailbox](mailbox/README.md) | 1 | 3 | 2 | 111 |
 | [Packet age](packet-age/README.md) | 3 | 5 | 4 | 30 |
-| [Pages](pages/README.md) | 3 | 6 | 0 | 110 |
-| [Records](records/README.md) | 2 | 1 | 0 | 50 |
+| [Pages](pages/README.md) | 3 | 7 | 0 | 111 |
+| [Records](records/README.md) | 2 | 1 | 0 | 51 |
 | [Security](security/README.md) | 2 | 6 | 3 | 32 |
 | [Tests](tests/README.md) | 5 | 2 | 1 | 23 |
-| [TURN](turn/README.md) | 1 | 6 | 0 | 32 |
+| [TURN](turn/README.md) | 2 | 6 | 0 | 34 |
 | [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 45 |
 
 ## Open
@@ -52,6 +52,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [Through TURN, timestamps that run ahead hide a queue that the client's answers show](turn/bug-timestamps-that-gain-hide-a-queue.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](webrtc/bug-a-young-browser-has-no-other-site.md)

@@ -11,6 +11,7 @@
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
 - [After its store had gone back, a page left repeats unmarked, and took messages after it had settled](bug-a-store-that-went-back-misled-a-page.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
+- [While the cell was down, a page was not handed messages that it held](bug-held-messages-waited-while-the-cell-was-down.md)
 - [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
@@ -106,6 +107,7 @@
 - [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
 - [A page in Firefox that had been offline for 9 s was never heard again](bug-firefox-was-unheard-after-an-outage.md)
 - [Firefox stayed with a dead edge while the other party sent no audio](bug-firefox-without-audio.md)
+- [While the cell was down, a page missed the last messages of one that hung up](bug-last-messages-were-lost-while-the-cell-was-down.md)
 - [A page's later loads did not know how its call had ended](bug-later-loads-did-not-know-how-a-call-ended.md)
 - [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
 - [One call's notes could get a link's new calls refused](bug-notes-filled-a-link.md)

@@ -40,6 +40,7 @@
 - [A WebRTC redial is recorded as a failure](bug-a-webrtc-redial-is-recorded-as-a-failure.md)
 - [A sound fleet raises `MeshlineLinkDown` for two sites that have no link](bug-an-alert-for-a-link-that-does-not-exist.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
+- [Lines of admission misled `trace` in three ways, and `route` ignored a drain](bug-lines-of-admission-misled-trace.md)
 - [With all of a cell's proxies down, nothing pages](bug-no-alert-when-all-proxies-are-down.md)
 - [No alert, and no line of `status`, showed a store that was out](bug-nothing-showed-a-store-that-was-out.md)
 - [`plan --measured` believed a relay that was cut off](bug-plan-believed-a-relay-that-was-cut-off.md)

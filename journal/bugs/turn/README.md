@@ -3,6 +3,7 @@
 ## Open
 
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [Through TURN, timestamps that run ahead hide a queue that the client's answers show](bug-timestamps-that-gain-hide-a-queue.md)
 
 ## Partly mended
 
@@ -25,6 +26,7 @@
 - [A TURN client that only listens is silenced by its own Refresh](bug-a-renewed-credential-silences-a-turn-client.md)
 - [One lost Allocate left a long TURN call admitted and silent](bug-a-retransmitted-allocate-silenced-a-call.md)
 - [A second of loss ended a TURN client's challenges for good](bug-a-second-of-loss-ended-a-clients-challenges.md)
+- [A lifetime of 10 s ended a Firefox call through TURN](bug-a-short-lifetime-ended-a-firefox-call.md)
 - [A stranger made a TURN server refuse all allocations](bug-a-stranger-cost-a-turn-server-its-lease.md)
 - [Over TCP, a TURN request was never answered if the client's downlink was held up](bug-a-turn-answer-was-dropped-behind-media.md)
 - [A TURN call asks as a new one for what it has released by disuse](bug-a-turn-call-asks-anew-for-what-it-released.md)
@@ -37,6 +39,7 @@
 - [Dead pieces of video kept out a TURN call's large datagrams](bug-dead-pieces-kept-out-large-datagrams.md)
 - [A TURN client's queued packets were late once its media had moved to another pair](bug-late-on-a-turn-clients-second-pair.md)
 - [A TURN client's repeated messages were taken for copies](bug-repeated-messages-were-taken-for-copies.md)
+- [TURN dropped a client's own packets if their repeats alternated](bug-repeats-that-alternated-were-dropped.md)
 - [The minter named relays that serve no TURN](bug-the-minter-named-relays-without-turn.md)
 - [A burst cost a TURN call 15 s of audio](bug-turn-audio-taken-for-video.md)
 - [A TURN call dies with its own server](bug-turn-call-dies-with-its-server.md)

@@ -204,6 +204,21 @@ mod tests {
     }
 
     #[test]
+    fn resends_that_an_edge_has_dropped_are_no_loss() {
+        let mut meter = Meter::default();
+        let mut note = |ms: u32, sequence: u8, ticks: u32, ssrc| {
+            let packet = [&[0x80, 96, 0, sequence][..], &ticks.to_be_bytes(), &[0, 0, 0, ssrc]].concat();
+            meter.note(at(ms.into()), sample(Kind::Video, at(ms.into()), &packet).unwrap());
+        };
+        (0..200).for_each(|it| note(u32::from(it) * 20, it, u32::from(it) * 1_800, 7));
+        for (ms, sequence, ticks) in [(4_000, 1, 360_000), (4_001, 2, 90_000), (4_300, 33, 387_000)] {
+            note(ms, sequence, ticks, 8);
+        }
+        let video = meter.reception().video;
+        assert_eq!((video.received, video.lost, video.worst_gap_ms), (203, 0, 20));
+    }
+
+    #[test]
     fn a_mute_leaves_no_gap_whatever_its_timestamps_do() {
         for ticks in [960_u32, 16 * 3_000] {
             let mut meter = Meter::default();

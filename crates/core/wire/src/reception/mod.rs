@@ -207,8 +207,12 @@ impl Meter {
             return false;
         }
         let (kind, is_followed) = (usize::from(sample.is_video()), self.turn_to_series_of(now, &sample));
-        let tally = &mut self.tallies[kind];
-        if is_followed && !self.latest[kind].note(now, &sample, tally) {
+        let (series, tally, mut unweighed) =
+            (&mut self.latest[kind], &mut self.tallies[kind], Tally::default());
+        // Edges drop surplus resends, with which browsers probe. The stream that they repeat shows any real loss.
+        let is_resent = series.may_be_resends(&sample)
+            && self.others.iter().any(|it| it.is_video && it.advance > series.advance);
+        if is_followed && !series.note(now, &sample, if is_resent { &mut unweighed } else { tally }) {
             return false;
         }
         let slow = u32::from(now - sample.sent_at >= SLOW);

@@ -16,6 +16,8 @@ const WINDOW: i32 = u128::BITS.cast_signed();
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Series {
     pub is_video: bool,
+    /// Its timestamps have gone back, as those of resent packets do.
+    has_stepped_back: bool,
     source: u32,
     /// The highest number seen, and how many of its bits are known.
     highest: u32,
@@ -28,7 +30,7 @@ pub(super) struct Series {
     /// When a packet was last counted.
     pub arrived: Instant,
     /// How far its numbers have advanced, and in how long.
-    advance: u32,
+    pub advance: u32,
     lasted_ms: u32,
 }
 
@@ -36,6 +38,7 @@ impl Series {
     pub fn beginning_with(now: Instant, sample: &Sample) -> Self {
         Self {
             is_video: sample.is_video(),
+            has_stepped_back: false,
             source: sample.source,
             highest: sample.sequence,
             bits: sample.bits,
@@ -64,6 +67,14 @@ impl Series {
         };
         (ahead < MAX_DROPOUT || ahead / MOST_SPEED_UP <= expected())
             .then(|| (step - WINDOW).max(0).cast_unsigned())
+    }
+
+    /// Whether this packet or an earlier one has shown that it may be a stream of resent video.
+    pub fn may_be_resends(&mut self, sample: &Sample) -> bool {
+        let is_earlier =
+            sample.clock.is_some_and(|(clock, _)| clock.wrapping_sub(self.clock).cast_signed() < 0);
+        self.has_stepped_back |= self.is_video && is_earlier && self.step_to(sample) > 0;
+        self.has_stepped_back
     }
 
     /// Adds the loss and the gap that a packet of this series shows to `tally`. Returns false for a repeat.
