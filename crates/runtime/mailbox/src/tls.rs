@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -16,7 +18,7 @@ use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
 use crate::Error;
 
-/// The least time between two readings of the files.
+/// The time between two readings of the files.
 const REREAD: Duration = Duration::from_secs(1);
 
 /// One machine's PEM files. A store's certificate serves both ways, and names its advertised hosts.
@@ -76,44 +78,35 @@ impl Tls {
 
 /// Something that was made from PEM files, and is made again when those are renewed.
 #[derive(Clone)]
-pub struct Current<T>(Arc<Mutex<Made<T>>>);
+pub struct Current<T>(watch::Receiver<T>);
 
-struct Made<T> {
-    value: T,
-    make: Box<dyn Fn() -> Result<T, Error> + Send>,
-    files: Option<Tls>,
-    contents: Option<[Vec<u8>; 3]>,
-    read_at: Instant,
-}
-
-impl<T: Clone> Current<T> {
+impl<T: Clone + Send + Sync + 'static> Current<T> {
+    /// The files are read again in a thread of their own, so a disk that hangs delays only their renewal.
     pub fn new(
         files: Option<Tls>,
         make: impl Fn() -> Result<T, Error> + Send + 'static,
     ) -> Result<Self, Error> {
-        let (contents, read_at) = (files.as_ref().and_then(contents), Instant::now());
-        Ok(Self(Arc::new(Mutex::new(Made {
-            value: make()?,
-            make: Box::new(make),
-            files,
-            contents,
-            read_at,
-        }))))
+        let mut used = files.as_ref().and_then(contents);
+        let (renewals, current) = watch::channel(make()?);
+        let Some(files) = files else { return Ok(Self(current)) };
+        thread::spawn(move || {
+            while !renewals.is_closed() {
+                thread::sleep(REREAD);
+                let present = contents(&files);
+                if present != used
+                    && let Ok(value) = make()
+                {
+                    used = present;
+                    renewals.send_replace(value);
+                }
+            }
+        });
+        Ok(Self(current))
     }
 
     /// Files that can't be used, as in the middle of a renewal, change nothing.
     pub fn get(&self) -> T {
-        let mut made = self.0.lock().expect("nothing panics under this lock");
-        if made.read_at.elapsed() >= REREAD {
-            made.read_at = Instant::now();
-            let contents = made.files.as_ref().and_then(contents);
-            if contents != made.contents
-                && let Ok(value) = (made.make)()
-            {
-                (made.value, made.contents) = (value, contents);
-            }
-        }
-        made.value.clone()
+        self.0.borrow().clone()
     }
 }
 

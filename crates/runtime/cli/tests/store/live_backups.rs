@@ -264,6 +264,21 @@ fn last_leaves_that_are_newer_than_their_indexes_leave_no_databases_that_differ(
     }
 }
 
+#[test]
+fn a_host_that_applies_entries_twice_vouches_for_no_earlier_call() {
+    let mut rig = Rig::serving(quick);
+    let proxy = rig.proxy(0, 3);
+    let token = ring(&proxy, 4);
+    (10..30).for_each(|call| store(&proxy, &[(call, 1)].into()));
+    (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &[(29, 1)].into()), 0));
+    (0..3).for_each(|place| rig.cell.stop(place));
+    (0..3).for_each(|place| set_index_back(&rig, place, 12));
+    rig.restart_all([Disk::Kept; 3]);
+    assert!((0..3).all(|place| log(&rig, place).contains("newer than its index")));
+    assert!((0..3).any(|place| log(&rig, place).contains("the cell may have lost mail")));
+    assert_eq!(collect(&proxy, 4, token), (true, wire::mail::Assurance::Unknown));
+}
+
 /// Each has another flip in bytes that nothing reads, so none is shown to be worse.
 #[test]
 fn three_databases_that_all_differ_are_shown() {

@@ -1,6 +1,7 @@
 //! `meshline store` under faults, with real etcd processes.
 
 mod calls;
+mod certificates;
 mod cold_starts;
 mod comparisons;
 mod damage;

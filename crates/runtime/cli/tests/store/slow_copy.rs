@@ -186,6 +186,7 @@ fn cost_of_rejoining(disk: Disk) -> usize {
     let before = if disk == Disk::Empty { 1_401 } else { fragments_logged(&rig, leader) };
     store(&proxy, &(0..450).map(|call| (call, 3)).collect());
     let repeats = fragments_logged(&rig, leader) - before - 450;
+    assert!(repeats < 450, "the proxy repeated {repeats} puts");
     paths.are_slow.store(true, Relaxed);
     rig.start(far);
     wait_until("it to serve", || rig.cell.store_status(far).serving);
