@@ -14,5 +14,6 @@ Counting at both edges and subtracting would not have shown these: the packets w
 
 **A bug of that fix.** A tester's clean calls in Chromium were blamed on a last mile, in 3 of 8. Chromium probes with resent packets, edges drop the surplus, and the meter now took that for lost video.
 A lesser stream of video whose timestamps go back now adds no loss or gap (`resends_that_an_edge_has_dropped_are_no_loss`). So a second stream with B-frames adds none either.
+In one more call, probes were taken now for audio and now for video, and each kind missed the other's numbers. Such a lesser stream is left out too. [A call's main stream is not](bug-a-stream-of-two-kinds-is-recorded-as-lost.md).
 
 **Tests.** `a_long_outage_is_lost_and_a_leap_in_the_numbers_is_not`, `each_stream_is_metered`, and `reports/records_misjudge_streams.py video-outage` and `second-stream`.

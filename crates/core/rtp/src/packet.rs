@@ -219,6 +219,24 @@ mod tests {
     }
 
     #[test]
+    fn nor_are_probes_that_are_taken_now_for_audio_and_now_for_video() {
+        let mut meter = Meter::default();
+        let media = (0..200).flat_map(|it| [(Kind::Audio, it, 6), (Kind::Video, it, 7)]);
+        let probes = (0..60).map(|it| (if it % 10 == 0 { Kind::Video } else { Kind::Audio }, it, 8));
+        for (kind, sequence, ssrc) in media.chain(probes) {
+            meter.note(
+                at(0),
+                sample(kind, at(0), &[0x80, 96, 0, sequence, 0, 0, 0, 0, 0, 0, 0, ssrc]).unwrap(),
+            );
+        }
+        let both = meter.reception();
+        assert_eq!(
+            (both.audio.received + both.video.received, both.audio.lost, both.video.lost),
+            (460, 0, 0)
+        );
+    }
+
+    #[test]
     fn a_mute_leaves_no_gap_whatever_its_timestamps_do() {
         for ticks in [960_u32, 16 * 3_000] {
             let mut meter = Meter::default();

@@ -207,18 +207,25 @@ impl Meter {
             return false;
         }
         let (kind, is_followed) = (usize::from(sample.is_video()), self.turn_to_series_of(now, &sample));
-        let (series, tally, mut unweighed) =
-            (&mut self.latest[kind], &mut self.tallies[kind], Tally::default());
-        // Edges drop surplus resends, with which browsers probe. The stream that they repeat shows any real loss.
-        let is_resent = series.may_be_resends(&sample)
-            && self.others.iter().any(|it| it.is_video && it.advance > series.advance);
-        if is_followed && !series.note(now, &sample, if is_resent { &mut unweighed } else { tally }) {
+        let is_probe = self.is_probe(kind, &sample);
+        let (tally, mut unweighed) = (&mut self.tallies[kind], Tally::default());
+        if is_followed && !self.latest[kind].note(now, &sample, if is_probe { &mut unweighed } else { tally })
+        {
             return false;
         }
         let slow = u32::from(now - sample.sent_at >= SLOW);
         *tally = tally.then(Tally { bytes: sample.bytes as u64, received: 1, slow, ..Tally::default() });
         self.last_arrival = Some(now);
         true
+    }
+
+    /// Whether a packet is of a lesser stream that looks like a browser's probes, which are resends and padding. Edges drop
+    /// the surplus, and take some for audio, so its numbers show no real loss.
+    fn is_probe(&mut self, kind: usize, sample: &Sample) -> bool {
+        let may_be_resends = self.latest[kind].may_be_resends(sample);
+        let (series, mut all) = (&self.latest[kind], self.others.iter().chain(&self.latest));
+        self.others.iter().any(|it| it.is_video == series.is_video && it.advance > series.advance)
+            && (may_be_resends || sample.clock.is_some() && all.any(|it| series.is_split_with(it)))
     }
 
     /// Makes the series that is nearest to a packet the latest. Returns false if the packet has to begin a new one.

@@ -77,6 +77,11 @@ impl Series {
         self.has_stepped_back
     }
 
+    /// Whether the `other` has the rest of its numbers, since the same stream is also taken for the other kind.
+    pub fn is_split_with(&self, other: &Self) -> bool {
+        !other.is_empty() && self.source == other.source && self.is_video != other.is_video
+    }
+
     /// Adds the loss and the gap that a packet of this series shows to `tally`. Returns false for a repeat.
     pub fn note(&mut self, now: Instant, sample: &Sample, tally: &mut Tally) -> bool {
         let (step, idle_ms) = (self.step_to(sample), millis(now - self.arrived));
