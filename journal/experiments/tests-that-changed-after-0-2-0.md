@@ -14,3 +14,23 @@ A test that asserted a bug had to change with its fix. Each change was read by a
 | two tests of a store that refuses writes | unchanged, but the refusal now ends at once | **looser,** [and not mended](../bugs/tests/bug-two-tests-hardly-meet-a-refusal-of-writes.md) |
 | three searches for known issues in the simulator | they begin at another of their own seeds | only the order differs |
 | `far-apart` on its own seed | it passes again, by a shift of timing alone | stricter. Its bug is open |
+
+## With the later fixes
+
+These were read in the same way. The large directory checks P225 again, the two TURN stories have their earlier limit, and both tests of a store that refuses writes now prove the refusal.
+
+| test | why it changed | verdict |
+|---|---|---|
+| the pages' histories with expiring tokens | they missed their floor, and now play 160 seeds, not 40 | **looser,** [and not mended](../bugs/tests/bug-the-pages-histories-miss-their-floor.md) |
+| the random walks of `changes.mjs`, and `app.mjs` | new kinds of step changed what the seeds drew | looser at first. The earlier walks are restored, which nobody else has read |
+| an old folder's tokens | its former address is now beyond loopback | **looser:** on loopback a token still goes in clear |
+| the case `stolen-publisher`, and `a_fleet_comes_back_from_a_thiefs_last_serial` | a serial has a ceiling | **looser** at first: the case no longer needs `--sign-only` |
+| `a_party_ends_settled_only_if_…` | a message now waits if both its sender and the cell are gone | as strict about `settled`, but it no longer demands that message |
+| a page that rings beyond its expiry | its reload now fires `pagehide` | narrower: a crashed tab is still refused |
+| the library's judge, its full mailbox, and its app | a rival's write, a hang-up with messages missing, and the lease | sound. An app that takes messages at once skips the lease, unlike the SDK |
+| a cell's cold start, and its last leaf | every proxy must vouch, and the leaf is tried on real stores | stricter, but no longer of a proxy that starts later |
+| `cost_of_rejoining` | it leaves out puts that its set-up repeated | a little looser, so those are now bounded |
+| a lone slow relay, three restarts without disks, and the end of a TURN allocation | the first had nowhere to go, the next have twins with disks, and the last is now on TCP | as strict |
+| the meter's test of RTP, and `61ee3f41`'s records | every stream is metered, and one direction alone is `unknown` | as strict |
+| two pinned worlds | they pass by a shift of timing | stricter. Nothing was mended |
+| three searches for known issues | they begin at other seeds of their ranges | not read by another |

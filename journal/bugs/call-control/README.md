@@ -6,6 +6,7 @@
 - [A device with a fast clock that hung up offline ends the live call](bug-a-fast-clock-lets-an-old-device-hang-up.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [In a deep overload, a suspended call's messages wait up to 15 s](bug-a-suspended-calls-messages-wait.md)
+- [While the cell is down, no message is handed over on a path that is slower than the media's deadline](bug-late-notes-give-no-lease.md)
 
 ## Partly mended
 

@@ -3,6 +3,7 @@
 ## Open
 
 - [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
+- [A torn database hosts though a sound disk has its whole log, and mail is then withheld](bug-a-torn-database-hosts-on-its-second-start.md)
 
 ## Partly mended
 
@@ -58,8 +59,10 @@
 - [A guest without a vote was tried after each second failure](bug-a-guest-without-a-vote-was-tried.md)
 - [A gate went on hiding its log, and acknowledged mail was lost with only one disk gone](bug-a-hidden-log-passed-for-an-empty-disk.md)
 - [A host stood down though its sound disk had the only copy](bug-a-host-stood-down-with-the-only-copy.md)
+- [A host that applied its log twice lost mail, and nobody was told](bug-a-host-that-applied-its-log-twice-hid-a-loss.md)
 - [A cold start under load can take two minutes](bug-a-host-without-a-quorum-does-not-answer.md)
 - [One follower's hung disk stopped the whole cell](bug-a-hung-follower-stopped-its-cell.md)
+- [A hung read of its certificate stopped a proxy's mail](bug-a-hung-read-of-certificates-stopped-mail.md)
 - [A jump of one store's clock deleted the cell's mail](bug-a-jump-of-one-clock-deleted-mail.md)
 - [A live backup makes sound stores report a loss](bug-a-live-backup-passes-for-a-restore.md)
 - [Two who recorded a loss at once could leave the earlier time](bug-a-loss-could-be-backdated.md)

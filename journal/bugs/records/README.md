@@ -3,6 +3,7 @@
 ## Open
 
 - [A step of the edges' clocks goes into a call's recorded length](bug-a-step-of-the-clock-lengthens-a-record.md)
+- [A stream that is taken now for audio and now for video is recorded as lost](bug-a-stream-of-two-kinds-is-recorded-as-lost.md)
 - [The last calls that `plan` says fit can be refused at first](bug-the-last-calls-of-a-plan-are-refused-at-first.md)
 
 ## Partly mended

@@ -2,6 +2,7 @@
 
 ## Open
 
+- [The pages' histories with expiring tokens miss their floor on their own seeds](bug-the-pages-histories-miss-their-floor.md)
 - [Two tests failed on an overloaded machine](bug-two-tests-failed-on-an-overloaded-machine.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](bug-worlds-that-fewer-signals-flipped.md)
