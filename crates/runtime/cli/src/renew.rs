@@ -6,7 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use daemon::admin::{Client, Console, Report};
-use daemon::publish::Change;
+use daemon::publish::{Change, Edition, last_valid};
 use daemon::{CellEpoch, Problem};
 use tracing::{info, warn};
 use wire::{CellId, Directory, Renewal};
@@ -78,19 +78,21 @@ impl Args {
 
 /// Renews each cell that comes into doubt, for ever, in the fleet whose directory is at `path`.
 pub fn keep_renewing(path: &Path) -> ! {
-    let mut logged = None;
+    let (mut logged, mut last_valid_file) = (None, None);
     loop {
         sleep(ROUND);
+        last_valid_file = last_valid::read(path).or(last_valid_file);
         // The registrar has its own word for a folder that can't be read.
-        let Ok(mut console) = Console::open(path, None) else { continue };
+        let Some(own) = &last_valid_file else { continue };
+        let Ok(mut console) = Console::of(own.listing.clone(), path, None) else { continue };
         let directory = &console.listing.directory;
         if directory.cells.keys().all(|cell| directory.one_file.contains(cell)) {
             continue;
         }
-        _ = console.catch_up(path);
+        _ = console.catch_up_from(path, own);
         let epochs = in_doubt(reports_of_proxies(&console).flatten().flat_map(|it| it.epochs).collect());
         let problem =
-            renew_unattended(path, &console.listing.directory, &epochs).err().map(|it| it.in_full());
+            renew_unattended(path, own, &console.listing.directory, &epochs).err().map(|it| it.in_full());
         if let Some(problem) = problem.as_ref().filter(|_| problem != logged) {
             warn!("a cell is in doubt, and was not renewed: {problem}");
         }
@@ -101,7 +103,12 @@ pub fn keep_renewing(path: &Path) -> ! {
 
 /// Publishes a number for each of these `epochs`, unless the `fleet` has them all. A number for an epoch that is over does
 /// no harm: the cell stays in doubt, and is renewed again.
-fn renew_unattended(path: &Path, fleet: &Directory, epochs: &BTreeMap<CellId, u64>) -> Result<(), Problem> {
+fn renew_unattended(
+    path: &Path,
+    own: &Edition,
+    fleet: &Directory,
+    epochs: &BTreeMap<CellId, u64>,
+) -> Result<(), Problem> {
     let seed = rand::random();
     if renewed(fleet, epochs, seed) == fleet.renewals {
         return Ok(());
@@ -111,8 +118,8 @@ fn renew_unattended(path: &Path, fleet: &Directory, epochs: &BTreeMap<CellId, u6
         listing.directory.renewals = renewed(&fleet.listing.directory, epochs, seed);
         Ok(())
     };
-    let confirmed =
-        daemon::publish::publish(path, &Change { amendment: Some(amendment), ..Change::default() })??;
+    let change = Change { amendment: Some(amendment), last_valid_file: Some(own), ..Change::default() };
+    let confirmed = daemon::publish::publish(path, &change)??;
     info!(cells = ?epochs.keys(), "renewed what may have lost mail, so new calls are acknowledged again");
     daemon::fleet::note_published(path, &confirmed.file)
 }

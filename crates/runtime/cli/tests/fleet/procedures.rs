@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::process::Stdio;
 
 use daemon::secrets;
-use directory::{Ballot, Signed, Version};
+use directory::{Ballot, Head, Signed, Version};
 use nix::sys::signal::Signal::SIGKILL;
 use wire::Identity;
 
@@ -130,17 +130,54 @@ fn a_fleet_comes_back_from_a_thiefs_last_serial() {
     // As a relay of 0.2.0 would have taken it.
     let last = Signed::new(&fleet.listing().text(), u64::MAX, &publisher(&fleet));
     fs::write(fleet.file("london/0", "directory.toml"), last.file()).unwrap();
+    plant_promise(&fleet, last.version());
     fleet.start();
     assert_eq!(fleet.report("london/0").directory_serial, u64::MAX);
     fleet.stop("london/0", SIGKILL);
+    let stolen = publisher(&fleet).signing_key();
     fs::remove_file(fleet.shared("publisher.key")).unwrap();
     let new = Identity::new(&secrets::create(&fleet.shared("publisher.key")).unwrap()).signing_key();
-    fleet.configure("london/0", |config| config.publishers = vec![new]);
+    fleet.configure("london/0", |config| config.publishers = vec![stolen, new]);
+    fleet.start();
+    let said = fleet.attempt("publish --serial 10");
+    assert!(String::from_utf8_lossy(&said.stderr).contains("too high to be followed"), "{said:?}");
+    fleet.stop("london/0", SIGKILL);
 
+    fleet.configure("london/0", |config| config.publishers = vec![new]);
+    come_back_and_deny(&mut fleet);
+}
+
+#[test]
+fn a_promise_and_a_patch_above_the_ceiling_do_not_outlive_their_directory() {
+    let mut fleet = start(&["london"]);
+    fleet.stop("london/0", SIGKILL);
+    fleet.run("publish --serial 1 --sign-only");
+    let (text, key) = (file(&fleet), publisher(&fleet));
+    let low = Signed::open(&text, &[key.signing_key()]).unwrap();
+    let [high, higher] = [0, 1].map(|more| Signed::new(Head::split(&text).1, 10_u64.pow(19) + more, &key));
+    let stored = fleet.file("london/0", "directory.toml");
+    for (base, expected) in [(&high, &higher), (&low, &low)] {
+        fs::write(&stored, base.file()).unwrap();
+        fs::write(stored.with_added_extension("patch"), higher.patch_for(&high)).unwrap();
+        plant_promise(&fleet, higher.version());
+        fleet.start();
+        assert_eq!(fleet.report("london/0").directory_serial, expected.version().serial);
+        fleet.stop("london/0", SIGKILL);
+    }
+    come_back_and_deny(&mut fleet);
+}
+
+fn plant_promise(fleet: &Deployment, version: Version) {
+    let ballot = serde_json::to_string(&Ballot::new(version, &publisher(fleet))).unwrap();
+    fs::write(fleet.file("london/0", "directory.toml.promise"), ballot).unwrap();
+}
+
+fn come_back_and_deny(fleet: &mut Deployment) {
     fleet.run("publish --serial 10 --sign-only");
     fs::copy(fleet.shared("directory.toml"), fleet.file("london/0", "directory.toml")).unwrap();
     fleet.start();
     fleet.run("deny --user eve");
+    assert_eq!(["eve", "ada"].map(|user| fleet.admits("london/0", user)), [false, true]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use sdk::{Call, Event};
 use wire::Claims;
 
 use crate::admin::fetch;
+use crate::amending::{edit, file};
 use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
 use crate::joining::Registrar;
 
@@ -91,6 +92,26 @@ fn the_registrar_renews_a_cell_after_a_power_cut_and_earlier_calls_are_told() {
         std::iter::from_fn(|| call.next_event(Some(PATIENCE)))
             .any(|it| matches!(it, Event::ControlFailed(_)))
     );
+}
+
+#[test]
+fn the_registrar_renews_a_cell_while_the_operators_file_has_a_typo() {
+    let (mut fleet, mut cell) = with_a_cell();
+    // Without this file, a new cell starts in doubt.
+    std::fs::remove_file(cell.config(0).data_dir.join("new")).unwrap();
+    start_stores(&mut cell);
+    fleet.start();
+    let urls = ["london/0", "london/1"].map(|it| format!("{}/v1/directory", fleet.url(it)));
+    edit(&fleet, "lanes = 1", "lanes = 1,");
+    let mistaken = file(&fleet);
+    let (first, path) = (fetch("GET", &urls[0]), fleet.shared("directory.toml"));
+    let _registrar = Registrar::with(&fleet, "");
+    eventually("a renewal", || urls.iter().all(|it| fetch("GET", it) != first));
+    // The registrar holds this until it has finished.
+    drop(daemon::publish::lock(&path).unwrap());
+    assert_eq!(file(&fleet), mistaken);
+    std::fs::write(path, fetch("GET", &urls[0])).unwrap();
+    assert!(ring(&fleet).1, "a new call is acknowledged");
 }
 
 #[test]

@@ -41,7 +41,11 @@ pub struct Console {
 impl Console {
     /// Opens the fleet of a directory file. By default the admin secret is read from `admin.key`, in the same folder.
     pub fn open(directory: &Path, token_file: Option<&Path>) -> Result<Self, Problem> {
-        let listing = Listing::read(directory)?;
+        Self::of(Listing::read(directory)?, directory, token_file)
+    }
+
+    /// The same, with a `listing` that stands for that file.
+    pub fn of(listing: Listing, directory: &Path, token_file: Option<&Path>) -> Result<Self, Problem> {
         if listing.admin.is_empty() {
             let remedy = "give its relays `admin` URLs, as `meshline fleet --open-admin` does";
             return Err(Problem::new(format!("{} lists no admin API", directory.display()), remedy));
@@ -111,7 +115,7 @@ impl Console {
     }
 
     /// The same, if that file is the operator's `own`.
-    pub(crate) fn catch_up_from(&mut self, path: &Path, own: &Edition) -> Result<bool, Problem> {
+    pub fn catch_up_from(&mut self, path: &Path, own: &Edition) -> Result<bool, Problem> {
         let key = publish::public_key(path);
         let mut urls = Vec::from_iter(&self.listing.admin);
         urls.sort_by_key(|(relay, _)| relay.index);

@@ -27,6 +27,12 @@ pub(crate) fn highest_serial() -> u64 {
     directory::highest_serial(unix_micros())
 }
 
+/// Whether the `stored` serial of a promise or a patch is above the ceiling, and the directory `beside` it has been brought
+/// back under that. Beside one that is itself above, they hold its confirmed changes, and the clock may be what is wrong.
+pub(crate) fn is_left_above_ceiling(stored: u64, beside: u64) -> bool {
+    (beside..stored).contains(&highest_serial())
+}
+
 fn unix_micros() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
 }

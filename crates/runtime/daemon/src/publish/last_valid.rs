@@ -15,6 +15,6 @@ pub(crate) fn keep(path: &Path, file: &str) {
 }
 
 /// The file at `path`, or else its copy.
-pub(crate) fn read(path: &Path) -> Option<Edition> {
+pub fn read(path: &Path) -> Option<Edition> {
     Edition::read(path).or_else(|_| Edition::read(&copy_of(path))).ok()
 }

@@ -19,7 +19,7 @@ mod edition;
 pub(crate) mod eras;
 mod exclusions;
 mod guards;
-pub(crate) mod last_valid;
+pub mod last_valid;
 pub(crate) mod preamble;
 mod proposal;
 pub(crate) mod rotation;

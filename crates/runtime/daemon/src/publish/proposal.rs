@@ -114,6 +114,12 @@ impl<'a> Proposal<'a> {
             next.file = preamble::with_overruled(&next.file, &overruled);
         }
         let signed = self.sign([newest, &next], &voters, known, rival);
+        if signed.version().serial > eras::highest_serial() {
+            return Err(Problem::new(
+                "nothing was published: the fleet's serial is too high to be followed",
+                "check this machine's clock; otherwise run `meshline publish --serial 1 --sign-only`, and copy the file to each stopped relay",
+            ));
+        }
         let is_follower = |id| old_voters.sets().any(|set| !set.contains(&id));
         let has_followers =
             [newest, &next].into_iter().any(|it| it.listing.directory.relays().any(is_follower));

@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use directory::{Ballot, Head, Signed};
+use directory::{Ballot, Head, Signed, Version};
 use wire::{CellId, PublicKey};
 
 use super::Published;
@@ -108,7 +108,10 @@ pub fn open(path: &Path, publishers: &[PublicKey]) -> Result<Signed, String> {
         Signed::open(&file, publishers).map_err(|why| format!("{} is refused: {why}", path.display()));
     let patched =
         fs::read(patch_file(path)).ok().and_then(|patch| Signed::patched(&file, &patch, publishers));
-    patched.filter(|it| Some(it.version()) > whole.as_ref().ok().map(Signed::version)).map_or(whole, Ok)
+    let follows =
+        |new: Version, old: Version| new > old && !eras::is_left_above_ceiling(new.serial, old.serial);
+    let base = whole.as_ref().ok().map(Signed::version);
+    patched.filter(|it| base.is_none_or(|base| follows(it.version(), base))).map_or(whole, Ok)
 }
 
 /// Where the pieces are in which a large directory differs from the file at `path`.
@@ -195,9 +198,11 @@ pub fn mark_file(directory: &Path, cell: CellId) -> PathBuf {
     directory.with_file_name(format!("cell-{}.mark", cell.0))
 }
 
-/// The last ballot that the relay promised. Its signature is yet to be checked.
-pub fn read_promise(config: &Config) -> Option<Ballot> {
-    serde_json::from_slice(&fs::read(config.directory.with_added_extension("promise")).ok()?).ok()
+/// The last ballot that was promised by the relay, which starts with the `held` directory. Its signature is yet to be checked.
+pub fn read_promise(config: &Config, held: Version) -> Option<Ballot> {
+    serde_json::from_slice(&fs::read(config.directory.with_added_extension("promise")).ok()?)
+        .ok()
+        .filter(|it: &Ballot| !eras::is_left_above_ceiling(it.version.serial, held.serial))
 }
 
 /// Replaces it.
