@@ -8,9 +8,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Call control](call-control/README.md) | 5 | 6 | 3 | 104 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 0 | 0 | 0 | 110 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 112 |
 | [Failover](failover/README.md) | 2 | 12 | 0 | 28 |
-| [Mailbox](mailbox/README.md) | 2 | 3 | 2 | 113 |
+| [Mailbox](mailbox/README.md) | 2 | 3 | 2 | 114 |
 | [Packet age](packet-age/README.md) | 3 | 5 | 4 | 30 |
 | [Pages](pages/README.md) | 3 | 7 | 0 | 111 |
 | [Records](records/README.md) | 3 | 1 | 0 | 51 |

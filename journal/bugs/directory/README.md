@@ -4,6 +4,7 @@
 
 - [A relay that has not caught up gives backends its old directory](bug-a-backend-is-given-an-old-directory.md)
 - [A backup of a draft made its change again](bug-a-backup-of-a-draft-made-its-change-again.md)
+- [A ballot above the ceiling stopped later denials](bug-a-ballot-above-the-ceiling-stopped-denials.md)
 - [A command chose voters that could not confirm it](bug-a-command-chose-voters-that-could-not-confirm-it.md)
 - [`deny` and `join` destroyed an edit that was saved while they ran](bug-a-command-destroyed-an-edit.md)
 - [A comment was taken for the directory's record](bug-a-comment-was-taken-for-the-record.md)
@@ -37,6 +38,7 @@
 - [A line that was put back after a join removed its relay](bug-a-line-put-back-after-a-join.md)
 - [A line that was put back was told to delete its key](bug-a-line-that-was-put-back-was-told-to-delete-its-key.md)
 - [Adding a site makes relays that have just started unready](bug-a-new-site-makes-young-relays-unready.md)
+- [A stored promise and patch outlived a serial that was too high](bug-a-promise-and-a-patch-outlived-a-high-serial.md)
 - [A proxy got the limits of an old folder, and mail expired early](bug-a-proxy-got-an-old-folders-limits.md)
 - [A recorded join could be replayed without the token](bug-a-recorded-join-is-replayed.md)
 - [A relay without a lease raised `MeshlineReloadRejected`](bug-a-relay-without-a-lease-had-rejected-its-files.md)

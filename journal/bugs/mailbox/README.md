@@ -95,6 +95,7 @@
 - [A store that once could not start keeps a cell with one garbled disk down](bug-a-store-that-once-could-not-start-keeps-a-cell-down.md)
 - [A store that vanished during a TLS handshake was lost to its proxies for good](bug-a-store-that-vanished-in-a-handshake-was-lost-to-its-proxies.md)
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
+- [A typo in the operator's file kept `enrol` from renewing a cell](bug-a-typo-stopped-renewals.md)
 - [Files that were copied back within ten minutes passed for a power cut](bug-a-young-backup-passed-for-a-power-cut.md)
 - [One disk of a younger cell wiped the two sound ones](bug-a-younger-cells-disk-won.md)
 - [The alerts were wrong about a cell that was being retired](bug-alerts-were-wrong-about-a-retired-cell.md)

@@ -11,4 +11,4 @@ Status: open
 **What was done.** The test now plays seeds 0 to 160, which meet the same floor for each history. A second reader found that **less strict,** since it passes over a real fall. The fall should be traced, and the first seeds restored.
 Seed 200358 also fails, with "the page is settled or warned", and was not traced.
 
-**Test.** `clients/js/test/histories.test.mjs`, with `SEEDS=0..40`.
+**Test.** `clients/js/test/histories.test.mjs`, with `HISTORIES=0..40`.
