@@ -114,12 +114,7 @@ impl<'a> Proposal<'a> {
             next.file = preamble::with_overruled(&next.file, &overruled);
         }
         let signed = self.sign([newest, &next], &voters, known, rival);
-        if signed.version().serial > eras::highest_serial() {
-            return Err(Problem::new(
-                "nothing was published: the fleet's serial is too high to be followed",
-                "check this machine's clock; otherwise run `meshline publish --serial 1 --sign-only`, and copy the file to each stopped relay",
-            ));
-        }
+        check_ceiling(signed.version().serial)?;
         let is_follower = |id| old_voters.sets().any(|set| !set.contains(&id));
         let has_followers =
             [newest, &next].into_iter().any(|it| it.listing.directory.relays().any(is_follower));
@@ -401,6 +396,16 @@ impl<'a> Proposal<'a> {
         }
         Err(refusals.into_iter().next().or(first_problem).unwrap_or_else(no_urls))
     }
+}
+
+fn check_ceiling(serial: u64) -> Result<(), Problem> {
+    if serial > eras::highest_serial() {
+        return Err(Problem::new(
+            "nothing was published: the fleet's serial is too high to be followed",
+            "check this machine's clock; otherwise run `meshline publish --serial 1 --sign-only`, and copy the file to each stopped relay",
+        ));
+    }
+    Ok(())
 }
 
 /// A relay that has seen the `ballot` takes its `file`, even if it holds an unconfirmed one that this was not made from. A
