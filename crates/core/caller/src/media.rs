@@ -91,9 +91,8 @@ impl Caller {
             Kind::Signal => return self.handle_signal(now, relay, body),
             Kind::Control => {
                 if let Some(note) = self.open(now, kind, body).filter(|note| note.seen == Seen::Never) {
-                    let sent_at =
-                        Some(sent_at.earliest()).filter(|&it| now - it <= self.media_deadline().span());
-                    self.control.handle_note(now, sent_at, &note.plain, &mut self.seal, &mut self.events);
+                    let sent = (sent_at.earliest(), now - sent_at.earliest() <= self.media_deadline().span());
+                    self.control.handle_note(now, sent, &note.plain, &mut self.seal, &mut self.events);
                 }
                 return;
             }

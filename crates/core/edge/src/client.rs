@@ -10,7 +10,7 @@ use super::history::Account;
 use super::pass::Pass;
 use super::phase::Phase;
 use super::{CallLeg, Context, EdgeState, LegState};
-use forward::flow::{Access, Flow};
+use forward::flow::{Access, Flow, FromParty};
 use forward::load::Chore;
 use forward::outputs::Message;
 use forward::parts::Parts;
@@ -48,6 +48,8 @@ pub(super) struct ClientSession {
     pub pass: Pass,
     pub token: Option<TokenDigest>,
     epoch: Option<Epoch>,
+    /// The incarnation that has introduced itself in this session.
+    pub introduced: Option<u32>,
     revision: u32,
     /// The other party's latest location, kept by a standby in case both parties move at once.
     overheard: Option<Box<LegState>>,
@@ -148,6 +150,7 @@ impl ClientSession {
             pass,
             token: None,
             epoch: None,
+            introduced: None,
             revision: 0,
             overheard: None,
             told_detached: Instant(0),
@@ -216,6 +219,7 @@ impl ClientSession {
     }
 
     pub fn depart(mut self, cx: &mut Context, ending: Ending) {
+        self.note_departure(cx);
         self.detach(cx, ending);
         if cx.edge_state.parting.get(&self.pass.leg) == Some(&self.id) {
             cx.edge_state.parting.remove(&self.pass.leg);
@@ -236,14 +240,15 @@ impl ClientSession {
     }
 
     /// Handles a packet that the switch has left to the edge.
-    pub fn on_punt(&mut self, cx: &mut Context, punt: Punt, body: &[u8]) -> Stay {
+    pub fn on_punt(&mut self, cx: &mut Context, punt: Punt, packet: &FromParty) -> Stay {
         let mut may_attach = || cx.flows.at_mut(self.id).is_some_and(|it| it.policer.accepts_attach(cx.now));
         match punt {
-            Punt::Signal => match wire::decode(body) {
+            Punt::Signal => match wire::decode(packet.body) {
                 Ok(Up::Attach { .. }) if !may_attach() => {
                     cx.out.counters.policed += 1;
                     cx.out.counters.over_limit += 1;
                 }
+                Ok(Up::Introduce(it)) => self.on_introduction(cx, packet.sent_at.at, it),
                 Ok(message) => return self.on_message(cx, message),
                 Err(_) => cx.out.counters.malformed += 1,
             },
@@ -306,7 +311,7 @@ impl ClientSession {
                 self.call_leg.iter_mut().for_each(|call_leg| call_leg.pass_on_refusal(cx));
                 return Stay::No;
             }
-            Up::Attach { .. } | Up::StandBy { .. } => {}
+            Up::Attach { .. } | Up::StandBy { .. } | Up::Introduce(_) => {}
         }
         Stay::Yes
     }

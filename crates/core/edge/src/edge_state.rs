@@ -54,6 +54,7 @@ pub(super) struct EdgeState {
     pub vouched: Vouched,
     pub changes: FleetChanges,
     pub goodbyes: super::goodbyes::Goodbyes,
+    pub register: super::sightings::Register,
     random: u64,
     pub is_draining: bool,
     /// The sites out of its reach, while this relay is on an [island](super::island).
@@ -89,6 +90,7 @@ impl EdgeState {
             far_edges: Default::default(),
             changes: FleetChanges::default(),
             goodbyes: Default::default(),
+            register: Default::default(),
             vouched: Vouched::default(),
             random,
             is_draining: false,

@@ -7,6 +7,7 @@
 //! - `failover`, `route_state`: switching to the backup path, choosing a new one, and moving back
 //! - `absence`: the reservations of callers that have fallen silent
 //! - `rejoining`: giving those to a party that has restarted without its ticket
+//! - `sightings`: telling a party's incarnations of each other
 //! - `preemption`: giving way when more is reserved than fits
 //! - `flow`: what the forwarding plane is told of a leg
 //! - `contact`: signalling with the other party's edge
@@ -69,6 +70,7 @@ mod rich_audio;
 mod room;
 mod route_state;
 mod shortages;
+mod sightings;
 mod stand_ins;
 mod standby_watch;
 mod startup_copies;
@@ -218,7 +220,7 @@ impl Edge {
     /// Takes a packet from a party of any kind. The usual one needs only its flow, and no state of the edge's.
     pub fn on_packet(&mut self, now: Instant, parts: &mut Parts, id: AccessId, packet: &FromParty) {
         if let Some(punt) = parts.switch().originate(now, id, packet) {
-            if self.with(now, parts, id, |client, cx| client.on_punt(cx, punt, packet.body))
+            if self.with(now, parts, id, |client, cx| client.on_punt(cx, punt, packet))
                 == Some(client::Stay::No)
             {
                 self.on_closed(now, parts, id, Ending::Left);
@@ -365,6 +367,7 @@ impl Edge {
         self.edge_state.vouched.repeat_endings(now, parts);
         self.edge_state.changes.forget(now);
         self.edge_state.goodbyes.forget(now);
+        self.edge_state.register.forget(now);
         self.edge_state.window.follow(&parts.view.directory);
         self.edge_state.debts.retain(|_, allowance| allowance.is_in_debt(now));
         self.edge_state.states_sent.retain(|_, bucket| bucket.debt(now) > Span::ZERO);

@@ -155,6 +155,9 @@ pub enum Audit {
 
     /// The answer to `Ended`, which is repeated until this comes.
     EndNoted { leg: Leg, token: TokenDigest, date: u64 },
+
+    /// Rendezvous point to two edges: "these two incarnations of this leg are at different edges."
+    Twins(Leg, [u32; 2]),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -220,7 +223,7 @@ impl Envelope {
             | Signal::Ice(ice::Message::Absent { leg, .. } | ice::Message::Floor { leg, .. })
             | Signal::Ice(ice::Message::Moved { leg, .. })
             | Signal::Audit(Audit::WantsRoom(leg, _) | Audit::HasRoom(leg) | Audit::Kept { leg, .. })
-            | Signal::Audit(Audit::EndNoted { leg, .. })
+            | Signal::Audit(Audit::EndNoted { leg, .. } | Audit::Twins(leg, _))
             | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
             | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _) | Audit::Restarted(leg))
             | Signal::Audit(
@@ -294,6 +297,7 @@ impl Signal {
                 Audit::Lowered { .. } | Audit::Forgotten { .. } | Audit::Clock(_) | Audit::Restarted(_),
             )
             | Self::Audit(Audit::Ended { .. } | Audit::EndNoted { .. } | Audit::Kept { .. })
+            | Self::Audit(Audit::Twins(..))
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

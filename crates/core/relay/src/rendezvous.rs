@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use wire::{Instant, Leg, Span};
 
 use forward::outputs::Outputs;
-use forward::signal::LegState;
-use forward::signal::Signal;
+use forward::signal::{Audit, LegState, Signal};
 
 /// How long an entry is kept: long enough to survive one lost repeat.
 const NOTICE_LIFETIME: Span = Span::from_millis(2_500);
@@ -24,7 +23,16 @@ impl Rendezvous {
         if self.notices.get(&leg_state.leg).is_some_and(|(pinned, _)| leg_state.is_before(pinned)) {
             return;
         }
-        self.notices.insert(leg_state.leg, (leg_state, now + NOTICE_LIFETIME));
+        if let Some((last, _)) = self.notices.insert(leg_state.leg, (leg_state, now + NOTICE_LIFETIME)) {
+            let edges = [last, leg_state].map(|it| it.location.edge);
+            let twins = [last, leg_state].map(|it| it.epoch.incarnation);
+            // Only the library has incarnations that need to know of each other.
+            if edges[0] != edges[1] && twins[0] != twins[1] && leg_state.is_webrtc != Some(true) {
+                edges
+                    .into_iter()
+                    .for_each(|it| out.tell(it, Signal::Audit(Audit::Twins(leg_state.leg, twins))));
+            }
+        }
         if let Some(&(other, _)) = self.notices.get(&leg_state.leg.other()) {
             out.tell(leg_state.location.edge, Signal::Introduce(other));
             out.tell(other.location.edge, Signal::Introduce(leg_state));

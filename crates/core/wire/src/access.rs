@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::reception::Packed;
 pub use crate::refusal::{Reason, Refusal};
+use crate::sightings::{Introduction, Rival};
 use crate::{BaseRtt, EdgeHint, PublicKey, RelayId, SiteId, Span, VideoRate, mail};
 
 /// What a caller's hello carries: its token and, if that names the wrong home, a zero byte and the right one.
@@ -116,6 +117,8 @@ pub enum Up {
     CheckEdges,
     /// To a relay at another site: "My edge's site may be dark. Forward the copies of audio that I send you meanwhile."
     Forward(Ticket),
+    /// "This is how long I have been running." The only answer is [`Down::Rivals`].
+    Introduce(Introduction),
 }
 
 /// A message from an edge to a caller.
@@ -177,6 +180,13 @@ pub enum Down {
     Vouched(Voucher),
     /// "I lack the CPU time for your call, so stay where you are."
     NoRoom,
+    /// "I have seen these other incarnations of your party."
+    Rivals {
+        /// That of the introduction which this answers.
+        age_ms: u32,
+        /// The others.
+        rivals: Vec<Rival>,
+    },
 }
 
 /// Where a relay listens for one call.

@@ -29,6 +29,7 @@ pub mod reception;
 mod refusal;
 pub mod replay_window;
 mod shared;
+pub mod sightings;
 mod timers;
 mod timestamp;
 mod token;

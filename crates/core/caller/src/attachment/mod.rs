@@ -4,7 +4,7 @@
 //! `failover` assigns the roles among the existing trunks, `dialling` opens the missing trunks, and `admission` tells
 //! the edge. Before all that, `nearest_site` checks the credential's guess of the caller's home.
 //! A move by choice first asks for `room`, and every move ends with a `replay`. `hearsay` keeps the credential's relays up to date,
-//! and `spares` finds others if they are all stopped.
+//! and `spares` finds others if they are all stopped. `witnesses` asks them about the party's other incarnations.
 
 mod admission;
 mod dialling;
@@ -19,12 +19,13 @@ mod rate;
 mod replay;
 mod room;
 mod spares;
+mod witnesses;
 
 use trunk::{AccessId, Endpoint, Health, Payload, Peer};
 use wire::access::{Down, Greeting, Isolation, Reason, STAY_AWAY_FOR, Up, Voucher};
 use wire::prefetch::Pass;
 use wire::reception::Meter;
-use wire::{BaseRtt, Credential, Deadline, Instant, Kind, Span, TrafficClass, mail};
+use wire::{BaseRtt, Credential, Deadline, Instant, Kind, Span, TrafficClass};
 
 pub use self::admission::{ASK_AGAIN, AdmissionState, RETRY_AFTER};
 use self::dialling::Need;
@@ -34,6 +35,8 @@ use self::nearest_site::NearestSite;
 pub use self::rate::Video;
 use self::replay::HeldVideo;
 use self::spares::Spares;
+use self::witnesses::Introductions;
+pub use self::witnesses::Testimony;
 use crate::backoff::Backoff;
 use crate::event::Events;
 
@@ -105,6 +108,7 @@ pub struct Attachment {
     /// When the caller may next leave an edge because of packet loss.
     loss_move_backoff: Backoff,
     review_at: Instant,
+    introductions: Option<Introductions>,
 }
 
 impl Attachment {
@@ -147,6 +151,7 @@ impl Attachment {
             copied: Instant::default(),
             loss_move_backoff: Backoff::default(),
             review_at: now,
+            introductions: None,
         };
         attachment.recall(now, hearsay);
         attachment.dial_home(now);
@@ -227,21 +232,25 @@ impl Attachment {
         (0..self.candidates.len()).for_each(|index| self.drop_session(now, index, false));
     }
 
-    /// Handles a signal from a relay. A reply from the mailbox is returned to the caller of this function.
+    /// Handles a signal from a relay. One that is for call control is returned.
     pub fn handle_signal(
         &mut self,
         now: Instant,
         from: Peer,
         down: Down,
         events: &mut Events,
-    ) -> Option<mail::Reply> {
+    ) -> Option<Down> {
         let Peer::Access(id) = from else { return None };
         // The signal may have come in the datagram that completed the handshake.
         self.handle_trunk_events(now);
         let index = self.index_of(id)?;
         let from_edge = self.active == Some(index);
         match down {
-            Down::Mail(reply) => return Some(reply),
+            Down::Mail(_) => return Some(down),
+            Down::Rivals { age_ms, .. } => {
+                self.handle_rivals(now, index, age_ms);
+                return Some(down);
+            }
             Down::Status { epoch, revision, state } if from_edge => {
                 self.handle_status(now, index, (epoch, revision), state, events);
             }
@@ -348,6 +357,7 @@ impl Attachment {
 
     fn handle_closed(&mut self, now: Instant, index: usize) {
         let was_connected = self.candidates[index].is_connected();
+        self.note_displacement(now, index);
         self.drop_session(now, index, !was_connected);
         // A relay that has lost our session has restarted, and may be the only one that works.
         if was_connected && self.need == Need::Anything {
@@ -379,6 +389,7 @@ impl Attachment {
             self.candidates[index].hint.key = self.session(index).key;
             self.candidates[index].own = self.candidates[index].hint.addresses();
             self.candidates[index].dials = 0;
+            self.introduce(now, index, false);
             if self.active == Some(index) {
                 self.admission.hurry(now);
             } else if self.session(index).attached {

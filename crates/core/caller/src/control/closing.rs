@@ -202,23 +202,39 @@ impl Control {
         let is_inherited = self.goodbyes.unheard_hang_up != Some(self.succession.started_ms());
         if self.store.recorder.stored.as_ref().is_some_and(|it| it.goodbye.is_some()) {
             self.goodbyes.unheard_hang_up = None;
-        } else if is_inherited && self.sender.outgoing.stream.is_none() && self.has_moved_since_hang_up() {
-            self.succession.supersede();
+        } else if let Some(reason) = self.reason_to_give_way().filter(|_| is_inherited)
+            && self.sender.outgoing.stream.is_none()
+        {
+            self.succession.give_way(reason);
         }
     }
 
-    /// Whether the record names an incarnation that an unheard hang-up does not bind.
-    fn has_moved_since_hang_up(&self) -> bool {
-        self.unheard_hang_up().zip(self.store.recorder.stored.as_ref()).is_some_and(|(since_ms, record)| {
-            !self.succession.lineage.contains(&record.mark) && record.writer.started_ms >= since_ms
-        })
+    /// How an incarnation with an unheard hang-up ends, unless the record's writer is shown to be bound by that.
+    fn reason_to_give_way(&self) -> Option<EndReason> {
+        let since_ms = self.unheard_hang_up()?;
+        let record =
+            self.store.recorder.stored.as_ref().filter(|it| !self.succession.lineage.contains(&it.mark))?;
+        match if since_ms == 0 { Some(true) } else { self.succession.has_moved_since(since_ms, record) } {
+            Some(has_moved) => has_moved.then_some(EndReason::Superseded),
+            None => Some(EndReason::Lost),
+        }
+    }
+
+    /// Makes an inherited hang-up this incarnation's own, since its app has hung up too.
+    pub fn repeat_hang_up(&mut self) {
+        let own = self.succession.started_ms();
+        self.goodbyes
+            .unheard_hang_up
+            .iter_mut()
+            .filter(|_| !self.succession.was_recorded())
+            .for_each(|it| *it = own);
     }
 
     /// Whether nobody has heard its app's hang-up, and it has left the call to a later incarnation.
     pub(super) fn is_hang_up_void(&self) -> bool {
         match self.yielded() {
             Some(EndReason::Superseded) => self.unheard_hang_up().is_some(),
-            reason => reason.is_some() && self.has_moved_since_hang_up(),
+            reason => reason.is_some() && self.reason_to_give_way().is_some(),
         }
     }
 

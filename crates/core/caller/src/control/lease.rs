@@ -8,22 +8,27 @@
 //! | proof | it shows that when it was sent |
 //! |---|---|
 //! | a read or a write of the record, which names this incarnation | no later one had taken over |
-//! | a note of the sender, which knows of no later one | none had been sent the message, and none could fetch it unless it was stored |
+//! | a prompt note of the sender, which knows of no later one | none had been sent the message, and none could fetch it unless it was stored |
 //!
-//! If the mailbox does not answer, a note counts for a stored message too. Or a party with one incarnation would have none of
-//! those during an outage.
+//! A party with one incarnation must go on during an outage. So while the mailbox does not answer, and no relay has seen
+//! another incarnation, a *witness* will do: any note of the sender, or else the answers of all this party's relays.
 
 use wire::{Instant, Span};
 
 use super::sender::check::LEASE;
 use super::slot::{self, Slot};
-use super::{Control, Owed};
+use super::{Control, Owed, Post};
+use crate::attachment::Testimony;
 
 /// A proof that was slow to come is still good for this long, or a distant party could take no message.
 const SHORTEST: Span = Span::from_millis(100);
 
 /// The mailbox is taken to be down when a read and its first retry have had no answer.
 const SILENT_AFTER: Span = Span::from_secs(1);
+
+/// The relays are witnesses when neither it nor the sender has been heard for this long. By then the edge has missed the
+/// sender's packets and asked the rendezvous points, which know of an incarnation that shares no relay with this one.
+const DESERTED_AFTER: Span = Span::from_secs(5);
 
 /// The interval between notes that ask the sender for a proof.
 const ASK_EVERY: Span = Span::from_millis(250);
@@ -34,7 +39,11 @@ pub struct Lease {
     by_record: Instant,
     /// The same for the sender's, and the first number in the mailbox that was beyond its earlier streams and all that it had stored.
     by_note: (Instant, u64),
-    /// Since when a stored message has waited for a read, if none has been answered.
+    /// The same for a witness.
+    by_witness: Instant,
+    /// When the last note of the sender came.
+    noted_at: Instant,
+    /// Since when a message has waited for a read, if none has been answered.
     unanswered_since: Option<Instant>,
     /// Present once the app was refused a message: from when proofs are kept up, and when the sender is next asked for one.
     /// They are kept up until it takes that, however seldom it asks.
@@ -55,25 +64,44 @@ impl Lease {
     /// to another incarnation too, so its silence is timed afresh.
     pub fn end_deafness(&mut self, now: Instant) -> bool {
         let was_deaf =
-            self.renewal.is_some_and(|[from, _]| now > (from + LEASE).max(self.by_note.0 + ASK_EVERY));
+            self.renewal.is_some_and(|[from, _]| now > from.max(self.noted_at + ASK_EVERY) + LEASE);
         self.unanswered_since.take_if(|_| was_deaf).is_some()
     }
 
     /// Handles a note of the latest `stream`, whose writer may have filled the numbers up to `stored`.
-    pub fn handle_note(&mut self, now: Instant, sent_at: Instant, stream: Slot, stored: u64) {
-        self.by_note = self
-            .by_note
-            .max((end_of_proof(now, sent_at), stored.max(slot::stored(stream)).saturating_add(1)));
+    pub fn handle_note(
+        &mut self,
+        now: Instant,
+        (sent_at, is_prompt): (Instant, bool),
+        stream: Slot,
+        stored: u64,
+    ) {
+        let until = end_of_proof(now, sent_at);
+        (self.by_witness, self.noted_at) = (self.by_witness.max(until), now);
+        if is_prompt {
+            self.by_note = self.by_note.max((until, stored.max(slot::stored(stream)).saturating_add(1)));
+        }
+    }
+
+    pub fn handle_testimony(&mut self, now: Instant, Testimony { asked_at, since }: Testimony) {
+        let last_word = self.by_record.max(self.noted_at);
+        if since <= last_word && asked_at >= last_word + DESERTED_AFTER {
+            self.by_witness = self.by_witness.max(end_of_proof(now, asked_at));
+        }
+    }
+
+    /// Whether a read that a message has waited for is still unanswered. It is tried until it is, so that an outage ends.
+    pub fn awaits_read(&self) -> bool {
+        self.unanswered_since.is_some()
+    }
+
+    /// Whether the sender's notes are no proof for the message that ends in `slot`: they are late, or it may be stored.
+    fn needs_read(&self, slot: Slot) -> bool {
+        self.by_note.0 <= self.noted_at || self.may_be_stored(slot)
     }
 
     fn may_be_stored(&self, slot: Slot) -> bool {
         slot::stored(slot) < self.by_note.1
-    }
-
-    /// Whether the message that ends in `slot` may be taken at `time`.
-    fn covers(&self, slot: Slot, time: Instant) -> bool {
-        let is_mailbox_silent = self.unanswered_since.is_some_and(|since| time >= since + SILENT_AFTER);
-        time < self.by_record || time < self.by_note.0 && (!self.may_be_stored(slot) || is_mailbox_silent)
     }
 }
 
@@ -95,9 +123,18 @@ impl Control {
         self.lease.renewal = None;
     }
 
+    /// Whether the message that ends in `slot` may be taken at `time`.
+    fn is_covered(&self, slot: Slot, time: Instant) -> bool {
+        let Lease { by_record, by_note, by_witness, unanswered_since, .. } = self.lease;
+        let is_mailbox_silent = unanswered_since.is_some_and(|since| time >= since + SILENT_AFTER);
+        time < by_record
+            || time < by_note.0 && !self.lease.may_be_stored(slot)
+            || time < by_witness && is_mailbox_silent && !self.succession.has_rival_since(by_record)
+    }
+
     fn lacks_proof(&self, time: Instant) -> bool {
         let next = self.receiver.incoming.next_to_take().filter(|_| self.store.keeps_record());
-        next.is_some_and(|(slot, due)| !self.is_live() || !self.lease.covers(slot, time.max(due)))
+        next.is_some_and(|(slot, due)| !self.is_live() || !self.is_covered(slot, time.max(due)))
     }
 
     /// Whether proofs are kept up, and the last is running out.
@@ -106,21 +143,24 @@ impl Control {
             && (self.lacks_proof(now) || self.lacks_proof(now + ASK_EVERY))
     }
 
-    /// Asks the sender for a proof, if it is `present` and that is due. Returns when to look again.
-    pub(super) fn renew_lease(&mut self, now: Instant, present: bool) -> Instant {
+    /// Asks the relays for a proof, and the sender if it is `present`, when that is due. Returns when to look again.
+    pub(super) fn renew_lease(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
         let is_wanted = self.wants_proof(now);
         let Some(([from, mut next], (slot, due))) =
             self.lease.renewal.zip(self.receiver.incoming.next_to_take())
         else {
             return Instant::NEVER;
         };
-        if is_wanted && self.lease.may_be_stored(slot) {
+        if is_wanted && (self.lease.needs_read(slot) || !present) {
             self.lease.unanswered_since.get_or_insert(now);
         }
         if now >= next {
             next = now + ASK_EVERY;
             self.lease.renewal = Some([from, next]);
             self.notes.owe_if(is_wanted && present, Owed::Challenge);
+            if is_wanted && self.lease.unanswered_since.is_some_and(|since| since < now) {
+                post.attachment.ask_for_rivals(now);
+            }
         }
         if now < due { due.min(next) } else { next }
     }

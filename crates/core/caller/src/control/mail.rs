@@ -276,7 +276,8 @@ impl Control {
             }
             return;
         }
-        self.succession.handle_rival_record(now, &record, own, self.unacknowledged() > 0);
+        let at_stake = (self.unacknowledged() > 0, self.unheard_hang_up().is_some());
+        self.succession.handle_rival_record(now, &record, own, at_stake);
         if self.is_superseded() {
             return;
         }

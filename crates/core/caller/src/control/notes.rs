@@ -112,13 +112,19 @@ impl Control {
     }
 
     /// Takes a note that was `sent_at` this time as the other party's word that it knew of no later incarnation then.
-    fn handle_word(&mut self, now: Instant, sent_at: Instant, note: &Note, vouching: Vouching) {
+    fn handle_word(
+        &mut self,
+        now: Instant,
+        sent @ (sent_at, _): (Instant, bool),
+        note: &Note,
+        vouching: Vouching,
+    ) {
         let stream = slot::stream_of(note.written);
         if stream > 0 && stream == self.receiver.incoming.latest && self.is_live() {
             if self.lease.end_deafness(now) {
                 self.sender.check.hurry();
             }
-            self.lease.handle_note(now, sent_at, stream, note.stored);
+            self.lease.handle_note(now, sent, stream, note.stored);
             self.peer.unvouched_since.take_if(|since| vouching.vouches && sent_at >= *since);
             self.notes.owes_vouching |= vouching.asks;
         }
@@ -143,11 +149,11 @@ impl Control {
         }
     }
 
-    /// Handles a note, and when it was sent at the earliest, unless it is late.
+    /// Handles a note, with when it was `sent` at the earliest, and whether it has come within the deadline for media.
     pub fn handle_note(
         &mut self,
         now: Instant,
-        sent_at: Option<Instant>,
+        sent: (Instant, bool),
         plain: &[u8],
         seal: &mut Seal,
         events: &mut Events,
@@ -167,11 +173,9 @@ impl Control {
 
         let (stream, handled) = (slot::stream_of(note.written), self.receiver.incoming.handled.cursor);
         self.meet_writer(now, note.written, seal);
-        if let Some(sent_at) = sent_at {
-            let trailer =
-                note.fragments.is_empty().then(|| wire::decode::<(Note, Details, Vouching)>(plain).ok());
-            self.handle_word(now, sent_at, &note, trailer.flatten().map(|it| it.2).unwrap_or_default());
-        }
+        let trailer =
+            note.fragments.is_empty().then(|| wire::decode::<(Note, Details, Vouching)>(plain).ok());
+        self.handle_word(now, sent, &note, trailer.flatten().map(|it| it.2).unwrap_or_default());
         if Some(note.receipt.latest) == self.sender.outgoing.stream && stream > self.receiver.accepted_at {
             self.receiver.accepted_at = note.written;
         }

@@ -141,6 +141,10 @@ impl Post<'_> {
         if retry && now - self.pace.rotated >= patience {
             (self.pace.attempt, self.pace.rotated) = (self.pace.attempt.wrapping_add(1), now);
         }
+        if retry {
+            // Another incarnation may have started meanwhile. The relays are nearer, so their word comes first.
+            self.attachment.ask_for_rivals(now);
+        }
         self.send(now, Kind::Signal, &wire::encode(&Up::Mail { attempt: self.pace.attempt, request }));
         let silence = now - *self.pace.silent_since.get_or_insert(now);
         [patience, patience.max((silence / 3).clamp(MAIL_RETRY[1], self.pace.longest_pause))]

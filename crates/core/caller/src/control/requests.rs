@@ -113,6 +113,10 @@ impl Control {
         if self.store.findings.is_ours_foreign || !self.succession.is_saved || is_unsure {
             return Instant::NEVER;
         }
+        if let Some(until) = self.succession.awaits_word(now) {
+            post.attachment.ask_for_rivals(now);
+            return until;
+        }
         if self.goodbyes.cause.is_some() {
             self.store.recorder.make_way_for_goodbye(now);
         }
@@ -192,7 +196,7 @@ impl Control {
             }
         }
         // While the other party is away, the fence does the work of the check.
-        let wants_proof = self.wants_proof(now);
+        let wants_proof = self.wants_proof(now) || self.lease.awaits_read();
         if self.store.keeps_record() && (present || self.sender.outgoing.has_untold() || wants_proof) {
             deadline = deadline.min(self.sender.check.send(now, &self.sender.outgoing, wants_proof, post));
         }

@@ -5,13 +5,14 @@
 
 use std::cmp::Ordering;
 
+use wire::sightings::{Rival, Sightings};
 use wire::{Instant, Span};
 
-use super::former;
 use super::fragment::MessageStreamId;
 use super::sender::check::LEASE;
 use super::slot::{self, Slot};
 use super::store_client::record::Record;
+use super::{AWAY, former};
 use crate::event::EndReason;
 use crate::{Checkpoint, Options};
 
@@ -19,10 +20,14 @@ use crate::{Checkpoint, Options};
 /// such a write must not end the only one that is left.
 const WRITE_IN_FLIGHT: Span = Span::from_secs(3);
 
+fn millis(span: Span) -> i64 {
+    (span.0 / 1_000).cast_signed()
+}
+
 /// An incarnation's right to its party's record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Standing {
-    /// It has just started, so any record that it finds is an earlier incarnation's, unless their wall clocks say otherwise.
+    /// It has just started, so any record that it finds is an earlier incarnation's, unless that is known to have started later.
     Fresh,
     /// It has read the record, and is as good as fresh `until` then. It has `known` of streams up to this one.
     Racing { until: Instant, known: Slot },
@@ -53,6 +58,10 @@ pub struct Succession {
     pub generation: u64,
     /// When this incarnation started, by its own clock and since 1970.
     started: Option<(Instant, Span)>,
+    /// The other incarnations that its relays have seen.
+    pub sightings: Sightings,
+    /// The writer of a record that it may replace, and until when it waits for the relays to say which of them is the later.
+    undated: Option<(MessageStreamId, Instant)>,
     /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
     /// look out of date.
     pub is_saved: bool,
@@ -79,6 +88,8 @@ impl Succession {
             predecessor,
             generation,
             started: options.unix_time.map(|time| (now, time)),
+            sightings: Sightings::default(),
+            undated: None,
             is_saved: !options.durable,
             is_accepted: false,
             has_heard: false,
@@ -91,8 +102,44 @@ impl Succession {
         self.started.map_or(0, |(_, time)| time.0 / 1_000)
     }
 
-    /// How the start of the writer of `record` compares with this incarnation's, if the wall clocks tell. A start in the
-    /// future is from a wrong clock, and must not keep every later incarnation out.
+    /// How the start of the incarnation `mark` compares with this one's, if a relay has seen both.
+    fn order_by_relays(&self, mark: MessageStreamId) -> Option<Ordering> {
+        Some(self.sightings.get(mark)?.started_ms?.cmp(&0))
+    }
+
+    /// Handles a relay's word of other incarnations.
+    pub fn handle_rivals(&mut self, rivals: Vec<Rival>) {
+        rivals.into_iter().for_each(|it| self.sightings.merge(it));
+        let is_later = self.undated.and_then(|it| self.order_by_relays(it.0)) == Some(Ordering::Greater);
+        if is_later && !self.was_recorded() && self.yielded().is_none() {
+            self.give_way(EndReason::Superseded);
+        }
+    }
+
+    /// Until when its first write waits for that word.
+    pub fn awaits_word(&self, now: Instant) -> Option<Instant> {
+        let (mark, until) = self.undated.filter(|_| !self.was_recorded())?;
+        (now < until && self.order_by_relays(mark).is_none()).then_some(until)
+    }
+
+    /// Whether a relay has seen a later incarnation, or any other since `time`.
+    pub fn has_rival_since(&self, time: Instant) -> bool {
+        let since_ms = self.started.map_or(0, |(at, _)| millis(time - at));
+        self.sightings.all().iter().any(|it| it.started_ms > Some(0) || it.heard_ms > since_ms)
+    }
+
+    /// Whether the writer of `record` has the call from an incarnation of this device, which started at `since_ms` by the
+    /// device's wall clock. Absent unless a relay has seen that writer.
+    pub fn has_moved_since(&self, since_ms: u64, record: &Record) -> Option<bool> {
+        let writer = self.sightings.get(record.mark)?;
+        let since_ms = -self.started_ms().checked_sub(since_ms)?.cast_signed();
+        // That clock may have been put back since, so a writer that is still there keeps the call in any case.
+        let is_there = since_ms < 0 && writer.heard_ms > (since_ms + millis(LEASE)).max(-millis(AWAY));
+        Some(is_there || writer.started_ms? >= since_ms)
+    }
+
+    /// As [`Self::order_by_relays`], by the wall clocks. A start in the future is from a wrong clock, and must not keep
+    /// every later incarnation out.
     fn order_by_clocks(&self, now: Instant, record: &Record) -> Option<Ordering> {
         let ((at, own), theirs) = (self.started?, Span(record.writer.started_ms.saturating_mul(1_000)));
         (Span::ZERO < theirs && theirs <= own + (now - at)).then(|| theirs.cmp(&own))
@@ -151,7 +198,7 @@ impl Succession {
         now: Instant,
         record: &Record,
         own: Option<Slot>,
-        holds_messages: bool,
+        (holds_messages, has_hung_up): (bool, bool),
     ) {
         match &mut self.standing {
             Standing::Racing { until, known } if now < *until => *known = record.stream.max(*known),
@@ -164,9 +211,15 @@ impl Succession {
         if record.origin == self.mark || record.replaced.contains(&self.mark) {
             self.standing = Standing::Yielded(EndReason::Superseded);
         } else if !self.lineage.contains(&record.mark) {
-            self.standing = match (self.standing, self.order_by_clocks(now, record)) {
-                // If the clocks are wrong, there is no message to come out of order.
-                (Standing::Delayed { .. }, Some(Ordering::Less)) if !holds_messages => self.standing,
+            let shown = self.order_by_relays(record.mark);
+            let is_held_up = self.started.is_some_and(|(at, _)| now > at + LEASE);
+            if self.undated.is_none_or(|it| it.0 != record.mark) {
+                self.undated = Some((record.mark, if is_held_up { now + LEASE } else { now }));
+            }
+            // If the clocks are wrong, no message must come out of order, and no call be hung up.
+            let is_harmless = !holds_messages && (shown.is_some() || !has_hung_up);
+            self.standing = match (self.standing, shown.or(self.order_by_clocks(now, record))) {
+                (Standing::Delayed { .. }, Some(Ordering::Less)) if is_harmless => self.standing,
                 (Standing::Delayed { known, or_else }, order) if record.stream > known => {
                     Standing::Yielded(if order == Some(Ordering::Less) { EndReason::Lost } else { or_else })
                 }
@@ -177,9 +230,9 @@ impl Succession {
         }
     }
 
-    /// Leaves the call to a later incarnation.
-    pub fn supersede(&mut self) {
-        self.standing = Standing::Yielded(EndReason::Superseded);
+    /// Leaves the call to another incarnation, and ends for this `reason`.
+    pub fn give_way(&mut self, reason: EndReason) {
+        self.standing = Standing::Yielded(reason);
     }
 
     /// The stream to ask for. Its turn tells the other party whether an earlier incarnation `was_recorded`,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use trunk::{AccessId, Endpoint, Health, Payload, Payloads, Peer};
 use wire::access::{Down, Epoch, Reason, Refusal, State, Ticket, Up, VideoStatus};
 use wire::mail::Request;
+use wire::sightings::Sightings;
 use wire::{Claims, Directory, Identity, Instant, Kind, LIFETIME, Party, RelayId, Secret, Span, Timestamp};
 
 pub fn identity(id: RelayId) -> Identity {
@@ -41,6 +42,8 @@ pub struct Fleet {
     /// The proxy that each party last asked, and one that passes nothing on.
     pub proxies: [u8; 2],
     pub stopped_proxy: Option<u8>,
+    /// No relay tells an incarnation of another, as none of 0.2.0 does.
+    pub ignores_introductions: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -60,6 +63,7 @@ struct ClientSession {
     epoch: Option<Epoch>,
     admitted: bool,
     dismissed: bool,
+    introduced: Option<u32>,
 }
 
 pub struct Edge {
@@ -68,12 +72,20 @@ pub struct Edge {
     pub mood: Mood,
     clients: BTreeMap<AccessId, ClientSession>,
     revision: u32,
+    sightings: [Sightings; 2],
 }
 
 impl Edge {
     pub fn new(now: Instant, id: RelayId, directory: Arc<Directory>, seed: [u8; 32]) -> Self {
         let trunks = Endpoint::for_relay(now, id, &identity(id), directory, Default::default(), seed);
-        Self { id, trunks, mood: Mood::Willing, clients: BTreeMap::new(), revision: 0 }
+        Self {
+            id,
+            trunks,
+            mood: Mood::Willing,
+            clients: BTreeMap::new(),
+            revision: 0,
+            sightings: Default::default(),
+        }
     }
 
     pub fn clients(&self) -> usize {
@@ -94,7 +106,7 @@ impl Edge {
         for (sent_at, payload) in payloads.iter() {
             let Some(client) = self.clients.get(&id) else { return };
             if payload[0] == Kind::Signal as u8 {
-                self.handle_signal(now, id, wire::decode(&payload[1..]).unwrap(), fleet);
+                self.handle_signal([now, sent_at.at], id, wire::decode(&payload[1..]).unwrap(), fleet);
             } else if fleet.denied[client.party as usize] && now < fleet.sweeps_at {
                 continue;
             } else if client.epoch.is_none() || fleet.denied[client.party as usize] {
@@ -110,8 +122,16 @@ impl Edge {
             match event {
                 trunk::Event::Greeted { id, greeting } => {
                     let party = Claims::peek(str::from_utf8(&greeting).unwrap()).unwrap().party;
-                    self.clients
-                        .insert(id, ClientSession { party, epoch: None, admitted: false, dismissed: false });
+                    self.clients.insert(
+                        id,
+                        ClientSession {
+                            party,
+                            epoch: None,
+                            admitted: false,
+                            dismissed: false,
+                            introduced: None,
+                        },
+                    );
                     self.trunks.accept(now, id);
                 }
                 trunk::Event::Closed(id) => drop(self.clients.remove(&id)),
@@ -120,7 +140,7 @@ impl Edge {
         }
     }
 
-    fn handle_signal(&mut self, now: Instant, id: AccessId, up: Up, fleet: &mut Fleet) {
+    fn handle_signal(&mut self, [now, sent_at]: [Instant; 2], id: AccessId, up: Up, fleet: &mut Fleet) {
         let client = self.clients.get_mut(&id).unwrap();
         match up {
             Up::Attach { epoch, .. } | Up::StandBy { epoch, .. }
@@ -149,6 +169,18 @@ impl Edge {
             Up::Watch(_) | Up::CheckKey { .. } | Up::CheckPort { .. } | Up::CheckEdges => {}
             // Like a relay of an earlier version, it forwards only for a caller that has attached.
             Up::Forward(_) => {}
+            Up::Introduce(_) if fleet.ignores_introductions => {}
+            Up::Introduce(it) => {
+                client.introduced = Some(it.incarnation);
+                let (party, sightings) = (client.party, &mut self.sightings[client.party as usize]);
+                // A relay notes this as it closes the party's other sessions.
+                for (&other, client) in self.clients.iter().filter(|it| it.1.party == party) {
+                    let seen = client.introduced.zip(self.trunks.quality(Peer::Access(other)));
+                    seen.inspect(|(incarnation, trunk)| sightings.note_heard(*incarnation, trunk.heard));
+                }
+                let answer = sightings.handle_introduction(sent_at, it);
+                answer.inspect(|answer| self.tell(now, id, answer));
+            }
             Up::Leave => {
                 self.clients.remove(&id);
                 self.trunks.close(id);

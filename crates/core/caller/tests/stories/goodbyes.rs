@@ -253,6 +253,61 @@ fn nor_if_it_had_ended_while_still_offline() {
     }
 }
 
+/// In some cases it is killed and run again, and its clock may have been put right in between.
+#[test]
+fn nor_if_its_clock_is_ahead() {
+    for case in 0..16 {
+        let [is_rerun, is_put_right, is_unseen, is_long] = [1, 2, 4, 8].map(|bit| case & bit > 0);
+        let mut world = World::new(2, true, 1);
+        if is_unseen {
+            world.ignore_introductions();
+        }
+        let right = world.apps[A].clock;
+        (world.apps[A].durable, world.apps[A].offline, world.apps[A].talks) = (true, true, false);
+        world.apps[A].clock += ms(15_000);
+        world.join(A);
+        world.run(ms(11_000));
+        world.hang_up(A);
+        world.run(ms(100));
+        let mut first = world.apps[A].pause();
+        world.apps[A].address.set_port(6_000);
+        let mut world = world.joined();
+        world.run(ms(if is_long { 20_000 } else { 0 }));
+        first.offline = false;
+        let second = std::mem::replace(&mut world.apps[A], first);
+        world.replaced.push(second);
+        if is_put_right {
+            world.apps[A].clock = right;
+        }
+        if is_rerun {
+            world.join(A);
+        }
+        world.run(ms(10_000));
+        assert!(
+            matches!(reasons(&world), [Some(EndReason::Superseded | EndReason::Lost), None]),
+            "case {case}"
+        );
+        world.apps[A] = world.replaced.remove(0);
+        world.apps[A].talks = true;
+        assert_the_call_goes_on(&mut world);
+    }
+}
+
+#[test]
+fn a_hang_up_that_is_repeated_in_a_new_run_counts() {
+    let mut world = World::new(2, true, 1);
+    (world.apps[A].durable, world.options.linger) = (true, ms(3_000));
+    let mut world = world.joined();
+    let state = hang_up_offline(&mut world);
+    world.join(A);
+    world.run(ms(3_000));
+    (world.apps[A].durable, world.apps[A].disk) = (true, state);
+    world.join(A);
+    world.hang_up(A);
+    world.run(ms(5_000));
+    assert_eq!((reasons(&world), world.apps[A].ended().map(|it| it.settled)), (A_HUNG_UP, Some(true)));
+}
+
 #[test]
 fn but_it_counts_if_the_other_device_was_the_earlier() {
     let mut world = World::talking(2);

@@ -996,6 +996,8 @@ fn play_with_a_replaced_receiver(is_sent_before: bool, resumes: bool) {
     let mut history = History::with_stores(1, true, false, Vec::new(), Some(Stores::Replicated));
     history.world.weather = Weather { delay: ms(20), jitter: ms(0), loss: 0.0, duplication: 0.0 };
     (history.world.options.always_store, history.world.apps[A].durable) = (false, true);
+    // Or the earlier incarnation would learn of the later one, and take no message.
+    history.world.ignore_introductions();
     history.start(A, State::Kept);
     history.run(3_000);
     history.world.apps[A].lacks_peer = true;
@@ -1395,7 +1397,11 @@ fn a_receiver_with_a_backlog_does_not_pause_between_two_of_its_senders_restarts(
 }
 
 #[test]
-#[should_panic(expected = "the promise broke")]
-fn known_issue_a_replaced_run_that_hears_only_the_sender_repeats_without_a_mark() {
+fn a_replaced_run_that_hears_only_the_sender_repeats_nothing_without_a_mark() {
     play_each("47015057..47015058", 0, play_with_full_disks);
+}
+
+#[test]
+fn a_party_whose_unheard_hang_up_is_void_settles_in_the_run_that_hangs_up_again() {
+    play(47_010_693, false, false);
 }

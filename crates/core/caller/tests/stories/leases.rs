@@ -48,12 +48,22 @@ fn a_replaced_incarnation_takes_no_message_after_its_successor() {
     }
 }
 
+#[test]
+fn nor_if_it_reaches_only_the_sender_and_its_successor_only_the_mailbox() {
+    split_between_sender_and_mailbox(|_| {});
+}
+
 /// The earlier sees just what a party's only incarnation sees while the cell is down, and the later what it sees when the sender has gone.
 #[test]
 #[should_panic(expected = "each repeat is marked")]
-fn known_issue_it_does_if_it_reaches_only_the_sender_and_its_successor_only_the_mailbox() {
+fn known_issue_it_then_does_if_no_relay_knows_of_both() {
+    split_between_sender_and_mailbox(World::ignore_introductions);
+}
+
+fn split_between_sender_and_mailbox(prepare: impl Fn(&mut World)) {
     let mut world = with_a_backlog(3_000, 4);
     world.run(ms(2_000));
+    prepare(&mut world);
     join_beside(&mut world);
     (world.replaced[0].lacks_store, world.apps[A].lacks_store, world.apps[B].lacks_peer) = (true, true, true);
     world.run(ms(15_000));
@@ -72,8 +82,49 @@ fn a_partys_only_incarnation_works_through_its_backlog_while_the_cell_is_down() 
 }
 
 #[test]
-fn but_it_waits_for_the_cell_if_the_sender_has_gone_too() {
+fn and_on_a_path_that_is_too_slow_for_media() {
+    for (delay, jitter) in [(450, 0), (450, 200), (900, 0)] {
+        let mut world = with_a_backlog(1, 0);
+        (world.weather.delay, world.weather.jitter, world.store.down) = (ms(delay), ms(jitter), true);
+        for number in 0..5 {
+            world.run(ms(2_000));
+            world.send(A, &[number]);
+        }
+        world.run(ms(5_000));
+        assert_eq!(world.apps[B].messages().concat(), [0, 1, 2, 3, 4], "{delay}, {jitter}");
+    }
+}
+
+#[test]
+fn and_if_the_sender_has_gone() {
+    for (pace, has_edge_died) in [(100, false), (3_000, false), (700, true)] {
+        let mut world = with_a_backlog(pace, 20);
+        world.run(ms(1_000));
+        (world.store.down, world.apps[A].caller) = (true, None);
+        let edge = world.apps[B].credential.edges[0].id;
+        world.edges.retain(|&id, _| id != edge || !has_edge_died);
+        world.run(ms(6_000 + 20 * (pace + 200)));
+        assert_eq!((world.apps[B].messages().len(), world.apps[B].doubtful.len()), (20, 0), "{pace}");
+    }
+}
+
+#[test]
+fn a_replaced_incarnation_takes_none_on_its_relays_word() {
+    for delay in [0, 4_000, 9_000] {
+        let mut world = with_a_backlog(1_000, 20);
+        world.run(ms(2_000));
+        (world.apps[A].caller, world.apps[B].lacks_store) = (None, true);
+        world.run(ms(delay));
+        join_beside(&mut world);
+        world.run(ms(40_000));
+        assert_each_repeat_is_marked(&world, 20);
+    }
+}
+
+#[test]
+fn a_partys_only_incarnation_waits_for_the_cell_if_it_has_no_witness() {
     let mut world = with_a_backlog(3_000, 2);
+    world.ignore_introductions();
     world.run(ms(1_000));
     (world.store.down, world.apps[A].caller) = (true, None);
     world.run(ms(20_000));

@@ -131,11 +131,38 @@ fn one_that_stays_awake_through_an_outage_does_not_replace_a_later_one() {
     assert_eq!(run_beside(&mut world, earlier), Some(EndReason::Superseded));
 }
 
+#[test]
+fn nor_if_their_clocks_put_them_in_the_wrong_order() {
+    race_with_a_fast_clock(joined_in_an_outage(true));
+}
+
+#[test]
+fn a_later_one_replaces_it_whatever_their_clocks_say() {
+    for ahead in (0..6_000).step_by(500) {
+        let mut world = World::new(2, true, 1);
+        let right = world.apps[A].clock;
+        world.apps[A].clock += ms(ahead);
+        let mut world = world.joined();
+        (world.apps[A].clock, world.store.down) = (right, true);
+        world.join(A);
+        world.send(A, b"again");
+        world.run(ms(3_000));
+        world.store.down = false;
+        world.run(ms(4_000));
+        assert_eq!((world.apps[A].ended(), world.apps[A].acked()), (None, 1), "{ahead}");
+    }
+}
+
 /// Each has just started, as far as it can tell, so the store's order of their first requests decides.
 #[test]
 #[should_panic(expected = "the later incarnation goes on")]
-fn known_issue_it_can_if_their_clocks_put_them_in_the_wrong_order() {
+fn known_issue_wrong_clocks_decide_if_no_relay_has_seen_both() {
     let mut world = joined_in_an_outage(true);
+    world.ignore_introductions();
+    race_with_a_fast_clock(world);
+}
+
+fn race_with_a_fast_clock(mut world: World) {
     world.apps[A].clock += ms(60_000);
     world.join(A);
     world.send(A, b"first");

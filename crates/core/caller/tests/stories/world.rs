@@ -229,6 +229,11 @@ impl World {
         self.fleet.proxies[party]
     }
 
+    /// From now on no relay learns of an incarnation, or tells of one.
+    pub fn ignore_introductions(&mut self) {
+        self.fleet.ignores_introductions = true;
+    }
+
     pub fn stop_proxy(&mut self, proxy: u8) {
         self.fleet.stopped_proxy = Some(proxy);
     }
