@@ -437,6 +437,9 @@ impl ClientSession {
     pub fn on_leg_state(&mut self, cx: &mut Context, leg_state: LegState, first_hand: bool) {
         if let Some(call_leg) = &mut self.call_leg {
             call_leg.on_leg_state(cx, leg_state, first_hand);
+            if call_leg.have_both_hung_up() {
+                cx.edge_state.goodbyes.confirm(cx.now, self.pass.leg);
+            }
             self.attend(cx);
         } else if first_hand && !self.overheard.as_ref().is_some_and(|known| leg_state.is_before(known)) {
             self.overheard = Some(Box::new(leg_state));

@@ -19,9 +19,18 @@ const MOST: usize = 1 << 14;
 /// Tokens usually last an hour, and one that has expired is not admitted again.
 const KEPT_FOR: Span = Span::from_secs(2 * 3_600);
 
-/// Each leg's put, and until when it is kept.
+/// How long a goodbye waits for the other party's hang-up: as long as its party lingers.
+const ANSWERED_WITHIN: Span = Span::from_secs(60);
+
+struct Goodbye {
+    put: Request,
+    until: Instant,
+    /// Both parties have hung up. One alone may be a process that was replaced.
+    is_final: bool,
+}
+
 #[derive(Default)]
-pub(super) struct Goodbyes(BTreeMap<Leg, (Request, Instant)>);
+pub(super) struct Goodbyes(BTreeMap<Leg, Goodbye>);
 
 impl Goodbyes {
     /// Notes a `request` of `leg`, whose call `is_over` or not. Returns the put that must go before it.
@@ -32,23 +41,34 @@ impl Goodbyes {
         request: &Request,
         is_over: bool,
     ) -> Option<Request> {
-        let kept = self.0.get(&leg).map(|it| &it.0);
-        if !is_over {
-            return kept.cloned();
+        let kept = self.0.get(&leg);
+        if !is_over && let Some(kept) = kept.filter(|it| it.is_final) {
+            return Some(kept.put.clone());
         }
         // A later process that has read no record tries to replace none.
         let version =
             |it: &Request| if let Request::Put(_, claim) = it { claim.map(|it| it.after) } else { None };
-        let is_latest = kept.map_or(self.0.len() < MOST, |it| version(it) <= version(request));
+        let is_latest = kept.map_or(self.0.len() < MOST, |it| version(&it.put) <= version(request));
         if version(request).is_some() && request.is_parting() && is_latest {
-            self.0.insert(leg, (request.clone(), now + KEPT_FOR));
+            self.0
+                .insert(leg, Goodbye { put: request.clone(), until: now + ANSWERED_WITHIN, is_final: false });
+        }
+        if is_over {
+            self.confirm(now, leg);
         }
         None
     }
 
+    /// Notes that both parties have hung up. The process that wrote the goodbye of `leg` may not live to repeat it.
+    pub fn confirm(&mut self, now: Instant, leg: Leg) {
+        if let Some(it) = self.0.get_mut(&leg) {
+            (it.is_final, it.until) = (true, now + KEPT_FOR);
+        }
+    }
+
     /// Forgets the put of `leg`, if this `reply` shows that it has been taken or never will be.
     pub fn handle_reply(&mut self, leg: Leg, reply: &Reply) {
-        if let Some((Request::Put(record, Some(claim)), _)) = self.0.get(&leg)
+        if let Some(Goodbye { put: Request::Put(record, Some(claim)), .. }) = self.0.get(&leg)
             && [
                 record.stored(),
                 record.carried(),
@@ -61,12 +81,11 @@ impl Goodbyes {
     }
 
     pub fn forget(&mut self, now: Instant) {
-        self.0.retain(|_, (_, until)| now < *until);
+        self.0.retain(|_, it| now < it.until);
     }
 }
 
 impl CallLeg {
-    /// Whether both parties have hung up. One alone may be a process that was replaced.
     pub fn have_both_hung_up(&self) -> bool {
         self.phase == Phase::HungUp && self.contact.peer.is_some_and(|peer| peer.stage == Stage::HungUp)
     }

@@ -312,6 +312,14 @@ fn known_issue_a_receiver_that_is_upgraded_without_its_state_is_handed_the_forme
 }
 
 #[test]
+fn but_each_of_those_messages_is_marked_as_a_possible_repeat() {
+    let mut world = upgraded_sender();
+    world.apps[B].pace = Some(ms(1));
+    assert_eq!(collect(&mut world).len(), 4);
+    assert_eq!(world.apps[B].doubtful, [[1], [2], [3]]);
+}
+
+#[test]
 fn mail_that_a_former_sender_left_after_a_restart_is_delivered() {
     let mut world = World::new(1, true, 1);
     store(&mut world, A, 0, message(1));

@@ -1405,3 +1405,8 @@ fn a_replaced_run_that_hears_only_the_sender_repeats_nothing_without_a_mark() {
 fn a_party_whose_unheard_hang_up_is_void_settles_in_the_run_that_hangs_up_again() {
     play(47_010_693, false, false);
 }
+
+#[test]
+fn a_successor_outwaits_the_lease_in_a_cell_that_is_in_doubt_too() {
+    play_in_doubt(81_000_199, false);
+}

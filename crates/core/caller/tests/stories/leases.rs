@@ -49,6 +49,19 @@ fn a_replaced_incarnation_takes_no_message_after_its_successor() {
 }
 
 #[test]
+fn nor_in_a_cell_that_is_in_doubt() {
+    for pace in (100..400).step_by(50) {
+        let mut world = with_a_backlog(pace, 20);
+        world.store.assurance = wire::mail::Assurance::Unknown;
+        world.run(ms(1_000));
+        join_beside(&mut world);
+        (world.replaced[0].lacks_store, world.replaced[0].lacks_peer) = (true, true);
+        world.run(ms(15_000));
+        assert_each_repeat_is_marked(&world, 20);
+    }
+}
+
+#[test]
 fn nor_if_it_reaches_only_the_sender_and_its_successor_only_the_mailbox() {
     split_between_sender_and_mailbox(|_| {});
 }

@@ -198,3 +198,27 @@ fn a_goodbye_that_the_mailbox_missed_goes_ahead_of_its_partys_next_requests() {
         assert!(!world.mail.is_empty() && !world.mail.iter().any(|(_, job)| is_goodbye(&job.request)));
     }
 }
+
+#[test]
+fn so_does_that_of_a_party_that_is_killed_before_it_can_repeat_it() {
+    let mut world = World::new(fleet());
+    let credentials = world.mint(VideoRate::NONE, [0, 2]);
+    let [leaver, _] = credentials.each_ref().map(|it| world.join(it, VideoRate::NONE));
+    world.run(ms(300));
+    for (_, job) in std::mem::take(&mut world.mail) {
+        if let (Request::Put(record, _), now) = (&job.request, world.now) {
+            world.relay(PROXY).handle_mail(now, job.reply_to, record.stored());
+        }
+    }
+    world.run(ms(2_000));
+    let (now, leg) = (world.now, world.phone(leaver).leg);
+    world.phone(leaver).caller.hang_up(now);
+    let is_goodbye = |it: &Request| matches!(it, Request::Put(..)) && it.is_parting();
+    world.run(ms(300));
+    world.kill(leaver);
+    world.run(ms(3_000));
+    world.mail.clear();
+    world.join(&credentials[0], VideoRate::NONE);
+    world.run(ms(1_000));
+    assert!(is_goodbye(&world.mail.iter().find(|(_, job)| job.leg == leg).unwrap().1.request));
+}

@@ -463,8 +463,10 @@ impl Incoming {
 
     /// Holds back `until` then the messages that have come since the last call, and may be repeats.
     pub fn delay_repeats(&mut self, until: Instant) {
-        // A mailbox that has lost its records can't fence an earlier incarnation, and any message may be a repeat.
-        let is_fenced = self.window.as_ref().is_some_and(|it| it.limits.earlier_size < u16::MAX);
+        // After a loss of records any message may be a repeat. Only the first can be in an earlier incarnation's hands.
+        let in_hand = self.unhandled.as_ref().map_or(0, VecDeque::len) as u64;
+        let is_fenced =
+            self.window.as_ref().is_some_and(|it| it.limits.earlier_size < u16::MAX || it.handed <= in_hand);
         for it in self.unhandled.iter_mut().flatten().rev().take_while(|it| it.due.is_none()) {
             it.due = Some(if it.may_be_repeat && is_fenced { until } else { Instant::default() });
         }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use crate::control::former;
 use crate::control::fragment::MessageStreamId;
 use crate::control::slot::{self, Slot};
 
@@ -29,7 +30,7 @@ pub struct Window {
     /// An earlier incarnation's receipt that only an echo has shown. It stands for a whole window.
     adopted: Option<Slot>,
     /// How many this incarnation has handed over.
-    handed: u64,
+    pub handed: u64,
 }
 
 impl Window {
@@ -52,7 +53,8 @@ impl Window {
         let is_only_for_us = slot::stream_of(at) == slot::stream_of(accepted_at)
             && at > accepted_at
             && mark == slot::writer(at);
-        self.handed <= earlier_size.into() && !is_only_for_us
+        // The former version kept no record, so an earlier incarnation may have had any of its mail.
+        self.handed <= earlier_size.into() && !is_only_for_us || former::contains(at)
     }
 
     /// Notes that the record has the receipt for `slot`.
