@@ -13,7 +13,9 @@ Status: mended
 **What that broke.** A tester's device ended `hung_up` while offline, and its party went on from another. Run again, the first device ended that call.
 Now a run that inherits a hang-up which nobody has heard is no fresh start. If the record names a run that began after the one that hung up, it ends `superseded` and drops the hang-up (`Control::review_hang_up`).
 
-**Cost.** That sync, and two fields in the state. If the device that hung up had never written the record, the two devices' clocks say which run was the later.
-If the later run is gone too, it takes one more run to collect the mail. One of 102,000 fresh histories fails for that, since its judge allows two (seed 47010693 of `nothing_that_was_acknowledged_…`).
+**Cost.** That sync, and two fields in the state. If the device that hung up had never written the record, [a relay must show](bug-a-fast-clock-lets-an-old-device-hang-up.md) which run was the later.
+If the later run is gone too, it takes one more run to collect the mail.
+
+**A hang-up that was repeated** in the new run was dropped with the inherited one, so a party could not settle though all was well (history 47010693). It is now that run's own, and counts as any fresh start's does (`a_hang_up_that_is_repeated_in_a_new_run_counts`).
 
 **Tests.** `a_hang_up_while_offline_holds_for_the_next_run` and `nor_does_a_replaced_devices_hang_up_count_…` with the two after it (the caller's stories), and `restarts/saved_hang_up.py`, `restarts/hang_ups.py offline` and `ringing` among [the findings' cases](../../../tests/outside/findings/README.md).

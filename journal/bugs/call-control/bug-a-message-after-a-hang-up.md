@@ -11,7 +11,10 @@ Status: partly mended
 **Fix.** After that event a receiver hands over nothing new, and gives no receipt, unless a cell may have acknowledged the message. A goodbye in an earlier stream gives no event until the later streams are read, so a receiver that is behind has such a message first.
 The other party's goodbye says that it is an answer, so a run that hears or reads it knows that its party has hung up, and sends nothing.
 
-**What is left.** The later run may reach the cell before any word from B has reached either. The cell then acknowledges its message, and B delivers it after the event, since it must not be lost.
+**The second fix.** A's edge keeps the record with the goodbye, and puts it ahead of the later run's requests. It used to do so only if A repeated that put after B had answered, so not if A was killed at once.
+It now keeps the first put too, which counts once B has hung up (`so_does_that_of_a_party_that_is_killed_…`, in the relay's stories).
+
+**What is left,** if the later run has another edge, or A was killed before that put had left. The later run may reach the cell before any word from B has reached either. The cell then acknowledges its message, and B delivers it after the event, since it must not be lost.
 That run sees just what it would after a plain kill with B offline, where the cell must acknowledge. So the only cure is that B holds back the event until a record has a goodbye. That would hide every hang-up during an outage of the cell, which is promised not to happen.
 
 **Tests.** `no_message_follows_a_goodbye_…` (the caller's stories), and `restarts/hang_ups.py after` among [the findings' cases](../../../tests/outside/findings/README.md). Expected to fail: `known_issue_one_does_if_a_cell_has_acknowledged_it_while_its_receiver_was_away`.

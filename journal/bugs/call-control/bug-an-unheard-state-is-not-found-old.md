@@ -16,5 +16,7 @@ Until it takes over, a party saves the latest stream that it has heard of, so a 
 **Cost.** A party gets that error with its latest state if an earlier process of it ran with another state or none, and it saved messages and was killed before it heard of that one. Those messages were not acknowledged, and it must join without the state.
 Swap steps 1 and 2, and every disk is the same, so only a clock could tell the two apart. State files have one more field, and older ones are still read.
 
+[Relays](../../decisions/call-control/relays-order-a-partys-runs.md) can't tell either, since the state's writer never reached one. Its age would have to come from its device's wall clock. A step back would then turn this refusal into messages out of order, so that was not built.
+
 **Tests.** In `crates/core/caller/tests/stories/promise.rs`: `an_old_state_that_never_took_over_…` and `the_latest_state_goes_on_though_…`. The cost is expected to fail, as `known_issue_a_new_state_that_had_heard_nothing_…`.
 The history test had no rule for this order. With `judge_carried`, history 1393 failed before the fix. `unheard_state` in [the check from outside](../../../tests/outside/README.md) now holds.

@@ -47,7 +47,7 @@ If all of a former stream has expired, later messages can wait for ten fetches, 
 
 **What is left.** In each case two histories leave the same bytes everywhere, and need different answers. The receiver never ends `settled`.
 
-- **A receiver that is upgraded without its state** is handed the stored mail again, as the former library was after any loss of state. That kept no record, so nothing tells mail that it had from mail that came after it had gone. To withhold it would lose the latter.
+- **A receiver that is upgraded without its state** is handed the stored mail again, as the former library was after any loss of state. That kept no record, so nothing tells mail that it had from mail that came after it had gone. To withhold it would lose the latter. Each such message now has `may_be_repeat`, with its `stream` and `seq` (`but_each_of_those_messages_is_marked_…`).
 - **It also stops at a gap,** until the sender's next stream. The missing fragment may have gone directly, or have been lost on its way to the store. And what follows may be the tail of a message.
 - **A former sender that resumed after a message of several fragments** is not read on. Its next fragment may be a whole message, or the tail of one that it wrote with old state.
 - **A backend may put `since` in the tokens of a party that has the former library.** What is sent before that party is heard is then acknowledged, and it can't read it. It says so.

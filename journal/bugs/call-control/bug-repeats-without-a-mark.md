@@ -18,6 +18,9 @@ A paused one could know, though. The caller took no message after a pause until 
 | the cell has lost mail, and the receiver its state | 31 unmarked repeats, with a window of 4 | every message is marked, unless it was written for this very run |
 | `connect` without `--window`, after a run with it | 100 of 100 unmarked | it always prints the mark |
 | a replaced process noticed nothing | it went on beside its successor | it takes a message only under a lease, which the successor outwaits |
+| it reached only the sender, and its successor only the mailbox | it took that for an outage (history 47015057) | [its relays tell it](../../decisions/call-control/relays-order-a-partys-runs.md) of the successor, and it waits for the record |
+| the cell was in doubt | the successor did not outwait the lease (history 81000199) | its first messages wait too |
+| mail of `84367a9`, and no state | all came again unmarked | all of it is marked |
 
 **The lease** (`control/lease.rs`). The app gets a message only within 0.5 s of a proof that no later run can have had it: a read or write of the record, or a note of the sender if the message was not stored.
 A message that may be a repeat waits 0.5 s after it has come. So the earlier run's copy is always the first, and the repeat is the one with the mark. A message that is taken at once has its own note as proof, and costs nothing.
@@ -31,11 +34,11 @@ While neither the mailbox nor the sender answers, it gets no message. If the cal
 
 **What is left.** Each of these repeats keeps its `stream` and `seq`, so an app that checks every message is safe.
 
-- A replaced process reaches the sender but not the mailbox, and its successor the mailbox but not the sender. The first sees just what a party's only run sees while the cell is down, and must go on. The second sees what it would if the sender had gone, and must collect.
-  One of 102,000 fresh histories had such a repeat, with a quarter of all packets lost and a successor that could not reach the sender (seed 47015057 of `nor_is_it_if_the_parties_disks_fill`). The sender could read the records when it is asked for its word, which was not built.
+- A replaced process reaches the sender but not the mailbox, and its successor the mailbox but not the sender, and no relay knows of both: they run 0.2.0, or the two share neither a relay nor a rendezvous point. The first sees just what a party's only run sees while the cell is down, and must go on. The second sees what it would if the sender had gone, and must collect.
+  Two that share nothing can also both take a message if the first has heard neither the mailbox nor the sender for 5 s. That is the price of letting a party's only run go on.
 - An answer of the mailbox that took over 0.4 s still counts for 0.1 s, or a distant party could take no message.
 - A `--first-join` run never reached the mailbox, and its sender has gone, or the next run says `--first-join` too and has no state. One message comes again. To mark it would mark the ring of every call.
 
-**Tests.** The caller's `leases.rs`. Expected to fail there: `known_issue_it_does_if_it_reaches_only_the_sender_and_its_successor_only_the_mailbox`.
+**Tests.** The caller's `leases.rs`. Expected to fail there: `known_issue_it_then_does_if_no_relay_knows_of_both`.
 The random histories no longer excuse a replaced run. Also `clients/windows.py woken`, `cut-off` and `narrower`; `queued_messages_wait_after_a_pause_until_the_record_has_been_read` and the one after it.
 The judge of the random histories demands a mark on each repeat after `Forgotten`, and so no longer limits the number of marks there.
