@@ -237,6 +237,17 @@ mod tests {
     }
 
     #[test]
+    fn a_stream_that_is_taken_for_both_kinds_loses_only_what_is_missing() {
+        let mut meter = Meter::default();
+        for sequence in (0..200).filter(|it| !(100..103).contains(it)) {
+            let kind = if sequence % 30 == 0 { Kind::Video } else { Kind::Audio };
+            meter.note(at(0), sample(kind, at(0), &[0x80, 96, 0, sequence, 0, 0, 0, 0, 0, 0, 0, 7]).unwrap());
+        }
+        let both = meter.reception();
+        assert_eq!((both.audio.received + both.video.received, both.audio.lost + both.video.lost), (197, 3));
+    }
+
+    #[test]
     fn a_mute_leaves_no_gap_whatever_its_timestamps_do() {
         for ticks in [960_u32, 16 * 3_000] {
             let mut meter = Meter::default();

@@ -222,20 +222,21 @@ impl Meter {
     /// Whether a packet is of a lesser stream that looks like a browser's probes, which are resends and padding. Edges drop
     /// the surplus, and take some for audio, so its numbers show no real loss.
     fn is_probe(&mut self, kind: usize, sample: &Sample) -> bool {
-        let may_be_resends = self.latest[kind].may_be_resends(sample);
+        let may_be_probes = self.latest[kind].may_be_probes(sample);
         let (series, mut all) = (&self.latest[kind], self.others.iter().chain(&self.latest));
-        self.others.iter().any(|it| it.is_video == series.is_video && it.advance > series.advance)
-            && (may_be_resends || sample.clock.is_some() && all.any(|it| series.is_split_with(it)))
+        may_be_probes && all.any(|it| it.is_video == sample.is_video() && it.advance > series.advance)
     }
 
     /// Makes the series that is nearest to a packet the latest. Returns false if the packet has to begin a new one.
     fn turn_to_series_of(&mut self, now: Instant, sample: &Sample) -> bool {
-        let latest = &mut self.latest[usize::from(sample.is_video())];
+        let [audio, video] = &mut self.latest;
+        let (latest, of_other_kind) = if sample.is_video() { (video, audio) } else { (audio, video) };
         let distance = latest.distance_to(now, sample);
         if distance == Some(0) {
             return true;
         }
-        let candidates = self.others.iter_mut().filter_map(|it| Some((it.distance_to(now, sample)?, it)));
+        let candidates = self.others.iter_mut().chain([of_other_kind]);
+        let candidates = candidates.filter_map(|it| Some((it.distance_to(now, sample)?, it)));
         let nearer = candidates.filter(|(other, _)| distance.is_none_or(|it| *other < it));
         if let Some((_, nearest)) = nearer.min_by_key(|(distance, it)| (*distance, now - it.arrived)) {
             std::mem::swap(latest, nearest);

@@ -15,9 +15,10 @@ const WINDOW: i32 = u128::BITS.cast_signed();
 /// What a meter remembers of a series. The default one has no packets, and takes none.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Series {
+    /// The kind of its first packet.
     pub is_video: bool,
-    /// Its timestamps have gone back, as those of resent packets do.
-    has_stepped_back: bool,
+    /// Its timestamps have gone back, as those of resent video do, or its packets have been taken for both kinds.
+    may_be_probes: bool,
     source: u32,
     /// The highest number seen, and how many of its bits are known.
     highest: u32,
@@ -38,7 +39,7 @@ impl Series {
     pub fn beginning_with(now: Instant, sample: &Sample) -> Self {
         Self {
             is_video: sample.is_video(),
-            has_stepped_back: false,
+            may_be_probes: false,
             source: sample.source,
             highest: sample.sequence,
             bits: sample.bits,
@@ -57,7 +58,9 @@ impl Series {
 
     /// How far a packet is beyond this series' window, if it can be of this series.
     pub fn distance_to(&self, now: Instant, sample: &Sample) -> Option<u32> {
-        if self.is_empty() || (self.is_video, self.source) != (sample.is_video(), sample.source) {
+        // The kind of RTP is a guess, and its source alone names its stream. The library numbers each kind apart.
+        let is_of_kind = sample.clock.is_some() || self.is_video == sample.is_video();
+        if self.is_empty() || self.source != sample.source || !is_of_kind {
             return None;
         }
         let step = self.step_to(sample);
@@ -69,17 +72,13 @@ impl Series {
             .then(|| (step - WINDOW).max(0).cast_unsigned())
     }
 
-    /// Whether this packet or an earlier one has shown that it may be a stream of resent video.
-    pub fn may_be_resends(&mut self, sample: &Sample) -> bool {
+    /// Whether this packet or an earlier one has shown that it may be a stream of resends and padding.
+    pub fn may_be_probes(&mut self, sample: &Sample) -> bool {
         let is_earlier =
             sample.clock.is_some_and(|(clock, _)| clock.wrapping_sub(self.clock).cast_signed() < 0);
-        self.has_stepped_back |= self.is_video && is_earlier && self.step_to(sample) > 0;
-        self.has_stepped_back
-    }
-
-    /// Whether the `other` has the rest of its numbers, since the same stream is also taken for the other kind.
-    pub fn is_split_with(&self, other: &Self) -> bool {
-        !other.is_empty() && self.source == other.source && self.is_video != other.is_video
+        self.may_be_probes |=
+            self.is_video != sample.is_video() || self.is_video && is_earlier && self.step_to(sample) > 0;
+        self.may_be_probes
     }
 
     /// Adds the loss and the gap that a packet of this series shows to `tally`. Returns false for a repeat.
