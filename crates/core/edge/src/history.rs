@@ -37,6 +37,8 @@ pub(super) struct Recorder {
     pub history: History,
     /// Why this edge took the leg.
     pub cause: Cause,
+    /// When it did, also in seconds since 1970.
+    taken: Option<(Instant, u64)>,
     /// What the party says has reached it. A WebRTC party says nothing.
     pub at_party: Option<Reception>,
     /// Whether the leg was hit, and whether its media was unusable, when it was last reviewed.
@@ -76,7 +78,15 @@ impl Recorder {
         }
     }
 
+    /// By how many seconds the date has been stepped forward since this edge took the leg. One can be rounding.
+    pub fn clock_step(&self, cx: &Context) -> Option<i64> {
+        let (at, date) = self.taken?;
+        let step = cx.unix_time().checked_signed_diff(date + u64::from(as_ms(cx.now - at) / 1_000))?;
+        (step.abs() > 1).then_some(step)
+    }
+
     fn note_move(&mut self, cx: &Context, cause: Cause, path: Path) {
+        self.taken.get_or_insert((cx.now, cx.unix_time()));
         let history = &mut self.history;
         if cause == Cause::Admitted {
             history.began = cx.unix_time();

@@ -219,6 +219,7 @@ impl CallLeg {
             user: self.pass.user.map(|it| it.to_string()),
             edge: directory.relay_name(cx.view.me),
             began: cx.unix_time().saturating_sub(u64::from(as_ms(cx.now - self.started) / 1_000)),
+            stepped_s: recorder.clock_step(cx),
             cause: recorder.cause,
             gone_ms: as_ms(cx.now - left),
             idle_ms: self.uplink(cx.flows).and_then(|it| it.meter.idle(cx.now)).map(as_ms),

@@ -60,9 +60,9 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
     let (legs, parties): (Vec<_>, Vec<_>) = directions
         .filter_map(|(own, other)| own.as_ref().map(|own| (own, judge(own.clone(), other.as_ref()))))
         .unzip();
-    let ends = || legs.iter().map(|it| it.last);
-    let finals = || ends().filter(|it| it.ending.is_final());
-    let ended = finals().map(Stretch::left).min().or(ends().map(Stretch::left).max());
+    let finals = || legs.iter().filter(|it| it.last.ending.is_final());
+    let left = |it: &&LegTotals| it.last.left().saturating_sub_signed(it.stepped_s);
+    let ended = finals().map(left).min().or(legs.iter().map(left).max());
     CallRecord {
         call: stretches[0].call.clone(),
         began,
@@ -117,6 +117,8 @@ pub(super) struct LegTotals<'a> {
     pub at_party: Option<Reception>,
     /// The longest time between a sound edge's giving it up for its silence, and its return.
     pub absence: Span,
+    /// By how many seconds its edges' clocks were stepped forward while they had it.
+    pub stepped_s: i64,
     pub is_hit: bool,
     pub has_lost_edge: bool,
     pub placements: Vec<Placement>,
@@ -146,6 +148,7 @@ impl<'a> LegTotals<'a> {
             media: admissions().map(media_of).fold(Media::default(), Media::then),
             at_party: accounts.reduce(Reception::then),
             absence: Span::from_secs(absence.min(u32::MAX.into())),
+            stepped_s: stretches.iter().filter_map(|it| it.stepped_s).fold(0, i64::saturating_add),
             is_hit: stretches.iter().any(|it| it.is_hit),
             has_lost_edge: stretches.iter().any(|it| it.has_lost_edge),
             placements: ends().flat_map(placements).collect(),
@@ -156,7 +159,8 @@ impl<'a> LegTotals<'a> {
     /// What was `measured` at its edges, with the audio that a failed one had received since its last ticket. Without that,
     /// a few lost packets would be too large a share.
     pub fn in_full(&self, mut measured: Reception) -> Reception {
-        let seconds = self.last.left().saturating_sub(self.last.admitted).min(u16::MAX.into()) as u32;
+        let left = self.last.left().saturating_sub_signed(self.stepped_s);
+        let seconds = left.saturating_sub(self.last.admitted).min(u16::MAX.into()) as u32;
         if self.has_lost_edge {
             let expected = (seconds * (1_000 / PACKET_MS)).saturating_sub(measured.audio.lost);
             measured.audio.received = measured.audio.received.max(expected);

@@ -34,6 +34,9 @@ pub struct Stretch {
     pub began: u64,
     /// When it wrote this.
     pub ended: u64,
+    /// By how many seconds this edge's clock was stepped forward meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stepped_s: Option<i64>,
     /// Why it took the leg.
     pub cause: Cause,
     /// Why it ceased to carry it.
@@ -122,6 +125,7 @@ impl Stretch {
             admitted: history.began,
             began: history.began,
             ended,
+            stepped_s: None,
             cause: history.moves.iter().map(|it| it.cause).rfind(|it| it.is_of_edge()).unwrap_or_default(),
             ending,
             gone_ms: 0,

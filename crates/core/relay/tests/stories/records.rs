@@ -207,6 +207,21 @@ fn an_edge_that_was_paused_or_cut_off_adds_no_leg_and_no_harm() {
 }
 
 #[test]
+fn a_step_of_the_edges_clocks_is_no_part_of_a_calls_length() {
+    for (step, sites) in [(60, 0..2), (-60, 0..2), (60, 0..1), (-60, 1..2)] {
+        let (mut world, _, [a, b]) = call(&[2, 2], [0, 1]);
+        let (now, date) = (world.now, world.unix_time().saturating_add_signed(step));
+        for relay in sites.flat_map(|site| [0, 1].map(|index| attack::relay(site, index))) {
+            world.relay(relay).set_wall_clock(now, date);
+        }
+        world.run(Span::from_secs(3));
+        [a, b].into_iter().for_each(|it| hang_up(&mut world, it));
+        let record = record(world);
+        assert!(record.seconds.abs_diff(8) <= 1 && record.blame.is_none(), "{step}: {record:#?}");
+    }
+}
+
+#[test]
 fn a_name_that_is_used_again_much_later_is_another_call() {
     let (mut world, _, [a, b]) = call(&[2, 2], [0, 1]);
     [a, b].into_iter().for_each(|it| hang_up(&mut world, it));
