@@ -181,7 +181,9 @@ impl CallLeg {
         match self.phase {
             _ if is_alone && is_away => {}
             Phase::Waiting if !is_alone && is_strained(cx) => self.enter(cx, Phase::EdgeFull),
-            Phase::EdgeFull if is_alone && !is_full(cx, self.video()) => self.enter(cx, Phase::Waiting),
+            Phase::EdgeFull if is_alone && !is_full(cx, self.pass.leg.call, self.video()) => {
+                self.enter(cx, Phase::Waiting)
+            }
             _ => {}
         }
         if self.bar.take_if(|it| *it == Reason::Unreachable && cx.now < cx.view.current_until).is_some() {

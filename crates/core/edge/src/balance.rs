@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 
 use routing::Load;
 use wire::access::Down;
-use wire::{EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
+use wire::{CallId, EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
 
 use super::{CallLeg, Context};
 use forward::Steering;
@@ -57,11 +57,17 @@ impl LegLoad {
     }
 }
 
-/// Whether this edge can't take a call with this much `video`, whatever capacity its site has.
-pub(super) fn is_full(cx: &Context, video: VideoRate) -> bool {
-    // A call that does not fit here can move to a sibling, if all siblings are ready.
+/// Whether this edge can't take a `call` with this much `video`, whatever capacity its site has.
+pub(super) fn is_full(cx: &Context, call: CallId, video: VideoRate) -> bool {
+    // A call that does not fit here can move to a sibling that it names, if all are ready that the site's ledger counts as room.
     let fits = cx.edge_state.load.staying() + price(cx, video) * 2 <= cx.view.bandwidth_model.each;
-    let can_move = || cx.neighbours.siblings.iter().all(|&sibling| is_ready(cx, sibling));
+    let (directory, me) = (&cx.view.directory, cx.view.me);
+    let in_use = || cx.neighbours.siblings.iter().filter(|&&it| !directory.drained.has_relay(it));
+    let named = || directory.ranked(me.site, call).take(EDGES_AT_HOME);
+    let can_move = || {
+        in_use().all(|&sibling| is_ready(cx, sibling))
+            && (cx.neighbours.siblings.is_empty() || named().any(|relay| in_use().any(|&it| it == relay)))
+    };
     cx.view.policy.steering == Steering::Reserved
         && (cx.load.own.is_full() || is_strained(cx) || !(fits || can_move()))
 }

@@ -113,7 +113,11 @@ impl CallLeg {
             pass,
             epoch,
             location: Location { edge: cx.view.me, standby: None },
-            phase: if super::balance::is_full(cx, video) { Phase::EdgeFull } else { Phase::Waiting },
+            phase: if super::balance::is_full(cx, pass.leg.call, video) {
+                Phase::EdgeFull
+            } else {
+                Phase::Waiting
+            },
             bar: None,
             contact: Contact::new(cx, newer.or(remembered)),
             requests: RequestState::new(cx),

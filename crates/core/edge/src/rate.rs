@@ -149,8 +149,9 @@ impl CallLeg {
         let Increase { id, video, is_joint, fits_links, .. } = increase;
         // A leg that has lost its reservation must get that back first.
         let is_ready = route_state.is_reserved && fits_links.is_some();
-        let is_feasible =
-            fits_links == Some(true) && !route_state.is_video_shed && !super::balance::is_full(cx, video);
+        let is_feasible = fits_links == Some(true)
+            && !route_state.is_video_shed
+            && !super::balance::is_full(cx, self.pass.leg.call, video);
         let offer = match increase.offer {
             _ if is_joint && is_ready && cx.now < until => Offer::Made { is_feasible },
             Offer::NotYet => Offer::NotYet,

@@ -179,8 +179,7 @@ fn what_it_says_fits_is_admitted_and_outlives_single_failures() {
 }
 
 #[test]
-#[should_panic(expected = "of 6 admitted")]
-fn known_issue_the_last_calls_that_fit_are_refused_at_first() {
+fn the_last_calls_that_fit_are_admitted_beside_drained_relays() {
     let (calls, wrong) = fill_and_fail(15, 7);
     assert!(calls > 0 && wrong.is_empty(), "{calls}: {wrong:#?}");
 }
