@@ -1,6 +1,6 @@
 # A fallback site admits calls to a link that is full from their home
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -16,7 +16,8 @@ Once admitted, the leg claims that direction, so that the home gives it to no ne
 
 **Cost.** A call that rang at a fallback site takes one more round trip to its home, and 120 ms more if that is silent. Silence counts as yes, since the home may be dark.
 
-**What is left.** A tester found two ways round that. Calls that begin there within 0.4 s of each other all get the last room, since each gives its grant back before it is admitted. And an increase does not ask the home's leader. Such calls have minimum video once they are home. Keeping the grant until the claim is made, and asking for increases too, are untried.
+**Two ways round that,** found by a tester. Calls that began there together all got the last room, since each gave its grant back before it was admitted. And an increase did not ask the home's leader.
+Now the claim replaces the grant, with no time between them, and an increase asks too. A call that rings gives its claim up after a second. A caller that has fled from home claims that direction as well, which no ledger counted before. So fewer calls begin on that link while such callers cross it.
 
-**Tests.** `a_call_that_begins_away_from_home_needs_room_on_the_link_from_there` (relay stories), and the cases `stock/fallback_admits.py` and `stock/waits.py`.
-Expected to fail: `known_issue_a_caller_that_is_away_raises_its_rate_without_room_on_the_link_from_home`. The calls that begin together have no test.
+**Tests.** `a_call_that_begins_away_from_home_needs_room_on_the_link_from_there`, `a_caller_that_is_away_needs_room_on_the_link_from_home_to_raise_its_rate` and `of_the_calls_that_begin_or_grow_together_away_from_home_one_gets_the_last_room` (relay stories).
+The cases are `stock/fallback_admits.py`, `stock/waits.py` and `stock/way_in.py`.

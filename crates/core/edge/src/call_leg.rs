@@ -279,6 +279,7 @@ impl CallLeg {
             .review_last_mile(cx)
             .min(self.keep_in_touch(cx))
             .min(self.requests.deadline(cx.now))
+            .min(self.way_in.deadline())
             .min(self.remote_access_deadline(cx.now));
         let next = if let Phase::Refusing(_) = self.phase {
             next.min(self.phase_since + REFUSAL_DOUBT)

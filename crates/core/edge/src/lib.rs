@@ -21,7 +21,7 @@
 //! - `drain`: moving all callers away, while the operator has drained this relay
 //! - `room`: CPU time for admitted calls that move here
 //! - `remote_access`: bandwidth for a caller that is attached away from its home site
-//! - `way_in`: room for a new call on the other direction of that caller's link
+//! - `way_in`: room on the other direction of that caller's link
 //! - `place_at_home`: what such a caller keeps of its home site, or must ask for before it goes there
 //! - `way_back`: what a displaced leg claims of the path that it had
 //! - `fallback_site`: where a caller should go if its site goes dark

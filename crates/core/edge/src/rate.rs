@@ -267,7 +267,7 @@ impl CallLeg {
         if short().any(|(_, is_denied)| is_denied) {
             Some(false)
         } else {
-            short().next().is_none().then_some(true)
+            self.fits_way_in(video).filter(|&fits| !fits || short().next().is_none())
         }
     }
 

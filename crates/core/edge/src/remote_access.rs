@@ -240,6 +240,8 @@ impl CallLeg {
     pub fn end_remote_access(&mut self, cx: &mut Context) {
         self.reserve_remote_access(cx, Tenure::Awaited);
         self.remote_access = None;
+        self.claim_way_in(cx);
+        self.way_in = Default::default();
     }
 
     /// The one place where a tenure changes, so that the local reservations and the port always match it.

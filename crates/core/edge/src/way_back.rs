@@ -17,6 +17,12 @@ pub(super) struct WayBack {
     open_since: Option<Instant>,
 }
 
+impl WayBack {
+    pub fn claims(&self, resource: Resource) -> bool {
+        self.claimed.contains(&resource)
+    }
+}
+
 impl CallLeg {
     /// Whether `path` leads from this party's home to the other's.
     pub fn joins_homes(&self, path: &Path) -> bool {

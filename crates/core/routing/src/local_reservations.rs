@@ -56,8 +56,13 @@ impl LocalReservations {
     /// Tells the site leaders that what they granted to `leg` is now [held](Self::hold), so that it counts only once.
     pub fn settle(&mut self, leg: Leg, held: Reservation) {
         for site in held.route.sites() {
-            self.sites.entry(site).or_default().settled.push(leg);
+            self.settle_at(site, leg);
         }
+    }
+
+    /// The same for what was requested only at one `site`.
+    pub fn settle_at(&mut self, site: SiteId, leg: Leg) {
+        self.sites.entry(site).or_default().settled.push(leg);
     }
 
     /// Undoes [`Self::hold`].

@@ -280,8 +280,7 @@ fn known_issue_calls_that_are_muted_are_admitted_before_their_codec_is_known() {
 }
 
 #[test]
-#[should_panic(expected = "the increase is refused")]
-fn known_issue_a_caller_that_is_away_raises_its_rate_without_room_on_the_link_from_home() {
+fn a_caller_that_is_away_needs_room_on_the_link_from_home_to_raise_its_rate() {
     let (mut world, video, none) = (World::new(directory(&[1, 1], 3.0)), VideoRate::USUAL, VideoRate::NONE);
     let [_, away] = [video, none].map(|sent| {
         let [mut a, b] = world.mint(video, [1, 0]);
@@ -297,4 +296,33 @@ fn known_issue_a_caller_that_is_away_raises_its_rate_without_room_on_the_link_fr
     world.phone(away).caller.request_video(now, video).unwrap();
     world.run(Span::from_secs(3));
     assert_eq!(world.phone(away).allowed, none, "the increase is refused");
+}
+
+/// Party A of a call whose video goes one way only. It begins at the other party's site, and the link from its home has
+/// room for two such calls.
+fn begin_away(world: &mut World, is_away: bool, sent: VideoRate) -> attack::Handle {
+    let [mut a, b] = world.mint(VideoRate::USUAL, [1, 0]);
+    a.edges.retain(|edge| !is_away || edge.id.site == SiteId(0));
+    [(a, sent), (b, VideoRate::NONE)].map(|(credential, video)| {
+        world.join_with(&credential, video, caller::Options { video: Some(video), ..Default::default() })
+    })[0]
+}
+
+#[test]
+fn of_the_calls_that_begin_or_grow_together_away_from_home_one_gets_the_last_room() {
+    for first in [VideoRate::USUAL, VideoRate::NONE] {
+        let (mut world, video) = (World::new(directory(&[1, 1], 6.5)), VideoRate::USUAL);
+        begin_away(&mut world, false, video);
+        world.run(Span::from_secs(3));
+        let late = [(); 2].map(|()| begin_away(&mut world, true, first));
+        world.run(Span::from_secs(3));
+        for party in late.into_iter().filter(|_| first < video) {
+            let now = world.now;
+            world.phone(party).caller.request_video(now, video).unwrap();
+        }
+        world.run(Span::from_secs(3));
+        let has_video =
+            late.map(|it| world.phone(it).placement.is_some() && world.phone(it).allowed == video);
+        assert!(has_video[0] != has_video[1], "{first:?}: {has_video:?}");
+    }
 }
