@@ -19,6 +19,13 @@ pub struct Admission {
     until: u64,
 }
 
+impl Admission {
+    /// The same by a wall clock that is so many seconds `ahead` of the one that dated it.
+    pub fn redated(self, ahead: i64) -> Self {
+        Self { until: self.until.saturating_add_signed(ahead), ..self }
+    }
+}
+
 impl Relay {
     /// The parties of admitted calls, and those that have fallen silent and may still come back.
     pub fn admissions(&self, now: Instant) -> Vec<Admission> {
