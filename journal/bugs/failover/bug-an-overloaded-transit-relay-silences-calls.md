@@ -14,3 +14,5 @@ In the simulator the longest gap fell from 10,140 to 220 ms. A link's threshold 
 **Cost.** Up to five LSAs for each overload. One overloaded relay also moves the calls that pass through its siblings. Edges of earlier versions ignore the threshold.
 
 **Tests.** `calls_leave_a_site_that_has_no_time_to_pass_them_on` (simulator), and the case `load/starved_transit.py audio`, on three cores.
+
+**A lead that was no bug.** A tester suspected that a relay's own callers count as transit. By reading, they don't: what they send is `via` the relay itself, and what they are sent has no further site on its path. A sibling's callers do count, but the relay drops those by the same hash as transit.

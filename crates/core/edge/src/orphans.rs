@@ -23,6 +23,7 @@ pub(super) type Forgotten = VecDeque<(Instant, IceClaims, Box<Lead>)>;
 impl Edge {
     pub fn on_peer_restart(&mut self, now: Instant, relay: RelayId) {
         self.edge_state.restarts.insert(relay, now);
+        self.edge_state.vouched.retell(now, relay);
     }
 
     /// The party with these `claims` has fallen silent at this candidate, which was not its edge.

@@ -71,6 +71,8 @@ pub(super) struct Vouched {
     has_unsaved: bool,
     /// The edges that have yet to answer word of a hang-up here, with its leg, and when each was last told.
     untold: BTreeMap<(TokenDigest, RelayId), (Leg, Instant)>,
+    /// The edges that know of a hang-up as this one does, with its leg. One that restarts may have lost its disk.
+    told: BTreeMap<(RelayId, TokenDigest), Leg>,
     next_repeat: Instant,
     next_sweep: Instant,
 }
@@ -120,6 +122,19 @@ impl Vouched {
         }
     }
 
+    fn note_told(&mut self, edge: RelayId, token: TokenDigest, leg: Leg) {
+        if self.told.len() < MOST_ENDED {
+            self.told.insert((edge, token), leg);
+        }
+    }
+
+    /// Has an `edge` that has restarted told again of the hang-ups that it knew.
+    pub fn retell(&mut self, now: Instant, edge: RelayId) {
+        let room = MOST_UNTOLD.saturating_sub(self.untold.len());
+        let known = self.told.extract_if(.., |key, _| key.0 == edge).take(room);
+        self.untold.extend(known.map(|((edge, token), leg)| ((token, edge), (leg, now))));
+    }
+
     /// Tells those edges again that have waited longest.
     pub fn repeat_endings(&mut self, now: Instant, parts: &mut Parts) {
         if self.untold.is_empty() || now < self.next_repeat {
@@ -145,6 +160,7 @@ impl Vouched {
         if now >= self.next_sweep {
             self.admitted.retain(|_, (_, until)| now < *until);
             self.ended.retain(|_, (_, until)| now < *until);
+            self.told.retain(|(_, token), _| self.ended.contains_key(token));
             self.next_sweep = now + KNOWN_FOR;
         }
     }
@@ -258,13 +274,16 @@ impl Edge {
         date: u64,
     ) {
         self.edge_state.vouched.note_ended(now, token, date);
+        self.edge_state.vouched.note_told(from, token, leg);
         parts.out.tell(from, Signal::Audit(Audit::EndNoted { leg, token, date }));
     }
 
     pub fn on_end_noted(&mut self, from: RelayId, token: TokenDigest, date: u64) {
-        let Vouched { ended, untold, .. } = &mut self.edge_state.vouched;
-        if ended.get(&token).is_some_and(|&(known, _)| known <= date) {
-            untold.remove(&(token, from));
+        let vouched = &mut self.edge_state.vouched;
+        if vouched.ended.get(&token).is_some_and(|&(known, _)| known <= date)
+            && let Some((leg, _)) = vouched.untold.remove(&(token, from))
+        {
+            vouched.note_told(from, token, leg);
         }
     }
 

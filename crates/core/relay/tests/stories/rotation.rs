@@ -541,6 +541,19 @@ fn nor_does_it_if_every_relay_has_restarted_since() {
 }
 
 #[test]
+fn nor_does_it_at_edges_that_have_lost_their_disks_while_another_remembers() {
+    assert!(!is_revived(75, |world, parties| {
+        parties.iter().for_each(|it| world.restart(it.edges[0].id, false));
+        world.run(Span::from_secs(3));
+    }));
+    assert!(!is_revived(75, |world, parties| {
+        parties.iter().for_each(|it| world.restart(it.edges[1].id, false));
+        world.run(Span::from_secs(3));
+        parties.iter().for_each(|it| world.kill(it.edges[0].address));
+    }));
+}
+
+#[test]
 fn relays_that_have_also_lost_their_disks_take_it_for_five_minutes_at_most() {
     assert!(is_revived(75, |world, _| restart_all(world, false)));
     assert!(!is_revived(305, |world, _| restart_all(world, false)));
