@@ -1,6 +1,6 @@
 # Calls that a stolen relay began outlived its removal
 
-Status: partly mended
+Status: mended, where signatures are demanded
 
 **How it showed.** In a story, a stolen relay admitted a call whose tokens it had signed itself, with no end to their validity. When it was removed, the call moved to its siblings and went on. It held its bandwidth for as long as the thief liked.
 A web page's forged token was honoured in the same way.
@@ -22,16 +22,17 @@ A lane verifies no more after 1,000 false signatures in a second, and one for ea
 
 A directory can have one more comment, `# former-issuers`. A call can't move to a relay whose directory is too old to list its issuer.
 
-**What is left.** These calls of a thief still go on until they are denied by name, or until a day after their credentials expire. They hold bandwidth, and so can get new calls refused. They reach no other call's media.
+**Real credentials.** A token is a bearer token, and so is a ufrag to whoever has the ICE key. So a thief can be both parties of a call that it has carried, and send the same bytes as they would. No relay can tell them apart, so only ending both ends the thief's.
+`meshline deny --issuer KEY` now denies all that a removed issuer has signed: tokens, pages, ufrags and TURN names. The runbook has the operator replace the issuer and then deny it. That also ends calls that were forged with a stolen issuer's key.
+The denial is kept among those of users, as the first eight bytes of the key. So no format has changed, and it is confirmed, awaited and undone like any other.
 
-- *Calls with real credentials that it was shown.* No fix is possible. A token is a bearer token, and so is a ufrag to whoever has the ICE key. So the thief can be both parties of a call that it has carried, and send the same bytes as they would. The first promise requires that such a call moves on when its edge is lost.
-- *Calls that it minted where signatures are not demanded.* They are the same bytes as those of a backend that does not sign.
-- *Calls that it forged with a stolen issuer's key,* which takes a second theft. A former issuer's signature is good for as long as a listed relay vouches for the token, so remove the relay as well as the issuer.
+**What that costs.** Honest calls that still have the old issuer's credentials end as `denied`, in the whole fleet. They can collect their mail. The operator chooses how long to wait for them. Relays of 0.2.0 ignore this denial, though `--wait` counts them.
 
-**Meanwhile,** after a theft, deny any call that your backend does not know.
+**What is left.** Where signatures are not demanded, calls that a thief minted are the same bytes as those of a backend that does not sign. They go on until they are denied by name.
 
 **Tests,** in `crates/core/relay/tests/stories/stolen.rs`: `a_call_whose_tokens_a_thief_forged_ends_with_its_removal`, `a_thief_can_not_vouch_for_the_forged_token_of_a_page`, `no_webrtc_call_that_a_thief_minted_outlives_its_removal`,
 `a_password_that_a_thief_tells_its_siblings_starts_no_call`, `unsigned_ufrags_are_good_until_the_directory_asks_for_signatures` and `known_issue_a_call_with_credentials_that_a_thief_was_shown_outlives_its_removal`.
 `a_webrtc_call_outlives_its_issuer_and_its_secret_and_a_restart_of_every_relay` and `a_webrtc_call_whose_issuer_was_removed_moves_when_its_edge_dies` are in `rotation.rs`. The browsers in `clients/js/test` have signed ufrags.
 `a_call_whose_issuer_was_removed_moves_to_relays_that_have_restarted`, in `crates/runtime/cli/tests/fleet/changes.rs`, runs a real publisher.
+The expected failure denies no issuer, so it shows what the removal alone can't do. `no_call_with_credentials_that_a_thief_was_shown_outlives_the_denial_of_their_issuer` does, as does `the_denial_of_a_former_issuer_ends_its_calls_and_its_pages` on real processes.
 `no_allocation_that_a_thief_minted_outlives_a_demand_for_signatures` is a TURN story.

@@ -41,7 +41,9 @@ pub(super) struct ClientSession {
     pub told_edges: (Instant, u32),
     /// A digest of the relays that its token names, if it names any.
     pub named: Option<u32>,
-    /// The issuer that signed its token, if that was listed when it came.
+    /// Its call's first token is older than this run of the relay, which can't know what has moved since.
+    pub predates_start: bool,
+    /// The present or former issuer that signed its token.
     pub issuer: Option<wire::PublicKey>,
     /// Its token is void, and its session is about to be closed.
     is_evicted: bool,
@@ -87,7 +89,7 @@ impl ClientSession {
         let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
         parts.out.counters.bad_tokens += u64::from(claims.is_none());
         let Claims { video_kbps, home, peer_home, cell, exp: expires, deadline, .. } = *claims.as_ref()?;
-        let claims = claims?;
+        let (claims, issuer) = (claims?, issuer.or_else(|| parts.view.directory.signer(token)));
         let (leg, user, guessed_home) = (claims.leg(), claims.user(), home);
         let cell = cell.map(|cell| (cell, claims.term()));
         let is_offered = |site: &_| parts.view.directory.edge_sites(home, leg.call).any(|it| it == *site);
@@ -103,7 +105,16 @@ impl ClientSession {
         let video_limit = video_kbps.min(VideoRate::MOST);
         let pass = Pass { leg, video_limit, deadline, homes, guessed_home, cell, expires, user, is_stray };
         let named = (!claims.edges.is_empty()).then(|| super::rekeying::digest(claims.edges.iter().copied()));
-        Some(Self { token: Some(TokenDigest::of(token)), named, issuer, ..Self::new(id, pass) })
+        let age_s =
+            claims.since.map_or(0, |since| edge_state.wall_clock.unix_time(now).saturating_sub(since));
+        let predates_start = age_s > (now - edge_state.started).0 / Span::from_secs(1).0;
+        Some(Self {
+            token: Some(TokenDigest::of(token)),
+            named,
+            predates_start,
+            issuer,
+            ..Self::new(id, pass)
+        })
     }
 
     pub fn of_webrtc(parts: &Parts, id: AccessId, claims: IceClaims) -> Self {
@@ -145,6 +156,7 @@ impl ClientSession {
             told_changes: Instant(0),
             told_edges: (Instant(0), 0),
             named: None,
+            predates_start: false,
             issuer: None,
             is_evicted: false,
             pass,
@@ -554,7 +566,9 @@ impl ClientSession {
 
     /// Why its token is not honoured, which for a call that was admitted is long after it expires.
     fn objection(&self, cx: &Context, is_admitted: bool) -> Option<Reason> {
-        if cx.view.directory.denied.lists(self.pass.leg.call, self.pass.user) {
+        let directory = &cx.view.directory;
+        if directory.denied.lists(self.pass.leg.call, self.pass.user) || directory.denies_issuer(self.issuer)
+        {
             return Some(Reason::Denied);
         }
         let has_expired = match is_admitted {

@@ -46,6 +46,7 @@ pub(super) struct EdgeState {
     pub best_paths: [Cached; 2],
     pub seal: TicketSealer,
     pub wall_clock: WallClock,
+    pub started: Instant,
     pub clocks: super::clocks::Clocks,
     /// When each trunk peer last restarted.
     pub restarts: BTreeMap<RelayId, Instant>,
@@ -84,6 +85,7 @@ impl EdgeState {
             best_paths: Default::default(),
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,
+            started: now,
             clocks: Default::default(),
             restarts: BTreeMap::new(),
             forgotten: Default::default(),

@@ -204,8 +204,12 @@ impl ClientSession {
         }
     }
 
-    /// Corrects the `key` that the caller has for `relay`, if the directory has another.
-    pub(super) fn check_key(&self, cx: &mut Context, relay: RelayId, key: PublicKey) {
+    /// Corrects the `key` that the caller has for `relay`, if the directory has another. A caller asks so about a relay that
+    /// does not answer, which may also have moved before this one started.
+    pub(super) fn check_key(&mut self, cx: &mut Context, relay: RelayId, key: PublicKey) {
+        if self.predates_start {
+            self.tell_edges(cx);
+        }
         if let Some(key) = key_of(&cx.view.directory, relay).filter(|&listed| listed != key) {
             cx.out.tell_caller(self.id, Down::Rekeyed { relay, key });
         }

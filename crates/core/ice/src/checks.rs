@@ -37,6 +37,9 @@ impl Agent {
         if signed_ufrags && signer.is_none() {
             return self.shared.report(claims.leg, Trouble::Unsigned);
         }
+        if self.shared.directory.denies_issuer(signer) {
+            return self.shared.report_of_user(claims.leg, claims.user, Trouble::Refused(Reason::Denied));
+        }
         let is_void = signed_ufrags && signer.is_some_and(|key| !issuers.contains(&key));
         // A party echoes any challenge, so one that is in a call here would validate its address for a forger.
         if let Some(owner) = self.sessions.at(from).filter(|&slot| self.sessions[slot].leg() != claims.leg) {

@@ -67,11 +67,11 @@ impl Agent {
         self.verified.verify(now, leg, || check.signer(issuers))
     }
 
-    /// Forgets the parties that have shown no signature. To leave their checks unanswered would not stop a thief.
-    pub(crate) fn end_unsigned(&mut self) {
+    /// Forgets the parties whose signer, or lack of one, `is_void`. To leave their checks unanswered would not stop a thief.
+    pub(crate) fn end_signed_by(&mut self, is_void: impl Fn(Option<PublicKey>) -> bool) {
         for slot in self.sessions.slots() {
             let session = self.sessions.get_mut(slot);
-            if session.is_some_and(|it| it.signer.is_none() && it.paths.addresses().next().is_some()) {
+            if session.is_some_and(|it| is_void(it.signer) && it.paths.addresses().next().is_some()) {
                 let session = self.sessions.remove(slot);
                 self.shared.actions.extend(session.is_announced.then(|| Action::Vanished(session.leg())));
             }

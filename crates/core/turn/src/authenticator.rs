@@ -5,15 +5,15 @@
 //! a dot and an issuer's signature may follow the expiry. Before that, a plus sign and a number of ms ask for a
 //! longer deadline.
 
-use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
 use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
 use wire::access::Reason;
-use wire::{Bucket, Deadline, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
+use wire::{Bucket, Deadline, Directory, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
 use crate::Settings;
 use crate::message::{Answer, Code, Question, required};
@@ -46,8 +46,8 @@ pub struct Login {
     pub key: IntegrityKey,
     /// The realm that the key was made with. An allocation keeps it through a reload.
     pub realm: String,
-    /// An issuer had signed its name when it made an allocation.
-    pub is_signed: bool,
+    /// The issuer that had signed its name when it made an allocation.
+    pub signer: Option<PublicKey>,
     pub deadline: Deadline,
     /// The hash of its user, if it names one.
     pub user_id: Option<UserId>,
@@ -74,8 +74,7 @@ pub enum Denial {
 pub struct Authenticator {
     realm: String,
     shared_secrets: Vec<String>,
-    denied: BTreeSet<UserId>,
-    issuers: Vec<PublicKey>,
+    directory: Arc<Directory>,
     nonce_secret: Secret,
 }
 
@@ -84,8 +83,7 @@ impl Authenticator {
         Self {
             realm: settings.rules.realm.clone(),
             shared_secrets: settings.shared_secrets.clone(),
-            denied: settings.directory.denied.users.clone(),
-            issuers: settings.directory.issuers.clone(),
+            directory: settings.directory.clone(),
             nonce_secret: Secret(nonce_secret),
         }
     }
@@ -93,22 +91,22 @@ impl Authenticator {
     pub fn follow(&mut self, settings: &Settings) {
         self.realm.clone_from(&settings.rules.realm);
         self.shared_secrets.clone_from(&settings.shared_secrets);
-        self.denied.clone_from(&settings.directory.denied.users);
-        self.issuers.clone_from(&settings.directory.issuers);
+        self.directory = settings.directory.clone();
     }
 
-    /// Whether an issuer has signed the name of `login`. This is slow.
-    pub fn is_signed(&self, login: &Login) -> bool {
+    /// The issuer that has signed the name of `login`. This is slow.
+    pub fn signer(&self, login: &Login) -> Option<PublicKey> {
         let (head, name) = login.username.split_at(login.username.find(':').unwrap_or(login.username.len()));
-        let Some((expiry, signature)) = head.split_once('.') else { return false };
+        let (expiry, signature) = head.split_once('.')?;
         let statement = format!("meshline turn {expiry}{name}");
         let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).unwrap_or_default();
-        self.issuers.iter().any(|key| key.signed(statement.as_bytes(), &signature))
+        self.directory.issuers.iter().copied().find(|key| key.signed(statement.as_bytes(), &signature))
     }
 
-    /// Whether the operator has shut out its user.
+    /// Whether the operator has shut out its user, or its issuer.
     pub fn is_denied(&self, login: &Login) -> bool {
-        self.denied.contains(&UserId::named(login.user()))
+        self.directory.denied.users.contains(&UserId::named(login.user()))
+            || self.directory.denies_issuer(login.signer)
     }
 
     /// Checks a request's credential. The one that made the client's allocation, `held`, never expires.
@@ -151,14 +149,8 @@ impl Authenticator {
         });
         let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
         let user_id = username.split_once(':').map(|(_, name)| UserId::named(name));
-        let login = Login {
-            username: username.into(),
-            key,
-            realm: realm.into(),
-            is_signed: false,
-            deadline,
-            user_id,
-        };
+        let login =
+            Login { username: username.into(), key, realm: realm.into(), signer: None, deadline, user_id };
         if expiry < unix_time {
             Err(Denial::Void(user_id, Reason::Expired))
         } else if self.is_denied(&login) {

@@ -139,7 +139,7 @@ impl Server {
     pub fn follow(&mut self, settings: Settings) {
         self.authenticator.follow(&settings);
         self.allocations.expire(|login| {
-            self.authenticator.is_denied(login) || (settings.rules.signed_names && !login.is_signed)
+            self.authenticator.is_denied(login) || (settings.rules.signed_names && login.signer.is_none())
         });
         self.overlay.follow(&settings);
         self.peers.follow(&settings);

@@ -13,6 +13,11 @@ impl UserId {
     pub fn named(name: &str) -> Self {
         Self(CallId::named(name).0)
     }
+
+    /// What stands for an `issuer` among the users who are denied: the start of its key.
+    pub fn of_issuer(issuer: crate::PublicKey) -> Self {
+        Self(u64::from_be_bytes(std::array::from_fn(|at| issuer.0[at])))
+    }
 }
 
 impl std::fmt::Display for UserId {

@@ -215,9 +215,21 @@ impl Directory {
 
     /// Whether a present or former issuer signed `token`, for any audience. No relay can make such a token.
     pub fn is_genuine(&self, token: &[u8]) -> bool {
-        let claims = str::from_utf8(token).ok().and_then(|token| Claims::peek(token).ok());
-        let issuers = [&self.former_issuers[..], &self.issuers].concat();
-        claims.is_some_and(|claims| Claims::verify(token, &issuers, claims.aud.as_deref()).is_ok())
+        self.signer(token).is_some()
+    }
+
+    /// Which of them it was.
+    pub fn signer(&self, token: &[u8]) -> Option<PublicKey> {
+        let audience = Claims::peek(str::from_utf8(token).ok()?).ok()?.aud;
+        let mut issuers = self.issuers.iter().chain(&self.former_issuers).copied();
+        issuers.find(|&key| Claims::verify(token, &[key], audience.as_deref()).is_ok())
+    }
+
+    /// Whether all the credentials that `signer` signed are denied. Only those of a former issuer can be.
+    pub fn denies_issuer(&self, signer: Option<PublicKey>) -> bool {
+        signer.is_some_and(|key| {
+            !self.issuers.contains(&key) && self.denied.users.contains(&crate::UserId::of_issuer(key))
+        })
     }
 
     /// The former issuers of a directory that replaces this one, and has these `issuers`. The latest comes first.

@@ -167,6 +167,12 @@ impl World {
         self.hosts.remove(&host);
     }
 
+    /// Gives a host another address.
+    pub fn move_host(&mut self, from: Handle, to: Handle) {
+        let host = self.hosts.remove(&from);
+        self.hosts.extend(host.map(|host| (to, host)));
+    }
+
     /// Freezes a host.
     pub fn pause(&mut self, host: Handle) {
         self.paused.insert(host);

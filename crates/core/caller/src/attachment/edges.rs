@@ -77,6 +77,8 @@ pub struct Edge {
     /// The credential's addresses, or the last at which it answered, and those that an edge last told us.
     pub own: Addresses,
     pub told: Option<Addresses>,
+    /// Other addresses that an edge has listed, though it saw no move. Ours may be a forwarder's, so both are tried by turns.
+    pub listed: Option<Addresses>,
     /// The credential does not name it.
     pub is_hearsay: bool,
     /// How often it has been dialled since it last answered.
@@ -114,6 +116,7 @@ impl Edge {
             told_key: None,
             own: hint.addresses(),
             told: None,
+            listed: None,
             is_hearsay: false,
             dials: 0,
             has_tried_told: false,
@@ -136,7 +139,8 @@ impl Edge {
         let is_turn_of_own = is_stranded && self.has_tried_told;
         self.has_tried_told = is_stranded && !is_turn_of_own;
         self.dials = self.dials.wrapping_add(1);
-        self.hint.set_addresses(self.told.filter(|_| !is_turn_of_own).unwrap_or(self.own));
+        let listed = self.listed.filter(|_| self.told.is_none() && self.dials.is_multiple_of(2));
+        self.hint.set_addresses(self.told.filter(|_| !is_turn_of_own).or(listed).unwrap_or(self.own));
         self.told_key.filter(|_| !is_turn_of_own).unwrap_or(self.hint.key)
     }
 

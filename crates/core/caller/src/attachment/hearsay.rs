@@ -72,6 +72,8 @@ impl Attachment {
             if is_recalled || former.contains(&edge.own.address) || edge.is_hearsay || edge.told.is_some() {
                 self.change_addresses(now, index, addresses);
                 self.change_key(now, id, key);
+            } else {
+                self.candidates[index].listed = Some(addresses).filter(|it| it.address != edge.own.address);
             }
             return;
         }

@@ -282,23 +282,23 @@ fn known_issue_a_webrtc_call_ends_with_the_relays_that_its_credentials_name() {
 
 /// The edge starts with the new directory, so it can't tell the caller's address for that relay from a forwarder's.
 #[test]
-#[should_panic(expected = "the caller is told the new address")]
-fn known_issue_an_edge_that_has_restarted_tells_of_no_earlier_move() {
-    let mut world = World::new(directory(&[2], 100.0));
-    let credentials = world.mint(VideoRate::NONE, [0, 0]);
-    let ([edge, moved], new) = ([0, 1].map(|rank| credentials[0].edges[rank].id), address(relay(0, 99)));
-    let call = join(&mut world, &credentials);
-    stop(&mut world, moved);
-    let mut next = Directory::clone(&world.directory);
-    next.sites.get_mut(&moved.site).unwrap().relays.get_mut(&moved.index).unwrap().address = new;
-    world.directory = next.into();
-    world.start(edge);
-    world.run(Span::from_secs(15));
-    let before = world.phone(call[0]).heard.len();
-    world.run(Span::from_secs(1));
-    assert!(world.phone(call[0]).heard.len() > before, "it is back at its edge");
-    assert!(
-        world.phone(call[0]).caller.edges().any(|it| it.address == new),
-        "the caller is told the new address"
-    );
+fn a_caller_finds_a_relay_that_moved_before_its_edge_started() {
+    for is_forwarded in [false, true] {
+        let mut world = World::new(directory(&[2], 100.0));
+        let credentials = world.mint(VideoRate::NONE, [0, 0]);
+        let ([edge, moved], new) = ([0, 1].map(|rank| credentials[0].edges[rank].id), address(relay(0, 99)));
+        let call = join(&mut world, &credentials);
+        stop(&mut world, moved);
+        let mut next = Directory::clone(&world.directory);
+        next.sites.get_mut(&moved.site).unwrap().relays.get_mut(&moved.index).unwrap().address = new;
+        world.directory = next.into();
+        world.start(edge);
+        world.run(Span::from_secs(15));
+        world.start(moved);
+        if !is_forwarded {
+            world.move_host(address(moved), new);
+        }
+        world.run(Span::from_secs(15));
+        assert!(outlives(&mut world, call, edge), "is forwarded: {is_forwarded}");
+    }
 }

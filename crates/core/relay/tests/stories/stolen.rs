@@ -296,3 +296,41 @@ fn known_issue_a_call_with_credentials_that_a_thief_was_shown_outlives_its_remov
     remove_the_thief_and_its_secret(&mut world);
     assert_eq!(are_heard(&mut world, [call]), [false], "a thief's call outlived its removal");
 }
+
+/// The rest of the runbook: the backend gets a new key, and the old one is removed and then denied.
+#[test]
+fn no_call_with_credentials_that_a_thief_was_shown_outlives_the_denial_of_their_issuer() {
+    let (mut world, none) = (World::new(directory(&[3, 2, 2], 100.0)), VideoRate::NONE);
+    let shown = at_the_thief(|| world.mint_ice(none, [0, 0]));
+    let by_ice = shown.each_ref().map(|it| world.browse(it));
+    let by_token = at_the_thief(|| world.mint(none, [0, 0])).map(|it| world.join(&it, none));
+    world.run(Span::from_secs(4));
+    remove_the_thief_and_wait(&mut world, Span::from_secs(5));
+    world.kill(address(THIEF));
+    let (old, mut next) = (world.directory.issuers[0], Directory::clone(&world.directory));
+    world.app_key = Secret([88; 32]);
+    next.issuers = vec![Issuer::new(&world.app_key).public_key()];
+    world.reload(next.clone());
+    // These never saw the tokens while their issuer was listed.
+    for sibling in SIBLINGS {
+        world.restart(sibling, true);
+        world.run(Span::from_secs(10));
+    }
+    let (key, issuer) = (IceKey::of_fleet(&attack::FLEET_SECRET), Issuer::new(&world.app_key));
+    let honest = world.mint(none, [0, 0]).map(|it| world.browse(&it.with_ice(&key, &issuer)));
+    world.run(Span::from_secs(4));
+    let hear = |world: &mut World, by_ice| {
+        let before = world.phone(by_token[0]).heard.len();
+        (are_heard(world, [honest, by_ice]), world.phone(by_token[0]).heard.len() > before)
+    };
+    assert_eq!(hear(&mut world, by_ice), ([true, true], true));
+
+    next.denied.users.insert(wire::UserId::of_issuer(old));
+    world.reload(next);
+    world.run(Span::from_secs(2));
+    assert_eq!(hear(&mut world, by_ice), ([true, false], false));
+    let again = shown.each_ref().map(|it| world.browse(it));
+    world.run(Span::from_secs(8));
+    assert_eq!(hear(&mut world, again), ([true, false], false));
+    assert_eq!((world.total(|status| status.callers), lost(&mut world, honest)), (2, [0, 0]));
+}

@@ -109,6 +109,12 @@ fn no_allocation_that_a_thief_minted_outlives_a_demand_for_signatures() {
     follow(&mut world, &Identity::new(&Secret([3; 32])), true);
     assert_eq!(honest.refresh(&mut world, 600), Ok(600));
     assert_eq!(allocate(&mut world).map(Result::err), [Some(401); 5]);
+
+    // But not that issuer's denial.
+    let denied = &mut std::sync::Arc::make_mut(&mut world.host(LONDON).settings.directory).denied;
+    denied.users.insert(wire::UserId::of_issuer(issuer.signing_key()));
+    follow(&mut world, &Identity::new(&Secret([3; 32])), true);
+    assert_eq!(world.host(LONDON).server.population().allocations, 0);
 }
 
 #[test]

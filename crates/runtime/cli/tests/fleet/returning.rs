@@ -27,12 +27,16 @@ fn turn_answers(credential: &Credential) -> bool {
 
 /// A page that is denied keeps its socket, for its mail, and is told so in its status.
 fn page_is_served(credential: &Credential) -> bool {
+    page_status(credential).is_some_and(|it| !it.contains("denied"))
+}
+
+fn page_status(credential: &Credential) -> Option<String> {
     let tcp = TcpStream::connect((credential.edges[0].address.ip(), 7443)).unwrap();
     tcp.set_read_timeout(Some(PATIENCE)).unwrap();
     let (mut socket, _) = tungstenite::client("ws://relay.example", tcp).unwrap();
     socket.send(Message::text(&credential.token)).unwrap();
     socket.send(Message::text(r#"{"type": "status", "stand_by": false}"#)).ok();
-    socket.read().is_ok_and(|answer| answer.is_text() && !answer.to_string().contains("denied"))
+    socket.read().ok().filter(Message::is_text).map(|answer| answer.to_string())
 }
 
 #[test]
@@ -328,6 +332,48 @@ fn a_page_opens_a_socket_after_its_issuer_is_removed() {
     listing.directory.issuers = vec![wire::Issuer::new(&secrets::random()).public_key()];
     fleet.publish(&listing);
     assert!(page_is_served(&credentials[0]), "an admitted call outlives its issuer");
+}
+
+#[test]
+fn the_denial_of_a_former_issuer_ends_its_calls_and_its_pages() {
+    let mut fleet = Deployment::plan(&["london tcp=7443"], ipv4, "");
+    fleet.start();
+    let (credentials, mut listing) = (fleet.mint("london", "london"), fleet.listing());
+    let call = credentials.each_ref().map(|it| sdk::Call::join(it, sdk::Config::default()).unwrap());
+    assert!(call.iter().all(|it| sees(it, |event| matches!(event, sdk::Event::Admitted(_)))));
+    let keys = [listing.directory.issuers[0], wire::Issuer::new(&secrets::random()).public_key()];
+    let denials = keys.map(|key| format!("deny --wait --issuer {}", String::from(key)));
+    assert!(denials.iter().all(|it| !fleet.attempt(it).status.success()), "neither is a former issuer");
+    listing.directory.issuers = vec![keys[1]];
+    fleet.publish(&listing);
+    assert!(page_is_served(&credentials[0]));
+
+    fleet.run(&denials[0]);
+    assert!(!page_is_served(&credentials[0]));
+    let is_denied = |event| matches!(event, sdk::Event::Refused(it) if it.reason == sdk::Reason::Denied);
+    assert!(call.iter().all(|it| sees(it, is_denied)));
+}
+
+/// By the new clock its token has expired, so only the relay's file shows that it is in a call.
+#[test]
+fn a_relay_that_restarts_with_its_clock_ahead_remembers_its_calls() {
+    let mut fleet = Deployment::plan(&["london tcp=7443"], ipv4, "");
+    let (behind, file) =
+        (fleet.folder.path().join("behind"), fleet.file("london/0", "directory.toml.admissions"));
+    fleet.preload(CLOCK_BEHIND);
+    fs::write(&behind, "").unwrap();
+    fleet.start();
+    let [admitted, unused] = [(); 2].map(|()| fleet.mint("london", "london"));
+    let call = admitted.each_ref().map(|it| sdk::Call::join(it, sdk::Config::default()).unwrap());
+    assert!(call.iter().all(|it| sees(it, |event| matches!(event, sdk::Event::Admitted(_)))));
+    eventually("the call is saved", || file.exists());
+    sleep(LONG_ENOUGH);
+    fleet.stop("london/0", SIGKILL);
+
+    fs::remove_file(behind).unwrap();
+    fleet.start();
+    let is_expired = |it| page_status(it).unwrap().contains("expired\":true");
+    assert_eq!([&admitted[0], &unused[0]].map(is_expired), [false, true]);
 }
 
 #[test]

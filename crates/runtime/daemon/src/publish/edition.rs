@@ -91,6 +91,11 @@ impl Edition {
         self.with_record(record.chain(removals))
     }
 
+    /// The issuers that were removed from earlier editions.
+    pub fn former_issuers(&self) -> Vec<wire::PublicKey> {
+        preamble::former_issuers(&self.file)
+    }
+
     /// The former issuers that this must name if it replaces the `old` directory. The fleet's disks may have gone back, and
     /// this then knows of more.
     pub(super) fn former_issuers_after(&self, old: &Self) -> Vec<wire::PublicKey> {
