@@ -171,6 +171,11 @@ impl ClockRate {
         self.step >= *AUDIO_TICKS.start() || self.is_usual()
     }
 
+    /// The ticks of one packet, by the latest step.
+    pub fn step(&self) -> u64 {
+        self.step
+    }
+
     /// Whether it has kept any rate.
     pub fn is_measured(&self) -> bool {
         self.kept > 0

@@ -7,6 +7,7 @@
 //! | a slow way through the client's former edge | [`Overtaking`] | newer packets of its stream |
 
 mod clock_rate;
+mod gain;
 mod history;
 mod overtaking;
 mod stalls;

@@ -4,6 +4,7 @@ use wire::{Instant, Span};
 
 use super::NOTABLE;
 use super::clock_rate::ClockRate;
+use super::gain::Gain;
 use super::history::{History, OLDEST_RESENT};
 use crate::packet::Header;
 
@@ -54,11 +55,14 @@ pub struct Stream {
     /// How far its timestamps, and its numbers, have gone since its first packet.
     ticks: u64,
     numbers: u64,
+    /// By how many more ticks they have stepped ahead.
+    skipped: u64,
     /// When the packet from which its rate is measured was sent, and its `ticks`.
     origin: (Instant, u64),
     /// The same for a packet that an echo has shown not to have waited, and by how many thousandths its clock is slow.
     prompt: Option<(Instant, u64)>,
     slowness: u64,
+    gain: Gain,
     /// What the next packet's wait is counted from: `wait` before echoes limited it, and the shortest queue that they met.
     unlimited: Span,
     echoed: Option<Span>,
@@ -98,7 +102,7 @@ impl Stream {
     pub fn count_from(&mut self, arrived: Instant, header: Header, wait: Span) {
         self.advance(arrived, header);
         (self.wait, self.unlimited, self.shown) = (wait, wait, self.shown.min(wait));
-        (self.ticks, self.numbers, self.origin) = (0, 0, (arrived - wait, 0));
+        (self.ticks, self.numbers, self.skipped, self.origin) = (0, 0, 0, (arrived - wait, 0));
         (self.echoed, self.behind, self.prompt) = (None, None, None);
         self.history = History::default();
     }
@@ -118,7 +122,8 @@ impl Stream {
         let (behind, rate) = (ahead(self.sequence, header.sequence), self.rate.likeliest());
         let is_behind = |&ticks: &u64| {
             (0..MOST_OVERTAKING).contains(&behind)
-                || (ticks <= self.ticks && (behind > 0 || rate.time_of(ticks) >= OLDEST_RESENT))
+                || (ticks <= self.ticks + self.skipped
+                    && (behind > 0 || rate.time_of(ticks) >= OLDEST_RESENT))
         };
         // Until it has shown a clock it may be other data that looks like RTP, unless its numbers and timestamps agree.
         let is_rtp = self.rate.has_clock() || (self.rate.is_video() && self.numbers > 0);
@@ -221,6 +226,12 @@ impl Stream {
         let drift = if self.wait < PAUSE { DRIFT.0 * periods } else { Span::ZERO };
         let is_next = ahead(header.sequence, self.highest.0) == 1;
         let with_stops = self.undated(arrived, header);
+        let usual = self.rate.step() * u64::from(step.unsigned_abs());
+        let is_step_ahead = self.is_step_ahead(ticks, usual, interval, evidence);
+        self.skipped += if is_step_ahead { ticks - usual } else { 0 };
+        let ticks = if is_step_ahead { usual } else { ticks };
+        // A lesser leap among packets that flow is a silence within a backlog, or such a step. An echo will say which.
+        let is_doubtful = evidence.has_echoes && interval < PAUSE && self.is_leap(ticks, usual);
         if is_next && ticks > 0 && self.rate.on_step(header, ticks, interval) {
             self.origin = (self.arrived - self.wait, self.ticks);
         }
@@ -228,7 +239,13 @@ impl Stream {
         self.ticks += ticks;
         self.numbers += u64::from(step.unsigned_abs());
         let has_new_rate = self.rate.on_packet(ticks, interval, self.wait, is_video);
-        let [longest, shortest] = [self.rate.likeliest(), self.rate.highest()].map(|it| it.time_of(ticks));
+        if evidence.has_echoes && self.rate.is_measured() {
+            self.gain.on_packet(self.rate.highest().time_of(ticks), interval, self.wait);
+        }
+        let [longest, shortest] =
+            [self.rate.likeliest(), self.rate.highest()].map(|it| self.gain.correct(it.time_of(ticks)));
+        let (longest, shortest) =
+            (longest.max(shortest), if is_doubtful { shortest.min(interval) } else { shortest });
         let at_most = |wait: Span, most: Option<Span>| most.map_or(wait, |most| wait.min(most));
         let wait = if !self.is_timed(evidence) {
             // It keeps its wait until an echo comes, and begins anew after a gap.
@@ -254,6 +271,22 @@ impl Stream {
         (self.unlimited, self.echoed) = (self.wait, None);
         // One packet of audio may have been overtaken by the other streams. It takes a second to show that it was not.
         if self.rate.is_audio() { wait } else { self.wait }
+    }
+
+    /// Whether so many `ticks` are well beyond those that are `usual` for as many packets.
+    fn is_leap(&self, ticks: u64, usual: u64) -> bool {
+        self.rate.is_settled() && ticks > usual + self.rate.likeliest().ticks_in(NOTABLE)
+    }
+
+    /// Whether they also say that a packet arrived before it was sent. Its timestamp then counts only as a usual step.
+    fn is_step_ahead(&self, ticks: u64, usual: u64, interval: Span, evidence: Evidence) -> bool {
+        let excess = self.rate.likeliest().time_of(ticks) - interval - self.unlimited;
+        // After a pause, all of that becomes a wait, which only an echo can refute. A frame may have waited for its pacer.
+        let is_beyond = match interval < PAUSE && self.rate.is_audio() {
+            true => excess >= NOTABLE * 2,
+            false => excess >= STOPPED && (interval < PAUSE || evidence.has_echoes),
+        };
+        is_beyond && self.is_leap(ticks, usual)
     }
 
     /// The wait of its newest packet, which came after this `interval`, at a rate that has just been adopted.
@@ -292,7 +325,11 @@ impl Stream {
         if queue < NOTABLE {
             self.rate.on_prompt_echo();
             self.measure_slowness();
+        } else if self.shown >= PAUSE {
+            // Timestamps that gain could wear this wait down, so only an echo shows that it has ended.
+            self.prompt = None;
         }
+        self.gain.on_echo(queue);
     }
 
     /// Whatever its timestamps lose between two echoes that met no queue is its clock's doing, and shows no wait.

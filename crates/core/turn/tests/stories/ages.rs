@@ -400,6 +400,55 @@ fn a_queue_on_its_downlink_costs_a_client_that_ignores_challenges_nothing_that_i
     story.play().assert_sound(1_000..30_000, &story);
 }
 
+#[test]
+fn timestamps_that_step_ahead_hide_neither_a_queue_nor_a_backlog() {
+    for (agent, step) in [Agent::Pion, Agent::Browser]
+        .into_iter()
+        .flat_map(|it| [300, 700, 1_000, 60_000].map(|step| (it, step)))
+    {
+        for up in [Fault::SlowQueue(4_000..13_000, 300), Fault::Stall(7_900..9_500, 0)] {
+            Story { up, ..Story::new(agent, &[Track { step: (8_000, step), ..OPUS }]) }.assert_sound();
+        }
+    }
+}
+
+/// No queue that drains can make timestamps gain more than its length.
+#[test]
+fn a_step_beyond_the_queue_hides_none_without_ice_either_and_costs_the_downlink_nothing() {
+    for agent in AGENTS {
+        let story = Story::new(agent, &[Track { step: (8_000, 1_000), ..OPUS }]);
+        let outcome = Story { up: Fault::SlowQueue(4_000..13_000, 300), ..story.clone() }.assert_sound();
+        assert_eq!(outcome.by_a.count(0..15_000), 750, "{agent:?}");
+        story.play().assert_sound(0..15_000, &story);
+    }
+}
+
+#[test]
+fn nor_does_one_that_is_first_in_a_stall_hide_that_from_a_client_of_ice() {
+    for agent in [Agent::Pion, Agent::Browser] {
+        let story = Story::new(agent, &[Track { step: (8_000, 5_000), ..OPUS }]);
+        Story { up: Fault::Stall(8_000..9_500, 0), ..story }.assert_sound();
+    }
+}
+
+#[test]
+fn a_fast_clock_hides_no_queue_that_grows_as_fast_and_costs_the_downlink_nothing() {
+    for (agent, gain) in [Agent::Pion, Agent::Browser].into_iter().flat_map(|it| [(it, 20), (it, 80)]) {
+        let story = Story { length_ms: 48_000, ..Story::new(agent, &[Track { gain, ..OPUS }]) };
+        let outcome = Story { up: Fault::SlowQueue(4_000..45_000, gain), ..story.clone() }.assert_sound();
+        assert_eq!(outcome.by_a.count(0..48_000), 2_400, "{agent:?}");
+        let outcome = Story { down: Fault::Queue(6_000..25_000), ..story }.assert_sound();
+        assert_eq!(outcome.by_a.late(12_000..48_000), [], "{agent:?}");
+    }
+}
+
+/// It gains too little to be told from jitter.
+#[test]
+fn nor_does_one_that_is_a_little_fast_wear_a_standing_queue_down() {
+    let story = Story { length_ms: 203_000, ..Story::new(Agent::Pion, &[Track { gain: 4, ..OPUS }]) };
+    Story { up: Fault::SlowQueue(4_000..200_000, 300), ..story }.assert_sound();
+}
+
 /// Its peer has checked only once. Its timestamps stand still, and its next answers are lost.
 #[test]
 fn a_check_whose_answers_were_lost_can_be_used_again() {

@@ -17,10 +17,21 @@ pub struct Track {
     pub stand_still: bool,
     /// From then on it sends one packet a second, and its timestamps step as before.
     pub lags_from: u64,
+    /// At this time its timestamps step ahead by so much, and they gain so many ms in each second.
+    pub step: (u64, u64),
+    pub gain: u64,
 }
 
-pub const OPUS: Track =
-    Track { hertz: 48_000, every_ms: 20, bytes: 60, muted: 0..0, stand_still: false, lags_from: u64::MAX };
+pub const OPUS: Track = Track {
+    hertz: 48_000,
+    every_ms: 20,
+    bytes: 60,
+    muted: 0..0,
+    stand_still: false,
+    lags_from: u64::MAX,
+    step: (0, 0),
+    gain: 0,
+};
 pub const VIDEO: Track = Track { hertz: 90_000, every_ms: 33, bytes: 1_100, ..OPUS };
 
 impl Track {
@@ -33,6 +44,7 @@ impl Track {
         let has_stood = self.stand_still && now >= self.muted.end;
         let clock = now - u64::from(has_stood) * (self.muted.end - self.muted.start);
         let clock = clock - lagging + lagging / 1_000 * self.every_ms;
+        let clock = clock + u64::from(now >= self.step.0) * self.step.1 + now * self.gain / 1_000;
         *sequence = sequence.wrapping_add(1);
         Some(rtp(now, ssrc, *sequence, clock * self.hertz / 1_000, self.bytes))
     }
@@ -49,6 +61,8 @@ pub enum Fault {
     Stall(Range<u64>, u64),
     /// A queue grows by a tenth of the time, up to a second, and is gone at the end.
     Queue(Range<u64>),
+    /// The same, but it grows by so many ms in each second, up to 700.
+    SlowQueue(Range<u64>, u64),
     /// Every eighth packet is held for so long, while others pass it.
     Stragglers(Range<u64>, u64),
     /// Every eighth packet comes again after so long.
@@ -71,6 +85,9 @@ impl Fault {
             Self::Queue(time) if time.contains(&sent) => {
                 vec![time.end.min(sent + 1_000.min((sent - time.start) / 10))]
             }
+            Self::SlowQueue(time, growth) if time.contains(&sent) => {
+                vec![time.end.min(sent + 700.min((sent - time.start) * growth / 1_000))]
+            }
             Self::Stragglers(time, delay) if time.contains(&sent) && is_picked => vec![sent + delay],
             Self::Copies(time, delay) if time.contains(&sent) && is_picked => vec![sent, sent + delay],
             Self::Resends(time)
@@ -89,7 +106,7 @@ impl Fault {
             Self::None => 0,
             Self::Stall(time, _) => (time.end..).find(|&sent| self.exits(sent, &[0]) == [sent]).unwrap(),
             Self::Loss(time) | Self::AnswerLoss(time) | Self::Queue(time) | Self::Resends(time) => time.end,
-            Self::Stragglers(time, _) | Self::Copies(time, _) => time.end,
+            Self::SlowQueue(time, _) | Self::Stragglers(time, _) | Self::Copies(time, _) => time.end,
         }
     }
 }
