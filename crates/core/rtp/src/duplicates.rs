@@ -35,6 +35,8 @@ pub struct RecentPackets {
     /// A handshake of DTLS has passed, or a stream's numbers have gone up by one (RFC 3550, A.1). Until then, what looks
     /// like RTP may be other data.
     has_rtp: bool,
+    /// A handshake has passed, so reports are SRTCP, which numbers them (RFC 3711, section 3.4).
+    has_handshake: bool,
     /// How many packets of another format have differed since one was last repeated on purpose.
     distinct: u8,
     /// The digests of the latest that came again, and how many have done so since the last new one.
@@ -72,6 +74,7 @@ impl RecentPackets {
             turned: Instant(0),
             periods: Default::default(),
             has_rtp: false,
+            has_handshake: false,
             distinct: 0,
             copies: VecDeque::new(),
             copies_in_a_row: 0,
@@ -121,10 +124,11 @@ impl RecentPackets {
 
     /// Whether a `packet` of any format is a copy. If not, it is remembered.
     ///
-    /// RTP and DTLS number every packet. STUN and handshakes are repeated on purpose, and so may other data be. A packet that is sent
+    /// RTP, SRTCP and DTLS number every packet. STUN and handshakes are repeated on purpose, and so may other data be. A packet that is sent
     /// again after a NACK looks like a copy too. Browsers resend video on a stream of its own (RFC 4588), which passes.
     pub fn is_copy(&mut self, now: Instant, packet: &[u8]) -> bool {
-        self.has_rtp |= crate::is_handshake(packet) && crate::record_number(packet).is_some();
+        self.has_handshake |= crate::is_handshake(packet) && crate::record_number(packet).is_some();
+        self.has_rtp |= self.has_handshake;
         let protocol = Protocol::of(packet);
         if protocol == Protocol::Stun
             || (crate::record_number(packet).is_some() && !crate::is_dtls_data(packet))
@@ -134,6 +138,7 @@ impl RecentPackets {
         let is_new = self.insert(now, packet);
         match protocol {
             Protocol::Rtp(_) if self.has_rtp => !is_new,
+            Protocol::Rtcp if self.has_handshake => !is_new,
             Protocol::Dtls if crate::is_dtls_data(packet) => !is_new,
             _ if is_new => {
                 self.distinct = self.distinct.saturating_add(1);

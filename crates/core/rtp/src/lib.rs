@@ -5,6 +5,7 @@
 //! - `classifier`: whether it is audio or video
 //! - `reservation`: asking the edge for that video's bandwidth
 //! - `duplicates`: whether it has passed before
+//! - `handshake`: the same for a packet of a DTLS handshake, which may be needed again
 //! - `resends`: whether it is part of a storm of retransmissions
 //! - [`age`]: how long ago it was sent
 //! - [`pieces`]: carrying one that is too long for a trunk
@@ -14,6 +15,7 @@ pub mod age;
 mod challenge;
 mod classifier;
 mod duplicates;
+mod handshake;
 mod packet;
 pub mod pieces;
 mod resends;
@@ -22,6 +24,7 @@ mod reservation;
 pub use self::challenge::{CHALLENGE_BYTES, Challenge, challenge};
 pub use self::classifier::{Classifier, VIDEO_MEMORY, is_surely_video};
 pub use self::duplicates::RecentPackets;
+pub use self::handshake::Handshake;
 pub use self::packet::{
     Header, Protocol, is_channel_data, is_dtls_data, is_handshake, is_stun, position, record_number, sample,
     sender,

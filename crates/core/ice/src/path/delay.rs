@@ -77,6 +77,11 @@ impl Path {
         shortest - link.min(shortest) / 2 + self.queue(now) * growth
     }
 
+    /// Whether an echo is later than jitter explains.
+    pub fn is_echo_overdue(&self, now: Instant) -> bool {
+        self.challenges.front().is_some_and(|&(_, sent)| now >= sent + self.round_trip() + NOTABLE)
+    }
+
     /// How much the RTT has grown, by the latest echo or by the wait for one that is overdue.
     pub fn queue(&self, now: Instant) -> Span {
         let overdue = self.challenges.front().map_or(Span::ZERO, |&(_, sent)| now - sent);

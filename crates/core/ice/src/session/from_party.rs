@@ -24,6 +24,7 @@ impl Session {
             shared.report(leg, Trouble::WithoutConsent);
             return None;
         }
+        self.handshake.on_sent(packet);
         let stall = self.stalls.on_packet(arrived);
         let Some(kind) = classify(&mut self.classifier, arrived, packet) else {
             shared.counters.malformed += 1;
@@ -37,9 +38,13 @@ impl Session {
         }
         let lag = self.uplink.lag(arrived, packet);
         let path = self.paths.source(from)?;
-        let wait = match Protocol::of(packet) == Protocol::Rtcp {
-            true => self.uplink.beside_audio(arrived, path.queue(now)),
-            false => self.uplink.wait(arrived, packet, kind == Kind::Video, path.longest_wait(arrived)),
+        let longest = path.longest_wait(arrived);
+        let wait = if Protocol::of(packet) == Protocol::Rtcp || rtp::is_channel_data(packet) {
+            let wait =
+                self.uplink.wait_of_data(arrived, longest.unwrap_or_default(), path.is_echo_overdue(now));
+            self.uplink.beside_audio(arrived, wait.max(path.queue(now)))
+        } else {
+            self.uplink.wait(arrived, packet, kind == Kind::Video, longest)
         };
         let sent =
             arrived - lag - (path.uplink_delay(now, link) + stall).max(path.uplink_delay_after(wait, link));

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 use rtp::age::{Stalls, Uplink};
-use rtp::{Classifier, Protocol, RecentPackets};
+use rtp::{Classifier, Handshake, Protocol, RecentPackets};
 use stun_types::message::TransactionId;
 use wire::access::Reason;
 use wire::prefetch::Pass;
@@ -189,6 +189,7 @@ pub struct Session {
     pub link: Span,
     pub classifier: Classifier,
     records: RecordNumbers,
+    handshake: Handshake,
     stalls: Stalls,
     uplink: Uplink,
     /// The party's own latest packets. The other party's edge drops copies too, but it may change between the two.
@@ -242,6 +243,7 @@ impl Session {
             link: Span(u64::MAX),
             classifier: Classifier::of_webrtc(),
             records: RecordNumbers::default(),
+            handshake: Handshake::default(),
             stalls: Stalls::default(),
             uplink: Uplink::default(),
             passed_on: RecentPackets::new(claims.deadline.span()),

@@ -144,7 +144,9 @@ impl Session {
         }
         self.late = (now >= expires).then(|| (self.late.map_or(now, |(first, _)| first), now));
         let is_sent = now < expires && !(is_video && is_away && path.downlink_queue(now) >= VIDEO_QUEUE);
-        if is_sent {
+        if is_sent && self.handshake.is_copy(packet) {
+            shared.counters.repeats += 1;
+        } else if is_sent {
             downlink.push(now, packet, is_video, expires, shared.sender(now, path.address));
             self.reordered_until = downlink.resequencer.deadline();
         }

@@ -115,10 +115,31 @@ fn nor_one_of_a_data_channel() {
     assert!(outcomes.iter().all(|&(sent, copies)| sent > 100 && copies == 0), "{outcomes:?}");
 }
 
-/// The sender's uplink repeats it after 0.9 s. A sidecar does the same on purpose, until the other party answers.
+/// werift and a sidecar retransmit the very same bytes. Either end may be the one that still waits, and so sends no media.
 #[test]
-#[should_panic(expected = "each packet is sent to a party at most once")]
-fn known_issue_a_late_copy_of_a_handshakes_packet_is_passed_on() {
+fn a_handshakes_packet_may_be_sent_again_until_both_ends_have_finished() {
+    for waiting in [0, 1] {
+        let mut world = three_sites(100.0);
+        let (_, parties @ [a, b]) = call(&mut world, VideoRate::NONE);
+        let (edge, record) =
+            (address(edge_of(&mut world, a)), [22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 1, 7]);
+        (world.browser(parties[waiting]).is_muted, world.tap) = (true, Some(Vec::new()));
+        for _ in 0..2 {
+            world.run(ms(450));
+            world.inject(a, edge, &record);
+            world.run(ms(450));
+        }
+        assert_eq!(
+            world.tap.take().unwrap().iter().filter(|it| it.1 == b && it.2 == record).count(),
+            2,
+            "{waiting}"
+        );
+    }
+}
+
+/// The sender's uplink repeats it after 0.9 s.
+#[test]
+fn a_late_copy_of_a_finished_handshakes_packet_is_dropped() {
     let mut world = three_sites(100.0);
     let (_, [a, b]) = call(&mut world, VideoRate::NONE);
     let (edge, record) = (address(edge_of(&mut world, a)), [22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 9, 0, 1, 7]);

@@ -16,5 +16,5 @@ mod uplink;
 
 pub use self::overtaking::Overtaking;
 pub use self::stalls::Stalls;
-pub use self::stream::STOPPED;
+pub use self::stream::{PAUSE, STOPPED};
 pub use self::uplink::{DRAINING, NOTABLE, Uplink};

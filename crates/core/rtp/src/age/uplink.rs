@@ -33,6 +33,10 @@ pub struct Uplink {
     streams: Vec<Stream>,
     /// The queue that the latest echo met.
     queue: Option<Span>,
+    /// When the last packet of RTP arrived, and its wait as far as no echo has refuted that.
+    last: Option<(Instant, Span)>,
+    /// The client has had a pause that was no stall, as muted Opus has.
+    has_paused: bool,
 }
 
 impl Uplink {
@@ -51,13 +55,34 @@ impl Uplink {
         let evidence = Evidence { has_echoes: longest.or(self.queue).is_some(), longest };
         let header = Header::of(packet);
         let own = header.map_or(Span::ZERO, |header| self.follow(arrived, header, is_video, evidence));
-        match self.audio() {
+        let wait = match self.audio() {
             _ if self.stream_of(header).is_some_and(|it| it.rate.is_audio() && it.arrived == arrived) => own,
             // With no challenges, nothing would end the wait of audio that has stopped.
             Some(audio) if longest.is_none() && arrived >= audio.arrived + STOPPED => {
                 own.min(self.beside_audio(arrived, own))
             }
             _ => self.beside_audio(arrived, own),
+        };
+        if header.is_some() {
+            let last = self.last.replace((arrived, wait));
+            self.has_paused |= wait < NOTABLE && last.is_some_and(|(last, _)| arrived >= last + PAUSE);
+        }
+        wait
+    }
+
+    /// The wait of a report or of other data, which has no timestamp. It was sent after the last packet of RTP, and has
+    /// waited for no more than the `longest` that the latest echo allows.
+    ///
+    /// All of that counts at any sign of a stall: an echo that `is_overdue`, or RTP that has stopped with no echo since.
+    pub fn wait_of_data(&self, arrived: Instant, longest: Span, is_overdue: bool) -> Span {
+        let (silence, wait) = self.last.map_or((longest + STOPPED, Span::ZERO), |it| (arrived - it.0, it.1));
+        let has_stopped = silence >= if self.has_paused { STOPPED } else { PAUSE };
+        if is_overdue || (has_stopped && longest >= silence) {
+            longest.min(wait + silence)
+        } else if has_stopped {
+            self.queue.unwrap_or_default()
+        } else {
+            wait
         }
     }
 
@@ -108,6 +133,7 @@ impl Uplink {
         // An echo that has taken a quicker way than the last may have overtaken packets, whose waits it does not limit.
         let last = self.queue.replace(queue).unwrap_or_default() + fall;
         let queue = behind.max(if last > queue + DRAINING { last } else { queue });
+        self.last.iter_mut().for_each(|(_, wait)| *wait = queue.min(*wait));
         for stream in &mut self.streams {
             stream.on_echo(queue, fall);
             if queue < NOTABLE {
@@ -119,6 +145,7 @@ impl Uplink {
     /// Takes the `queue` that an answer has met, from a client that can't be asked again at will.
     pub fn limit(&mut self, queue: Span) {
         self.streams.iter_mut().for_each(|it| it.limit(queue));
+        self.last.iter_mut().for_each(|(_, wait)| *wait = queue.min(*wait));
     }
 
     fn follow(&mut self, arrived: Instant, header: Header, is_video: bool, evidence: Evidence) -> Span {

@@ -9,11 +9,12 @@
 //! | a new nonce | any client | Only the answer to a request can bring one, and requests may be minutes apart |
 //!
 //! A client with a format of its own shows no sending times. But a packet that follows an echo was sent after that
-//! echo's challenge. So such a client is challenged all the time.
+//! echo's challenge. So such a client is challenged all the time. So is any other while it sends no RTP, since only a
+//! missing echo can then show that its reports, or its data channel, have met a stall.
 
 use std::ops::RangeInclusive;
 
-use rtp::age::{NOTABLE, STOPPED, Uplink};
+use rtp::age::{NOTABLE, PAUSE, Uplink};
 use rtp::{Challenge, Protocol};
 use wire::prefetch::Pass;
 use wire::{Instant, Kind, Span};
@@ -49,6 +50,8 @@ pub struct LastMile {
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
     answered: Option<Instant>,
+    /// When this call had its first data from the client.
+    data_since: Option<Instant>,
     peer_checks: PeerChecks,
     /// Until then it is asked with those though no packet comes, since its frames seem to have waited.
     polled_until: Instant,
@@ -94,6 +97,7 @@ impl LastMile {
             ways_down: Default::default(),
             has_own_format: false,
             answered: None,
+            data_since: None,
             peer_checks: PeerChecks::default(),
             polled_until: Instant(0),
             stamp: Default::default(),
@@ -132,7 +136,8 @@ impl LastMile {
         }
         let ms = millis(now).wrapping_sub(u32::from_be_bytes([a, b, c, d]));
         let sent = now - Span::from_millis(ms.cast_signed().try_into().unwrap_or(0));
-        (self.measured.echoes, self.peer_checks) = (true, PeerChecks::default());
+        (self.measured.echoes, self.peer_checks, self.polled_until) =
+            (true, PeerChecks::default(), Instant(0));
         self.on_round_trip(now, sent..=sent);
         self.answered = self.answered.max(self.has_own_format.then_some(sent));
         true
@@ -178,19 +183,25 @@ impl LastMile {
         packet: &[u8],
         kind: Kind,
     ) -> (Instant, Option<Vec<u8>>) {
-        let least = self.least();
+        let (least, protocol) = (self.least(), Protocol::of(packet));
+        self.data_since = self.data_since.or(is_data(packet).then_some(now));
+        let is_overdue =
+            self.heartbeat_after(self.measured.asked).is_some_and(|it| now >= it + least + NOTABLE);
         let Measured { uplink, asked, echoes, round_trips, .. } = &mut self.measured;
         // Timestamps are compared with the present. An arrival that is too early would make later packets seem to wait.
         let lag = uplink.lag(now, packet);
         let mut wait = uplink.wait(now, packet, kind == Kind::Video, echoes.then(|| now - *asked - least));
-        // A report that follows a stop of all media may have waited for all of it, until an answer shows otherwise.
-        let is_after_stop =
-            round_trips[0].is_some() && *asked < self.last_rtp && now >= self.last_rtp + STOPPED;
-        match Protocol::of(packet) {
+        match protocol {
             Protocol::Rtp(_) => (self.last_rtp, self.wait) = (now, wait),
             // Only its peer's answer to a check may show that the peer is there, and so let this client be asked again.
             Protocol::Stun if !*echoes && self.peer_checks.is_peer_silent(now) => wait = Span::ZERO,
-            Protocol::Rtcp if is_after_stop => wait = wait.max(now - self.last_rtp),
+            // Nothing would end the doubt of a client that can't be asked.
+            _ if is_data(packet)
+                && round_trips[0].is_some()
+                && (*echoes || self.peer_checks.can_ask(now)) =>
+            {
+                wait = wait.max(uplink.wait_of_data(now, now - *asked - least, is_overdue));
+            }
             _ => {}
         }
         let seems_to_wait = wait >= NOTABLE;
@@ -305,14 +316,26 @@ impl LastMile {
     /// When a request is next due though no packet comes.
     pub fn deadline(&self) -> Instant {
         let repeat = Some(self.peer_checks.next_repeat(INTERVALS.0)).filter(|&it| it < self.polled_until);
-        self.answered.map(|_| self.challenges.1 + INTERVALS.0).or(repeat).unwrap_or(Instant::NEVER)
+        let heartbeat =
+            self.heartbeat_after(self.challenges.1).filter(|&it| it < self.measured.asked + LONGEST_UNHEARD);
+        self.answered
+            .map(|_| self.challenges.1 + INTERVALS.0)
+            .or(heartbeat)
+            .or(repeat)
+            .unwrap_or(Instant::NEVER)
+    }
+
+    /// When a client whose RTP has stopped is due the challenge that follows the one of this `time`.
+    fn heartbeat_after(&self, time: Instant) -> Option<Instant> {
+        let since = self.data_since.filter(|_| self.measured.echoes)?;
+        Some((time.max(since) + INTERVALS.0).max(self.last_rtp + PAUSE))
     }
 
     /// That request, if it is due.
     pub fn poll_request(&mut self, now: Instant) -> Option<Vec<u8>> {
         if now < self.deadline() {
             return None;
-        } else if self.answered.is_some() {
+        } else if self.measured.echoes {
             return Some(self.challenge(now).into());
         }
         let check = self.peer_checks.repeat(now);
@@ -330,6 +353,7 @@ impl LastMile {
     /// The call has ended, and with it the challenges that need no packet.
     pub fn end_call(&mut self) {
         (self.has_own_format, self.answered, self.polled_until) = (false, None, Instant(0));
+        self.data_since = None;
     }
 
     pub fn prefetch(&self, pass: Pass) {

@@ -107,6 +107,11 @@ impl PeerChecks {
         now >= self.peer_heard + PEER_SILENCE
     }
 
+    /// Whether there is a check to repeat whose answer would be exact.
+    pub fn can_ask(&self, now: Instant) -> bool {
+        !self.is_peer_silent(now) && self.checks.iter().any(|it| it.owed.is_empty())
+    }
+
     /// Notes a packet of the client's that was `sent` then at the earliest, and writes off lost answers if it must.
     ///
     /// One that still came would pass for the answer to the next repeat. So none is written off while the peer sends new

@@ -1106,6 +1106,23 @@ fn so_is_one_that_has_two_records() {
     assert_eq!(b.collect(&mut world).len(), 1);
 }
 
+#[test]
+fn so_are_all_copies_of_srtcp_and_of_a_handshake_that_both_ends_have_finished() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    let (hello, report) =
+        (&[22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0][..], &[0x81, 201, 0, 1, 0, 0, 0, 2][..]);
+    for (user, packet) in
+        [(&a, hello), (&a, report), (&a, report), (&a, report), (&a, hello), (&b, report), (&a, hello)]
+    {
+        user.send_on_channel(&mut world, packet);
+        world.run(Span::from_millis(if packet == hello { 3_000 } else { 100 }));
+    }
+    assert_eq!(
+        Vec::from_iter(b.collect(&mut world).into_iter().map(|it| it.payload)),
+        [hello, report, hello]
+    );
+}
+
 /// It has a packet every 2.5 s. Only after a handshake of DTLS is even its first known to be RTP.
 #[test]
 fn so_is_one_of_a_sparse_stream() {
@@ -1471,10 +1488,8 @@ fn such_a_client_is_heard_again_after_its_call_has_ended() {
     assert_eq!(b.collect(&mut world).iter().filter(|it| it.payload[0] == 200).count(), 4);
 }
 
-/// It is challenged only every 2 s.
 #[test]
-#[should_panic(expected = "a packet was delivered late")]
-fn known_issue_a_data_channel_meets_a_sudden_queue() {
+fn a_sudden_queue_counts_for_a_data_channel() {
     heard_from_ice_as(23, 960, [(50, 0, false), (50, 500, false)]);
 }
 
