@@ -43,8 +43,8 @@ impl Agent {
         let is_void = signed_ufrags && signer.is_some_and(|key| !issuers.contains(&key));
         // A party echoes any challenge, so one that is in a call here would validate its address for a forger.
         if let Some(owner) = self.sessions.at(from).filter(|&slot| self.sessions[slot].leg() != claims.leg) {
+            self.sessions[owner].note_rival(now, from);
             let paths = &mut self.sessions[owner].paths;
-            paths.note_rival(now, from);
             // Its stream alone has led that session there, and another party may send the same.
             if paths.forget_unchecked(from) {
                 self.sessions.unbind(owner, from);

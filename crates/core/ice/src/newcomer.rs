@@ -95,6 +95,7 @@ impl Agent {
 
     /// Takes a signature of the session in `slot`. If the party is still where a newcomer seemed to be, those streams are its own.
     pub(crate) fn review_newcomer(&mut self, slot: usize, from: SocketAddr) {
+        self.sessions[slot].confirm_new_streams(from);
         let newcomer = self.sessions[slot].newcomer.take_if(|it| it.address == from);
         let streams =
             newcomer.and_then(|it| self.sessions.get(it.slot)).map(|other| other.classifier.streams());

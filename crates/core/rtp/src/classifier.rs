@@ -140,6 +140,11 @@ impl Classifier {
         streams.iter().take(MOST_NAMED).rev().for_each(|&ssrc| self.put_first(ssrc));
     }
 
+    /// Forgets `streams` that were another client's.
+    pub fn forget(&mut self, streams: &[u32]) {
+        self.streams.retain(|it| !streams.contains(&it.ssrc));
+    }
+
     /// Prefetches what [`Self::classify`] will need.
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch(&self.streams[..]);

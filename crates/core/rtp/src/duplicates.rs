@@ -122,6 +122,14 @@ impl RecentPackets {
         }
     }
 
+    /// Forgets what has expired, before a `packet` of a handshake that was `sent` then. werift retransmits the very
+    /// same bytes, and while its handshake waits no other packet comes to age this memory.
+    pub fn allow_retransmission(&mut self, sent: Instant, packet: &[u8]) {
+        if matches!(packet, [20 | 22, ..]) && self.is_idle(sent) {
+            self.periods = Default::default();
+        }
+    }
+
     /// Whether a `packet` of any format is a copy. If not, it is remembered.
     ///
     /// RTP, SRTCP and DTLS number every packet. STUN and handshakes are repeated on purpose, and so may other data be. A packet that is sent

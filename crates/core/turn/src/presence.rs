@@ -1,6 +1,6 @@
 //! Finds that a client on UDP has left, so that its call does not go to whoever a NAT gives its address next.
 //!
-//! TURN lets a client be silent for minutes. But one that has answered a challenge to its ICE agent can be asked again.
+//! TURN lets a client be silent for minutes. But one whose ICE agent has answered a challenge, or its peer's check, can be asked again.
 
 use wire::{Instant, Span};
 
@@ -45,6 +45,10 @@ impl Presence {
         self.unanswered = (count + 1, if count == 0 { now } else { first }, now);
         self.is_absent |= count >= UNANSWERED.0 && now >= first + UNANSWERED.1 + round_trip;
         true
+    }
+
+    pub fn heard(&self) -> Instant {
+        self.heard
     }
 
     pub fn is_absent(&self) -> bool {

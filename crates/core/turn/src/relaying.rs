@@ -10,7 +10,7 @@ use wire::{IP_UDP_OVERHEAD, Instant, Rate, embedded};
 
 use crate::direct::BURST;
 use crate::message::{self, MAX_PAYLOAD};
-use crate::overlay::{Far, Near, Packet};
+use crate::overlay::{Far, Near, Packet, is_check};
 use crate::peers::Way;
 use crate::{Client, Server, Sockets};
 
@@ -68,8 +68,8 @@ impl Server {
         // A newcomer at this address has no allocation, and so sends no data.
         allocation.is_in_doubt = false;
         allocation.presence.on_heard(now);
-        // An error response of STUN, such as the answer to a challenge.
-        if packet.payload.starts_with(&[1, 0x11]) {
+        // The answer to a check, or to a challenge.
+        if matches!(packet.payload, [1, 1 | 0x11, ..]) {
             allocation.presence.on_echo();
         }
         let near @ Near { port, .. } = allocation.near();
@@ -138,7 +138,8 @@ impl Server {
     ) {
         if let Some((port, peer, (sent_at, payload))) =
             self.overlay.handle_packet(now, packet, body, &mut self.counters)
-            && self.is_still_there(now, port, peer, sockets)
+            // A check is counted as owed an answer, and asks whether the client is back.
+            && (self.is_still_there(now, port, peer, sockets) || is_check(&payload))
         {
             self.deliver(now, port, peer, Packet { sent_at, payload: &payload }, sockets);
         }
@@ -155,15 +156,16 @@ impl Server {
         let Some(allocation) = self.allocations.at(port).filter(|it| it.client.connection.is_none()) else {
             return true;
         };
-        let Some(last_mile) = self.overlay.answering(port, peer) else {
+        let Some(last_mile) =
+            self.overlay.last_mile(port, peer).filter(|it| it.can_probe(now, allocation.presence.heard()))
+        else {
             return !allocation.presence.is_absent();
         };
         let is_due = allocation
             .presence
             .is_challenge_due(now, allocation.round_trip.min(allocation.login.deadline.max_age()));
         let is_absent = allocation.presence.is_absent();
-        if is_due {
-            let payload = &last_mile.challenge(now);
+        if let Some(payload) = &is_due.then(|| last_mile.probe(now)).flatten() {
             self.deliver(now, port, peer, Packet { sent_at: now, payload }, sockets);
         }
         self.counters.unpermitted += u64::from(is_absent);

@@ -1,7 +1,7 @@
 //! The hosts of an attack test, and the event loop that runs them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV6};
 use std::sync::Arc;
 
 use caller::{Caller, Checkpoint, Options};
@@ -75,6 +75,8 @@ pub struct World {
     pub symmetric_nat: Option<Handle>,
     /// The relays for which that NAT keeps the host's own port all the same.
     pub keeps_port_for: Vec<Handle>,
+    /// A host that relays take to be on TCP, and the time to which their shells date all that it sends from then on.
+    pub on_tcp: Option<(Handle, Instant)>,
     /// The key with which calls are minted.
     pub app_key: Secret,
     /// The secrets with which relays start.
@@ -108,6 +110,7 @@ impl World {
             is_private_network_down: false,
             symmetric_nat: None,
             keeps_port_for: Vec::new(),
+            on_tcp: None,
             app_key: APP_KEY,
             fleet_secrets: vec![FLEET_SECRET],
             identities: BTreeMap::new(),
@@ -435,7 +438,12 @@ impl World {
             let port = to;
             to = Some(Handle::new(to.ip(), 0)).filter(|it| self.hosts.contains_key(it)).unwrap_or(to);
             match self.hosts.get_mut(&to).filter(|_| !self.paused.contains(&to) && !self.deaf.contains(&to)) {
-                Some(Host::Relay(relay)) => relay.handle_datagram(now, from, &mut datagram),
+                Some(Host::Relay(relay)) => match self.on_tcp.filter(|&(host, _)| host == from) {
+                    Some((_, since)) => {
+                        relay.handle_waited(now, now.min(since), connection_of(from), &mut datagram)
+                    }
+                    None => relay.handle_datagram(now, from, &mut datagram),
+                },
                 Some(Host::Phone(phone)) => phone.caller.handle_datagram(now, from, &mut datagram),
                 Some(Host::Browser(browser)) => browser.client.handle_datagram(now, from, &datagram),
                 Some(Host::Rogue(rogue)) => rogue.handle_datagram(now, from, &mut datagram),
@@ -482,6 +490,7 @@ impl World {
             }
         }
         for (from, to, datagram) in sent {
+            let to = self.on_tcp.map(|(host, _)| host).filter(|&it| connection_of(it) == to).unwrap_or(to);
             self.inject(from, to, &datagram);
         }
         next.min(self.network.deadline())
@@ -504,6 +513,12 @@ impl World {
     pub fn unix_time(&self) -> u64 {
         UNIX_START + (self.now - START).0 / Span::from_secs(1).0
     }
+}
+
+/// The address by which a relay knows the TCP connection of a `host`.
+fn connection_of(host: Handle) -> SocketAddr {
+    let SocketAddr::V4(host) = host else { return host };
+    SocketAddrV6::new(host.ip().to_ipv6_mapped(), host.port(), 1, 0).into()
 }
 
 /// The address of a `lane` of the relay that has a lane at `other`.

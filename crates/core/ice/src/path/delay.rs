@@ -77,6 +77,10 @@ impl Path {
         shortest - link.min(shortest) / 2 + self.queue(now) * growth
     }
 
+    pub fn has_echoed_since(&self, time: Instant) -> bool {
+        self.echoed >= Some(time)
+    }
+
     /// Whether an echo is later than jitter explains.
     pub fn is_echo_overdue(&self, now: Instant) -> bool {
         self.challenges.front().is_some_and(|&(_, sent)| now >= sent + self.round_trip() + NOTABLE)

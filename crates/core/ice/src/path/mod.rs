@@ -121,6 +121,8 @@ pub struct Path {
     uplink_waits: [Span; SAMPLES],
     /// The RTT of a slow way that an echo has overtaken, and until when packets may still come by that way.
     overtaken: (Span, Instant),
+    /// The last challenge that went that way, and how long before the quick one.
+    last_slow: Option<(TransactionId, Span)>,
     shortest: Option<Span>,
 }
 
@@ -223,9 +225,23 @@ impl Path {
 
     /// Whether its party has been there too lately to have missed two checks, by its own pace.
     fn is_owned(&self, now: Instant) -> bool {
-        let (first, last, longest) = self.checks;
-        let least = if last - first < OWNED_AT_FIRST { OWNED_AT_FIRST } else { CHECK_INTERVAL };
-        now < self.proved + (longest * 2 + PROOF).clamp(least, OWNED)
+        now < self.proved + self.two_checks()
+    }
+
+    /// The time in which its party would have checked twice.
+    pub fn two_checks(&self) -> Span {
+        let least = if self.keeps_checking() { CHECK_INTERVAL } else { OWNED_AT_FIRST };
+        (self.checks.2 * 2 + PROOF).clamp(least, OWNED)
+    }
+
+    /// Whether its party has checked for long enough to have shown its pace.
+    pub fn keeps_checking(&self) -> bool {
+        self.checks.1 - self.checks.0 >= OWNED_AT_FIRST
+    }
+
+    /// When its party last proved itself.
+    pub fn proved(&self) -> Instant {
+        self.proved
     }
 
     /// Watches an address that is being sent media, and says whether to challenge it for its silence.

@@ -92,6 +92,7 @@ impl Paths {
                 round_trips: [None; SAMPLES],
                 uplink_waits: [Span::ZERO; SAMPLES],
                 overtaken: (Span::ZERO, Instant(0)),
+                last_slow: None,
                 shortest: None,
             }),
         };
@@ -148,6 +149,9 @@ impl Paths {
         if (path.is_given_up(now) && !path.is_kept_alive(now) && !is_signed) || path.has_lapsed(now) {
             return false;
         }
+        if let Some((_, lead)) = path.last_slow.take_if(|&mut (slow, _)| slow == id) {
+            path.overtaken.1 = path.overtaken.1.min(now + lead + DRAINING);
+        }
         let Some(index) = path.challenges.iter().position(|&(open, _)| open == id) else { return false };
         let round_trip = now - path.challenges[index].1;
         // A queue keeps its order. A delay that ends at once does not: earlier echoes are missing, and this is much quicker.
@@ -155,6 +159,8 @@ impl Paths {
         let may_overtake = index > 0 && !wire::framing::is_tunnelled(address);
         if let Some(slow) = path.round_trips[0].filter(|&last| may_overtake && last > round_trip + DRAINING) {
             path.overtaken = (slow, now + (slow - round_trip));
+            let (last, sent) = path.challenges[index - 1];
+            path.last_slow = Some((last, path.challenges[index].1 - sent));
         }
         path.challenges.drain(..=index);
         (path.echoed, path.heard, path.worked) = (Some(now), now, now);
@@ -179,6 +185,13 @@ impl Paths {
     pub fn note_proof(&mut self, time: Instant, address: SocketAddr) {
         if let Some(path) = self.all.iter_mut().find(|path| path.address == address) {
             (path.proved, path.is_in_doubt) = (time.max(path.proved), false);
+        }
+    }
+
+    /// Takes back all proof at `address` since this `time`, which leaves it in doubt.
+    pub fn revoke_proof(&mut self, time: Instant, address: SocketAddr) {
+        if let Some(path) = self.at_mut(address) {
+            (path.proved, path.is_in_doubt) = (time, true);
         }
     }
 

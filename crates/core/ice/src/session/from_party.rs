@@ -36,20 +36,29 @@ impl Session {
         {
             (self.position, self.positioned) = (Some(position), arrived);
         }
-        let lag = self.uplink.lag(arrived, packet);
+        // A backlog on TCP has one date, which would make later packets seem to wait. So timestamps are compared with the present.
+        let is_tunnelled = wire::framing::is_tunnelled(from);
+        let timed = if is_tunnelled { now } else { arrived };
+        let lag = self.uplink.lag(timed, packet);
         let path = self.paths.source(from)?;
-        let longest = path.longest_wait(arrived);
+        let longest = path.longest_wait(timed);
         let wait = if Protocol::of(packet) == Protocol::Rtcp || rtp::is_channel_data(packet) {
-            let wait =
-                self.uplink.wait_of_data(arrived, longest.unwrap_or_default(), path.is_echo_overdue(now));
-            self.uplink.beside_audio(arrived, wait.max(path.queue(now)))
+            // No echo can be overdue at a relay to which the party has turned unbidden.
+            let is_unasked = !self.election.is_edge() || !path.has_echoed_since(self.took_over);
+            let wait = self.uplink.wait_of_data(
+                timed,
+                longest.unwrap_or_default(),
+                is_unasked || path.is_echo_overdue(now),
+            );
+            self.uplink.beside_audio(timed, wait.max(path.queue(now)))
         } else {
-            self.uplink.wait(arrived, packet, kind == Kind::Video, longest)
+            self.uplink.wait(timed, packet, kind == Kind::Video, longest)
         };
-        let sent =
-            arrived - lag - (path.uplink_delay(now, link) + stall).max(path.uplink_delay_after(wait, link));
+        let sent = (arrived - path.uplink_delay(now, link) - stall)
+            .min(timed - path.uplink_delay_after(wait, link))
+            - lag;
         // A connection's input is dated to the start of its backlog until something short comes by itself, as an echo does.
-        let is_behind = now - arrived > wire::STALL && wire::framing::is_tunnelled(from);
+        let is_behind = now - arrived > wire::STALL && is_tunnelled;
         if ((wait >= NOTABLE || is_behind) && path.is_challenge_due(now)) || path.needs_consent(now) {
             shared.challenge(now, self.slot, path);
         }
@@ -100,6 +109,7 @@ impl Session {
         packet: &[u8],
     ) -> bool {
         self.challenge_originals(now, shared, Some(from));
+        self.review_new_streams(arrived, from);
         let is_known = self.classifier.knows(packet) || self.is_known_by_dtls(arrived, from, packet);
         let Some(path) = self.paths.at_mut(from) else { return false };
         if !is_known {
@@ -108,11 +118,15 @@ impl Session {
         if path.needs_signature(now) {
             shared.challenge(now, self.slot, path);
         }
-        let is_anothers = if is_known { path.is_disowned(arrived) } else { path.may_be_anothers(arrived) };
         let is_claimed = path.is_claimed();
+        let is_anothers = match is_known {
+            true => path.is_disowned(arrived),
+            false => path.may_be_anothers(arrived) || (is_claimed && rtp::position(packet).is_some()),
+        };
         if is_anothers || self.paths.on_media(arrived, from, self.follows_media).is_none() {
             return false;
         }
+        self.note_stream(arrived, from, packet, is_known);
         self.recognise(arrived, from, packet, is_known);
         if is_claimed && is_known {
             self.release_withheld(now, shared);
@@ -147,6 +161,7 @@ impl Session {
     /// Its first copy was sent a `lag` ago, if a newer packet shows that. Otherwise it was as long ago as the party's habit allows.
     fn may_be_repeat(&mut self, shared: &mut Shared, arrived: Instant, lag: Span, packet: &[u8]) -> bool {
         let since = *self.heard_since.get_or_insert(arrived);
+        self.passed_on.allow_retransmission(arrived, packet);
         if self.passed_on.contains(packet) {
             self.note_repeat(shared, lag);
             return true;

@@ -2,6 +2,7 @@
 //! `to_party`, and `election` has the rest.
 
 mod from_party;
+mod new_streams;
 mod to_party;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +21,7 @@ use wire::{
     VideoRate,
 };
 
+use self::new_streams::NewStreams;
 use crate::custody::{Custody, Floor};
 use crate::denials::Shown;
 use crate::downlink::Downlink;
@@ -188,6 +190,7 @@ pub struct Session {
     /// The RTT of the link to its home site, if it is away. Until that is known, all of its path is taken to be the link.
     pub link: Span,
     pub classifier: Classifier,
+    new_streams: Option<Box<NewStreams>>,
     records: RecordNumbers,
     handshake: Handshake,
     stalls: Stalls,
@@ -242,6 +245,7 @@ impl Session {
             is_standing_by: false,
             link: Span(u64::MAX),
             classifier: Classifier::of_webrtc(),
+            new_streams: None,
             records: RecordNumbers::default(),
             handshake: Handshake::default(),
             stalls: Stalls::default(),

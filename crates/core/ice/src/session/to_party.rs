@@ -31,6 +31,7 @@ impl Session {
             self.challenge_originals(now, shared, None);
         }
         self.downlink.iter_mut().filter(|_| title == Title::Handed).for_each(|it| it.lent.remove(packet));
+        self.downlink.iter_mut().for_each(|it| it.recent.allow_retransmission(sent.earliest(), packet));
         let is_repeat = |it: &Downlink| it.recent.contains(packet) || it.lent.contains(packet);
         if self.downlink.as_deref().is_some_and(is_repeat) {
             shared.counters.repeats += 1;

@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use attack::{World, address, directory};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use wire::{LIFETIME, Span, VideoRate};
+use wire::{Instant, LIFETIME, Span, VideoRate};
 
-use self::last_mile::{Fault, draw};
+use self::last_mile::{Fault, OPUS, Track, draw, undated_tracks};
 use crate::ms;
 
 const LENGTH: u64 = 18_000;
@@ -29,9 +29,50 @@ fn delay(fault: &Fault, now: u64) -> Span {
     ms(fault.exits(now, &[0]).first().copied().unwrap_or(LENGTH * 2) - now)
 }
 
-fn play(seed: u64) {
-    let random = &mut ChaCha8Rng::seed_from_u64(seed);
-    let ((tracks, [up, down]), one_way) = (draw(random), random.random_range(1..70));
+#[derive(Debug)]
+struct Story {
+    tracks: Vec<Track>,
+    one_way: u64,
+    up: Fault,
+    down: Fault,
+    is_page: bool,
+    /// What a stall has held comes out in its order.
+    keeps_order: bool,
+    /// It is on TCP, and the shell dates its input to this time until an echo comes by itself.
+    backlog_since: Option<u64>,
+}
+
+impl Story {
+    fn new(tracks: Vec<Track>, up: Fault) -> Self {
+        Self {
+            tracks,
+            one_way: 20,
+            up,
+            down: Fault::None,
+            is_page: false,
+            keeps_order: true,
+            backlog_since: None,
+        }
+    }
+
+    fn random(seed: u64) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let ((tracks, [up, down]), one_way) = (draw(random), random.random_range(1..70));
+        Self { one_way, down, is_page: random.random(), ..Self::new(tracks, up) }
+    }
+
+    /// TCP turns a loss or a straggler into a stall.
+    fn on_tcp(seed: u64) -> Self {
+        let story = Self::random(seed);
+        let [up, down] = [&story.up, &story.down].map(|it| it.on_tcp(2 * story.one_way));
+        let since = if let (Fault::Stall(time, _), 0) = (&up, seed % 2) { time.start } else { LENGTH * 2 };
+        Self { up, down, backlog_since: Some(since), ..story }
+    }
+}
+
+fn play(story: Story) {
+    let (story, Story { tracks, one_way, up, down, is_page, keeps_order, backlog_since }) =
+        (format!("{story:?}"), story);
     let mut world = World::new(directory(&[1, 1], 100.0));
     let credentials = world.mint_ice(VideoRate::USUAL, [1, 0]);
     let [a, b] = credentials.each_ref().map(|it| world.browse(it));
@@ -39,18 +80,19 @@ fn play(seed: u64) {
     world.slow_paths.extend(relays.iter().flat_map(|&it| [[a, it], [it, a]]).map(|it| (it, ms(one_way))));
     world.browser(a).is_muted = true;
     [a, b].into_iter().for_each(|party| world.browser(party).is_judged = false);
+    world.on_tcp = backlog_since.map(|since| (a, world.now + ms(3_000 + since)));
     world.run(ms(3_000));
-    if random.random() {
+    if is_page {
         let ([ufrag, password], own) = (world.browser(a).client.own_ice(), &credentials[0]);
         let leg = wire::Claims::peek(&own.token).unwrap().leg();
         world.relay(own.edges[0].id).note_page_password(leg, &ufrag, &password);
     }
     let (mut sequences, mut sent, mut heard) = (vec![65_000; tracks.len()], Vec::new(), BTreeSet::new());
-    let story = format!("seed {seed}: {one_way} ms, {up:?}, {down:?}, {tracks:?}");
-    let mut free = [Span::ZERO; 2];
+    let (mut free, mut caught_up, up_end) = ([Span::ZERO; 2], u64::MAX, up.end());
     for now in 0..LENGTH + 400 {
         let way_up = ms(one_way) + serialisation(&up, now, &mut free[0]);
         let way_down = ms(one_way) + serialisation(&down, now, &mut free[1]);
+        let [way_up, way_down] = if keeps_order { [way_up, way_down] } else { [ms(one_way); 2] };
         world.tap = Some(Vec::new());
         let edge = world.browser(a).client.edge().unwrap();
         for ((ssrc, track), sequence) in (0..).zip(&tracks).zip(&mut sequences) {
@@ -66,7 +108,12 @@ fn play(seed: u64) {
             world.slow_paths.insert([relay, a], delay(&down, now) + way_down);
         }
         world.run(ms(1));
-        for (.., packet) in world.tap.take().unwrap().into_iter().filter(|it| it.1 == b && it.2[0] == 0x80) {
+        let tap = world.tap.take().unwrap();
+        if now >= up_end && tap.iter().any(|it| it.0 == a && it.2[0] == 1) {
+            caught_up = caught_up.min(now + one_way);
+        }
+        world.on_tcp.iter_mut().filter(|_| now >= caught_up).for_each(|it| it.1 = Instant::NEVER);
+        for (.., packet) in tap.into_iter().filter(|it| it.1 == b && it.2[0] > 22) {
             let age = now - u64::from_be_bytes(packet[12..20].try_into().unwrap());
             assert!(ms(age) <= LIFETIME, "a packet came {age} ms old at {now}: {story}");
             assert!(heard.insert(packet), "a packet came twice at {now}: {story}");
@@ -88,9 +135,37 @@ fn play(seed: u64) {
 /// `SEEDS=100..5000` runs others.
 #[test]
 fn whatever_the_streams_and_the_last_mile_nothing_comes_late_or_twice_and_media_is_back_within_a_second() {
+    assert_all_sound(Story::random);
+}
+
+#[test]
+fn so_it_is_on_tcp() {
+    assert_all_sound(Story::on_tcp);
+}
+
+#[test]
+fn so_it_is_if_a_burst_reorders_echoes() {
+    assert_all_sound(|seed| Story { keeps_order: false, ..Story::random(seed) });
+}
+
+#[test]
+fn reports_and_data_are_not_delivered_late_after_a_stall_however_short() {
+    for (tracks, end) in undated_tracks().flat_map(|it| [5_380, 5_450, 6_500].map(|end| (it.clone(), end))) {
+        play(Story { is_page: true, ..Story::new(tracks, Fault::Stall(5_000..end, 0)) });
+    }
+}
+
+#[test]
+fn timestamps_that_step_ahead_hide_no_backlog() {
+    for (start, step) in [(7_900, 700), (7_900, 60_000), (8_000, 5_000)] {
+        play(Story::new(vec![Track { step: (8_000, step), ..OPUS }], Fault::Stall(start..9_500, 0)));
+    }
+}
+
+fn assert_all_sound(story: fn(u64) -> Story) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..100".into());
     let (first, end) = seeds.split_once("..").unwrap();
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| play(seed)).is_err();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| play(story(seed))).is_err();
     let failed: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).filter(fails).collect();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
@@ -98,5 +173,5 @@ fn whatever_the_streams_and_the_last_mile_nothing_comes_late_or_twice_and_media_
 #[test]
 #[should_panic(expected = "packets that were in time were dropped")]
 fn known_issue_a_frame_is_lost_long_after_a_downlink_was_cut() {
-    play(254);
+    play(Story::random(254));
 }

@@ -341,18 +341,45 @@ fn known_issue_a_senders_first_repeat_is_the_first_packet_at_its_next_edge() {
     assert_eq!(sent_to(&mut world, &[b]).1, 0, "each packet is sent to a party at most once");
 }
 
+/// The agent of a party's edge, alone, which has validated the party's `address`.
+fn lone_agent(world: &World, credential: &wire::Credential, address: Handle) -> Agent {
+    let (id, now) = (LaneId { relay: credential.edges[0].id, lane: Lane::of(0, 1) }, world.now);
+    let clock = WallClock::read(now, UNIX_START);
+    let mut agent = Agent::new(now, id, world.directory.clone(), &[FLEET_SECRET], clock, Secret([1; 32]));
+    agent.handle_datagram(
+        now,
+        now,
+        address,
+        &Signer::new(credential.ice.as_ref().unwrap(), 1).check(1, false),
+    );
+    let echo = [&[1, 0x11, 0, 0], &agent.outbox().iter().next().unwrap().1[4..20]].concat();
+    [&echo[..], &[22; 40]].into_iter().for_each(|it| _ = agent.handle_datagram(now, now, address, it));
+    agent
+}
+
+/// Only something short, such as an echo, shows the shell that a connection has no backlog.
+#[test]
+fn a_party_on_tcp_is_challenged_while_its_input_counts_as_a_backlog() {
+    let mut world = World::new(directory(&[3, 3], 100.0));
+    let [credential, _] = world.mint_ice(VideoRate::NONE, [0, 1]);
+    let party = std::net::SocketAddrV6::new("2001:db8::1".parse().unwrap(), 5_000, 1, 0).into();
+    let challenges = [0, 500].map(|backlog| {
+        let (mut agent, now) = (lone_agent(&world, &credential, party), world.now + ms(backlog));
+        let before = agent.outbox().iter().count();
+        agent.handle_datagram(now, world.now, party, &[0x80; 40]);
+        agent.outbox().iter().count() - before
+    });
+    assert_eq!(challenges, [0, 1]);
+}
+
 /// One copy of a packet waits for the edge's own link. Then its lease lapses, and the standby is lent another copy.
 #[test]
 fn an_edge_does_not_send_what_it_has_lent_while_that_waited_in_its_queue() {
     let mut world = World::new(directory(&[3, 3], 100.0));
     let [credential, _] = world.mint_ice(VideoRate::NONE, [0, 1]);
-    let ([me, standby], mut now) = ([0, 1].map(|rank| credential.edges[rank].id), world.now);
-    let (id, clock) = (LaneId { relay: me, lane: Lane::of(0, 1) }, WallClock::read(now, UNIX_START));
-    let mut agent = Agent::new(now, id, world.directory.clone(), &[FLEET_SECRET], clock, Secret([1; 32]));
+    let (standby, mut now) = (credential.edges[1].id, world.now);
     let party = address(relay(0, 200));
-    agent.handle_datagram(now, now, party, &Signer::new(credential.ice.as_ref().unwrap(), 1).check(1, false));
-    let echo = [&[1, 0x11, 0, 0], &agent.outbox().iter().next().unwrap().1[4..20]].concat();
-    [&echo[..], &[22; 40]].into_iter().for_each(|it| _ = agent.handle_datagram(now, now, party, it));
+    let mut agent = lone_agent(&world, &credential, party);
     let (leg, named) =
         (ice::Handle { leg: agent.leg_at(party).unwrap(), slot: 0 }, Title::Named(Some(standby)));
     let packet = |n: u8| [0x80, 111, 0, n, 0, 0, 0, 0, 0, 0, 0, 0];

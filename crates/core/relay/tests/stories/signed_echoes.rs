@@ -1,6 +1,7 @@
 //! Whose address it is: a page signs its echoes, and a bare party's address is given up at the first sign of another owner.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use attack::{Handle, World, address};
 use emulation::{ServerKind, Signer};
@@ -105,6 +106,77 @@ fn a_stream_that_comes_just_after_a_page_has_left_does_not_keep_its_address() {
     let crossed =
         world.tap.take().unwrap().into_iter().filter(|it| [page, other].contains(&it.1) && it.2[0] >> 6 == 2);
     assert_eq!(crossed.count(), 0);
+}
+
+/// A newcomer at a party's address sends these packets of a stream that no relay has had, 20 ms apart. It echoes, and
+/// follows whichever relay sends it anything else. Gives the packets that cross between the calls.
+fn crossed(world: &mut World, [party, other]: [Handle; 2], edge: &mut Handle, numbers: Range<u16>) -> usize {
+    let mut count = 0;
+    for n in numbers {
+        world.tap = Some(Vec::new());
+        let counts = [&n.to_be_bytes()[..], &(u32::from(n) * 960).to_be_bytes()].concat();
+        world.inject(party, *edge, &[&[0x80, 111][..], &counts, &[7; 60]].concat());
+        world.run(ms(20));
+        for (from, to, datagram) in world.tap.take().unwrap() {
+            count += usize::from([party, other].contains(&to) && datagram[0] >> 6 == 2);
+            if to == party && datagram[..2] == [0, 1] {
+                world.inject(to, from, &[&[1, 0x11, 0, 0], &datagram[4..20]].concat());
+            } else if to == party {
+                *edge = from;
+            }
+        }
+    }
+    count
+}
+
+#[test]
+fn such_a_stream_keeps_a_bare_partys_address_only_until_its_sender_checks_or_the_party_has_missed_two_checks()
+{
+    for (packets, checks) in [(0, true), (5, true), (100, true), (405, false)] {
+        let mut world = three_sites(100.0);
+        let (_, parties @ [party, other]) = settled_call(&mut world, false, false);
+        let (mut edge, [newcomer, _]) =
+            (address(edge_of(&mut world, party)), world.mint_ice(VideoRate::NONE, [1, 0]));
+        world.run(Span::from_secs(5));
+        world.kill(party);
+        world.browser(other).is_judged = false;
+        world.run(ms(30));
+        crossed(&mut world, parties, &mut edge, 0..packets);
+        if checks {
+            world.inject(party, edge, &Signer::new(newcomer.ice.as_ref().unwrap(), 1).check(1, false));
+        }
+        world.run(ms(20));
+        assert_eq!(crossed(&mut world, parties, &mut edge, packets..1_500), 0, "after {packets} packets");
+    }
+}
+
+/// The newcomer sends to the standby, 200 ms after the party of a young call has left. Half a second later the edge dies.
+#[test]
+fn so_it_does_at_a_standby() {
+    let mut world = three_sites(100.0);
+    let ([credential, _], parties) = call(&mut world, VideoRate::NONE);
+    let [edge, mut standby] = [0, 1].map(|rank| credential.edges[rank].address);
+    world.browser(parties[1]).is_judged = false;
+    world.kill(parties[0]);
+    world.run(ms(200));
+    crossed(&mut world, parties, &mut standby, 0..25);
+    world.kill(edge);
+    crossed(&mut world, parties, &mut standby, 25..680);
+    assert_eq!(crossed(&mut world, parties, &mut standby, 680..2_000), 0, "packets crossed between calls");
+}
+
+#[test]
+fn a_bare_party_keeps_a_stream_that_it_began_just_before_it_was_cut_off() {
+    let mut world = three_sites(100.0);
+    let (credential, [party, other]) = settled_call(&mut world, false, true);
+    world.browser(party).is_muted = false;
+    for (is_cut, length) in [(false, 100), (true, 9_000), (false, 1_000)] {
+        credential.edges.iter().for_each(|edge| world.sever(party, edge.address, is_cut));
+        world.run(ms(length));
+    }
+    let before = world.browser(other).heard[0];
+    world.run(Span::from_secs(30));
+    assert!(world.browser(other).heard[0] >= before + 1_499);
 }
 
 #[test]

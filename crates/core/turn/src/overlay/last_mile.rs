@@ -38,6 +38,7 @@ pub struct LastMile {
     /// How each challenge's identifier begins. It ends in when it was sent, in ms.
     prefix: [u8; 8],
     is_ice: bool,
+    has_answered_check: bool,
     has_sent_data: bool,
     /// When its last packet of RTP came.
     last_rtp: Instant,
@@ -90,6 +91,7 @@ impl LastMile {
             max_age,
             prefix,
             is_ice: false,
+            has_answered_check: false,
             has_sent_data: false,
             last_rtp: Instant(0),
             challenges: Default::default(),
@@ -127,6 +129,7 @@ impl LastMile {
         let Some((head @ [1, ..], &[a, b, c, d, ..])) = packet.split_at_checked(16) else { return false };
         if head[8..] != self.prefix {
             let Some(answer) = self.peer_checks.on_response(now, packet) else { return false };
+            self.has_answered_check = true;
             // An agent that is still connecting may put off its answers.
             if self.has_sent_data && !self.measured.echoes {
                 self.measured.shortest.get_or_insert(self.by_nonce);
@@ -191,10 +194,11 @@ impl LastMile {
         // Timestamps are compared with the present. An arrival that is too early would make later packets seem to wait.
         let lag = uplink.lag(now, packet);
         let mut wait = uplink.wait(now, packet, kind == Kind::Video, echoes.then(|| now - *asked - least));
+        // Only its peer's answer to a check may show that the peer is there, and so let this client be asked again.
+        let wakes_peer = protocol == Protocol::Stun && !*echoes && self.peer_checks.is_peer_silent(now);
         match protocol {
             Protocol::Rtp(_) => (self.last_rtp, self.wait) = (now, wait),
-            // Only its peer's answer to a check may show that the peer is there, and so let this client be asked again.
-            Protocol::Stun if !*echoes && self.peer_checks.is_peer_silent(now) => wait = Span::ZERO,
+            _ if wakes_peer => wait = Span::ZERO,
             // Nothing would end the doubt of a client that can't be asked.
             _ if is_data(packet)
                 && round_trips[0].is_some()
@@ -214,6 +218,7 @@ impl LastMile {
         // Its next answer may be seconds away. Timestamps that have shown a queue also show when that has gone.
         // If they have been followed since an answer met no queue, all that they do not show is on the downlink.
         let way_up = match !*echoes && !seems_to_wait && uplink.keeps_time(packet) {
+            _ if wakes_peer => least,
             true if uplink.is_anchored(packet) => least,
             true => self.way_down(),
             false => self.round_trip(),
@@ -345,7 +350,7 @@ impl LastMile {
         check
     }
 
-    pub fn challenge(&mut self, now: Instant) -> Challenge {
+    fn challenge(&mut self, now: Instant) -> Challenge {
         self.challenges = (self.challenges.0.saturating_add(1), now);
         rtp::challenge((u128::from(u64::from_be_bytes(self.prefix)) << 32 | u128::from(millis(now))).into())
     }
@@ -365,9 +370,16 @@ impl LastMile {
         self.is_ice
     }
 
-    /// Whether the client has echoed a challenge.
-    pub fn has_answered(&self) -> bool {
+    /// Whether a client that has been silent `since` then can be asked if it is still there. One that ignores challenges is
+    /// asked only once it has missed a check of its peer's, since each repeat may trigger a check of its own.
+    pub fn can_probe(&self, now: Instant, since: Instant) -> bool {
         self.measured.echoes
+            || (self.has_answered_check && self.peer_checks.is_unanswered(now, since, self.least()))
+    }
+
+    /// The request that asks it.
+    pub fn probe(&mut self, now: Instant) -> Option<Vec<u8>> {
+        if self.measured.echoes { Some(self.challenge(now).into()) } else { self.peer_checks.probe(now) }
     }
 
     /// Whether the latest answer met a queue. Packets may be dropped for it until one shows that it has drained.

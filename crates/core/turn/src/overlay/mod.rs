@@ -31,6 +31,7 @@ use wire::{Bucket, CallId, Claims, Deadline, Instant, Leg, Party, Rate, SiteId, 
 use self::hello::Hellos;
 use self::last_mile::LastMile;
 use self::pair::Pair;
+pub use self::peer_checks::is_check;
 use crate::by_port::{ByPort, PortTimers};
 use crate::users::CallQuotas;
 use crate::{Commons, Counters, Settings};
@@ -202,10 +203,9 @@ impl Overlay {
         pair.map_or(Verdict::Refused, Pair::verdict)
     }
 
-    /// The last mile of a pair, if its client has answered a challenge there.
-    pub fn answering(&mut self, port: u16, peer: SocketAddr) -> Option<&mut LastMile> {
-        let pair = self.pairs.get_mut(port)?.iter_mut().rfind(|pair| pair.far.address == peer)?;
-        Some(&mut pair.last_mile).filter(|it| it.has_answered())
+    /// The last mile of a pair.
+    pub fn last_mile(&mut self, port: u16, peer: SocketAddr) -> Option<&mut LastMile> {
+        Some(&mut self.pairs.get_mut(port)?.iter_mut().rfind(|pair| pair.far.address == peer)?.last_mile)
     }
 
     /// Those of all the pairs of the allocation at `port`.

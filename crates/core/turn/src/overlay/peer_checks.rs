@@ -20,6 +20,9 @@ const LONGEST_CHECK: usize = 640;
 /// A check is repeated only while it is owed fewer answers than STUN makes attempts (RFC 8489, section 6.2.1).
 const MOST_OWED: usize = 7;
 
+/// So many probes are counted: those of half a minute, by when ICE has failed (RFC 7675).
+const MOST_PROBES: usize = 160;
+
 /// A peer that has been silent for this long may have gone, and its checks must not make it seem alive.
 const PEER_SILENCE: Span = Span::from_secs(10);
 
@@ -146,6 +149,19 @@ impl PeerChecks {
         }?;
         check.owed.push_back(now);
         self.repeated = (now, true);
+        Some(check.bytes.clone())
+    }
+
+    /// Whether a new check has had a `round_trip` and more, in a silence of the client `since` then.
+    pub fn is_unanswered(&self, now: Instant, since: Instant, round_trip: Span) -> bool {
+        let mut handed = self.checks.iter().flat_map(|it| it.owed.front());
+        handed.any(|&it| it > since && now >= it + round_trip + LIFETIME / 2)
+    }
+
+    /// A check with which to ask whether the client is still there. Only one is used up so.
+    pub fn probe(&mut self, now: Instant) -> Option<Vec<u8>> {
+        let check = self.checks.iter_mut().max_by_key(|it| it.owed.len())?;
+        check.owed.extend((check.owed.len() < MOST_PROBES).then_some(now));
         Some(check.bytes.clone())
     }
 

@@ -16,7 +16,7 @@ use turn_types::message::{CREATE_PERMISSION, REFRESH};
 use wire::Span;
 
 use crate::client::{CHANNEL, User};
-use crate::last_mile::{Fault, OPUS, Track, VIDEO, draw, rtp};
+use crate::last_mile::{DATA, Fault, OPUS, REPORTS, Track, VIDEO, draw, rtp, undated_tracks};
 use crate::overlay::{allocate_from_afar, far_user};
 use crate::world::{LONDON, NEW_YORK, World};
 
@@ -47,6 +47,8 @@ struct Story {
     refreshes_at: u64,
     /// B checks until then. GStreamer does only at the start.
     checked_until: u64,
+    /// B sends media until then. After that it only answers A's checks.
+    talks_until: u64,
 }
 
 /// When each packet that a party got was sent, and its age.
@@ -124,6 +126,7 @@ impl Story {
             is_tcp: false,
             refreshes_at: u64::MAX,
             checked_until: u64::MAX,
+            talks_until: u64::MAX,
         }
     }
 
@@ -155,7 +158,7 @@ impl Story {
                     b.send_on_channel(&mut world, &check(now));
                 }
             }
-            if now % 20 == 0 {
+            if now % 20 == 0 && now < self.talks_until {
                 b.send_on_channel(&mut world, &rtp(now, 99, (now / 20) as u16, now * 48, 60));
             }
             for ((ssrc, track), sequence) in (0..).zip(&self.tracks).zip(&mut sequences) {
@@ -179,6 +182,7 @@ impl Story {
                         up.push(now, [&[1, 0x11, 0, 0], &packet[4..20]].concat())
                     }
                     (0, false) => {}
+                    (1, _) if packet[1] == 1 => {}
                     (1, _) => refreshes_at = now + next_refresh_ms(&mut a, &packet),
                     _ => outcome.by_a.note(now, &packet),
                 }
@@ -194,6 +198,9 @@ impl Story {
             }
             for (_, message) in world.inboxes.remove(&b.client.address).unwrap_or_default() {
                 match message[4] {
+                    0 if now >= self.talks_until => {
+                        b.send_on_channel(&mut world, &[&[1, 1, 0, 0], &message[8..24]].concat())
+                    }
                     0 => {}
                     1 => *outcome.answers.entry(message).or_default() += 1,
                     _ => outcome.by_b.note(now, &message[4..]),
@@ -253,6 +260,20 @@ fn a_browser_that_lost_its_first_challenges_is_challenged_again() {
         [100, 0],
         "it has vanished"
     );
+}
+
+/// Its peer's next check comes at 6 s.
+#[test]
+fn a_client_that_ignores_challenges_is_sent_nothing_soon_after_it_has_missed_a_check_and_until_it_is_back() {
+    for tracks in [&[OPUS][..], &[]] {
+        let (up, down) = (Fault::Loss(5_000..18_100), Fault::Loss(5_000..18_100));
+        let outcome = Story { up, down, length_ms: 22_000, ..Story::new(Agent::Pion, tracks) }.play();
+        assert_eq!([0..4_900, 18_500..22_000].map(|time| outcome.by_a.count(time)), [245, 175]);
+        let outcome =
+            Story { up: Fault::Loss(5_000..40_000), length_ms: 30_000, ..Story::new(Agent::Pion, tracks) }
+                .play();
+        assert_eq!(outcome.by_a.count(6_800..30_000), 0, "a newcomer is sent another's call");
+    }
 }
 
 /// Its RTT is 10 ms, but its Allocate is lost once. The overlay takes 36 ms, and the other last mile counts 300.
@@ -371,6 +392,18 @@ fn a_client_without_ice_whose_timestamps_stood_still_keeps_its_allocation_and_is
     }
 }
 
+/// These send the very packets of clients behind a queue, and can't be asked. So this bounds a limit.
+#[test]
+fn so_is_one_with_a_slow_clock_or_thin_video_which_is_then_timed_often_enough_to_stay_heard() {
+    let slow = Track { hertz: 45_715, every_ms: 21, ..OPUS };
+    let thin_video = Track { hertz: 90_000, muted: 2_000..3_000, stand_still: true, ..OPUS };
+    for track in [slow, thin_video] {
+        let story = Story { refreshes_at: 20_000, length_ms: 50_000, ..Story::new(Agent::None, &[track]) };
+        let outcome = story.play();
+        [0..2_000, 20_100..50_000].into_iter().for_each(|time| outcome.assert_sound(time, &story));
+    }
+}
+
 /// It refreshes in the queue, and from then on every 5 s.
 #[test]
 fn it_keeps_it_behind_a_long_queue_too_which_no_refresh_hides() {
@@ -460,6 +493,20 @@ fn a_check_whose_answers_were_lost_can_be_used_again() {
     }
 }
 
+/// Its peer only listens, and has not checked since the start. No check is repeated until that has answered one of A's.
+#[test]
+fn a_client_whose_peer_is_silent_is_heard_again_after_a_long_queue() {
+    let story = Story::new(Agent::Pion, &[Track { muted: 22_000..23_000, stand_still: true, ..OPUS }]);
+    let story = Story {
+        up: Fault::Queue(2_000..25_000),
+        checked_until: 1,
+        talks_until: 1,
+        length_ms: 30_000,
+        ..story
+    };
+    story.play().assert_sound(27_000..30_000, &story);
+}
+
 #[test]
 fn an_allocation_on_tcp_is_ended_if_nothing_can_show_that_its_packets_are_in_time() {
     let story = Story::new(Agent::None, &[Track { muted: 2_000..3_000, stand_still: true, ..OPUS }]);
@@ -486,12 +533,51 @@ fn timestamps_show_that_a_connection_has_caught_up_where_the_shell_can_not() {
     }
 }
 
+/// It looks just like the first frame of video whose timestamps stood still, so this bounds a limit.
 #[test]
-#[should_panic(expected = "packets were delivered late")]
-fn known_issue_the_last_frame_of_a_stream_straggles_beside_audio() {
-    let tracks = [OPUS, Track { every_ms: 40, muted: 5_240..20_000, ..VIDEO }];
-    Story { up: Fault::Stragglers(5_000..6_000, 1_000), ..Story::new(Agent::Browser, &tracks) }
-        .assert_sound();
+fn of_the_frames_that_straggle_beside_audio_only_the_last_of_a_stream_can_come_late() {
+    for (muted, most) in [(5_240, 1), (5_280, 0)] {
+        let tracks = [OPUS, Track { every_ms: 40, muted: muted..20_000, ..VIDEO }];
+        let story =
+            Story { up: Fault::Stragglers(3_000..6_000, 1_000), ..Story::new(Agent::Browser, &tracks) };
+        let late = story.play().by_b.late(0..u64::MAX);
+        assert!(
+            late.len() <= most && late.iter().all(|it| it.0 == muted - 40),
+            "packets were delivered late: {late:?}"
+        );
+    }
+}
+
+#[test]
+fn a_browsers_reports_and_data_are_not_delivered_late_after_a_stall_however_short() {
+    for (tracks, end) in undated_tracks().flat_map(|it| [5_360, 5_450, 6_500].map(|end| (it.clone(), end))) {
+        Story { up: Fault::Stall(5_000..end, 0), length_ms: 9_000, ..Story::new(Agent::Browser, &tracks) }
+            .assert_sound();
+    }
+}
+
+/// It is asked only by its peer, here every 2 s. So without steady RTP this bounds a limit.
+#[test]
+fn nor_are_those_of_a_client_that_ignores_challenges_beside_steady_rtp_or_behind_an_answer() {
+    for data in [DATA, REPORTS] {
+        for (media, end) in [(OPUS, 5_360), (OPUS, 6_500), (VIDEO, 5_450)] {
+            let story = Story::new(Agent::Pion, &[data.clone(), media]);
+            Story { up: Fault::Stall(5_000..end, 0), length_ms: 9_000, ..story }.assert_sound();
+        }
+        let story = Story { up: Fault::Stall(5_000..7_500, 0), ..Story::new(Agent::Pion, &[data]) };
+        assert_eq!(story.play().by_b.late(6_060..u64::MAX), []);
+    }
+}
+
+/// Ages count as 336 ms.
+#[test]
+fn with_no_fault_no_report_or_data_is_lost_even_on_a_long_last_mile() {
+    for (tracks, agent) in undated_tracks().flat_map(|it| AGENTS.map(|agent| (it.clone(), agent))) {
+        let mut world = World::new(100.0, Rules::default());
+        let users = [(LONDON, 1), (NEW_YORK, 2)].map(|it| far_user(&mut world, it.0, it.1, 150));
+        let story = Story { one_way_ms: 75, length_ms: 8_000, ..Story::new(agent, &tracks) };
+        story.play_between(world, users).assert_sound(1_000..8_000, &story);
+    }
 }
 
 fn random_story(seed: u64) -> Story {
@@ -510,11 +596,7 @@ fn whatever_the_streams_and_the_last_mile_nothing_comes_late_or_twice_and_media_
 /// TCP turns a loss or a straggler into a stall. After one, the shell may never see that the client has caught up.
 fn story_on_tcp(seed: u64) -> Story {
     let story = random_story(seed);
-    let [up, down] = [&story.up, &story.down].map(|fault| match fault.clone() {
-        Fault::Loss(time) => Fault::Stall(time, 2 * story.one_way_ms),
-        Fault::Stragglers(time, delay) => Fault::Stall(time.start..time.start + delay, 0),
-        other => other,
-    });
+    let [up, down] = [&story.up, &story.down].map(|it| it.on_tcp(2 * story.one_way_ms));
     let backlog_since = if let (Fault::Stall(time, _), 0) = (&up, seed % 2) { time.start } else { u64::MAX };
     Story { is_tcp: true, up, down, backlog_since, ..story }
 }

@@ -20,6 +20,8 @@ pub struct Track {
     /// At this time its timestamps step ahead by so much, and they gain so many ms in each second.
     pub step: (u64, u64),
     pub gain: u64,
+    /// The first bytes of its packets, if they are not RTP.
+    pub head: &'static [u8],
 }
 
 pub const OPUS: Track = Track {
@@ -31,8 +33,12 @@ pub const OPUS: Track = Track {
     lags_from: u64::MAX,
     step: (0, 0),
     gain: 0,
+    head: &[],
 };
 pub const VIDEO: Track = Track { hertz: 90_000, every_ms: 33, bytes: 1_100, ..OPUS };
+/// A data channel in DTLS 1.3, and RTCP.
+pub const DATA: Track = Track { every_ms: 50, head: &[0x2f, 0, 0, 0, 55], ..OPUS };
+pub const REPORTS: Track = Track { every_ms: 250, head: &[0x81, 201], ..OPUS };
 
 impl Track {
     /// The packet that it sends at this time, if any. That is the next after its last `sequence` number.
@@ -46,7 +52,8 @@ impl Track {
         let clock = clock - lagging + lagging / 1_000 * self.every_ms;
         let clock = clock + u64::from(now >= self.step.0) * self.step.1 + now * self.gain / 1_000;
         *sequence = sequence.wrapping_add(1);
-        Some(rtp(now, ssrc, *sequence, clock * self.hertz / 1_000, self.bytes))
+        let packet = rtp(now, ssrc, *sequence, clock * self.hertz / 1_000, self.bytes);
+        Some([self.head, &packet[self.head.len()..]].concat())
     }
 }
 
@@ -100,6 +107,15 @@ impl Fault {
         }
     }
 
+    /// What it becomes on a connection with this `round_trip`.
+    pub fn on_tcp(&self, round_trip: u64) -> Self {
+        match self.clone() {
+            Self::Loss(time) => Self::Stall(time, round_trip),
+            Self::Stragglers(time, delay) => Self::Stall(time.start..time.start + delay, 0),
+            other => other,
+        }
+    }
+
     /// When it holds nothing any longer.
     pub fn end(&self) -> u64 {
         match self {
@@ -114,6 +130,14 @@ impl Fault {
 pub fn rtp(now: u64, ssrc: u32, sequence: u16, ticks: u64, bytes: usize) -> Vec<u8> {
     let counts = [&sequence.to_be_bytes()[..], &(ticks as u32).to_be_bytes(), &ssrc.to_be_bytes()].concat();
     [&[0x80, 96][..], &counts, &now.to_be_bytes(), &vec![0; bytes - 20]].concat()
+}
+
+/// Data with no timestamps: alone, and sent just ahead of speech, of muted Opus and of video.
+pub fn undated_tracks() -> impl Iterator<Item = Vec<Track>> {
+    let beside = || [None, Some(OPUS), Some(Track { every_ms: 400, ..OPUS }), Some(VIDEO)];
+    [DATA, REPORTS]
+        .into_iter()
+        .flat_map(move |data| beside().map(|it| [data.clone()].into_iter().chain(it).collect()))
 }
 
 /// Some streams, and a fault for the uplink and for the downlink.
