@@ -43,8 +43,8 @@ impl Session {
         let path = self.paths.source(from)?;
         let longest = path.longest_wait(timed);
         let wait = if Protocol::of(packet) == Protocol::Rtcp || rtp::is_channel_data(packet) {
-            // No echo can be overdue at a relay to which the party has turned unbidden.
-            let is_unasked = !self.election.is_edge() || !path.has_echoed_since(self.took_over);
+            // No echo can be overdue at a relay to which the party has only just turned.
+            let is_unasked = !path.has_echoed_since(self.heard_since.unwrap_or(arrived));
             let wait = self.uplink.wait_of_data(
                 timed,
                 longest.unwrap_or_default(),
