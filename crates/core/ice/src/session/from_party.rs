@@ -19,9 +19,8 @@ impl Session {
         from: SocketAddr,
         packet: &[u8],
     ) -> Option<Media> {
-        let (leg, link) = (self.leg(), self.is_away(shared).then_some(self.link));
         if !self.takes_as_own((now, arrived), shared, from, packet) {
-            shared.report(leg, Trouble::WithoutConsent);
+            shared.report(self.leg(), Trouble::WithoutConsent);
             return None;
         }
         self.handshake.on_sent(packet);
@@ -36,32 +35,7 @@ impl Session {
         {
             (self.position, self.positioned) = (Some(position), arrived);
         }
-        // A backlog on TCP has one date, which would make later packets seem to wait. So timestamps are compared with the present.
-        let is_tunnelled = wire::framing::is_tunnelled(from);
-        let timed = if is_tunnelled { now } else { arrived };
-        let lag = self.uplink.lag(timed, packet);
-        let path = self.paths.source(from)?;
-        let longest = path.longest_wait(timed);
-        let wait = if Protocol::of(packet) == Protocol::Rtcp || rtp::is_channel_data(packet) {
-            // No echo can be overdue at a relay to which the party has only just turned.
-            let is_unasked = !path.has_echoed_since(self.heard_since.unwrap_or(arrived));
-            let wait = self.uplink.wait_of_data(
-                timed,
-                longest.unwrap_or_default(),
-                is_unasked || path.is_echo_overdue(now),
-            );
-            self.uplink.beside_audio(timed, wait.max(path.queue(now)))
-        } else {
-            self.uplink.wait(timed, packet, kind == Kind::Video, longest)
-        };
-        let sent = (arrived - path.uplink_delay(now, link) - stall)
-            .min(timed - path.uplink_delay_after(wait, link))
-            - lag;
-        // A connection's input is dated to the start of its backlog until something short comes by itself, as an echo does.
-        let is_behind = now - arrived > wire::STALL && is_tunnelled;
-        if ((wait >= NOTABLE || is_behind) && path.is_challenge_due(now)) || path.needs_consent(now) {
-            shared.challenge(now, self.slot, path);
-        }
+        let (sent, lag) = self.date((now, arrived), shared, from, packet, kind, stall)?;
         // A packet that was queued here during a pause does not show where the party sends now.
         if now - arrived <= wire::STALL {
             self.on_party_sends(now, shared, from);
@@ -98,6 +72,46 @@ impl Session {
             Verdict::Dropped => shared.counters.over_rate += 1,
         }
         None
+    }
+
+    /// The earliest that a `packet` was sent, and how far it is behind the newest of its stream. Its host may have had a `stall`.
+    fn date(
+        &mut self,
+        (now, arrived): (Instant, Instant),
+        shared: &mut Shared,
+        from: SocketAddr,
+        packet: &[u8],
+        kind: Kind,
+        stall: Span,
+    ) -> Option<(Instant, Span)> {
+        let link = self.is_away(shared).then_some(self.link);
+        // A backlog on TCP has one date, which would make later packets seem to wait. So timestamps are compared with the present.
+        let is_tunnelled = wire::framing::is_tunnelled(from);
+        let timed = if is_tunnelled { now } else { arrived };
+        let lag = self.uplink.lag(timed, packet);
+        let path = self.paths.source(from)?;
+        let longest = path.longest_wait(timed);
+        let wait = if Protocol::of(packet) == Protocol::Rtcp || rtp::is_channel_data(packet) {
+            // No echo can be overdue at a relay to which the party has only just turned.
+            let is_unasked = !path.has_echoed_since(self.heard_since.unwrap_or(arrived));
+            let wait = self.uplink.wait_of_data(
+                timed,
+                longest.unwrap_or_default(),
+                is_unasked || path.is_echo_overdue(now),
+            );
+            self.uplink.beside_audio(timed, wait.max(path.queue(now)))
+        } else {
+            self.uplink.wait(timed, packet, kind == Kind::Video, longest)
+        };
+        let sent = (arrived - path.uplink_delay(now, link) - stall)
+            .min(timed - path.uplink_delay_after(wait, link))
+            - lag;
+        // A connection's input is dated to the start of its backlog until something short comes by itself, as an echo does.
+        let is_behind = now - arrived > wire::STALL && is_tunnelled;
+        if ((wait >= NOTABLE || is_behind) && path.is_challenge_due(now)) || path.needs_consent(now) {
+            shared.challenge(now, self.slot, path);
+        }
+        Some((sent, lag))
     }
 
     /// Whether a `packet` is the party's. The address's next owner must not be heard, nor make its own stream known.
