@@ -13,6 +13,7 @@ use routing::Load;
 use wire::access::Down;
 use wire::{CallId, EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
 
+use super::phase::Phase;
 use super::{CallLeg, Context};
 use forward::Steering;
 use forward::flow::Access;
@@ -70,6 +71,11 @@ pub(super) fn is_full(cx: &Context, call: CallId, video: VideoRate) -> bool {
     };
     cx.view.policy.steering == Steering::Reserved
         && (cx.load.own.is_full() || is_strained(cx) || !(fits || can_move()))
+}
+
+/// The phase in which a leg of such a call begins here.
+pub(super) fn first_phase(cx: &Context, call: CallId, video: VideoRate) -> Phase {
+    if is_full(cx, call, video) { Phase::EdgeFull } else { Phase::Waiting }
 }
 
 /// Whether this edge needs what it has left for its admitted calls: its CPU time, or bandwidth to repair their losses.

@@ -113,11 +113,7 @@ impl CallLeg {
             pass,
             epoch,
             location: Location { edge: cx.view.me, standby: None },
-            phase: if super::balance::is_full(cx, pass.leg.call, video) {
-                Phase::EdgeFull
-            } else {
-                Phase::Waiting
-            },
+            phase: super::balance::first_phase(cx, pass.leg.call, video),
             bar: None,
             contact: Contact::new(cx, newer.or(remembered)),
             requests: RequestState::new(cx),
