@@ -144,6 +144,20 @@ fn a_link_loses_its_primaries_and_backups_and_is_used_again_when_it_is_undrained
 }
 
 #[test]
+fn calls_leave_a_link_for_the_only_other_way_and_outlive_its_cut() {
+    let mut world = World::new(directory(&[2; 3], 100.0));
+    let calls = place(&mut world, 6, VideoRate::NONE, [0, 1]);
+    drain(&mut world, link());
+    world.run(ROUND);
+    assert_eq!(count(&mut world, &calls, |it| it.path.len() == 3), 12);
+    assert_unharmed(&mut world, &calls);
+    (0..2).for_each(|index| world.kill(address(relay(2, index))));
+    world.run(Span::from_secs(3));
+    assert_eq!(count(&mut world, &calls, |it| it.path.len() == 2), 12);
+    assert!(calls.iter().flatten().all(|&it| world.phone(it).longest_gap < ms(1_000)));
+}
+
+#[test]
 fn calls_stay_on_the_only_link_and_new_ones_are_refused() {
     let mut world = World::new(directory(&[2, 2], 100.0));
     let calls = place(&mut world, 2, VideoRate::USUAL, [0, 1]);

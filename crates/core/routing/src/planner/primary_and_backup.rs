@@ -108,6 +108,7 @@ impl Planner<'_> {
         // A faulty link keeps shedding for many seconds. Treat it as down, which is no reason to refuse a new call.
         let is_live = |from, to| {
             other_link(from, to)
+                && !self.is_hop_drained(trip.from, from, to)
                 && (trip.admitted || !(self.is_out_of_order(from, to) || self.is_shed_at(trip, from)))
         };
         let disjoint =
