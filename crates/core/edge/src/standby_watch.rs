@@ -92,12 +92,15 @@ impl ClientSession {
         let its_turn = cx.edge_state.isolated_since + HEAD_START;
         if std::mem::take(&mut self.owes_isolation) || self.is_held_back && cx.now >= its_turn {
             let (isolation, (site, location)) = (cx.edge_state.isolation, self.other_party());
+            let waits_in_vain = cx.now >= cx.view.current_until
+                && location.is_none()
+                && self.call_leg.as_ref().is_some_and(|it| !it.was_admitted());
             let isolation = match isolation {
                 _ if self.call_leg.is_some() && location.is_some_and(|it| it.edge == cx.view.me) => {
                     Isolation::None
                 }
-                // A call inside the site needs no link.
-                Isolation::Site if site == cx.view.me.site => Isolation::None,
+                // A call inside the site needs no link. But with no lease, a party that has yet to join is sent elsewhere.
+                Isolation::Site if site == cx.view.me.site && !waits_in_vain => Isolation::None,
                 Isolation::Relay if site == cx.view.me.site => Isolation::Siblings,
                 Isolation::None | Isolation::Siblings if super::island::is_beyond(cx, (site, location)) => {
                     Isolation::Relay

@@ -230,6 +230,24 @@ fn a_new_caller_goes_to_another_site_when_its_own_has_no_lease() {
 }
 
 #[test]
+fn a_local_call_that_rings_as_its_site_is_cut_off_is_admitted_at_another() {
+    let mut fleet = directory(&[2, 2, 2], 100.0);
+    fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1), SiteId(2)];
+    let mut world = World::new(fleet);
+    let credentials = [0, 1].map(|_| world.mint(AUDIO, [0, 0]));
+    let ringing = [0, 1].map(|side| world.join(&credentials[side][side], AUDIO));
+    world.run(secs(3));
+    let (london, others) = (at(&world, 0), [at(&world, 1), at(&world, 2)].concat());
+    cut(&mut world, &london, &others, true);
+    let lapse = world.now + secs(5);
+    london.iter().for_each(|&it| world.relay(it).set_current_until(lapse));
+    world.run(secs(10));
+    let calls = [0, 1].map(|side| [ringing[side], world.join(&credentials[side][1 - side], AUDIO)]);
+    world.run(secs(5));
+    assert_heard(&mut world, &calls, secs(1));
+}
+
+#[test]
 fn an_edge_that_was_cut_off_releases_the_calls_that_moved_or_ended_meanwhile() {
     for (hangs_up, lasts, held) in [(true, 2, 0.0), (false, 33, 2.0)] {
         let mut world = World::new(directory(&[2, 2], 20.0));
