@@ -1,16 +1,39 @@
 // Whether another tab of this browser is in the call as the same party. Its storage can't say, since a tab may close without a word.
 //
 // Each load that an edge has let in holds a shared Web Lock, which the browser releases when the page goes.
+// Locks say nothing of another browser, to which an app may copy a storage of its own. So such a storage names its browser.
+
+const BROWSER_KEY = "meshline/browser";
+
+/** A random name for this browser, if `storage` may leave it. @param {import("./storage.js").StateStorage} storage */
+function nameBrowser(storage) {
+  try {
+    if (storage === localStorage || storage === globalThis.sessionStorage) return "";
+    const name = localStorage.getItem(BROWSER_KEY) ?? crypto.randomUUID();
+    localStorage.setItem(BROWSER_KEY, name);
+    return name;
+  } catch {
+    return "";
+  }
+}
 
 export class Presence {
+  browser;
+  #isElsewhere;
   #name;
   #isHeld = false;
   #hasAsked = false;
   /** @type {boolean | undefined} */
   #isAlone;
 
-  /** @param {import("./credential.js").Credential} credential */
-  constructor({ call, party }) {
+  /**
+   * @param {import("./credential.js").Credential} credential
+   * @param {import("./storage.js").StateStorage} storage
+   * @param {string} lastBrowser The one that the stored state names.
+   */
+  constructor({ call, party }, storage, lastBrowser) {
+    this.browser = nameBrowser(storage);
+    this.#isElsewhere = lastBrowser !== "" && lastBrowser !== this.browser;
     this.#name = `meshline/${call}/${party}`;
   }
 
@@ -23,9 +46,15 @@ export class Presence {
     globalThis.navigator?.locks?.request(this.#name, { mode: "shared" }, () => ended).catch(() => {});
   }
 
+  /** Whether this page has locks. Without them, it takes itself to be alone. */
+  get canTell() {
+    return globalThis.navigator?.locks !== undefined;
+  }
+
   /** Whether no tab held the lock when this was first called. It gives nothing until that is known. */
   isAlone() {
     const locks = globalThis.navigator?.locks;
+    if (this.#isElsewhere) return false;
     if (!locks) return true;
     if (!this.#hasAsked) {
       this.#hasAsked = true;

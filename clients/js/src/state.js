@@ -16,7 +16,7 @@ import { PREFIX, RIVAL, removeCalls } from "./storage.js";
 /** Holds the space that the next cursor may take, so that a storage which fills can't make a reload repeat its message. */
 export const SPARE = " ".repeat(48);
 
-/** A call's state is kept for this long after its last load, which is well beyond the time for collecting its mail. */
+/** A call's state is kept for this long after its last load has run, which is well beyond the time for collecting its mail. */
 const KEPT_MS = 30 * 86_400_000;
 
 /** The time with which a load's name begins. @param {string} name */
@@ -48,12 +48,16 @@ const fresh = () => ({
   collected: 0,
   /** A store in doubt has shown the end of that log, and all before it has been handled. */
   hasPassedEnd: false,
+  /** Mail of this call has waited in the mailbox for too long. */
+  hasMailExpired: false,
   /** @type {import("./control/inbox.js").Progress} How far the other party has said it has come in this one's log. */
   echo: [0, false],
   /** Counts of the app's own messages. Those that are `safe` and not yet `acked` wait for a read of the mailbox. */
   sent: 0,
   safe: 0,
   acked: 0,
+  /** How many more it has sent after its party's hang-up. They have numbers, and never leave. */
+  dropped: 0,
   /** @type {import("./control/format.js").Cursor | null} The last of those that are `safe`. */
   lastSafe: null,
   /** @type {import("./control/format.js").Cursor | null} The last that is safe by a receipt, and not by the mailbox's word. */
@@ -70,6 +74,10 @@ const fresh = () => ({
   wasLetIn: false,
   /** @type {{at: number, proofs: string} | null} When the last load was unloaded, and the proofs that edges had given it. */
   unloaded: null,
+  /** @type {{at: number, proofs: string} | null} The same of one that is open, or has crashed: when it last ran. */
+  ran: null,
+  /** The browser of the last load that was let in. See `presence.js`. */
+  browser: "",
   /** @type {{sent: number, hasHungUp: boolean} | null} What had been said in time, if no edge has let a load in since. Nothing later has left. */
   inTime: null,
   hasHungUp: false,
@@ -114,7 +122,7 @@ export class State {
     this.#key = `${PREFIX}${call}/${party}`;
     // This machine's clock may be wrong, now or then. So the backend's must agree that a call is old.
     const oldest = Math.min(Date.now(), since ?? Infinity) - KEPT_MS;
-    removeCalls(storage, this.#key, (values) => values.every((it) => Math.max(timeOf(it.latest), it.since ?? 0) < oldest));
+    removeCalls(storage, this.#key, (values) => values.every((it) => Math.max(timeOf(it.latest), it.since ?? 0, (it.ran ?? it.unloaded)?.at ?? 0) < oldest));
     // Earlier versions kept the state itself under that key.
     const { owner, ...head } = this.#read(this.#key);
     this.saved = { ...fresh(), ...inherit(this.#read(`meshline/${call}/${party}`)), ...head, ...(owner && this.#read(this.#keyOf(owner))) };

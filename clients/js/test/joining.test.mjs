@@ -600,6 +600,18 @@ for (const isUnloaded of [false, true]) {
   });
 }
 
+test("a page that crashes as it rings beyond its expiry may return within a minute", async () => {
+  for (const [awayMs, refusal] of [[30_000, undefined], [70_000, "expired"]]) {
+    const [world, { page, status, storage }] = await ringingTooLong();
+    page.isAway = true;
+    stepClock(awayMs);
+    const again = new Tab(page, status, storage);
+    await world.run(10_000);
+    assert.equal(again.refusal, refusal);
+    page.isAway = true;
+  }
+});
+
 /** Party A has been offline until it is `lost`, and has yet to end. */
 async function lostPage() {
   const [world, a, b] = empty();
@@ -938,16 +950,35 @@ test("known_issue_new_tabs_of_an_admitted_call_are_refused_while_the_mailbox_is_
   assert.throws(() => assert.equal(tab.refusal, undefined, "it tries again"), /it tries again/);
 });
 
-test("known_issue_a_copy_of_the_storage_with_an_expired_token_ends_a_ringing_tab_in_another_browser", async () => {
+test("such a refusal reaches both pages, and does not end the call for good", async () => {
+  const [world, a, b] = empty();
+  [a, b].forEach((page) => new Tab(page, ADMITTED));
+  await world.run(2000);
+  world.isStoreDown = true;
+  const tabs = [new Tab(a, FULL), new Tab(b)];
+  await world.runUntil(() => tabs.every(({ ended }) => ended));
+  assert.deepEqual(tabs.map(({ refusal }) => refusal), ["capacity", "capacity"]);
+  world.isStoreDown = false;
+  const [again, other] = tabs.map(({ page, storage }) => new Tab(page, ADMITTED, storage));
+  again.call.send("back");
+  await world.run(3000);
+  assert.deepEqual([again.ending, other.bodies], [undefined, ["back"]]);
+});
+
+test("a copy of the storage with an expired token leaves a ringing tab in another browser alone", async (context) => {
+  const openBrowser = (kept = new Map()) => (globalThis.localStorage = { getItem: kept.get.bind(kept), setItem: kept.set.bind(kept) });
+  context.after(() => delete globalThis.localStorage);
   const [world, a] = empty({ one_file: true });
+  openBrowser();
   const ringing = new Tab(a);
   ringing.call.send("ring");
   await world.run(3000);
   locks.clear();
+  openBrowser();
   const late = beside(world, a, EXPIRED, new Map(ringing.storage), { exp: 0 });
   await world.run(15_000);
   assert.equal(late.refusal, "expired");
-  assert.throws(() => assert.equal(ringing.ended, undefined, "it rings on"), /it rings on/);
+  assert.equal(ringing.ended, undefined, "it rings on");
 });
 
 test("a page that leaves with messages for which the mailbox has no room still records its hang-up", async () => {
@@ -1059,7 +1090,7 @@ test("a page that can't place its messages after a loss of mail is lost, since i
   await world.runUntil(() => other.bodies.includes("back"));
 });
 
-test("known_issue_a_new_tab_that_is_held_up_is_superseded_by_an_earlier_one_whose_clock_was_ahead", async () => {
+test("a new tab that is held up is not superseded by an earlier one whose clock was ahead", async () => {
   const [world, a] = empty();
   stepClock(60_000);
   new Tab(a);
@@ -1071,7 +1102,7 @@ test("known_issue_a_new_tab_that_is_held_up_is_superseded_by_an_earlier_one_whos
   await world.run(3000);
   a.wake();
   await world.run(3000);
-  assert.throws(() => assert.notEqual(latest.ending, "superseded", "no later tab has joined"), /no later tab has joined/);
+  assert.equal(latest.ending, "lost", "as with right clocks, it can't tell which came first");
 });
 
 test("a refused tab that hears neither the mailbox nor the other page does not end an admitted call", async () => {

@@ -111,7 +111,7 @@ test("a new tab learns of the earlier one from the other page, if one file has f
   assert.deepEqual(handed, ["m", "m?"]);
 });
 
-test("known_issue_a_repeat_has_no_mark_if_one_file_and_the_sender_have_both_forgotten_the_earlier_tab", async () => {
+test("a repeat has its mark though one file and the sender have both forgotten the earlier tab", async () => {
   const [world, a, b] = empty({ one_file: true });
   const [goBack, sender, first] = [world.backUp(), new Tab(a), new Tab(b)];
   await world.run(2000);
@@ -124,7 +124,7 @@ test("known_issue_a_repeat_has_no_mark_if_one_file_and_the_sender_have_both_forg
   new Tab(a, undefined, sender.storage);
   overhear(handed, beside(world, b));
   await world.runUntil(() => handed.length > 1);
-  assert.throws(() => assert.deepEqual(handed, ["m", "m?"], "it is marked"), /it is marked/);
+  assert.deepEqual(handed, ["m", "m?"]);
 });
 
 test("a replaced tab does not hand over a marked message either", async () => {
@@ -151,7 +151,7 @@ test("while the mailbox is down, a page is handed the last messages of one that 
   await world.run(1200);
   b.isListening = true;
   await world.run(3000);
-  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [true]]);
 });
 
 /** A page holds an acknowledged message, and the mailbox has gone down. */
@@ -169,14 +169,54 @@ async function backlog() {
 test("and an acknowledged message that it holds", async () => {
   const [world, , b] = await backlog();
   await world.run(3000);
-  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [true]]);
 });
 
-test("known_issue_a_held_message_waits_for_the_mailbox_if_its_sender_has_gone", async () => {
+test("and so it is if the sender has gone", async () => {
   const [world, a, b] = await backlog();
   a.isAway = true;
   await world.run(20_000);
-  assert.throws(() => assert.deepEqual(b.delivered, ["m"], "it is handed over"), /it is handed over/);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [true]]);
+});
+
+/** Opens a tab of B's that reaches only the mailbox, while the `first` reaches only the other page. */
+function split(world, b, first) {
+  const second = beside(world, b, ADMITTED);
+  for (const tab of [first, second]) {
+    const [{ page }, { handle }] = [tab, tab.page.control];
+    const passes = ({ type }) => (type === "note") === (tab === first);
+    tab.page = { send: (message) => passes(message) && page.send(message) };
+    page.control.handle = (message) => passes(message) && handle(message);
+  }
+  return second;
+}
+
+test("those have the mark, since a tab that only the mailbox knows of may have had them", async () => {
+  for (const ms of [600, 680, 800, 960, 4000]) {
+    const [world, a, b] = empty();
+    const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+    await world.run(2000);
+    first.deafen();
+    const handed = overhear([], split(world, b, first));
+    await world.run(6400);
+    sender.call.send("m");
+    await world.run(ms);
+    overhear(handed, first);
+    await world.run(4000);
+    assert.deepEqual(handed, ["m?", "m?"], `after ${ms} ms`);
+  }
+});
+
+test("a message is stored in good time if the tab that held it back has gone", async () => {
+  const [world, a, b] = await calm();
+  b.isListening = false;
+  say(a, "m");
+  await world.run(120);
+  Object.assign(b, { isListening: true }).reload();
+  await world.run(600);
+  b.isAway = true;
+  await world.run(2000);
+  assert.deepEqual([b.delivered, a.acked], [[], 1]);
 });
 
 test("a page whose line is slower than the lease is handed a message while the mailbox is down", async () => {
@@ -188,7 +228,7 @@ test("a page whose line is slower than the lease is handed a message while the m
     if (step === 150) say(a, "m");
     while (queue[0]?.[0] <= now) send(queue.shift()[1]);
   }
-  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [true]]);
 });
 
 test("a replaced tab does not take answers that were held up for a sign that the mailbox is down", async () => {

@@ -233,8 +233,8 @@ class History {
   }
 }
 
-async function play(usual, isOneFile) {
-  const [first, end] = (process.env.HISTORIES ?? usual).split("..").map(Number);
+async function play(usual, isOneFile, isPinned = false) {
+  const [first, end] = ((!isPinned && process.env.HISTORIES) || usual).split("..").map(Number);
   const [failures, seen] = [[], { acked: 0 }];
   for (let seed = first; seed < end; seed++) {
     const history = new History(seed, isOneFile);
@@ -255,12 +255,8 @@ test("in any history of several tabs with a cell, all that an app is told is tru
 
 test("and with one file", () => play("0..60", true));
 
-async function showsUntrueHangUp(seed, isOneFile) {
-  const history = new History(seed, isOneFile);
-  await history.run();
-  assert.throws(() => judge(history), /an untrue peer-hung-up/);
-}
-
-test("known_issue_an_untrue_hang_up_is_told_to_a_new_tab_of_a_refused_call", () => showsUntrueHangUp(101186, false));
-
-test("known_issue_an_untrue_hang_up_is_told_to_a_page_whose_file_goes_back", () => showsUntrueHangUp(101571, true));
+test("and in the histories that once showed an untrue answer", async () => {
+  for (const [isOneFile, seeds] of [[false, [101186, 301230, 302819]], [true, [10530, 101571, 301282, 303932, 402119]]]) {
+    for (const seed of seeds) await play(`${seed}..${seed + 1}`, isOneFile, true);
+  }
+});

@@ -1,6 +1,6 @@
 # After its store had gone back, a page left repeats unmarked, and took messages after it had settled
 
-Status: partly mended
+Status: mended, but for a call of which every record is gone
 
 **Found by** the random histories of `clients/js/test/tabs.test.mjs`, and by comparing pages with the library.
 
@@ -13,8 +13,10 @@ With a cell in doubt, only the first window of many repeats was marked.
 
 **Cost.** More marks after a loss.
 
-**What is left.** One file does not say that it has gone back. A new tab's repeat then has no mark if the sender was reloaded too, or if it is beyond the first window. To mark those in every call with one file would mark much that is no repeat; a file that could tell of its loss was not tried.
-If the file goes back and both parties return without their storage, nothing knows of the call's end, and it begins anew.
+One file [may not say](../mailbox/bug-a-restored-file-said-nothing.md) that it has gone back. But it holds no messages, so only the sender can have given one to another tab. With one file, a page now marks each that the sender says it may have, and each of a load that it never met.
+The last is a needless mark if the sender was reloaded before the receiver first joined.
+
+**What is left.** If the file goes back and both parties return without their storage, nothing knows of the call's end, and it begins anew.
 
 **Tests.** "a new tab learns of the earlier one…" in `lease.test.mjs`, "a new tab is warned of each repeat…" in `doubt.test.mjs`, and "a page that has ended settled takes no message…" in `joining.test.mjs`, all in `clients/js/test`.
-Expected to fail: `known_issue_a_repeat_has_no_mark_if_one_file_…` in `lease.test.mjs`.
+For one file that says nothing, "a repeat has its mark though…" in `lease.test.mjs`.

@@ -12,7 +12,7 @@ Status: mended
 
 At first only the relay with that socket knew that the page came in time. Now it gives the page the library's proof of joining, which the page shows in the URL of any later socket. Every edge honours it for ten minutes after `exp`.
 
-A page that rang beyond its `exp` was still refused if it was reloaded. It now saves its proofs as it is unloaded (`pagehide`), for a load within 10 s. Any other late load has none, so it can neither [send](../call-control/bug-an-expired-token-sends-in-its-second-run.md) nor replace a page that is open. After a crash of the browser, a page needs a new token, and still collects its mail.
+A page that rang beyond its `exp` was still refused if it was reloaded. It now saves its proofs as it is unloaded (`pagehide`), for a load within 10 s. A late load beside that page has none, so it can neither [send](../call-control/bug-an-expired-token-sends-in-its-second-run.md) nor replace a page that is open. [A crash](bug-a-ringing-tab-that-crashed-was-refused.md) was mended later.
 
 **Tests.** "a page that comes too late…", "a party that has been in the call…" and "a page leaves an edge that has a wrong clock…" in `clients/js/test/joining.test.mjs`; `a_page_that_came_in_time…` in `crates/core/relay/tests/stories/pages.rs`; `a_token_has_expired_only…` and `a_page_that_came_in_time_may_open_another_socket` in `crates/runtime/cli/tests/fleet/pages.rs`.
 For the reload, "a page that rings beyond its expiry rings on…" in `joining.test.mjs`, and `pages/after-expiry.mjs reload` among [the findings' cases](../../../tests/outside/findings/README.md).

@@ -1,15 +1,17 @@
 # With wrong clocks, the latest tab can end `superseded`
 
-Status: open
+Status: partly mended
 
-**Found by** a tester's fuzzer, and by a variant of `clients/js/test/tabs.test.mjs` whose tabs' clocks were up to a minute apart: in 5 of 300 histories. They were not all traced.
+**Found by** a tester's fuzzer, and by a variant of `clients/js/test/tabs.test.mjs` whose tabs' clocks were up to a minute apart: in 5 of 300 histories.
 
-**How it shows.** An earlier tab's clock was ahead. The latest tab is held up before its first record, or the mailbox is down or has gone back. That tab then ends as `superseded`. Joining again takes the call back.
+**How it showed.** An earlier tab's clock was ahead. The latest tab was held up before its first record, and ended as `superseded`.
+With right clocks, so did the later of two loads with expired tokens that shared a storage (seeds 10530 and 301282 with one file).
 
-**Cause.** A load's name begins with its time, and only a fresh load may take a greater one.
+**Cause.** A load's name begins with its time, and only a fresh load may take a greater one. Any other took a greater name for a later tab's.
 
-**Untried fix.** Order loads by the number of their first record, and use names only while the mailbox is down.
+**Fix.** A tab that was held up, and finds a name from its own future, ends as `lost`. It does so with right clocks too, since it can't tell who came first.
+A load that was refused for its token ends as `refused`, whatever it gives way to.
 
-**Test.** Expected to fail: `known_issue_a_new_tab_that_is_held_up_is_superseded_…` in `clients/js/test/joining.test.mjs`.
+**What is left.** A clock that is ahead by less than the hold-up gives a name from the tab's own lifetime, as a later tab would have.
 
-With right clocks, seed 10530 with one file shows an untrue `superseded` too. Two loads with expired tokens share a storage that holds messages, and begin 80 ms apart. Both are refused, and both then end so.
+**Tests.** "a new tab that is held up is not superseded…" in `clients/js/test/joining.test.mjs`, and "the later of two loads that come to collect…" in `truth.test.mjs`.

@@ -1,6 +1,6 @@
 # While the cell was down, a page was not handed messages that it held
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester, on real relays. [The lease](bug-a-replaced-tab-repeated-without-a-mark.md) caused it, and no release has it.
 
@@ -10,7 +10,10 @@ Status: partly mended
 
 **Fix.** Once the mailbox is silent, [the answer to a probe](bug-last-messages-were-lost-while-the-cell-was-down.md) holds for any message, and for at least 100 ms. That entry has the cost.
 
-**What is left.** If the sender has gone too, nothing can tell a tab whether it was replaced. Its messages wait for the mailbox, and if it ends first it ends unsettled.
+If the sender has gone too, nothing can tell a tab whether it was replaced. So once both have been silent for about 5 s, while an edge answers, it is handed the message with `mayBeRepeat`.
+A message that only a probe lets through has that mark too: a later tab that the sender does not know of may have fetched it.
+
+**Cost.** During an outage, a party with one tab gets marks on messages that are no repeats. As before the lease, only one window comes until the mailbox is back.
 
 **Tests.** "and an acknowledged message that it holds" and "a page whose line is slower than the lease…" in `clients/js/test/lease.test.mjs`.
-Expected to fail: `known_issue_a_held_message_waits_for_the_mailbox_if_its_sender_has_gone`, in the same file.
+So are "and so it is if the sender has gone" and "those have the mark…".

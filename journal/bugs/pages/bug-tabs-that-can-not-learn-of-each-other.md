@@ -17,8 +17,9 @@ Status: partly mended
 **Cost.** One more round trip for such a reload while the mailbox is down.
 
 **The second** looks just like a new call that is refused while the mailbox is down. To wait in both would keep every refusal from its callers for the whole outage.
-A tab that has not heard the other page either now says no goodbye, so it can join again. A random history showed that case.
+So both pages are still told of the edge's refusal. But a tab that can't read its log says no goodbye for it, and only tells the other page in a note. Both can join again, and their mail is kept.
 
-**The third** has an untried fix: a late load could always watch the log for 63 s. Every page that returns late would then wait so long for its mail.
+**The third** is mended. A storage of the app's own names the browser in which it was last used, by a random name under `meshline/browser` in `localStorage`. A late load in another browser does not take itself for a reload, and so watches the log for 63 s before it collects.
+A copy of the browser's whole profile looks just like a restart of that browser.
 
-**Tests.** "a refused tab that hears neither…", "old storage leaves a silent tab alone…" and "old storage with a hang-up does not end…". Expected to fail: `known_issue_new_tabs_of_an_admitted_call_…` and `known_issue_a_copy_of_the_storage_…` in `clients/js/test/joining.test.mjs`.
+**Tests.** "a refused tab that hears neither…", "old storage leaves a silent tab alone…", "old storage with a hang-up does not end…", "such a refusal reaches both pages…" and "a copy of the storage…" in `clients/js/test/joining.test.mjs`. Expected to fail there: `known_issue_new_tabs_of_an_admitted_call_…`.

@@ -1,12 +1,17 @@
-# A page can still be told `peer-hung-up` untruly
+# A page could still be told `peer-hung-up` untruly
 
-Status: open
+Status: mended
 
-**Found by** the random histories of `clients/js/test/tabs.test.mjs`, in 2 of 3,200 after [the other causes](bug-a-refusal-or-an-answer-was-told-as-a-hang-up.md) were mended.
+**Found by** the random histories of `clients/js/test/tabs.test.mjs`, in 3 of 11,200 after [the other causes](bug-a-refusal-or-an-answer-was-told-as-a-hang-up.md) were mended.
 
-**How it shows.** In seed 101186 with a cell, a new tab of a refused call gets `ending` as `peer-hung-up`.
-In seed 101571, a replaced tab hangs up while offline, and one file goes back. That ends the call for the other party, though a later tab had taken over.
+| how it showed | cause | fix |
+|---|---|---|
+| A new tab of a refused call got `peer-hung-up` (seed 101186) | A note told it only that its party had read a closing record. It then answered with a plain goodbye, which misled the next tab | Every note of a party that has hung up has its refusal |
+| A replaced tab hung up offline, and one file went back (101571) | The file took that tab's closing record, and both live pages believed it | A page ignores the hang-up of a load that it knows to be replaced, of either party |
+| The same hang-up reached a new tab of the other party directly (301230) | That tab had met no later load | It goes by the mailbox's records too, and gives those 0.8 s to come |
 
-**Cause.** Neither was traced, and no fix was tried.
+**Cost.** While the mailbox is down, a page hears of a hang-up no sooner than 0.8 s after its first socket.
 
-**Tests.** Expected to fail: `known_issue_an_untrue_hang_up_is_told_to_…` in `clients/js/test/tabs.test.mjs`.
+**Limit.** A page that has heard of the later tab from nobody can't tell such a hang-up from a true one. That takes a new tab, and a mailbox that is down or has lost the record.
+
+**Tests.** The first three of `clients/js/test/truth.test.mjs`.

@@ -1,19 +1,22 @@
 // The lease under which the app is handed a message. It fences a tab that was replaced without knowing.
 //
 // Two tabs may hold the same message, and only the later one marks it as a possible repeat. So the earlier one's copy must
-// come first. A tab hands a message over only within `LEASE_MS` of a time at which no later tab could.
-// A marked one waits for `LEASE_MS`, from when its tab both has it and has taken over.
+// come first. A tab hands a message over only within its lease of a time at which no later tab could.
+// A marked one waits for that lease, from when its tab both has it and has taken over.
 //
 // Such a time is when the message was written, or when a question was asked whose answer knows of no later tab. The mailbox's
 // answer holds for any message, and the other page's for those that it has not stored.
 //
-// If the mailbox is silent while the other page answers, that page's word holds for any message, however slow it was to come.
-// Or a party with one tab would have none of those during an outage.
+// While the mailbox is down, a party with one tab must still have its messages. So one that no answer covers is then handed
+// over all the same, with the mark, unless the other page knows of a later tab.
 
 /** @typedef {import("./format.js").Message} Message */
 
-/** Over a round trip of the longest path, since a message's age is overstated by one. */
-const LEASE_MS = 1000;
+/** Over a round trip of the longest path, since a message's age is overstated by one. As in the library. */
+const LEASE_MS = 500;
+
+/** The lease of a page that is far from the mailbox: two round trips of the longest path. */
+export const FAR_LEASE_MS = 1000;
 
 /** The longest lease that a slow line may ask for. */
 const LONGEST_MS = 16_000;
@@ -35,6 +38,7 @@ export class Lease {
   #probed;
   #sleptMs = 0;
   #takenOverAt = Infinity;
+  #turnedAt = -Infinity;
   /** @type {WeakMap<Message, number>} */
   #cameAt = new WeakMap();
   /** @type {WeakMap<Message, number>} */
@@ -66,6 +70,11 @@ export class Lease {
   get longestMs() {
     const ms = Math.max(this.neededMs, this.now < this.#takenOverAt + this.#earlierMs ? this.#earlierMs : 0);
     return ms > LEASE_MS ? ms : undefined;
+  }
+
+  /** Whether the mailbox is taken to be down, and the other page has just shown that it knows of no later tab. */
+  get isProbed() {
+    return this.now < (this.#probed?.until ?? -Infinity);
   }
 
   get owesRecord() {
@@ -110,7 +119,12 @@ export class Lease {
     return Math.floor(Math.max(at, this.#firstPutAt ?? at) + this.#peerAheadMs);
   }
 
-  /** @param {Message} message */
+  /** The other page has turned from an earlier tab to this one. Until now it may have renewed that one's lease. */
+  noteTurn() {
+    this.#turnedAt = this.now;
+  }
+
+  /** @param {Message} message It has come from the mailbox, so its sender may know only an earlier tab. */
   noteArrival(message) {
     this.#cameAt.set(message, this.now);
   }
@@ -122,7 +136,8 @@ export class Lease {
     if (askedAt < this.#answer.at) return;
     // One slow answer may have been held up by an outage. It takes two in a row to show a slow line.
     const tookMs = this.now - askedAt;
-    const usualMs = askedAt < this.#answer.at + LEASE_MS ? Math.min(tookMs, this.#answer.tookMs) : 0;
+    if (tookMs > LEASE_MS / 2 && tookMs < FAR_LEASE_MS) this.neededMs = Math.max(this.neededMs, FAR_LEASE_MS);
+    const usualMs = askedAt < this.#answer.at + FAR_LEASE_MS ? Math.min(tookMs, this.#answer.tookMs) : 0;
     if (usualMs > 0.9 * this.neededMs) this.neededMs = Math.min(Math.ceil(2 * usualMs), LONGEST_MS);
     this.#answer = { at: this.now, tookMs };
   }
@@ -140,16 +155,16 @@ export class Lease {
     const [now, last] = [this.now, this.#probed];
     if (askedAt < this.#wantedSince) return false;
     // A tab that was cut off could not have heard the mailbox either, so its silence is timed afresh.
-    const isUnbroken = last && now <= Math.max(last.at, askedAt) + LEASE_MS && now <= last.at + 2 * LEASE_MS;
+    const isUnbroken = last && now <= Math.max(last.at, askedAt) + FAR_LEASE_MS && now <= last.at + 2 * FAR_LEASE_MS;
     const since = isUnbroken ? last.since : now;
-    const isDown = now >= since + this.#recordedMs;
+    const isDown = now >= since + Math.max(this.#recordedMs, FAR_LEASE_MS);
     this.#probed = { since, at: now, until: isDown ? Math.max(askedAt + this.#recordedMs, now + SHORTEST_MS) : -Infinity };
     return isDown;
   }
 
   /** Whether an earlier tab may still hand `message` over. @param {Message} message */
   isHeldByEarlier(message) {
-    this.#heldUntil = Math.max(this.#cameAt.get(message) ?? 0, this.#takenOverAt) + this.#earlierMs;
+    this.#heldUntil = Math.max(this.#cameAt.get(message) ?? this.#turnedAt, this.#takenOverAt) + this.#earlierMs;
     return this.isWaiting;
   }
 
@@ -159,9 +174,8 @@ export class Lease {
    * @param {boolean} mayBeStored
    */
   covers(message, mayBeStored) {
-    const until = Math.max(this.#askedAt.mailbox + this.#recordedMs, (message.writtenAt ?? -Infinity) + LEASE_MS);
+    const until = Math.max(this.#askedAt.mailbox, message.writtenAt ?? -Infinity) + this.#recordedMs;
     if (until < this.now + LEASE_MS / 2) this.#wantedSince = Math.min(this.#wantedSince, this.now);
-    if (this.#probed && this.now < this.#probed.until) return true;
     return this.now < until || (!mayBeStored && this.now < this.#askedAt.peer + this.#recordedMs);
   }
 }

@@ -91,6 +91,7 @@ const CHECK = 2 ** 48;
  * @property {(last: Cursor) => void} acknowledge The store vouches for the messages up to this one.
  * @property {(last: Cursor | null, lastReceipt: Cursor | null) => void} wereSafe An earlier incarnation knew that of its messages up to `last`.
  * @property {(message: Message) => void} arrived A message of the other party has been read.
+ * @property {(by: string) => boolean} isReplaced Whether a later load of the other party has taken over from this one.
  * @property {() => void} denied The log of one of the parties has ended with a denial.
  * @property {(by: string, isClosed: boolean) => void} found Another incarnation of this party wrote its last record.
  */
@@ -204,6 +205,8 @@ export class Log {
     this.#inbox = inbox;
     this.#hooks = hooks;
     this.wasFoundClosed = state.saved.hadSettled;
+    // Not within `join`, where nobody is listening yet.
+    if (state.saved.hasMailExpired) queueMicrotask(() => this.noteLoss(EXPIRED));
     const [least, most] = LONGEST_PAUSE_MS;
     // A load's name ends with random digits.
     this.#longestPauseMs = least + (parseInt(state.id.slice(-4), 36) % (most - least));
@@ -212,6 +215,11 @@ export class Log {
   /** Whether the store's word acknowledges messages. */
   get vouches() {
     return this.#assurance === "replicated";
+  }
+
+  /** Whether the store is one file, which can go back with its whole disk, and then says nothing. */
+  get mayForget() {
+    return this.#assurance === "one_copy";
   }
 
   /** Whether the store may have lost messages that it had acknowledged. What it has is still read. */
@@ -232,6 +240,11 @@ export class Log {
   /** Takes a check that is unanswered for lost. */
   retryCheck() {
     if (this.#check) this.#check.dueAt = 0;
+  }
+
+  /** The requests so far may never have left this page, so they don't show that the mailbox is down. */
+  noteNewSocket() {
+    this.#unanswered = 0;
   }
 
   /** Whether the mailbox seems to be down. */
@@ -370,6 +383,8 @@ export class Log {
   noteLoss(loss) {
     if (this.mayLackRecords || this.loss === loss) return;
     this.loss = loss;
+    // The storage is about to pass that mail, so the mailbox would not tell the next load.
+    if (loss === EXPIRED) this.#state.update({ hasMailExpired: true });
     this.#dropBatch();
     if (this.mayLackRecords) this.#inbox.window.noteLoss();
     // The last summary may be among what is lost.
@@ -582,6 +597,8 @@ export class Log {
     this.logged = found?.number === number && bytes?.length === 0 ? (header.logged ?? number) : number;
     if (header?.by !== this.#state.id) this.#inbox.window.noteEarlier(header?.window);
     if (!header) return;
+    // Only a store that has gone back takes a record from a load that this one has replaced. Its hang-up came too late.
+    if (this.#storedAt > 0 && header.by < this.#state.id && !header.isFinal) [header.isClosed, header.ending] = [false, undefined];
     this.#inbox.lease.noteEarlier(header.lease);
     this.#isFinal ||= header.isFinal;
     if (header.isFinal) this.#hooks.denied();
@@ -612,7 +629,7 @@ export class Log {
     if (this.#early.size > MOST_EARLY) this.#early.delete(Math.max(...this.#early.keys()));
     // A hole may keep the reader from this record for good.
     if (!this.vouches && header.isFinal) this.#hooks.denied();
-    this.#hasReadClosed ||= !this.vouches && header.isClosed;
+    this.#hasReadClosed ||= !this.vouches && header.isClosed && !this.#hooks.isReplaced(header.by);
     this.#readOn();
   }
 

@@ -17,6 +17,11 @@ export class Receipts {
   /** @type {{by: string, isClosed: boolean, cursors: Cursor[], number: number}} The latest record of its latest load. */
   #latest = { by: "", isClosed: false, cursors: [], number: 0 };
 
+  /** The other party's latest load of which a record has been read. */
+  get writer() {
+    return this.#latest.by;
+  }
+
   /** @param {number} number @param {{by?: string, isClosed: boolean, cursors?: Cursor[]}} header Of one of its records. */
   noteRecord(number, { by = "", isClosed, cursors = [] }) {
     const isLater = by > this.#latest.by || (by === this.#latest.by && number > this.#latest.number);

@@ -96,6 +96,15 @@ export class Succession {
     return this.#standing === "fresh" && timeOf(name) > Date.now();
   }
 
+  /**
+   * How this load ends, if it yields to a greater `name`. One from its own future shows only that a clock is wrong, unless the
+   * mailbox or the other page had taken this load for the latest before.
+   * @param {string} name
+   */
+  endingFor(name) {
+    return this.#standing === "delayed" && !this.isAccepted && timeOf(name) > Date.now() ? "lost" : undefined;
+  }
+
   /** @param {string} writer @param {boolean} isClosed It has hung up, or the other party has. @returns {Verdict} */
   judge(writer, isClosed) {
     if (writer > this.#state.id && !this.outranks(writer)) return "yields";

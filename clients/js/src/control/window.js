@@ -10,8 +10,10 @@ import { MOST_PENDING_MESSAGES } from "./format.js";
 export class ReceiveWindow {
   /** The largest window that an earlier load may have had, or 0 if there was none. */
   #earlierSize = 0;
-  /** @type {Cursor | undefined} The last message of the other page's load that an earlier load of this one may have. */
-  metAfter;
+  /** @type {Cursor | undefined} See `noteMeeting`. */
+  #lastMeeting;
+  /** @type {Map<string, number>} The same of each load that this one has met. */
+  #metAfter = new Map();
   size;
   /** @type {Cursor[]} The last messages that were handed over, all of one incarnation. */
   #latest = [];
@@ -55,8 +57,23 @@ export class ReceiveWindow {
 
   /** Whether an earlier load may have been handed the next message. @param {Cursor} message */
   mayBeRepeat([from, number]) {
-    const isOnlyForUs = this.metAfter?.[0] === from && number > this.metAfter[1];
+    const isOnlyForUs = this.#lastMeeting?.[0] === from && number > this.#lastMeeting[1];
     return (this.#mayBeUnrecorded || this.isFirst) && !isOnlyForUs;
+  }
+
+  /**
+   * The same by the sender's word alone, for a store that may have lost the records of earlier loads without saying so.
+   * @param {Cursor} message
+   * @param {string} sender The load that it came from, which may have carried it over.
+   */
+  mayHaveGoneToOthers([from, number], sender) {
+    const last = this.#metAfter.get(from);
+    return last === undefined ? from !== sender || this.#earlierSize > 0 : number <= last;
+  }
+
+  /** @param {Cursor} last The last message of the other page's load that an earlier load of this one may have. */
+  noteMeeting(last) {
+    this.#metAfter.set(...(this.#lastMeeting = last));
   }
 
   /** @param {Cursor} message It has been handed over. */

@@ -1,0 +1,154 @@
+// What a page is told of its call's end, beside other tabs of either party. In virtual time.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { State } from "../src/state.js";
+import { ADMITTED, EXPIRED, Tab, beside, empty } from "./tab.mjs";
+import { stepClock } from "./world.mjs";
+
+/** From now on a tab sends and gets only the messages that `pass`. Gives what ends that. */
+function confine(tab, pass) {
+  const [{ page }, { handle }] = [tab, tab.page.control];
+  tab.page = { send: (message) => pass(message) && page.send(message) };
+  page.control.handle = (message) => pass(message) && handle(message);
+  return () => ([tab.page, page.control.handle] = [page, handle]);
+}
+
+const [NOTHING, NOTES, MAILBOX] = [() => false, ({ type }) => type === "note", ({ type }) => type !== "note"];
+
+test("a replaced tab's hang-up ends no call, though one file has gone back and takes its record", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const [old, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  const [goBack, free, later] = [world.backUp(), confine(old, NOTHING), beside(world, a, ADMITTED)];
+  await world.run(2000);
+  goBack();
+  world.assurance = "one_copy";
+  free();
+  confine(old, MAILBOX);
+  old.call.hangUp();
+  await world.run(1000);
+  [later, other].forEach(({ call }) => call.send("still here"));
+  await world.run(8000);
+  assert.deepEqual([later.ending, other.ending, later.call.counts.acked, other.call.counts.acked], [undefined, undefined, 1, 1]);
+});
+
+test("nor does it if a new tab of the other party hears it first", async () => {
+  const [world, a, b] = empty();
+  const old = new Tab(a, ADMITTED);
+  await world.run(1000);
+  confine(old, NOTES);
+  const later = beside(world, a, ADMITTED);
+  const free = confine(later, MAILBOX);
+  await world.run(1000);
+  old.call.hangUp();
+  await world.run(1000);
+  const other = new Tab(b, ADMITTED);
+  await world.run(3000);
+  free();
+  later.call.send("still here");
+  await world.run(4000);
+  assert.deepEqual([later.ending, other.ending, other.bodies], [undefined, undefined, ["still here"]]);
+});
+
+test("a tab that hears only how far its party had read is not told of a refusal as a hang-up", async () => {
+  const [world, a, b] = empty();
+  const first = new Tab(b);
+  await world.run(1000);
+  // It has read its log, and gets no further.
+  const second = beside(world, b);
+  const free = confine(second, ({ type }) => type !== "put" && type !== "note");
+  await world.run(400);
+  free();
+  const wake = confine(second, NOTHING);
+  const refused = new Tab(a, () => ({ refusal: { reason: "capacity" } }));
+  await world.runUntil(() => refused.ended && first.ended);
+  wake();
+  confine(second, NOTES);
+  new Tab(a, undefined, refused.storage);
+  await world.runUntil(() => second.ending);
+  assert.equal(second.ending, "refused");
+});
+
+test("a hang-up is kept for the next load, if a tab that was held up knows of no later one", async () => {
+  const [world, a, b] = empty();
+  const [, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  const held = new Tab(a, ADMITTED);
+  await world.step();
+  a.pause();
+  await world.run(3000);
+  held.call.hangUp();
+  a.wake();
+  await world.runUntil(() => held.ended);
+  new Tab(a, ADMITTED, held.storage);
+  await world.run(5000);
+  assert.deepEqual([held.ended.reason, other.ending], ["lost", "peer-hung-up"]);
+});
+
+test("a new tab that was offline reads its log before it heeds a refusal", async () => {
+  const [world, a] = empty();
+  new Tab(a, ADMITTED);
+  await world.run(1000);
+  const tab = new Tab(a, () => ({ refusal: { reason: "capacity" } }));
+  await world.run(120);
+  tab.isOffline = true;
+  await world.run(4000);
+  tab.isOffline = false;
+  await world.run(8000);
+  assert.equal(tab.refusal, undefined);
+});
+
+test("a reload knows that mail had expired, and does not end settled", async () => {
+  const [world, a, b] = empty();
+  const sender = new Tab(a);
+  sender.call.send("m");
+  await world.runUntil(() => sender.call.counts.acked === 1);
+  a.isAway = true;
+  a.stored.forEach((_, number) => a.stored.set(number, ""));
+  const first = new Tab(b);
+  first.call.on("error", () => confine(first, NOTHING));
+  await world.run(5000);
+  const again = new Tab(b, undefined, first.storage);
+  again.call.hangUp();
+  await world.runUntil(() => again.ended);
+  assert.equal(again.ended.isSettled, false);
+  assert.match(again.events[0].message, /too long/);
+});
+
+test("the later of two loads that come to collect is not told that it was superseded", async () => {
+  const [world, a] = empty({ one_file: true });
+  const { call, storage } = new Tab(a);
+  call.send("unheard");
+  await world.run(1000);
+  a.isAway = true;
+  beside(world, a, EXPIRED, storage, { exp: 0 });
+  await world.run(80);
+  const latest = beside(world, a, EXPIRED, storage, { exp: 0 });
+  await world.runUntil(() => latest.ended);
+  assert.equal(latest.ended.reason, "refused");
+});
+
+test("what is sent after a hang-up keeps its numbers through a reload, and counts as unacknowledged", async () => {
+  const [world, a] = empty();
+  const { call, storage } = new Tab(a, ADMITTED);
+  await world.run(1000);
+  call.hangUp();
+  const first = call.send("dropped");
+  const again = new Tab(a, ADMITTED, storage);
+  const second = again.call.send("dropped too");
+  await world.runUntil(() => again.ended);
+  assert.deepEqual([first, second, again.ended.unacknowledged], [1, 2, 2]);
+});
+
+test("another call leaves the storage of a page that has been open for a month", async () => {
+  const [world, a] = empty();
+  const { storage } = new Tab(a, ADMITTED);
+  await world.run(1000);
+  stepClock(31 * 86_400_000);
+  await world.run(6000);
+  const [keys, removed] = [[...storage.keys()], []];
+  const listed = { length: keys.length, key: (place) => keys[place], getItem: (key) => storage.get(key) };
+  new State({ call: "another", party: "a" }, { ...listed, setItem() {}, removeItem: (key) => removed.push(key) });
+  assert.deepEqual(removed, []);
+});
