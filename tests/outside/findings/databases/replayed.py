@@ -78,7 +78,7 @@ def story(count):
         show(f, *f.stores, lines=12), show(f, *f.relays, lines=3)
         say("keys of mail in each database:", [len(f.keys(it)) for it in f.stores if f.serves(it)], "and before:", before)
         say("stores that saw the tear:", sum("newer than its index" in f.log(it) for it in f.stores))
-        return got < len(bodies) and not errors, f"{sender.told()} acknowledged, {got} delivered, errors {errors}, settled {settled}"
+        return got < len(bodies), f"{sender.told()} acknowledged, {got} delivered, errors {errors}, settled {settled}"
 
 
 main({"all": lambda: story(3), "one": lambda: story(1)})

@@ -207,12 +207,17 @@ fn a_database_with_more_mail_does_not_give_way_to_the_other_two() {
 
 /// Gives the stopped store at `place` the index that its database had so many `entries` before its last leaf.
 fn set_index_back(rig: &Rig, place: usize, entries: u64) {
-    let (path, name) = (file(rig, place, "member/snap/db"), b"consistent_index");
+    set_back(rig, place, b"consistent_index", entries);
+}
+
+/// Lowers each number in that database which follows this `name`.
+fn set_back(rig: &Rig, place: usize, name: &[u8], by: u64) {
+    let path = file(rig, place, "member/snap/db");
     let mut bytes = fs::read(&path).unwrap();
     for at in name.len()..bytes.len() {
         if bytes[..at].ends_with(name) {
             let index = bytes[at..].first_chunk_mut().unwrap();
-            *index = u64::from_be_bytes(*index).saturating_sub(entries).to_be_bytes();
+            *index = u64::from_be_bytes(*index).saturating_sub(by).to_be_bytes();
         }
     }
     fs::write(path, bytes).unwrap();
@@ -277,6 +282,114 @@ fn a_host_that_applies_entries_twice_vouches_for_no_earlier_call() {
     assert!((0..3).all(|place| log(&rig, place).contains("newer than its index")));
     assert!((0..3).any(|place| log(&rig, place).contains("the cell may have lost mail")));
     assert_eq!(collect(&proxy, 4, token), (true, wire::mail::Assurance::Unknown));
+}
+
+/// Stores these `numbers` of call 10 one by one, so that each put names the revision of the one before.
+fn store_in_turn(rig: &Rig, numbers: std::ops::Range<u64>) -> Fragments {
+    let (proxy, fragments): (_, Fragments) = (rig.proxy(0, 3), numbers.map(|number| (10, number)).collect());
+    fragments.iter().for_each(|&it| store(&proxy, &[it].into()));
+    (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &fragments), 0));
+    fragments
+}
+
+/// Stops all three, with databases from before the last fragments. `meanwhile` comes just before those are copied.
+fn leave_databases_behind(rig: &mut Rig, meanwhile: impl Fn(&mut Rig)) -> Fragments {
+    let earlier = store_in_turn(rig, 1..21);
+    meanwhile(rig);
+    // etcd commits ten times a second.
+    std::thread::sleep(Duration::from_secs(1));
+    for place in 0..3 {
+        rig.cell.pause(place);
+        fs::copy(file(rig, place, "member/snap/db"), file(rig, place, "earlier-db")).unwrap();
+        rig.cell.resume(place);
+    }
+    let later = store_in_turn(rig, 21..25);
+    for place in 0..3 {
+        rig.crash(place, Disk::Kept);
+        fs::rename(file(rig, place, "earlier-db"), file(rig, place, "member/snap/db")).unwrap();
+    }
+    &earlier | &later
+}
+
+#[test]
+fn a_database_with_a_wrong_index_leaves_the_start_to_an_old_disk_that_can_copy_its_log() {
+    let mut rig = Rig::serving(quick);
+    rig.back_up(1);
+    lengthen_log(&rig, 0, 10_500);
+    let fragments = leave_databases_behind(&mut rig, |_| {});
+    set_index_back(&rig, 0, 12);
+    rig.restart_all([Disk::Kept, Disk::Old, Disk::Empty]);
+    assert!((0..3).all(|place| !log(&rig, place).contains("disks were lost")));
+    (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &fragments), 0));
+}
+
+/// In the second cell, no ledger is among what would be applied twice.
+#[test]
+fn a_host_whose_index_is_behind_loses_no_mail_and_the_other_disks_are_kept() {
+    for other_writes in [0, 100] {
+        let mut rig = Rig::serving(quick);
+        let fragments = leave_databases_behind(&mut rig, |rig| lengthen_log(rig, 0, other_writes));
+        (0..3).for_each(|place| set_index_back(&rig, place, 12));
+        rig.restart_all([Disk::Kept; 3]);
+        (0..3).for_each(|place| assert_eq!(count_lost(&rig.proxy(place, 1), &fragments), 0));
+        let said = |what| (0..3).filter(|&place| log(&rig, place).contains(what)).count();
+        wait_until("both disks to be judged", || said("a disk that was set aside") == 2);
+        assert_eq!(said("so that is deleted"), 0);
+    }
+}
+
+/// The members change after the database's last write, so that alone does not say where it is in the log.
+#[test]
+fn a_flipped_index_on_the_only_disk_costs_no_mail() {
+    let mut rig = Rig::serving(quick);
+    let fragments = leave_databases_behind(&mut rig, |rig| {
+        rig.crash(2, Disk::Kept);
+        rig.start(2);
+        rig.settle();
+    });
+    flip_the_index(&file(&rig, 0, "member/snap/db"));
+    rig.restart_all([Disk::Kept, Disk::Empty, Disk::Empty]);
+    assert_sound(&mut rig, fragments, 0);
+}
+
+/// Takes the key `c2` off the end of the first store's last leaf, as a split can. Returns whether that has earlier writes.
+fn split_last_leaf(rig: &Rig) -> bool {
+    let path = file(rig, 0, "member/snap/db");
+    let (mut bytes, mut is_split) = (fs::read(&path).unwrap(), false);
+    for (number, page) in bytes.chunks_mut(4_096).enumerate() {
+        let field = |at: usize| u32::from_ne_bytes(*page[at..].first_chunk().unwrap()) as usize;
+        let (is_leaf, last) = (field(0) == number && page[8..10] == [2, 0], 16 * usize::from(page[10]));
+        if is_leaf
+            && page[10] > 2
+            && page
+                .get(last + field(last + 4) + field(last + 8)..)
+                .is_some_and(|it| it.starts_with(b"\n\x02c2"))
+        {
+            (page[10], is_split) = (page[10] - 1, true);
+        }
+    }
+    fs::write(path, bytes).unwrap();
+    is_split
+}
+
+#[test]
+fn a_transaction_that_the_last_leaf_has_half_of_is_applied_whole() {
+    let prepare = |_| {
+        let mut rig = Rig::serving(quick);
+        let fragments = leave_databases_behind(&mut rig, |rig| {
+            wait_until("the first comparisons", || (0..3).all(|it| file(rig, it, "member/copied").exists()));
+            let both = r#"{"success":[{"request_put":{"key":"YzE="}},{"request_put":{"key":"YzI="}}]}"#;
+            answer_to(rig.cell.config(0).listen.client, "txn", both).unwrap();
+        });
+        split_last_leaf(&rig).then_some((rig, fragments))
+    };
+    let (mut rig, fragments) = (0..8).find_map(prepare).expect("a transaction seldom begins a leaf");
+    set_index_back(&rig, 0, 12);
+    set_back(&rig, 0, b"CompactRev", 12);
+    rig.restart_all([Disk::Kept, Disk::Empty, Disk::Empty]);
+    assert_sound(&mut rig, fragments, 0);
+    let second = answer_to(rig.cell.config(1).listen.client, "range", r#"{"key":"YzI="}"#);
+    assert!(second.unwrap().contains("kvs"));
 }
 
 /// Each has another flip in bytes that nothing reads, so none is shown to be worse.

@@ -154,6 +154,17 @@ impl Txn {
     pub fn or_else(self, operations: impl IntoIterator<Item = Operation>) -> Self {
         Self { failure: Self::new(None, operations).success, ..self }
     }
+
+    /// The operations of each branch that it can take.
+    pub fn branches(&self) -> impl Iterator<Item = impl Iterator<Item = &Operation>> {
+        let branches = [&self.success, &self.failure].into_iter().take(1 + self.compare.len());
+        branches.map(|steps| steps.iter().filter_map(|step| step.operation.as_ref()))
+    }
+
+    /// The latest revision in its own conditions, or 0.
+    pub fn latest_revision_compared(&self) -> i64 {
+        self.compare.iter().filter_map(|it| it.mod_revision).max().unwrap_or(0)
+    }
 }
 
 #[derive(Clone, Message)]

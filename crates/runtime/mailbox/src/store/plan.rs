@@ -118,9 +118,7 @@ pub fn plan(
     let in_turn = [failures, failures + 1].map(|turn| guests[turn as usize % 2]);
     let guest = in_turn.into_iter().find(|&place| votes[place]).unwrap_or(in_turn[0]);
     // Raft takes logs that end alike for the same, whatever their databases have.
-    let is_apart = |place: usize| {
-        logs[place].is_some_and(|log| log.is_overtaken() || log.is_padded || log.is_replayed_twice)
-    };
+    let is_apart = |place: usize| logs[place].is_some_and(|log| log.is_at_odds() || log.is_padded);
     let is_member = is_among(guest, voters) || is_among(guest, learners);
     let guest_start = if is_member && !is_apart(guest) && !is_apart(host) {
         Start::Resume

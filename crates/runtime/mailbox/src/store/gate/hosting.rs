@@ -170,10 +170,6 @@ fn judge(all: [&Report; 3], logs: [Option<&Log>; 3], plan: Plan) -> Verdict {
     }
     let host = all[plan.host];
     let Some(log) = host.log().filter(|_| plan.host_start == Start::Resume) else { return Verdict::Lost };
-    // Its revisions shift, so acknowledged puts can fail their conditions, and the proxies' check can't tell.
-    if log.is_replayed_twice {
-        return Verdict::Lost;
-    }
     // A disk that stands down still counts, if the host's log has all of its own.
     let is_covered = |report: &Report| {
         let is_kin = report.is_unfit && report.history == host.history;

@@ -62,7 +62,8 @@ impl Wal {
     /// Appends empty entries until well beyond what the database has applied, and commits them. Only for the cell's
     /// highest log. They stand for entries that no log has any more.
     pub fn pad(self) -> io::Result<()> {
-        let (term, commit, mut checksum) = (self.log.term, self.log.applied + PADDING, self.checksum);
+        let (term, commit, mut checksum) =
+            (self.log.term, self.log.applied.max(self.log.index) + PADDING, self.checksum);
         let empty = |index| (Record::ENTRY, Entry { kind: 0, term, index, data: Vec::new() }.encode_to_vec());
         let state = HardState { commit, term: term.max(self.state.term), ..self.state };
         let records =

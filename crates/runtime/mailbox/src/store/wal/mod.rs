@@ -3,6 +3,7 @@
 //! etcd reports neither without a quorum, so the gate reads its write-ahead log, whose format has not changed since
 //! version 3.0: a run of length-prefixed records, each with a running checksum.
 
+mod alignment;
 mod amend;
 mod format;
 #[cfg(test)]
@@ -17,11 +18,10 @@ use format::{Change, Entry, HardState, Metadata, Record, SnapshotFile, SnapshotM
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::database::{applied_index, last_ledger, last_mail};
+use super::database::{applied_index, last_mail};
 use super::members::{Member, Members};
 use super::node::SNAPSHOT_COUNT;
 use super::plan::LAST_INDEX_WITHOUT_FRAGMENTS;
-use crate::etcd::proto::{Compare, Put};
 use crate::keys;
 
 /// The longest log that is copied to an empty disk. A leader keeps 5,000 entries from before its last snapshot, and takes
@@ -67,9 +67,9 @@ pub struct Log {
     /// Whether it ends in [padding](Wal::pad).
     #[serde(default)]
     pub is_padded: bool,
-    /// Whether that database [has a write from beyond its index](Wal::look_for_later_write). Only a waiting gate finds that out.
+    /// Whether that database [is older or newer than its index](Wal::check_index). Only a waiting gate finds that out.
     #[serde(default)]
-    pub is_replayed_twice: bool,
+    pub has_wrong_index: bool,
 }
 
 impl Log {
@@ -77,6 +77,11 @@ impl Log {
     /// such a log is never continued.
     pub fn is_overtaken(&self) -> bool {
         self.applied > self.index
+    }
+
+    /// Whether etcd would not make from this disk what it makes from the log on any other.
+    pub fn is_at_odds(&self) -> bool {
+        self.is_overtaken() || self.has_wrong_index
     }
 
     /// The term and the index of its last entry.
@@ -207,28 +212,10 @@ impl Wal {
     ///
     /// Its index has no checksum, and one flipped bit would pass for entries that were lost. Its mail does not.
     pub fn look_for_last_mail(&mut self, member_dir: &Path) {
-        if self.log.is_overtaken() && last_mail(member_dir, LAST_PUTS).is_some_and(|it| self.has_all(it)) {
+        let has_last_mail = || last_mail(member_dir, LAST_PUTS).is_some_and(|it| self.has_all(it));
+        if self.log.has_wrong_index || self.log.is_overtaken() && has_last_mail() {
             self.log.has_all_mail_from = self.locations.front().map(|first| first.mark.index);
         }
-    }
-
-    /// Finds out whether the database's last ledger is from an entry that it claims not to have applied. A copy of a running
-    /// store can have a last leaf that is newer than its index. etcd then applies entries twice, and numbers its revisions
-    /// as no other node does.
-    pub fn look_for_later_write(&mut self, member_dir: &Path) {
-        let Some(ledger) = last_ledger(member_dir) else { return };
-        // A repeat puts the same bytes, on the condition that they are there.
-        let repeat = Compare::unchanged(ledger.key.clone(), ledger.mod_revision).encode_to_vec();
-        let put = Put { key: ledger.key, value: ledger.value }.encode_to_vec();
-        let is_origin = |location: &EntryLocation| {
-            let has = |entry: &[u8], part: &[u8]| entry.windows(part.len()).any(|it| it == part);
-            self.entry(location).is_ok_and(|entry| has(&entry, &put) && !has(&entry, &repeat))
-        };
-        let applied = self.locations.partition_point(|it| it.mark.index <= self.log.applied);
-        // Without an index, etcd applies the whole log again.
-        self.log.is_replayed_twice = self.log.applied == 0
-            || self.locations.range(applied..).take(REACH).any(is_origin)
-                && !self.locations.range(..applied).rev().take(REACH).any(is_origin);
     }
 
     /// Whether each of the `puts` is in one of the last [`REACH`] entries.
