@@ -10,4 +10,6 @@ Status: mended
 
 **Fix** (`report_on_edge` in `edge/src/standby_watch.rs`). A party that still waits alone is told of the isolation once the lease has lapsed, and leaves too.
 
-**Tests.** `a_local_call_that_rings_as_its_site_is_cut_off_is_admitted_at_another` (relay stories). The case is `relays/ringing.py island`.
+**What the first fix got wrong.** Only the edge said so. A tester's party that was itself behind the cut then moved to its standby, was sent away, and ended as refused. Now the standby says the same.
+
+**Tests.** `a_local_call_that_rings_as_its_site_is_cut_off_is_admitted_at_another` and the two that follow it (relay stories). The case is `relays/ringing.py island`.

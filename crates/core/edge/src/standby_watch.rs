@@ -94,7 +94,7 @@ impl ClientSession {
             let (isolation, (site, location)) = (cx.edge_state.isolation, self.other_party());
             let waits_in_vain = cx.now >= cx.view.current_until
                 && location.is_none()
-                && self.call_leg.as_ref().is_some_and(|it| !it.was_admitted());
+                && self.call_leg.as_ref().is_none_or(|it| !it.was_admitted());
             let isolation = match isolation {
                 _ if self.call_leg.is_some() && location.is_some_and(|it| it.edge == cx.view.me) => {
                     Isolation::None

@@ -229,22 +229,58 @@ fn a_new_caller_goes_to_another_site_when_its_own_has_no_lease() {
     assert_heard(&mut world, &[[a, b]], secs(1));
 }
 
-#[test]
-fn a_local_call_that_rings_as_its_site_is_cut_off_is_admitted_at_another() {
+/// London has two neighbours. Calls within it have joined as `join` says, and it has then been cut off for 10 s.
+fn island<T>(join: impl FnOnce(&mut World) -> T) -> (World, T) {
     let mut fleet = directory(&[2, 2, 2], 100.0);
     fleet.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(1), SiteId(2)];
     let mut world = World::new(fleet);
-    let credentials = [0, 1].map(|_| world.mint(AUDIO, [0, 0]));
-    let ringing = [0, 1].map(|side| world.join(&credentials[side][side], AUDIO));
+    let joined = join(&mut world);
     world.run(secs(3));
     let (london, others) = (at(&world, 0), [at(&world, 1), at(&world, 2)].concat());
     cut(&mut world, &london, &others, true);
     let lapse = world.now + secs(5);
     london.iter().for_each(|&it| world.relay(it).set_current_until(lapse));
     world.run(secs(10));
-    let calls = [0, 1].map(|side| [ringing[side], world.join(&credentials[side][1 - side], AUDIO)]);
+    (world, joined)
+}
+
+#[test]
+fn a_local_call_that_rings_as_its_site_is_cut_off_is_admitted_at_another() {
+    for side in [0, 1] {
+        let (mut world, (ringing, other)) = island(|world| {
+            let credentials = world.mint(AUDIO, [0, 0]);
+            (world.join(&credentials[side], AUDIO), credentials[1 - side].clone())
+        });
+        let call = [ringing, world.join(&other, AUDIO)];
+        world.run(secs(5));
+        assert_heard(&mut world, &[call], secs(1));
+    }
+}
+
+#[test]
+fn it_rings_on_if_it_is_behind_that_cut() {
+    let (mut world, (ringing, other)) = island(|world| {
+        let [a, b] = world.mint(AUDIO, [0, 0]);
+        let a = world.join(&a, AUDIO);
+        [at(world, 1), at(world, 2)].concat().into_iter().for_each(|it| world.sever(a, address(it), true));
+        (a, b)
+    });
+    world.run(secs(15));
+    let (london, others) = (at(&world, 0), [at(&world, 1), at(&world, 2)].concat());
+    cut(&mut world, &london, &others, false);
+    london.iter().for_each(|&it| world.relay(it).set_current_until(wire::Instant::NEVER));
     world.run(secs(5));
-    assert_heard(&mut world, &calls, secs(1));
+    let call = [ringing, world.join(&other, AUDIO)];
+    world.run(secs(5));
+    assert_heard(&mut world, &[call], secs(1));
+}
+
+#[test]
+fn an_admitted_one_stays_there_when_its_edge_dies() {
+    let (mut world, calls) = island(|world| [(); 4].map(|()| start_call(world, [0, 0])));
+    world.kill(address(at(&world, 0)[0]));
+    world.run(secs(5));
+    assert_heard(&mut world, &calls, ms(500));
 }
 
 #[test]
