@@ -327,3 +327,17 @@ fn a_host_leaves_by_its_own_key_and_by_no_other() {
     fleet.run("fleet hosts");
     assert_eq!(fleet.names(), ["london/0", "paris/0"]);
 }
+
+#[test]
+fn a_departure_that_fails_leaves_nothing_to_be_published_later() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    let registrar = Registrar::with(&fleet, "");
+    let (url, config) = (registrar.1.split(' ').nth(1).unwrap(), fleet.file("rome/0", "relay.toml"));
+    fleet.names().iter().for_each(|name| _ = fleet.stop(name, SIGKILL));
+    let output = fleet.attempt(&format!("leave {url} --config {}", config.display()));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("NOT confirmed"));
+    assert!(fleet.names().len() == 3 && hosts(&fleet).contains("rome"));
+    fleet.start();
+    fleet.run("publish --wait");
+    assert!(fleet.report("rome/0").status.ready);
+}

@@ -75,7 +75,7 @@ impl Batch<'_> {
         if let Some(Some(first)) = refusals.next().filter(|_| refusals.all(|it| it.is_some())) {
             return Err(first.clone());
         }
-        if *listing == fleet.listing {
+        if *listing == fleet.listing && outcome.departures.iter().all(Result::is_ok) {
             listing.clone_from(&outcome.listing);
             return Ok(());
         }
@@ -91,6 +91,16 @@ impl Batch<'_> {
         }
         numbering::choose_neighbours(&mut listing.directory, &old);
         listing.check()
+    }
+
+    /// Takes the departures out of an amendment that the fleet has not confirmed. Returns the directory that was amended.
+    pub fn fail_departures(&self) -> Edition {
+        let mut slot = self.outcome.borrow_mut();
+        let outcome = slot.as_mut().expect("the amendment was made");
+        for departure in outcome.departures.iter_mut().filter(|it| it.is_ok()) {
+            *departure = Err(Problem::new("the fleet has NOT confirmed that it has left", "run this again"));
+        }
+        outcome.base.clone()
     }
 
     fn decide(&self, fleet: &Edition, earlier: Option<Outcome>) -> Result<Outcome, Problem> {

@@ -1,0 +1,13 @@
+# A departure that failed was published later
+
+Status: mended
+
+**Found by** a tester. `cc437d93` has it too.
+
+**How it showed.** An ephemeral relay's `leave` failed in a cut. It joined again, and was ready. An unrelated `publish` then removed it.
+
+**Cause.** The registrar wrote a whole unconfirmed batch into the operator's file, where the removal passed for an edit.
+
+**Fix** (`fleet/joining`). Only joins wait in that file. A departure that is not confirmed fails, and changes no file. That was already so for dead relays, so the switch between the two is gone.
+
+**Test.** `a_departure_that_fails_leaves_nothing_to_be_published_later` (fleet).
