@@ -90,11 +90,17 @@ pub fn keep_renewing(path: &Path) -> ! {
             continue;
         }
         _ = console.catch_up_from(path, own);
-        let epochs = in_doubt(reports_of_proxies(&console).flatten().flat_map(|it| it.epochs).collect());
-        let problem =
-            renew_unattended(path, own, &console.listing.directory, &epochs).err().map(|it| it.in_full());
+        let reports = Vec::from_iter(reports_of_proxies(&console));
+        let failure =
+            reports.first().and_then(|it| it.clone().err()).filter(|_| reports.iter().all(Result::is_err));
+        let epochs = in_doubt(reports.into_iter().flatten().flat_map(|it| it.epochs).collect());
+        let problem = match failure {
+            Some(it) => Some(format!("no proxy can be asked, so no cell will be renewed: {}", it.in_full())),
+            None => (renew_unattended(path, own, &console.listing.directory, &epochs).err())
+                .map(|it| format!("a cell is in doubt, and was not renewed: {}", it.in_full())),
+        };
         if let Some(problem) = problem.as_ref().filter(|_| problem != logged) {
-            warn!("a cell is in doubt, and was not renewed: {problem}");
+            warn!("{problem}");
         }
         logged = problem;
         sleep(ROUND_PER_RELAY * console.listing.directory.relays().count() as u32);

@@ -115,6 +115,42 @@ fn the_registrar_renews_a_cell_while_the_operators_file_has_a_typo() {
 }
 
 #[test]
+fn an_old_file_that_overrules_the_fleet_keeps_its_later_cells_and_numbers() {
+    let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "");
+    fleet.leave_home();
+    fleet.start();
+    let (first, mut old_files) = (wire::CellId(0), Vec::new());
+    for (number, superseded) in [(1_001, vec![]), (1_002, vec![wire::CellId(1_001)])] {
+        old_files.push(file(&fleet));
+        let mut listing = fleet.listing();
+        let (number, proxies) = (wire::CellId(number), vec![listing.relay("paris/0").unwrap()]);
+        listing
+            .directory
+            .renewals
+            .insert(first, wire::Renewal { number, epoch: number.0.into(), superseded });
+        listing.directory.cells.insert(wire::CellId(1), wire::Cell { proxies });
+        listing.write(&fleet.shared("directory.toml")).unwrap();
+        fleet.run("publish");
+    }
+    let latest = fleet.listing().directory;
+    for old in old_files {
+        std::fs::write(fleet.shared("directory.toml"), old).unwrap();
+        fleet.run("publish --serial 1");
+        let kept = fleet.listing().directory;
+        assert_eq!((&kept.cells, &kept.renewals), (&latest.cells, &latest.renewals));
+    }
+}
+
+#[test]
+fn the_registrar_says_that_it_can_ask_no_proxy() {
+    let (fleet, _cell) = with_a_cell();
+    let log = fleet.shared("enrol.log");
+    let mut command = fleet.command("enrol hosts --listen 127.0.0.1:0");
+    let _registrar = Registrar::spawn(command.stderr(std::fs::File::create(&log).unwrap()));
+    eventually("a warning", || std::fs::read_to_string(&log).unwrap().contains("no cell will be renewed"));
+}
+
+#[test]
 fn a_former_proxy_does_not_speak_for_its_cell() {
     let (mut fleet, mut cell) = with_a_cell();
     start_stores(&mut cell);

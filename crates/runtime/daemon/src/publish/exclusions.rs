@@ -2,7 +2,7 @@
 //!
 //! Every command follows one rule. The next directory keeps the exclusions of each directory that anyone shows, unless the
 //! command names them. A lower serial does not show that a directory has been built on, since disks go back and voters are
-//! overruled.
+//! overruled. It also keeps their [ways to stored mail](cells).
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -10,7 +10,7 @@ use std::path::Path;
 use wire::{PublicKey, RelayId, Secret};
 
 use super::survey::{Office, Survey};
-use super::{Change, Edition, eras, preamble};
+use super::{Change, Edition, cells, eras, preamble};
 use crate::{Listing, Problem, document, fleet};
 
 /// What the next directory must keep.
@@ -65,6 +65,7 @@ impl<'a> Exclusions<'a> {
             denied.calls.extend(&theirs.calls);
             denied.users.extend(&theirs.users);
             self.take_out_issuers(&mut listing, edition, other);
+            cells::keep(&mut listing.directory, &other.listing.directory, edition.version < other.version);
             for id in self.removed_relays(&listing, other) {
                 listing = self.without(listing, id, other);
             }

@@ -15,6 +15,7 @@
 //! - `upgrade`: how long to wait for relays of the first release
 //! - `preamble`: what a directory says of the one before it, and of who votes
 
+mod cells;
 mod edition;
 pub(crate) mod eras;
 mod exclusions;
