@@ -4,18 +4,18 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 2 | 12 | 1 | 37 |
-| [Call control](call-control/README.md) | 5 | 6 | 3 | 104 |
+| [Admission](admission/README.md) | 2 | 11 | 1 | 38 |
+| [Call control](call-control/README.md) | 3 | 6 | 3 | 106 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 0 | 0 | 0 | 112 |
-| [Failover](failover/README.md) | 2 | 12 | 0 | 28 |
-| [Mailbox](mailbox/README.md) | 2 | 3 | 2 | 114 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 115 |
+| [Failover](failover/README.md) | 2 | 12 | 0 | 29 |
+| [Mailbox](mailbox/README.md) | 2 | 3 | 2 | 115 |
 | [Packet age](packet-age/README.md) | 3 | 5 | 4 | 30 |
-| [Pages](pages/README.md) | 3 | 7 | 0 | 111 |
-| [Records](records/README.md) | 3 | 1 | 0 | 51 |
-| [Security](security/README.md) | 2 | 6 | 3 | 32 |
-| [Tests](tests/README.md) | 6 | 2 | 1 | 23 |
+| [Pages](pages/README.md) | 1 | 6 | 0 | 119 |
+| [Records](records/README.md) | 0 | 1 | 0 | 54 |
+| [Security](security/README.md) | 2 | 5 | 3 | 33 |
+| [Tests](tests/README.md) | 5 | 2 | 1 | 24 |
 | [TURN](turn/README.md) | 2 | 6 | 0 | 34 |
 | [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 45 |
 
@@ -24,10 +24,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](admission/bug-a-lossy-leader-overfills-a-link.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
-- [A device with a fast clock that hung up offline ends the live call](call-control/bug-a-fast-clock-lets-an-old-device-hang-up.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [In a deep overload, a suspended call's messages wait up to 15 s](call-control/bug-a-suspended-calls-messages-wait.md)
-- [While the cell is down, no message is handed over on a path that is slower than the media's deadline](call-control/bug-late-notes-give-no-lease.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
 - [Callers away from home keep a narrow link's queue full](congestion/bug-away-behind-a-narrow-link.md)
 - [A crash overfills full links whose hosts stall](congestion/bug-full-links-on-late-hosts.md)
@@ -42,14 +40,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [The last frame of a stream can straggle past its audio, and come late](packet-age/bug-a-last-frame-straggles-beside-audio.md)
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
-- [With wrong clocks, the latest tab can end `superseded`](pages/bug-clocks-still-order-some-tabs.md)
-- [A page can still be told `peer-hung-up` untruly](pages/bug-two-untrue-hang-ups-are-left.md)
-- [A step of the edges' clocks goes into a call's recorded length](records/bug-a-step-of-the-clock-lengthens-a-record.md)
-- [A stream that is taken now for audio and now for video is recorded as lost](records/bug-a-stream-of-two-kinds-is-recorded-as-lost.md)
-- [The last calls that `plan` says fit can be refused at first](records/bug-the-last-calls-of-a-plan-are-refused-at-first.md)
 - [A call's secret that leaks later opens a recording of the call](security/bug-a-leaked-secret-opens-recordings.md)
 - [A proxy's certificate can delete acknowledged mail, and nobody is told](security/bug-a-proxys-certificate-deletes-mail-unseen.md)
-- [The pages' histories with expiring tokens miss their floor on their own seeds](tests/bug-the-pages-histories-miss-their-floor.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)

@@ -35,6 +35,7 @@
 - [One protocol for every mailbox](call-control/one-protocol-for-every-mailbox.md)
 - [Only a fresh start takes over](call-control/only-a-fresh-start-takes-over.md)
 - [Printing a message exactly once](call-control/printing-a-message-exactly-once.md)
+- [Relays order a party's runs](call-control/relays-order-a-partys-runs.md)
 
 ## Clients
 

@@ -3,10 +3,8 @@
 ## Open
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
-- [A device with a fast clock that hung up offline ends the live call](bug-a-fast-clock-lets-an-old-device-hang-up.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [In a deep overload, a suspended call's messages wait up to 15 s](bug-a-suspended-calls-messages-wait.md)
-- [While the cell is down, no message is handed over on a path that is slower than the media's deadline](bug-late-notes-give-no-lease.md)
 
 ## Partly mended
 
@@ -34,6 +32,7 @@
 - [A flipped bit in a state file's key held up a join for 100 s](bug-a-damaged-key-held-up-a-join.md)
 - [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
 - [The library reported the other party's denial as its hang-up](bug-a-denial-was-reported-as-a-hang-up.md)
+- [A device with a fast clock that hung up offline ends the live call](bug-a-fast-clock-lets-an-old-device-hang-up.md)
 - [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
 - [A former state file was given up too early](bug-a-former-state-was-given-up-too-early.md)
 - [A state file that could not be written hid a hang-up for a minute](bug-a-full-disk-hid-a-hang-up.md)
@@ -109,6 +108,7 @@
 - [Jitter on a last mile made long messages slow](bug-jitter-slowed-long-messages.md)
 - [`meshline_last_error` aborted the process in an exit handler](bug-last-error-aborted-in-an-exit-handler.md)
 - [The messages before a hang-up were given up after a short silence](bug-last-words-were-given-up.md)
+- [While the cell is down, no message is handed over on a path that is slower than the media's deadline](bug-late-notes-give-no-lease.md)
 - [Messages that a cell had lost were called delivered](bug-lost-messages-were-called-delivered.md)
 - [Acknowledged mail expired while its token was good](bug-mail-expired-before-its-token.md)
 - [A state file filled its own disk, and messages stopped for good](bug-messages-stop-after-a-full-disk.md)

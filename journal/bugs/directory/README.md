@@ -17,6 +17,8 @@
 - [`deny` published edits that were not ready](bug-a-denial-published-edits.md)
 - [A diverged file passed once it had lost its `# replaces` line](bug-a-diverged-file-passed-without-its-line.md)
 - [A denial failed beside a draft that moved relays](bug-a-draft-hid-relays-from-a-denial.md)
+- [A drained link kept its calls if only one other way remained](bug-a-drained-link-kept-its-calls.md)
+- [A departure that failed was published later](bug-a-failed-departure-was-published-later.md)
 - [A `--serial` that failed overruled later changes](bug-a-failed-serial-overruled-later-changes.md)
 - [A folder that was dated in the future passed for a backup](bug-a-folder-from-the-future-passed-for-a-backup.md)
 - [A host was given another host's configuration](bug-a-host-got-anothers-configuration.md)
@@ -93,6 +95,7 @@
 - [New relays lacked the fleet's options and secrets](bug-new-relays-lacked-the-fleets-options.md)
 - [There was no way back from a stolen publisher's last serial](bug-no-way-back-from-a-thiefs-last-serial.md)
 - [One relay with an odd directory cost its whole site's votes](bug-one-relay-cost-its-sites-votes.md)
+- [`publish --serial` dropped a cell's renewal, and its mail](bug-overruling-dropped-a-renewal.md)
 - [Overruling old disks forgot a former issuer](bug-overruling-forgot-a-former-issuer.md)
 - [Paced announcements outlasted the wait of `deny`](bug-paced-announcements-outlasted-deny.md)
 - [Part of a large site kept its lease when it was cut off](bug-part-of-a-large-site-kept-its-lease.md)

@@ -1,6 +1,6 @@
 # A denial that was confirmed on disk could not be read at a restart
 
-Status: mended
+Status: mended, but for going back to `61ee3f41` after a kill
 
 **Found by** a tester.
 
@@ -21,4 +21,4 @@ A format that earlier programs refuse would not do either: they then start from 
 
 **Tests.** In `cli/tests/fleet`: `a_denial_or_a_drain_does_not_write_a_large_directory_again_until_its_relay_stops`, `a_patch_never_rests_on_a_former_publishers_file_and_is_replaced_if_it_is_lost`,
 `a_patch_of_cc437d93_on_a_former_publishers_file_opens_and_is_stored_whole`, `a_large_directory_that_is_damaged_is_stored_whole_and_every_relay_restarts_with_it` and `so_does_one_whose_directory_is_damaged_or_replaced_by_an_older_one`.
-The cases are `directory/patch_on_a_former_publishers_file.py` and `upgrades/going_back.py patch`.
+The cases are `directory/patch_on_a_former_publishers_file.py` and `upgrades/going_back.py patch`, which is expected to fail with `KILLED=1`.

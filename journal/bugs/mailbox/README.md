@@ -80,6 +80,7 @@
 - [A recorded loss is forgotten after clocks were wrong](bug-a-recorded-loss-is-forgotten.md)
 - [A loss that was recorded was declared again](bug-a-recorded-loss-was-declared-again.md)
 - [A rejoin that etcd refused, and one lost disk, kept a cell down](bug-a-refused-learner-kept-a-cell-down.md)
+- [A registrar that could ask no proxy said nothing](bug-a-registrar-that-could-not-ask-said-nothing.md)
 - [After a rejoin, a store's log had no space allocated](bug-a-rejoined-log-had-no-space.md)
 - [A party whose cell was taken out is not told that its mail is gone](bug-a-removed-cell-tells-nobody.md)
 - [A renewed cell ignored a loss that stores of `61ee3f41` had recorded](bug-a-renewal-ignored-an-earlier-gates-loss.md)

@@ -3,15 +3,12 @@
 ## Open
 
 - [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
-- [With wrong clocks, the latest tab can end `superseded`](bug-clocks-still-order-some-tabs.md)
-- [A page can still be told `peer-hung-up` untruly](bug-two-untrue-hang-ups-are-left.md)
 
 ## Partly mended
 
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
-- [After its store had gone back, a page left repeats unmarked, and took messages after it had settled](bug-a-store-that-went-back-misled-a-page.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
-- [While the cell was down, a page was not handed messages that it held](bug-held-messages-waited-while-the-cell-was-down.md)
+- [With wrong clocks, the latest tab can end `superseded`](bug-clocks-still-order-some-tabs.md)
 - [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
@@ -28,6 +25,7 @@
 - [A page whose storage was nearly full was handed a message twice](bug-a-full-storage-repeated-a-message.md)
 - [A page's hang-up overtook the messages before it](bug-a-hang-up-overtook-a-pages-messages.md)
 - [In Chromium, a call that was put on hold never resumed](bug-a-held-call-never-resumed.md)
+- [A tab that was held up forgot its hang-up](bug-a-held-up-tab-forgot-its-hang-up.md)
 - [A page whose app sent at `ending` could never take its call back](bug-a-last-word-kept-a-tab-out.md)
 - [A listener whose answer found no room held up a page's messages](bug-a-listener-without-room-held-up-messages.md)
 - [A page that was alone stored no message in its first 5 s](bug-a-lone-pages-first-message-waited.md)
@@ -35,6 +33,7 @@
 - [A page that had been offline hung up a call that went on elsewhere](bug-a-lost-page-hung-up-a-live-call.md)
 - [A lost page never ended while the other sent messages](bug-a-lost-page-never-ended.md)
 - [A page that was lost gave a dropped message's number to a later one](bug-a-lost-page-reused-numbers.md)
+- [Another call removed the storage of a page that had been open for a month](bug-a-month-long-calls-storage-was-removed.md)
 - [While the other party was muted, a page missed failures](bug-a-mute-hid-a-failed-edge.md)
 - [A new module of the pages' package blanked the dashboard](bug-a-new-module-blanked-the-dashboard.md)
 - [A new tab can name the wrong party as having hung up](bug-a-new-tab-names-the-wrong-party.md)
@@ -70,11 +69,13 @@
 - [A page was told `peer-hung-up`, though the other party had not hung up](bug-a-refusal-or-an-answer-was-told-as-a-hang-up.md)
 - [No `ending` came for a token that was expired or forged](bug-a-refused-page-had-no-ending.md)
 - [The other page's reload ended Chromium's simulcast and data channels](bug-a-reload-ended-simulcast-and-data.md)
+- [A reload forgot that mail had expired, and ended settled](bug-a-reload-forgot-that-mail-had-expired.md)
 - [The other page's reload half undid a hold, and every later one](bug-a-reload-half-undid-a-hold.md)
 - [A replaced tab that joined again ended both itself and the live tab](bug-a-replaced-tab-ended-both-tabs.md)
 - [A replaced tab was handed a repeat without its mark](bug-a-replaced-tab-repeated-without-a-mark.md)
 - [A replaced tab's hang-up ended the live call when that tab joined again](bug-a-replaced-tabs-hang-up-ended-a-live-call.md)
 - [A restart of ICE withdrew the offer to a reloaded page, and the call stayed silent](bug-a-restart-withdrew-the-offer-to-a-reloaded-page.md)
+- [A ringing tab that crashed after its token's expiry was refused](bug-a-ringing-tab-that-crashed-was-refused.md)
 - [After offers had crossed, Firefox refused Chromium's next](bug-a-second-offer-used-a-number-twice.md)
 - [`joinServer` ignored `online`](bug-a-server-call-ignored-a-new-network.md)
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
@@ -83,6 +84,7 @@
 - [Soon after an ICE restart, Firefox heard a standby and went on sending to its failed edge](bug-a-standbys-audio-hid-a-failed-edge.md)
 - [After one page had stopped its first transceiver, the other could not negotiate](bug-a-stopped-transceiver-ended-negotiation.md)
 - [A transceiver that was stopped after its offer was withdrawn made offers without end](bug-a-stopped-transceiver-made-offers-without-end.md)
+- [After its store had gone back, a page left repeats unmarked, and took messages after it had settled](bug-a-store-that-went-back-misled-a-page.md)
 - [A tab that woke overwrote a later tab's storage](bug-a-tab-that-woke-overwrote-the-storage.md)
 - [A tab that woke was handed a message that a later tab had had](bug-a-tab-that-woke-repeated-a-message.md)
 - [A voucher lets a call that has hung up be admitted again](bug-a-voucher-outlives-a-hang-up.md)
@@ -107,10 +109,12 @@
 - [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
 - [A page in Firefox that had been offline for 9 s was never heard again](bug-firefox-was-unheard-after-an-outage.md)
 - [Firefox stayed with a dead edge while the other party sent no audio](bug-firefox-without-audio.md)
+- [While the cell was down, a page was not handed messages that it held](bug-held-messages-waited-while-the-cell-was-down.md)
 - [While the cell was down, a page missed the last messages of one that hung up](bug-last-messages-were-lost-while-the-cell-was-down.md)
 - [A page's later loads did not know how its call had ended](bug-later-loads-did-not-know-how-a-call-ended.md)
 - [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
 - [One call's notes could get a link's new calls refused](bug-notes-filled-a-link.md)
+- [After a hang-up, `send` gave the same number twice](bug-numbers-after-a-hang-up-were-given-twice.md)
 - [A page was acknowledged after the other had left or was denied](bug-page-acknowledged-after-the-end.md)
 - [A replaced tab was handed a message that its copy had had](bug-page-replaced-tab-handed-a-message.md)
 - [A page could not hang up with a full storage, and never ended without its peer](bug-page-that-can-not-end.md)
@@ -129,5 +133,6 @@
 - [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
 - [Two tabs that were opened together after expiry were handed the same message](bug-two-late-tabs-had-the-same-message.md)
 - [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
+- [A page could still be told `peer-hung-up` untruly](bug-two-untrue-hang-ups-are-left.md)
 
 <!-- Written by scripts/journal_index.py. -->

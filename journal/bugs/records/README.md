@@ -1,11 +1,5 @@
 # Bugs: Records
 
-## Open
-
-- [A step of the edges' clocks goes into a call's recorded length](bug-a-step-of-the-clock-lengthens-a-record.md)
-- [A stream that is taken now for audio and now for video is recorded as lost](bug-a-stream-of-two-kinds-is-recorded-as-lost.md)
-- [The last calls that `plan` says fit can be refused at first](bug-the-last-calls-of-a-plan-are-refused-at-first.md)
-
 ## Partly mended
 
 - [The library dropped large packets that its edge would have carried](bug-key-frames-of-large-packets-were-dropped.md)
@@ -36,6 +30,8 @@
 - [The crash of an edge that comes back is blamed on the last mile](bug-a-restarted-edge-is-not-blamed.md)
 - [A silent G.711 sender made its call unusable in the record](bug-a-silent-telephone-was-a-gap.md)
 - [A stand-in keeper gave up its half, and the call had no record](bug-a-stand-in-gave-up-its-half.md)
+- [A step of the edges' clocks goes into a call's recorded length](bug-a-step-of-the-clock-lengthens-a-record.md)
+- [A stream that is taken now for audio and now for video is recorded as lost](bug-a-stream-of-two-kinds-is-recorded-as-lost.md)
 - [A stuck lane or TURN worker left its relay half alive](bug-a-stuck-thread-goes-unnoticed.md)
 - [A torn file hid the first line of the next](bug-a-torn-file-hid-the-next-line.md)
 - [A WebRTC redial is recorded as a failure](bug-a-webrtc-redial-is-recorded-as-a-failure.md)
@@ -59,6 +55,7 @@
 - [The dashboard counted a link between two dark sites as up](bug-the-dashboard-counted-an-unknown-link-as-up.md)
 - [The dashboard stayed empty, for want of a file of the package](bug-the-dashboard-lacked-a-file-of-the-package.md)
 - [The dashboard stayed blank after the package for pages gained a file](bug-the-dashboard-lacked-a-file.md)
+- [The last calls that `plan` says fit can be refused at first](bug-the-last-calls-of-a-plan-are-refused-at-first.md)
 - [`status` and `trace` left out relays that the file lacked](bug-the-status-left-out-new-relays.md)
 - [`trace` gave part of an answer as the whole](bug-trace-gave-part-of-an-answer-as-the-whole.md)
 - [Two small faults of `status`](bug-two-small-faults-of-the-status.md)

@@ -11,7 +11,6 @@
 - [A fixed SSRC lets anyone guess a party's stream, and take its leg once it has left](bug-a-fixed-ssrc-lets-a-stranger-guess-a-stream.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
-- [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)
 - [A standby took any stream for proof of its party](bug-any-stream-proves-a-party.md)
 
 ## No fix is possible
@@ -40,6 +39,7 @@
 - [A stolen relay froze a site's link state, beyond its own removal](bug-a-stolen-relay-freezes-link-state.md)
 - [A stolen relay refused its own removal, and every denial](bug-a-stolen-relay-refused-its-own-removal.md)
 - [What a stolen relay told its siblings outlived its removal](bug-a-stolen-relays-lies-outlive-it.md)
+- [Calls that a stolen relay began outlived its removal](bug-a-thiefs-calls-outlive-its-removal.md)
 - [A token was good for up to 2 s after it expired](bug-a-token-was-good-for-two-more-seconds.md)
 - [A voter answered polls at any rate](bug-a-voter-answered-polls-at-any-rate.md)
 - [A WebRTC user could not be denied](bug-a-webrtc-user-can-not-be-denied.md)

@@ -2,7 +2,6 @@
 
 ## Open
 
-- [The pages' histories with expiring tokens miss their floor on their own seeds](bug-the-pages-histories-miss-their-floor.md)
 - [Two tests failed on an overloaded machine](bug-two-tests-failed-on-an-overloaded-machine.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](bug-worlds-that-fewer-signals-flipped.md)
@@ -37,6 +36,7 @@
 - [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)
 - [The judge let a packet that reached a WebRTC party twice pass](bug-the-judge-let-webrtc-copies-pass.md)
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
+- [The pages' histories with expiring tokens missed their floor on their own seeds](bug-the-pages-histories-miss-their-floor.md)
 - [Twelve cases about wrong clocks ran with right ones](bug-the-rigs-wrong-clocks-were-right.md)
 - [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
 - [Three checks from outside had been loosened](bug-three-checks-had-been-loosened.md)

@@ -1,8 +1,9 @@
 """Going back to $RELEASED. With --control the same hosts restart with this program.
 
-patch:   a fleet whose directory has over 64 KB confirms a denial. Its relays go back together.
+patch:   a fleet whose directory has over 64 KB confirms a denial. Its relays go back together. KILLED=1: after SIGKILL.
 renewed: the stores of a renewed cell go back. Two of their disks and the proxies' are lost, and the third is restored.
 """
+import os
 import shutil
 import subprocess
 import sys
@@ -30,7 +31,7 @@ def patch(folder):
     op(fleet, "deny", "--user", "mallory", "--wait")
     need(verdict(fleet, "mallory") == "denied", "the denial was not in force")
     say("patches:", [(fleet.home(it) / "directory.toml.patch").exists() for it in fleet.relays()])
-    fleet.stop(*fleet.relays())
+    (fleet.kill if "KILLED" in os.environ else fleet.stop)(*fleet.relays())
     fleet.start(*fleet.relays(), program=BACK)
     until(lambda: all(map(fleet.serves, fleet.relays())), 30)
     time.sleep(5)
