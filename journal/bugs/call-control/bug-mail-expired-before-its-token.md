@@ -14,7 +14,7 @@ Status: mended
 Every fleet's files have `retention_s = 600` written out, so a new default would have reached none of them. The day is added unless the retention is set lower than that.
 A call that stores no fragment leaves no more than before. A long call's quota grows with time, so it stores as much as it could when its fragments expired sooner.
 
-**Its cost.** A fragment is kept for 25 hours, so a cell holds 19 times as many. The store can't tell which have been collected. To tell it would save nearly all of that, and was not built.
+**Its cost.** A fragment is kept for 25 hours, so a cell holds 19 times as many. Since then, [those that were collected go sooner](../mailbox/bug-collected-mail-was-kept-for-a-day.md).
 What was stored before the upgrade keeps its earlier lifetime.
 
 **Tests.** `mail_waits_for_the_day_…`, `mail_is_kept_for_the_day_…`, `mail_outlasts_the_retention_while_its_token_is_good` and `full_disk.rs` (mailbox).

@@ -20,6 +20,7 @@ And a copy of a busy database of 25 MB was torn, yet etcd started from it, with 
 **Cost.** Such a restore sets two disks aside, and takes about 10 s more. Mail that was stored during the backup may be only on those.
 
 **What is left.** Pages have no checksum and no date, so a tear that leaves a well-formed tree is not seen. One such database is outvoted like any damaged one; two may not be. No run has shown one.
-No check of the file can find them all. A last leaf that is newer than the index [is found with the log](bug-a-database-applied-its-log-twice.md), and databases that stay different raise an alert.
+No check of the file can find them all. A last leaf that is newer than the index [is found with the log, and set right](bug-a-host-that-applied-its-log-twice-hid-a-loss.md), and databases that stay different raise an alert.
+A digest of all keys in each transaction would find the rest. It was not built: etcd can't compute one, so all proxies would have to take turns at one key.
 
 **Tests.** `live_backups.rs` (store), and the cases of `restores/live_backups.py`.

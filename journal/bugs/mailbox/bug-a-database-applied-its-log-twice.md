@@ -9,7 +9,7 @@ etcd then applied entries again, and numbered its revisions as no other node did
 
 **Cause.** The gate judged the file by itself, and such a file is a sound database of another log.
 
-**Fix.** The gate looks in the log for the database's last put of a ledger. If that is only in an entry beyond the index, or there is no index, the disk is unfit (`Wal::look_for_later_write`).
+**Fix.** The gate looks in the log for the database's last put of a ledger. If that is only in an entry beyond the index, or there is no index, the disk is unfit.
 It is set aside and copied anew. It hosts only if no other disk has its log. A repeated put is told apart by its condition.
 
 A comparison that leaves the databases different raises a key in the cell, and the proxies then count one store as out. Earlier programs pass over that key, so no format changes.
@@ -18,6 +18,6 @@ Proxies also read the keys `e memory` from two nodes now, and not one. That has 
 
 **Cost.** Each start reads the entries beyond the index once more.
 
-**What is left.** A tear is not seen if the last leaf has no ledger, or the log ends before that put. The comparison then outvotes it, or raises the alert.
+**What is left.** That look missed a tear with no ledger in it. [A count of revisions](bug-a-host-that-applied-its-log-twice-hid-a-loss.md) has replaced it.
 
 **Tests.** `last_leaves_that_are_newer_than_their_indexes_leave_no_databases_that_differ`, `a_database_that_has_lost_its_index_is_replaced` and `three_databases_that_all_differ_are_shown` (store).

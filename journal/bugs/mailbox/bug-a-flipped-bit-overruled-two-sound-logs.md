@@ -1,8 +1,8 @@
 # One flipped bit overruled two sound logs, beside a store that had been off for long
 
-Status: partly mended
+Status: mended
 
-**Since this was written.** A database that is ahead never overrules two fit disks, and programs before `61ee3f41` no longer run beside this one. It is still believed if no other store can copy its log and start. The cell is then in doubt.
+**Since this was written.** A database that is ahead never overrules two fit disks, and programs before `61ee3f41` no longer run beside this one. If no other store can copy its log and start, [its index is set right](bug-a-host-that-applied-its-log-twice-hid-a-loss.md). The cell is then in doubt, but loses no mail: `a_flipped_index_on_the_only_disk_costs_no_mail` (store).
 
 **Found by** a tester.
 

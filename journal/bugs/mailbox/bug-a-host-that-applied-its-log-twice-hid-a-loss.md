@@ -9,10 +9,17 @@ Of 14 acknowledged messages the receiver got 11, no error, and ended `settled`. 
 
 **Cause.** The replay shifts the host's revisions, so later puts fail their conditions. It also lifts the last stamp, so the proxies' check passed.
 
-**Fix.** `judge` takes such a host for a loss. That is on its disk before etcd starts, since one start hides the tear.
+The cause is shared with [flipped indexes](bug-a-flipped-bit-overruled-two-sound-logs.md): nothing vouched for `consistent_index`, so the gate could only believe it or give the database up.
 
-**Cost.** Earlier calls are told of a possible loss even if the replay did no harm.
+**A first fix** only told of the loss. The mail was not recovered, and the other two disks were deleted, though their logs had it.
 
-**What is left.** The mail itself is not recovered. The other two disks are still deleted once the cell has all of their databases, though their logs had it.
+**Fix.** The index is found from the database's contents (`wal/alignment.rs`). Each entry that writes makes one revision, so the gate looks up the entry that put the last ledger, and counts on from there.
+An index is wrong only if it does not fit and another does. If no other disk can host, the gate writes the right one, drops a transaction that the last leaf has half of, and pads the log.
+A padded log vouches for no other disk, so those stay aside. No format changes.
 
-**Tests.** `a_host_that_applies_entries_twice_vouches_for_no_earlier_call` (store), and the case `databases/replayed.py all`.
+**Cost.** Earlier calls are still told of a possible loss, since such a copy may have other tears. Each start reads a few entries again, or the whole log if those don't fit. The operator has two disks to delete.
+
+**What is left.** Nothing is found if the last ledger is older than the log or than 32,768 revisions, or if etcd's own alarm was raised. An index whose name is damaged is not written anew: that host replays its log, and the loss is told.
+
+**Tests.** `a_host_whose_index_is_behind_loses_no_mail_and_the_other_disks_are_kept`, `a_transaction_that_the_last_leaf_has_half_of_is_applied_whole` and
+`a_host_that_applies_entries_twice_vouches_for_no_earlier_call` (store), and the case `databases/replayed.py all`, which now demands all of the mail.

@@ -1,16 +1,25 @@
 # A proxy's certificate can delete acknowledged mail, and nobody is told
 
-Status: open
+Status: partly mended
 
 **Found by** reading, and then shown on a real cell.
 
-**How it shows.** A client of etcd deletes a call's ledger and its fragment. An honest proxy then answers the receiver just as if nothing had been sent.
+**How it showed.** A client of etcd deletes a call's ledger and its fragment. An honest proxy then answers the receiver just as if nothing had been sent.
 
 **Cause.** Proxies keep the mailbox's rules themselves, and write etcd's keys directly. Every certificate of the cell may write any key, and none is ever revoked.
 
-**Tried.** No fix was built. To let only stores delete would not do, since a proxy must write ledgers, and can overwrite one with an empty one.
-The stores would have to check each write against the one before, or keep the rules themselves and close etcd to proxies.
+**Fix.** Each store watches every change on its own node, and remembers the numbers and the record's version of each ledger with mail (`etcd/guard.rs`).
+If one goes back or vanishes before its time, also from a shelf, and two nodes agree, the store begins a new epoch. So every earlier call is told. It does so again if the old epoch is put back.
+A fragment that is deleted or garbled under its ledger was told already, as `Expired` or `Damaged`.
 
-**Meanwhile,** [replace the cell](../../../docs/operate/runbook.md#a-stolen-relay) of a stolen proxy, and take its waiting mail for lost.
+No caller may be able to set that off. A record's version could be made to wrap round, which proxies now refuse.
 
-**Test.** Expected to fail: `known_issue_a_proxys_access_deletes_acknowledged_mail_without_a_trace`.
+**Not built.** To let only stores delete would not do, since a proxy can overwrite a ledger. etcd's own previous values would not either, since any client can compact them away.
+
+**Cost.** Each store reads every write once more, and all ledgers at each start of its etcd. By the sizes of its types it keeps about 200 bytes for each ledger with mail, and 50 once that call has ended, for a day.
+A store whose machine is suspended for longer than `memory_s` may put its cell in doubt as it wakes. So may a hostile party, through a proxy of 0.2.0.
+
+**What is left.** The loss is told, and not prevented. A receiver that comes and goes before the stores have looked, which they do every 50 ms, is not told. The memory ends with a store's process, and when its disk is replaced, and a certificate also opens Raft's own port. So a thief who can make all three nodes fail may still go unseen. That was not tried.
+While a stolen proxy is listed it can also lie to callers, whatever the cell has. So still [replace its cell](../../../docs/operate/runbook.md#a-stolen-relay).
+
+**Tests.** `a_proxys_access_takes_no_mail_out_of_a_ledger_untold`, `shelving_is_no_loss_and_the_theft_of_a_shelf_is` and `no_puts_make_a_ledger_seem_to_go_back` (mailbox), and the cases of `databases/stolen_access.py`.

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use forward::signal::leg_state::Stage;
-use wire::mail::{Rejection, Reply, Request};
+use wire::mail::{Claim, Rejection, Reply, Request};
 use wire::{Instant, Leg, Span};
 
 use super::CallLeg;
@@ -72,7 +72,7 @@ impl Goodbyes {
             && [
                 record.stored(),
                 record.carried(),
-                Reply::Rejected(record.number, Rejection::Overtaken(*claim)),
+                Reply::Rejected(record.number, Rejection::Overtaken(Claim::new(claim.stream, claim.after))),
             ]
             .contains(reply)
         {

@@ -76,6 +76,16 @@ pub struct Claim {
     /// The highest number that it believes earlier streams have stored. It takes over only if that is right.
     /// For a [`Record`], the version that it replaces.
     pub after: u64,
+    /// With a [`Record`]: no incarnation that reads it needs the other party's fragments up to this number.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub collected: u64,
+}
+
+impl Claim {
+    /// One that says nothing of the other party's mail.
+    pub fn new(stream: u32, after: u64) -> Self {
+        Self { stream, after, collected: 0 }
+    }
 }
 
 /// What a party keeps in the mailbox about itself. Once it has one, only the stream that wrote it can store fragments.

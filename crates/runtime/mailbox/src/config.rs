@@ -82,6 +82,11 @@ impl Limits {
         beyond_default.map_or(0, |it| LONGEST_CALL_S.saturating_sub(it))
     }
 
+    /// That time, if a sender's fragments are kept `extra_s` beyond the retention, and that includes it.
+    pub(crate) fn collection_within(self, extra_s: u64) -> u64 {
+        if extra_s > self.collection_s() { self.collection_s() } else { 0 }
+    }
+
     pub(crate) fn fragment_lifetime(self) -> Duration {
         Duration::from_secs(self.retention_s)
     }

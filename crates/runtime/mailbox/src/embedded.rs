@@ -435,10 +435,7 @@ mod tests {
         let (mut disk, mut file) = on_a_small_disk(dir.path(), 16_000);
         let filler = file.path.with_file_name("filler");
         let record = |after| {
-            Request::Put(
-                MessageFragment { number: RECORD, body: vec![7; 100] },
-                Some(Claim { stream: 1, after }),
-            )
+            Request::Put(MessageFragment { number: RECORD, body: vec![7; 100] }, Some(Claim::new(1, after)))
         };
         for call in [0, 2] {
             assert!(takes(&mut file, call..call + 1));

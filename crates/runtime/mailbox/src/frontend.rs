@@ -59,7 +59,7 @@ pub struct Counters {
     pub stored: u64,
     /// Puts to a cell that it could not acknowledge, since their token has no `since`.
     pub undated: u64,
-    /// Puts that were refused.
+    /// Puts that were refused because the store had no space.
     pub rejected: u64,
     /// Fetches that were answered.
     pub fetches: u64,

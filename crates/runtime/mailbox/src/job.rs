@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use wire::mail::{Claim, MessageFragment, RECORD, Reply, Request, Validity};
+use wire::mail::{Claim, MessageFragment, RECORD, Rejection, Reply, Request, Validity};
 use wire::{Leg, Numbering};
 
 use crate::etcd::history::date_of_loss;
@@ -75,12 +75,12 @@ impl Job {
     pub fn finish(&mut self, replies: Vec<Reply>) {
         let Some(then) = self.then.take() else { return };
         let counter = match replies.last() {
-            None => &self.tally.unanswered,
-            Some(Reply::Stored(..) | Reply::Carried(..)) => &self.tally.stored,
-            Some(Reply::Rejected(..)) => &self.tally.rejected,
-            Some(Reply::MessageFragment(_) | Reply::Fetched { .. }) => &self.tally.fetches,
+            None => Some(&self.tally.unanswered),
+            Some(Reply::Stored(..) | Reply::Carried(..)) => Some(&self.tally.stored),
+            Some(Reply::Rejected(_, why)) => (*why == Rejection::DiskFull).then_some(&self.tally.rejected),
+            Some(Reply::MessageFragment(_) | Reply::Fetched { .. }) => Some(&self.tally.fetches),
         };
-        counter.fetch_add(1, Relaxed);
+        counter.inspect(|it| _ = it.fetch_add(1, Relaxed));
         self.tally.open.fetch_sub(1, Relaxed);
         then(replies);
     }
@@ -134,5 +134,23 @@ impl Job {
 impl Drop for Job {
     fn drop(&mut self) {
         self.finish(Vec::new());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_that_one_party_has_caused_is_no_failure_of_its_cell() {
+        let leg = Leg { call: wire::CallId(1), party: wire::Party::A };
+        let counted = |why| {
+            let mut job =
+                Job::new(leg, Numbering::First, None, Request::fetch(1), Arc::default(), Box::new(drop));
+            job.finish(vec![Reply::Rejected(1, why)]);
+            job.tally.rejected.load(Relaxed) + job.tally.unanswered.load(Relaxed)
+        };
+        let reasons = [Rejection::MailboxFull, Rejection::Overtaken(Claim::new(1, 0)), Rejection::DiskFull];
+        assert_eq!(reasons.map(counted), [0, 0, 1]);
     }
 }

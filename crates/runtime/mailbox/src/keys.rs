@@ -23,6 +23,8 @@
 //!
 //! `61ee3f41` also left `a`, and other keys that begin with `c` or `e`. Nothing reads them.
 
+use std::ops::RangeInclusive;
+
 use wire::{CallId, Leg, Party};
 
 /// Prefix of all of the mailbox's ledgers and fragments.
@@ -113,6 +115,20 @@ pub fn sender_of(key: &[u8]) -> Option<Leg> {
 
 pub fn shelf(call: CallId) -> Vec<u8> {
     [&b"s"[..], &((call.0 >> (u64::BITS - SHELF_BITS)) as u32).to_be_bytes()].concat()
+}
+
+/// Whose ledgers belong on the shelf with this `key`, if it is a shelf's.
+pub fn senders_on(key: &[u8]) -> Option<RangeInclusive<Leg>> {
+    let number = u32::from_be_bytes(key.strip_prefix(b"s")?.try_into().ok()?);
+    let first = CallId(u64::from(number) << (u64::BITS - SHELF_BITS));
+    let last = CallId(first.0 | u64::MAX >> SHELF_BITS);
+    (shelf(first) == key)
+        .then_some(Leg { call: first, party: Party::A }..=Leg { call: last, party: Party::B })
+}
+
+/// The range of one of so many equal `parts` of the shelves.
+pub fn part_of_shelves(part: u64, parts: u64) -> [Vec<u8>; 2] {
+    [part, part + 1].map(|at| [&b"s"[..], &(((at << SHELF_BITS) / parts) as u32).to_be_bytes()].concat())
 }
 
 /// The range of all shelves.

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use wire::mail::{
-    Assurance, CLOSING, Claim, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD, Record, Records, Rejection,
-    Reply, version_before_record,
+    Assurance, CLOSING, Claim, FIRST_NUMBER, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD, Record,
+    Records, Rejection, Reply, version_before_record,
 };
 
 /// Most ranges in a ledger, which keeps it under 10 KiB even for a hostile sender. Beyond this the oldest gap is
@@ -60,6 +60,18 @@ impl Ledger {
         self.own_record().is_some_and(|it| it.body.first() == Some(&CLOSING))
     }
 
+    /// Whether its party has hung up, and needs the other's fragment with this `number` no more.
+    pub fn has_collected(&self, number: u64) -> bool {
+        self.has_goodbye() && self.writer.is_some_and(|it| (FIRST_NUMBER..=it.collected).contains(&number))
+    }
+
+    /// The same of all fragments that the `other` party has stored.
+    pub fn has_collected_all(&self, other: &Self) -> bool {
+        other
+            .next(RECORD + 1)
+            .is_none_or(|first| self.has_collected(first) && self.has_collected(other.highest()))
+    }
+
     /// Whether any number was stored, from this one on.
     pub fn lists_from(&self, number: u64) -> bool {
         self.next(number).is_some()
@@ -70,6 +82,23 @@ impl Ledger {
         let version = |it: &Self| it.own_record().map(|record| record.version);
         (self.record == earlier.record || version(self) > version(earlier))
             && earlier.runs.iter().all(|&(first, last)| self.contains(first) && self.contains(last))
+    }
+
+    /// Its numbers and the version of its record, in little memory.
+    pub fn outline(&self) -> Self {
+        let record = self.own_record().map(|it| Record { version: it.version, body: Vec::new() });
+        Self { runs: self.runs.clone(), writer: None, record }
+    }
+
+    /// Whether any puts, even a hostile party's, can have made it from an `earlier` ledger or its outline.
+    pub fn may_come_after(&self, earlier: &Self) -> bool {
+        let has_run = |&(first, last): &(u64, u64)| {
+            self.runs.get(self.runs.partition_point(|run| run.1 < last)).is_some_and(|run| run.0 <= first)
+        };
+        // A summary's version follows the highest number, whatever the last record's was.
+        let version = |it: &Self| it.own_record().map_or(0, |record| record.version);
+        earlier.runs.iter().all(has_run)
+            && version(self) >= version(earlier).min(earlier.runs.last().map_or(0, |run| run.1))
     }
 
     /// Whether a proxy of `84367a9` has written this ledger back without its record, which that version does not know.
@@ -144,8 +173,8 @@ impl Ledger {
         };
         if body.len() > MAX_RECORD {
             return Err(Rejection::TooLarge);
-        } else if !is_next {
-            return Err(Rejection::Overtaken(claim));
+        } else if !is_next || claim.after == u64::MAX {
+            return Err(Rejection::Overtaken(Claim::new(claim.stream, claim.after)));
         }
         self.record(RECORD);
         (self.record, self.writer) = (Some(record), Some(claim));
@@ -240,7 +269,8 @@ impl Account {
             None => self.waiting += 1,
         }
         self.ledger.record(fragment.number);
-        self.ledger.writer = claim;
+        let collected = self.ledger.writer.filter(|_| has_record).map_or(0, |it| it.collected);
+        self.ledger.writer = claim.map(|claim| Claim { collected, ..claim });
         Ok(())
     }
 }
@@ -261,6 +291,20 @@ mod tests {
     use super::*;
 
     proptest! {
+        /// Or a party could put its cell in doubt.
+        #[test]
+        fn no_puts_make_a_ledger_seem_to_go_back(puts in prop::collection::vec((0..6usize, 0..3u8, 0..2u32, any::<bool>()), 0..40)) {
+            let (mut account, mut earlier) = (Account::default(), Vec::new());
+            for (kind, head, stream, is_by_version) in puts {
+                let number = [RECORD, RECORD, RECORD, 2, FIRST_NUMBER, u64::MAX - u64::from(head)][kind];
+                let version = account.ledger.own_record().filter(|_| is_by_version).map(|it| it.version);
+                let claim = Claim::new(stream, version.unwrap_or(account.ledger.highest()));
+                _ = account.admit(&MessageFragment { number, body: vec![head] }, Some(claim), None, 99);
+                prop_assert!(earlier.iter().all(|it| account.ledger.may_come_after(it)));
+                earlier.push(account.ledger.outline());
+            }
+        }
+
         #[test]
         fn a_ledger_is_the_set_of_its_numbers(numbers in prop::collection::vec(0..60u64, 0..80), top: bool) {
             let base = if top { u64::MAX - 59 } else { 0 };
@@ -279,7 +323,7 @@ mod tests {
         let mut account = Account::default();
         let mut put = |number, body: &str, stream, after| {
             let fragment = MessageFragment { number, body: body.into() };
-            account.admit(&fragment, Some(Claim { stream, after }), None, 100).is_ok()
+            account.admit(&fragment, Some(Claim::new(stream, after)), None, 100).is_ok()
         };
         assert!(put(RECORD, "first", 1, 0) && put(RECORD, "first", 1, 0) && put(10, "hello", 1, 0));
         assert!(!put(RECORD, "rival", 2, 0) && !put(RECORD, "rival", 2, 2) && !put(20, "early", 2, 10));
@@ -298,7 +342,7 @@ mod tests {
         let mut account = Account::default();
         let mut put = |number, stream, after| {
             let fragment = MessageFragment { number, body: vec![0] };
-            account.admit(&fragment, Some(Claim { stream, after }), None, 100).is_ok()
+            account.admit(&fragment, Some(Claim::new(stream, after)), None, 100).is_ok()
         };
         assert!(put(1, 1, 0) && !put(RECORD, 2, 0) && put(2, 1, 0));
         assert!(put(RECORD, 2, 1 << 44) && put(RECORD, 2, (1 << 44) + 1) && !put(3, 1, 0));
@@ -311,7 +355,7 @@ mod tests {
             let body = vec![wire::mail::SUMMARY, stream as u8];
             let present = (is_summary && account.ledger.record.is_some()).then_some(&[][..]);
             let fragment = MessageFragment { number: if is_summary { RECORD } else { place }, body };
-            account.admit(&fragment, Some(Claim { stream, after: place - 1 }), present, 2).is_ok()
+            account.admit(&fragment, Some(Claim::new(stream, place - 1)), present, 2).is_ok()
         };
         assert!((1..=5_000).all(|place| put(true, place, 1) && put(true, place, 1)));
         assert!(!put(true, 4_999, 1) && !put(true, 5_000, 2) && !put(false, 5_000, 2));
@@ -329,8 +373,7 @@ mod tests {
     fn a_ledger_that_is_full_of_streams_refuses_another_and_hides_the_end_of_none() {
         let mut account = Account::default();
         let mut put = |number| {
-            let (fragment, claim) =
-                (MessageFragment { number, body: vec![0] }, Claim { stream: 1, after: 0 });
+            let (fragment, claim) = (MessageFragment { number, body: vec![0] }, Claim::new(1, 0));
             account.admit(&fragment, Some(claim), None, 4_096).is_ok()
         };
         assert!(put(RECORD));
@@ -340,11 +383,8 @@ mod tests {
 
     #[test]
     fn a_ledger_is_not_read_with_a_bit_flipped() {
-        let ledger = Ledger {
-            runs: vec![(1, 25), (300, 301)],
-            writer: Some(Claim { stream: 7, after: 25 }),
-            record: None,
-        };
+        let ledger =
+            Ledger { runs: vec![(1, 25), (300, 301)], writer: Some(Claim::new(7, 25)), record: None };
         assert_eq!(Ledger::decode(&ledger.encode()).as_ref(), Some(&ledger));
         for bit in 0..8 * ledger.encode().len() {
             let mut bytes = ledger.encode();

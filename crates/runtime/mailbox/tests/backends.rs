@@ -127,7 +127,7 @@ async fn each_party_fetches_only_the_others_fragments(store: &Subject, a: Leg) {
 }
 
 async fn a_message_stream_takes_over_only_if_it_knows_where_the_last_one_ended(store: &Subject, a: Leg) {
-    let [first, hasty, second] = [(7, 0), (8, 0), (8, 5)].map(|(stream, after)| Claim { stream, after });
+    let [first, hasty, second] = [(7, 0), (8, 0), (8, 5)].map(|(stream, after)| Claim::new(stream, after));
     for (claim, number, is_stored) in [
         (first, 5, true),
         (hasty, 1, false),
@@ -512,7 +512,7 @@ async fn a_full_cell_takes_the_records_of_the_calls_that_it_holds_and_nothing_el
     for after in 0.. {
         let wave = (1..400).map(|n| (sender(400 * after + n), Request::put(largest(1))));
         let record = fragment(0, &format!("version {after}"));
-        let put = |after| Request::Put(record.clone(), Some(Claim { stream: 7, after }));
+        let put = |after| Request::Put(record.clone(), Some(Claim::new(7, after)));
         let puts = [
             (sender(0).other(), put(after)),
             (sender(400 * after + 400), put(0)),

@@ -163,7 +163,11 @@ impl Control {
                     .latest_saved(self.store.recorder.stored.as_ref().map(|it| &it.received)),
             });
         }
-        self.store.recorder.send(now, post)
+        self.store.recorder.send(
+            now,
+            self.receiver.collecting.highest.max(self.receiver.peer_stored) > 0,
+            post,
+        )
     }
 
     /// Whether fragments can go to the mailbox, and somebody may come for them.

@@ -42,6 +42,8 @@ pub struct Store {
     pub lacks_reserve: bool,
     /// Its answers do not say which node they are from, as those of one file never do.
     pub names_no_copy: bool,
+    /// It drops what a party has collected at once, as a cell does an hour later.
+    pub drops_collected: bool,
     pub requests: usize,
     pub puts: usize,
 }
@@ -61,7 +63,7 @@ impl Store {
         let numbers: Vec<_> = self.fragments[party as usize].keys().copied().collect();
         let runs = numbers.chunk_by(|a, b| a + 1 == *b).map(|run| (run[0], run[run.len() - 1])).collect();
         let (record, stream) = self.records[party as usize].clone().unzip();
-        let writer = stream.map(|stream| Claim { stream, after: 0 });
+        let writer = stream.map(|stream| Claim::new(stream, 0));
         wire::decode(&wire::encode(&StoredLedger { runs, writer, record })).unwrap()
     }
 
@@ -76,10 +78,15 @@ impl Store {
         let present = fragments.get(&fragment.number).filter(|body| !body.is_empty() || self.quota.is_none());
         let waiting = fragments.values().filter(|body| !body.is_empty()).count();
         let waiting = if self.quota.is_some_and(|quota| waiting >= quota) { u64::MAX / 2 } else { 0 };
-        Account { ledger, waiting }.admit(fragment, Some(claim), present.map(Vec::as_slice), 1)?;
+        let mut account = Account { ledger, waiting };
+        account.admit(fragment, Some(claim), present.map(Vec::as_slice), 1)?;
         let body = fragment.body.clone();
         if fragment.number == RECORD {
             self.records[party as usize] = Some((Record { version: claim.after + 1, body }, claim.stream));
+            let theirs = self.fragments[party.other() as usize].iter_mut();
+            theirs
+                .filter(|it| self.drops_collected && account.ledger.has_collected(*it.0))
+                .for_each(|it| it.1.clear());
         } else {
             fragments.insert(fragment.number, body);
         }

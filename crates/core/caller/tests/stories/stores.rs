@@ -32,6 +32,25 @@ fn one_copy_carries_a_message_but_only_a_receipt_acknowledges_it() {
     assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
 }
 
+#[test]
+fn a_party_that_hangs_up_frees_the_mail_that_it_has_had_and_its_next_run_misses_none() {
+    let mut world = World::new(2, true, 1);
+    world.store.drops_collected = true;
+    world.join(A);
+    world.send(A, b"ring");
+    world.send(A, b"are you there?");
+    world.hang_up(A);
+    world.run(ms(5_000));
+    let kept = |world: &World| world.store.fragments[A].values().filter(|body| !body.is_empty()).count();
+    assert!(world.apps[A].acked() == 2 && kept(&world) >= 2);
+    for _ in 0..2 {
+        world.join(B);
+        world.run(ms(5_000));
+        assert!(world.apps[B].ended().is_some_and(|summary| summary.settled));
+        assert_eq!((world.apps[B].messages().len(), kept(&world)), (2, 0));
+    }
+}
+
 /// A message is acknowledged, its sender leaves, and the store loses every disk. Then its receiver comes and goes.
 fn lost_with_every_disk() -> World {
     let mut world = World::new(2, true, 1);

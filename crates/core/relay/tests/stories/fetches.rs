@@ -134,7 +134,7 @@ fn a_party_that_is_denied_can_record_its_goodbye_and_collect_but_store_nothing_e
     world.run(ms(1_100));
     let caller = world.intrude(credential.edges[0].id, &credential.token);
     for (number, head, passes) in [(1, CLOSING, 0), (RECORD, OPEN, 0), (RECORD, CLOSING, 1)] {
-        let (fragment, claim) = (MessageFragment { number, body: vec![head] }, Claim { stream: 1, after: 0 });
+        let (fragment, claim) = (MessageFragment { number, body: vec![head] }, Claim::new(1, 0));
         world.rogue(caller).tell(&Up::Mail { attempt: 0, request: Request::Put(fragment, Some(claim)) });
         world.run(ms(50));
         assert_eq!(std::mem::take(&mut world.mail).len(), passes);

@@ -80,7 +80,7 @@ fn a_node_that_has_lost_a_ledger_does_not_refuse_a_put_by_itself() {
     let replace_record = |proxy: &Mailbox, after: u64| {
         let body = [&[wire::mail::OPEN][..], &after.to_le_bytes()].concat();
         let record = MessageFragment { number: wire::mail::RECORD, body };
-        let put = Request::Put(record.clone(), Some(wire::mail::Claim { stream: 1, after }));
+        let put = Request::Put(record.clone(), Some(wire::mail::Claim::new(1, after)));
         assert_eq!(ask(proxy, sender(ROTTEN), token(), put), [record.stored()]);
     };
     replace_record(&rig.proxy(0, 3), 0);

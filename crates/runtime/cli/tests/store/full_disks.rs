@@ -37,7 +37,7 @@ fn a_cell_on_full_file_systems_says_so_hands_out_its_mail_and_recovers() {
     wait_until("a put to be refused", || put() == [Reply::Rejected(1, Rejection::DiskFull)]);
     assert_eq!(count_lost(&proxy, &fragments), 0);
     let record = MessageFragment { number: 0, body: b"a record".into() };
-    let write = Request::Put(record.clone(), Some(Claim { stream: 7, after: 0 }));
+    let write = Request::Put(record.clone(), Some(Claim::new(7, 0)));
     let is_taken = || ask_all(&proxy, [(sender(1).other(), write.clone())]) == [[record.stored()]];
     wait_until("the record of a call that has mail to be taken", is_taken);
 

@@ -349,7 +349,7 @@ fn a_cell_far_beyond_its_quota_comes_back_and_takes_the_records_that_let_its_mai
     let (mail, full) = (Request::put(fragment(1, 2)), wire::mail::Rejection::DiskFull);
     wait_until("mail to be refused", || answer(sender(1), &mail) == [Reply::Rejected(2, full)]);
     let record = MessageFragment { number: 0, body: b"a record".into() };
-    let write = Request::Put(record.clone(), Some(wire::mail::Claim { stream: 7, after: 0 }));
+    let write = Request::Put(record.clone(), Some(wire::mail::Claim::new(7, 0)));
     wait_until("the receiver's record to be taken", || {
         answer(sender(1).other(), &write) == [record.stored()]
     });

@@ -79,7 +79,7 @@ pub struct Call {
 pub fn record(leg: Leg, version: u64) -> (MessageFragment, Claim) {
     let mut body = noise(mix(leg.call.0, 2 * version + leg.party as u64), RECORD_BYTES);
     body[0] = if version == 1 { OPEN } else { CLOSING };
-    (MessageFragment { number: RECORD, body }, Claim { stream: leg.call.0 as u32, after: version - 1 })
+    (MessageFragment { number: RECORD, body }, Claim::new(leg.call.0 as u32, version - 1))
 }
 
 fn noise(seed: u64, bytes: usize) -> Vec<u8> {

@@ -75,7 +75,11 @@ fn left_at(index: u64, rate: u64, span_s: u64) -> Vec<Operation> {
             Some(ago) if ago >= lifetimes.mail_s => shelf.insert_ended(call, lifetimes.ledger_s - ago),
             // A new cell's clock is at 0, so the call gets shorter lifetimes in place of an earlier date.
             Some(ago) => {
-                let left = Lifetimes { ledger_s: lifetimes.ledger_s - ago, mail_s: lifetimes.mail_s - ago };
+                let left = Lifetimes {
+                    ledger_s: lifetimes.ledger_s - ago,
+                    mail_s: lifetimes.mail_s - ago,
+                    ..lifetimes
+                };
                 legs.into_iter().for_each(|leg| shelf.insert(leg, &kept(leg, LAST_VERSION, left), 0));
             }
         }

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use tonic::client::Grpc;
 use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{self, Channel};
-use tonic::{Request, Status};
+use tonic::{Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use super::proto::*;
@@ -79,15 +79,37 @@ impl Client {
         Q: Message + 'static,
         A: Message + Default + 'static,
     {
+        let (question, path) = (Request::new(question), PathAndQuery::from_static(method));
+        self.in_time(async {
+            Ok(self.connect().await?.unary(question, path, ProstCodec::default()).await?.into_inner())
+        })
+        .await
+    }
+
+    async fn connect(&self) -> Result<Grpc<Channel>, Status> {
         let (endpoint, channel) = &*self.endpoint.get();
         let channel = channel.get_or_init(|| endpoint.connect_lazy());
         let mut grpc = Grpc::new(channel.clone()).max_decoding_message_size(usize::MAX);
-        let answer = timeout(self.timeout, async {
-            grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
-            let path = PathAndQuery::from_static(method);
-            Ok(grpc.unary(Request::new(question), path, ProstCodec::default()).await?.into_inner())
-        });
-        answer.await.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer")))
+        grpc.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        Ok(grpc)
+    }
+
+    async fn in_time<A>(&self, answer: impl Future<Output = Result<A, Status>>) -> Result<A, Status> {
+        timeout(self.timeout, answer).await.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer")))
+    }
+
+    /// Every change that this node makes to a range of keys, from before this returns.
+    pub async fn watch(&self, [key, end]: [Vec<u8>; 2]) -> Result<Streaming<Changes>, Status> {
+        let question = Request::new(Watch { range: Range { end, ..Range::of(key) } });
+        let path = PathAndQuery::from_static("/etcdserverpb.Watch/Watch");
+        self.in_time(async {
+            let answer =
+                self.connect().await?.server_streaming(question, path, ProstCodec::default()).await?;
+            let mut changes = answer.into_inner();
+            // The first says that the watch has begun.
+            changes.message().await.map(|_| changes)
+        })
+        .await
     }
 
     pub async fn transact(&self, txn: Txn) -> Result<Transacted, Status> {

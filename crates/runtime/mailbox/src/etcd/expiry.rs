@@ -4,6 +4,8 @@
 //! involved, on monotonic clocks. etcd's leases would do the same, but the leader alone decides when they have run out.
 //! Here each deletion names its grounds as conditions, which every node tests against its own database.
 //! Until `61ee3f41`, ledgers were in groups too.
+//!
+//! The last day of a countdown is for receivers that come late. As it begins, the group loses what was [collected](super::collected).
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
@@ -12,8 +14,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 
-use super::Client;
 use super::proto::{Compare, Delete, KeyValue, Operation, Put, Range, Txn};
+use super::{Client, collected};
 use crate::rules::{checked, with_checksum};
 use crate::{Limits, keys};
 
@@ -43,6 +45,8 @@ pub struct Groups {
 pub struct Group {
     id: u64,
     lifetime: Duration,
+    /// The end of that which only uncollected mail is kept for.
+    collection_s: u64,
 }
 
 impl Groups {
@@ -58,7 +62,7 @@ impl Groups {
         let (id, _, taken) =
             open.entry(lifetime).or_insert_with(|| (rand::random(), now + window(lifetime), 0));
         *taken += fragments;
-        Group { id: *id, lifetime }
+        Group { id: *id, lifetime, collection_s: self.limits.collection_within(token_s) }
     }
 }
 
@@ -75,7 +79,7 @@ impl Group {
 
     /// Starts its countdown afresh. The margin is for the time from the commit to the acknowledgement.
     pub(super) fn countdown(self) -> Operation {
-        set_countdown(self.id, self.lifetime + crate::job::REQUEST_TIMEOUT)
+        set_countdown(self.id, self.lifetime + crate::job::REQUEST_TIMEOUT, self.collection_s)
     }
 }
 
@@ -96,14 +100,21 @@ pub fn wind_up(groups: impl Iterator<Item = Group>) -> Operation {
     Operation::Txn(Txn::new(None, groups.into_values().map(Group::countdown)))
 }
 
-/// A countdown is the seconds that are left, a random number that tells one write from another, and a checksum.
-fn set_countdown(group: u64, left: Duration) -> Operation {
-    let body = [left.as_secs_f64().ceil() as u64, rand::random()].map(u64::to_be_bytes).concat();
+/// A countdown is the seconds that are left, a random number that tells one write from another, the seconds that will be
+/// left when collected mail can go, and a checksum. 0.2.0 reads only the first, and writes no third.
+pub(super) fn set_countdown(group: u64, left: Duration, collection_s: u64) -> Operation {
+    let numbers = [left.as_secs_f64().ceil() as u64, rand::random(), collection_s].map(u64::to_be_bytes);
+    let body = numbers[..2 + usize::from(collection_s > 0)].concat();
     Operation::Put(Put { key: keys::countdown(group), value: with_checksum(body) })
 }
 
 pub(super) fn time_left(countdown: &[u8]) -> Option<Duration> {
     Some(Duration::from_secs(u64::from_be_bytes(*checked(countdown)?.first_chunk()?)))
+}
+
+pub(super) fn collection_s(countdown: &[u8]) -> u64 {
+    let third = checked(countdown).and_then(|body| body.as_chunks().0.get(2).copied());
+    third.map_or(0, u64::from_be_bytes)
 }
 
 /// Time that another store's clock has shown, and that this store has yet to count. So no one clock expires mail.
@@ -156,6 +167,8 @@ struct Counts {
     passed: BTreeMap<Vec<u8>, Duration>,
     /// When it last looked, unless it has been out of service since.
     looked: Option<Instant>,
+    /// The group that is losing its collected mail, and the mark to go on from.
+    thinning: Option<(u64, Vec<u8>)>,
 }
 
 impl Counts {
@@ -185,41 +198,69 @@ async fn round(own: &Client, counts: &mut Counts, second: &SecondClock) -> Resul
     };
     let countdowns = list(own, keys::countdowns(), 0).await?;
     counts.look(Instant::now(), second, countdowns.iter().map(|it| &it.value));
+    let mut due_to_thin = None;
     for KeyValue { key, value, .. } in countdowns.into_iter().filter(|_| status.is_leader()) {
         let (Some(left), passed) = (time_left(&value), counts.passed[&value]) else { continue };
+        let (left, collection_s) = (left.saturating_sub(passed), collection_s(&value));
         let (group, untouched) = (keys::number(&key), Compare::holds(key, value));
-        if passed >= left {
+        if left.is_zero() {
             delete(own, group, untouched).await?;
         } else if passed >= CHECKPOINT && status.complaints.is_empty() {
-            _ = change(own, [untouched], [set_countdown(group, left - passed)]).await;
+            _ = change(own, [untouched], [set_countdown(group, left, collection_s)]).await;
+        } else if left.as_secs() < collection_s
+            && (due_to_thin.is_none() || counts.thinning.as_ref().is_some_and(|it| it.0 == group))
+        {
+            due_to_thin = Some((group, untouched, left));
         }
+    }
+    // One page in each round, so that the count is not held up.
+    let Some((group, untouched, left)) = due_to_thin else { return Ok(()) };
+    let [first, end] = keys::marks(group);
+    let from = counts.thinning.clone().filter(|it| it.0 == group).map_or(first, |it| it.1);
+    let marks = list(own, [from.clone(), end], PAGE).await?;
+    let collected = collected::among(own, &marks).await?;
+    if !collected.is_empty() {
+        delete_marked(own, &collected, untouched.clone()).await?;
+    }
+    let next = marks.get(PAGE - 1).map(|last| [&last.key[..], &[0]].concat()).filter(|next| *next > from);
+    counts.thinning = next.map(|next| (group, next));
+    if counts.thinning.is_none() {
+        change(own, [untouched], [set_countdown(group, left, 0)]).await?;
     }
     Ok(())
 }
 
-/// Deletes the keys of a `group` that were not written again later, and then the group, as long as it is `untouched`.
-async fn delete(own: &Client, group: u64, untouched: Compare) -> Result<(), Status> {
-    let drop = |key: Vec<u8>| Operation::Delete(Delete { key });
+fn deletion(key: Vec<u8>) -> Operation {
+    Operation::Delete(Delete { key })
+}
+
+/// Deletes these `marks`, and their keys unless those were written again later. Returns whether their group was `untouched`.
+async fn delete_marked(own: &Client, marks: &[KeyValue], untouched: Compare) -> Result<bool, Status> {
     let expire = |mark: &KeyValue| {
         let (key, unchanged) =
             (keys::marked(&mark.key), |key: &[u8]| Some(Compare::unchanged(key.into(), mark.mod_revision)));
-        let marked = Operation::Txn(Txn::new(unchanged(key), [drop(key.into())]));
-        Operation::Txn(Txn::new(unchanged(&mark.key), [drop(mark.key.clone()), marked]))
+        let marked = Operation::Txn(Txn::new(unchanged(key), [deletion(key.into())]));
+        Operation::Txn(Txn::new(unchanged(&mark.key), [deletion(mark.key.clone()), marked]))
     };
+    let parts = marks.chunks(PART).map(|part| Operation::Txn(Txn::new(None, part.iter().map(expire))));
+    change(own, [untouched], parts.collect::<Vec<_>>()).await
+}
+
+/// Deletes the keys of a `group`, and then the group, as long as it is `untouched`.
+async fn delete(own: &Client, group: u64, untouched: Compare) -> Result<(), Status> {
     let mut last_page = Vec::new();
     loop {
         let marks = list(own, keys::marks(group), PAGE).await?;
         if marks.is_empty() {
             let conditions = [untouched, Compare::is_empty(keys::marks(group))];
-            return change(own, conditions, [drop(keys::countdown(group))]).await.map(|_| ());
+            return change(own, conditions, [deletion(keys::countdown(group))]).await.map(|_| ());
         }
         // A mark whose key is damaged on this node can't be deleted from here, and must not hold up other groups.
         let page: Vec<_> = marks.iter().map(|mark| mark.key.clone()).collect();
         if std::mem::replace(&mut last_page, page) == last_page {
             return Ok(());
         }
-        let parts = marks.chunks(PART).map(|part| Operation::Txn(Txn::new(None, part.iter().map(expire))));
-        if !change(own, [untouched.clone()], parts.collect::<Vec<_>>()).await? {
+        if !delete_marked(own, &marks, untouched.clone()).await? {
             return Ok(());
         }
     }

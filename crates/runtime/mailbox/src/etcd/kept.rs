@@ -6,6 +6,8 @@
 //! | `857a11e`, `61ee3f41` | the ledger | a [mark](super::expiry) |
 //! | later ones | the ledger and a trailer, which earlier readers skip | the [sweep](super::sweep) |
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 use tracing::warn;
@@ -20,6 +22,11 @@ use super::{Client, expiry};
 use crate::job::REQUEST_TIMEOUT;
 use crate::rules::{Ledger, checked, with_checksum};
 use crate::{Limits, keys};
+
+/// Most ledgers that are read in one transaction, at two operations each.
+const SENDERS_AT_ONCE: usize = 60;
+/// More than the margins within [`Lifetimes`], and than a step of the cell's clock where those are short.
+const MARGIN_S: u64 = 10;
 
 /// A sender's ledger, and what a cell needs to know of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,6 +43,9 @@ pub struct Kept {
 pub struct Lifetimes {
     pub ledger_s: u64,
     pub mail_s: u64,
+    /// How much of that is only for mail that has yet to be collected.
+    #[serde(default)]
+    pub collection_s: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,7 +62,14 @@ impl Lifetimes {
         let mail = limits.outlasting(token_s).fragment_lifetime();
         // A fragment may be kept one window too long, and its ledger must outlast it.
         let mail_s = (mail + expiry::window(mail) + REQUEST_TIMEOUT).as_secs() + 1;
-        Self { ledger_s: mail_s + limits.memory_s, mail_s }
+        Self { ledger_s: mail_s + limits.memory_s, mail_s, collection_s: 0 }
+    }
+
+    /// For how long its mail may be collected, and no store drops it, even if a proxy of `61ee3f41` writes it again.
+    pub fn surely_kept_s(self) -> u64 {
+        let spare_s =
+            self.collection_s.saturating_add(expiry::window(Duration::from_secs(self.mail_s)).as_secs());
+        self.mail_s.min(self.ledger_s.saturating_sub(spare_s)).saturating_sub(MARGIN_S)
     }
 }
 
@@ -94,6 +111,23 @@ impl Kept {
             Some(own) => Self { is_forgotten: shelved.is_forgotten, ..own },
             None => shelved,
         }))
+    }
+
+    /// The ledgers of these `senders`, as one node has them. One that is damaged is `None`.
+    pub async fn of_each(client: &Client, senders: &[Leg]) -> Result<Vec<Option<Self>>, Status> {
+        let mut all = Vec::new();
+        for some in senders.chunks(SENDERS_AT_ONCE) {
+            let ranges =
+                |&leg: &Leg| [keys::ledger(leg), keys::shelf(leg.call)].map(|key| Some(Range::of(key)));
+            let found =
+                read(client.clone(), some.iter().map(ranges).collect(), Stamp::default()).await?.items;
+            all.extend(
+                some.iter()
+                    .zip(found)
+                    .map(|(&leg, [own, shelf])| Self::find(leg, &own, Some(&shelf)).ok()?),
+            );
+        }
+        Ok(all)
     }
 
     /// Gives it back a record that `84367a9` left out, from the copy that `61ee3f41` kept. It was read from `own`.

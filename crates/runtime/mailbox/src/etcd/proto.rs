@@ -331,3 +331,26 @@ pub struct Alarms {
     #[prost(message, repeated, tag = "2")]
     pub alarms: Vec<Alarm>,
 }
+
+#[derive(Clone, Message)]
+pub struct Watch {
+    /// Only its key and its end may be set.
+    #[prost(message, required, tag = "1")]
+    pub range: Range,
+}
+
+/// One message of a watch.
+#[derive(Clone, Message)]
+pub struct Changes {
+    #[prost(bool, tag = "4")]
+    pub is_cancelled: bool,
+    #[prost(message, repeated, tag = "11")]
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Message)]
+pub struct Event {
+    /// That of a deletion has no value.
+    #[prost(message, required, tag = "2")]
+    pub entry: KeyValue,
+}

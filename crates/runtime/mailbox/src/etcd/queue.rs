@@ -273,7 +273,7 @@ mod tests {
     }
 
     fn record(after: u64) -> Request {
-        Request::Put(MessageFragment { number: RECORD, body: vec![0] }, Some(Claim { stream: 1, after }))
+        Request::Put(MessageFragment { number: RECORD, body: vec![0] }, Some(Claim::new(1, after)))
     }
 
     impl Rig {

@@ -46,6 +46,15 @@ impl Shelved {
     fn sender(&self) -> Leg {
         Leg { call: CallId(self.call), party: if self.is_of_b { Party::B } else { Party::A } }
     }
+
+    /// Whether it has said goodbye, and none of its mail is kept any more for its `receiver`.
+    fn is_over(&self, receiver: &Self, now: u64) -> bool {
+        let spared = || {
+            let [own, theirs] = [self, receiver].map(|it| Kept::decode(it.sender(), &it.value));
+            own.filter(|own| theirs.is_some_and(|it| it.ledger.has_collected_all(&own.ledger)))?.lifetimes
+        };
+        self.ends.is_some_and(|ends| ends <= now + spared().map_or(0, |it| it.collection_s))
+    }
 }
 
 impl Shelf {
@@ -76,6 +85,15 @@ impl Shelf {
         }
     }
 
+    /// Its sound ledgers, and when each was written.
+    pub fn ledgers(&self) -> impl Iterator<Item = (Leg, Kept, u64)> {
+        self.ledgers.iter().filter_map(|it| {
+            let kept = Kept::decode(it.sender(), &it.value)?;
+            let written = it.until.saturating_sub(kept.lifetimes?.ledger_s);
+            Some((it.sender(), kept, written))
+        })
+    }
+
     /// Replaces the sender's ledger by one that was `written` no later than that time.
     pub fn insert(&mut self, sender: Leg, kept: &Kept, written: u64) {
         let lifetimes = kept.lifetimes.expect("a ledger in an earlier form is never shelved");
@@ -97,12 +115,12 @@ impl Shelf {
 
     /// Drops all that is no longer owed at `now`.
     pub fn prune(&mut self, now: u64) {
-        let over = || self.ledgers.iter().filter(|it| it.ends.is_some_and(|ends| ends <= now));
+        let closed = || self.ledgers.iter().filter(|it| it.ends.is_some());
         let with_peer = |a: &Shelved| {
-            let b = over().find(|b| b.sender() == a.sender().other())?;
-            Some((CallId(a.call), a.until.max(b.until)))
+            let b = closed().find(|b| b.sender() == a.sender().other())?;
+            (a.is_over(b, now) && b.is_over(a, now)).then(|| (CallId(a.call), a.until.max(b.until)))
         };
-        let ended: Vec<_> = over().filter(|it| !it.is_of_b).filter_map(with_peer).collect();
+        let ended: Vec<_> = closed().filter(|it| !it.is_of_b).filter_map(with_peer).collect();
         self.ledgers.retain(|it| now < it.until && ended.iter().all(|(call, _)| call.0 != it.call));
         ended.into_iter().for_each(|(call, until)| self.insert_ended(call, until));
         let all = self.ended.iter().zip(&self.ended_until);
@@ -112,7 +130,7 @@ impl Shelf {
 
 #[cfg(test)]
 mod tests {
-    use wire::mail::{Assurance, CLOSING, Claim, MessageFragment, OPEN, RECORD, SUMMARY};
+    use wire::mail::{Assurance, CLOSING, Claim, FIRST_NUMBER, MessageFragment, OPEN, RECORD, SUMMARY};
 
     use super::*;
     use crate::etcd::kept::Lifetimes;
@@ -127,9 +145,9 @@ mod tests {
         let mut account = Account::default();
         for (after, &first) in (0..).zip(records) {
             let record = MessageFragment { number: RECORD, body: vec![first, 9] };
-            account.admit(&record, Some(Claim { stream: 1, after }), None, 1).unwrap();
+            account.admit(&record, Some(Claim::new(1, after)), None, 1).unwrap();
         }
-        let lifetimes = Some(Lifetimes { ledger_s: 1_000, mail_s: 100 });
+        let lifetimes = Some(Lifetimes { ledger_s: 1_000, mail_s: 100, collection_s: 0 });
         Kept { ledger: account.ledger, lifetimes, is_forgotten: false }
     }
 
@@ -147,6 +165,26 @@ mod tests {
     fn stored(shelf: &Shelf) -> Ranged {
         let Operation::Put(Put { key, value }) = shelf.store() else { panic!("it is empty") };
         answer(key, value)
+    }
+
+    #[test]
+    fn a_call_is_whole_for_the_day_only_if_it_has_mail_that_was_not_collected() {
+        let (last, lifetimes) =
+            (FIRST_NUMBER + 2, Lifetimes { ledger_s: 1_000, mail_s: 900, collection_s: 700 });
+        let put = |kept: Kept, number, claim| {
+            let mut account = Account { ledger: kept.ledger, waiting: 0 };
+            account.admit(&MessageFragment { number, body: vec![CLOSING] }, Some(claim), None, 1).unwrap();
+            Kept { ledger: account.ledger, ..kept }
+        };
+        let sender = Kept { lifetimes: Some(lifetimes), ..put(kept(&[CLOSING]), last, Claim::new(1, 0)) };
+        let is_whole = |collected, now| {
+            let receiver = put(kept(&[OPEN]), RECORD, Claim { collected, ..Claim::new(1, 1) });
+            let mut shelf = shelf_with(&sender, Some(&receiver));
+            shelf.prune(now);
+            shelf.get(A).as_ref() == Some(&sender)
+        };
+        assert!(is_whole(last, 199) && !is_whole(last, 200));
+        assert!(is_whole(last - 1, 899) && is_whole(0, 899) && !is_whole(0, 900));
     }
 
     #[test]

@@ -111,7 +111,9 @@ impl Proxy {
             }
             let has_mail = draft.kept.ledger.lists_from(1);
             draft.token_s = draft.token_s.max(if has_mail { job.mail_s(self.limits) } else { job.token_s() });
-            draft.kept.lifetimes = draft.kept.lifetimes.max(Some(Lifetimes::new(self.limits, draft.token_s)));
+            let collection_s = if has_mail { self.limits.collection_within(draft.token_s) } else { 0 };
+            let lifetimes = Lifetimes { collection_s, ..Lifetimes::new(self.limits, draft.token_s) };
+            draft.kept.lifetimes = draft.kept.lifetimes.max(Some(lifetimes));
             let token = job.validity.filter(|token| token.since != Validity::UNDATED);
             draft.since = draft.since.max(token.map_or(history::date_of_loss(unix_time()), |it| it.since));
             draft.tasks.push(place);

@@ -33,7 +33,7 @@ const TICK: Duration = Duration::from_secs(300);
 /// A ledger without a goodbye is idle after this long. Most calls are shorter.
 const IDLE_S: u64 = 600;
 /// Keys that are read at once, and the rest for each: 200,000 take ten seconds.
-const PAGE: usize = 1_000;
+pub(super) const PAGE: usize = 1_000;
 const REST_PER_KEY: Duration = Duration::from_micros(50);
 /// Shelves that are changed at once, and ledgers for each. etcd allows 128 operations on all levels together, and 1.5 MB.
 const SHELVES_AT_ONCE: usize = 16;
@@ -145,7 +145,8 @@ async fn pass(own: &Client, shelve_above: u64) -> Result<Census, Status> {
 }
 
 /// A place in the walk. etcd counts all keys of a range, whatever its limit, so each range is kept near one page.
-struct Cursor {
+#[derive(Clone)]
+pub(super) struct Cursor {
     from: Vec<u8>,
     /// The last call of the range, and about how many identifiers it spans.
     last: u64,
@@ -159,12 +160,12 @@ impl Default for Cursor {
 }
 
 impl Cursor {
-    fn range(&self) -> [Vec<u8>; 2] {
+    pub fn range(&self) -> [Vec<u8>; 2] {
         [self.from.clone(), keys::end(Leg { call: CallId(self.last), party: Party::B })]
     }
 
     /// Where to go on after its range has given this `page`.
-    fn after(self, page: &[KeyValue]) -> Option<Self> {
+    pub fn after(self, page: &[KeyValue]) -> Option<Self> {
         let [start, end] = self.range();
         let (from, width) = match page.get(PAGE - 1) {
             // The rest of that sender's keys are fragments.

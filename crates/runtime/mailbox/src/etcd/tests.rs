@@ -1,6 +1,6 @@
 //! A proxy and a real cell, whose keys the tests read and write directly.
 
-use wire::mail::{CLOSING, Claim, MessageFragment, RECORD, Rejection, Request};
+use wire::mail::{CLOSING, Claim, FIRST_NUMBER, MessageFragment, RECORD, Rejection, Request};
 use wire::{CallId, Leg, Numbering, Party};
 
 use super::proto::{Range, Txn};
@@ -40,8 +40,7 @@ async fn a_ledger_that_was_stored_without_its_record_gets_it_back_from_the_copy(
         let put = Operation::Put(Put { key, value });
         insist(async || client.transact(Txn::new(None, [put.clone()])).await.ok()).await
     };
-    let (record, claim) =
-        (MessageFragment { number: RECORD, body: vec![0, 1] }, Claim { stream: 7, after: 0 });
+    let (record, claim) = (MessageFragment { number: RECORD, body: vec![0, 1] }, Claim::new(7, 0));
     assert_eq!(ask(leg, Request::Put(record.clone(), Some(claim))).await, record.stored());
     // `61ee3f41` kept a copy of the ledger, and `84367a9` took a record for a fragment like any other.
     let ledger = insist(async || client.range(Range::of(keys::ledger(leg))).await.ok()?.found.pop()).await;
@@ -73,8 +72,7 @@ async fn mail_is_kept_for_the_day_in_which_it_may_be_collected_and_a_record_alon
     let (_stores, client, proxy) = cell(&dir);
     let leg = Leg { call: CallId(1), party: Party::A };
     let kept_s = async |number| {
-        let put =
-            Request::Put(MessageFragment { number, body: vec![0, 1] }, Some(Claim { stream: 7, after: 0 }));
+        let put = Request::Put(MessageFragment { number, body: vec![0, 1] }, Some(Claim::new(7, 0)));
         insist(async || {
             let (sender, replies) = tokio::sync::oneshot::channel();
             let token = Validity { since: unix_time(), lasts_s: 3_600, overdue_s: 0 };
@@ -89,6 +87,50 @@ async fn mail_is_kept_for_the_day_in_which_it_may_be_collected_and_a_record_alon
     assert!(kept_s(RECORD).await < 6_000 && kept_s(1 << 44).await > 90_000);
     let countdowns = insist(async || expiry::list(&client, keys::countdowns(), 0).await.ok()).await;
     assert!(expiry::time_left(&countdowns[0].value).unwrap().as_secs() > 90_000);
+}
+
+/// More is left than a store looks at in one round, and it comes first.
+#[tokio::test]
+async fn only_mail_that_was_not_collected_is_kept_for_the_day() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, proxy) = cell(&dir);
+    let [unread, read] = [1, 2].map(|call| Leg { call: CallId(call), party: Party::A });
+    let mail = |number| {
+        Request::Put(MessageFragment { number: FIRST_NUMBER + number, body: vec![1] }, Some(Claim::new(7, 0)))
+    };
+    let waiting = async |leg| {
+        insist(async || expiry::list(&client, keys::fragments_of(&keys::ledger(leg)), 0).await.ok()).await
+    };
+    for (leg, count) in [(unread, 1_100), (read, 3)] {
+        insist(async || {
+            let stored: Vec<_> =
+                waiting(leg).await.iter().map(|it| keys::number(&it.key) - FIRST_NUMBER).collect();
+            for number in (0..count).filter(|it| !stored.contains(it)).take(100) {
+                let token = Validity { since: unix_time(), lasts_s: 3_600, overdue_s: 0 };
+                proxy.ask(leg, Numbering::First, Some(token), mail(number), drop);
+            }
+            (stored.len() as u64 == count).then_some(())
+        })
+        .await;
+    }
+    let (record, claim) = (MessageFragment { number: RECORD, body: vec![CLOSING] }, Claim::new(8, 0));
+    answer(&proxy, read.other(), Request::Put(record, Some(Claim { collected: FIRST_NUMBER + 1, ..claim })))
+        .await;
+
+    let countdown = async || expiry::list(&client, keys::countdowns(), 0).await.ok()?.pop();
+    let proto::KeyValue { key, value, .. } = insist(countdown).await;
+    let (left, day_s) = (expiry::time_left(&value).unwrap(), expiry::collection_s(&value));
+    assert!(day_s == 86_400 && left.as_secs() > day_s + 3_600 + 600);
+    sleep(REQUEST_TIMEOUT).await;
+    assert_eq!(waiting(read).await.len(), 3);
+    let later = expiry::set_countdown(keys::number(&key), Duration::from_secs(day_s), day_s);
+    insist(async || client.transact(Txn::new(None, [later.clone()])).await.ok()).await;
+    insist(async || countdown().await.filter(|it| expiry::collection_s(&it.value) == 0)).await;
+    assert_eq!(waiting(unread).await.len(), 1_100);
+    assert_eq!(
+        Vec::from_iter(waiting(read).await.iter().map(|it| keys::number(&it.key))),
+        [FIRST_NUMBER + 2]
+    );
 }
 
 #[tokio::test]
@@ -223,7 +265,7 @@ fn crowded_cell(dir: &tempfile::TempDir) -> (JoinSet<impl Sized + use<>>, Client
 
 fn goodbye(after: u64) -> (Request, Reply) {
     let record = MessageFragment { number: RECORD, body: vec![CLOSING, after as u8] };
-    (Request::Put(record.clone(), Some(Claim { stream: 7, after })), record.stored())
+    (Request::Put(record.clone(), Some(Claim::new(7, after))), record.stored())
 }
 
 async fn until_gone(client: &Client, key: Vec<u8>) {
@@ -241,7 +283,7 @@ async fn a_ledger_gives_the_same_answers_from_its_shelf_and_can_be_written_again
     let (proxy, a) = (Mailbox::open(&config).unwrap(), Leg { call: CallId(1), party: Party::A });
     let mail = MessageFragment { number: 1 << 44, body: vec![2] };
     answer(&proxy, a, goodbye(0).0).await;
-    answer(&proxy, a, Request::Put(mail.clone(), Some(Claim { stream: 7, after: 0 }))).await;
+    answer(&proxy, a, Request::Put(mail.clone(), Some(Claim::new(7, 0)))).await;
     for after in 1..3 {
         assert_eq!(answer(&proxy, a, goodbye(after).0).await, [goodbye(after).1]);
         let before = answer(&proxy, a.other(), Request::fetch(1)).await;
@@ -388,20 +430,82 @@ async fn a_loss_that_is_recorded_only_by_its_date_ends_a_renewal() {
     }
 }
 
-/// The thief uses the port that a proxy's certificate opens, and the proxy that answers is honest.
+/// What an honest `proxy` tells the receiver of a call that begins now, of the mail of `sender`.
+async fn assurance(proxy: &Mailbox, sender: Leg, numbering: Numbering) -> Assurance {
+    insist(async || {
+        let (answered, replies) = tokio::sync::oneshot::channel();
+        let token = Validity { since: unix_time(), lasts_s: 600, overdue_s: 0 };
+        proxy.ask(sender.other(), numbering, Some(token), Request::fetch(1), |it| _ = answered.send(it));
+        let Reply::Fetched { assurance, .. } = replies.await.ok()?.pop()? else { return None };
+        Some(assurance)
+    })
+    .await
+}
+
+/// Makes a `change` with a proxy's access to etcd, and waits for a new proxy to say that `sender`'s mail may be lost.
+async fn assert_is_told(thief: &Client, change: Operation, config: &Config, sender: Leg, epoch: u64) {
+    insist(async || thief.transact(Txn::new(None, [change.clone()])).await.ok()).await;
+    let (proxy, deadline) = (Mailbox::open(config).unwrap(), Instant::now() + 10 * REQUEST_TIMEOUT);
+    while assurance(&proxy, sender, Numbering::Renewed { epoch }).await != Assurance::Unknown {
+        assert!(Instant::now() < deadline, "the loss is told");
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "the loss is told")]
-async fn known_issue_a_proxys_access_deletes_acknowledged_mail_without_a_trace() {
+async fn a_proxys_access_takes_no_mail_out_of_a_ledger_untold() {
     let dir = tempfile::tempdir().unwrap();
-    let (_stores, thief, proxy) = cell(&dir);
-    let ask =
-        async |leg, request: Request| insist(async || proxy.answer(leg, request.clone()).await.pop()).await;
-    let [robbed, silent] = [1, 2].map(|call| Leg { call: CallId(call), party: Party::A });
-    let message = MessageFragment { number: 1, body: vec![2] };
-    assert_eq!(ask(robbed, Request::Put(message.clone(), None)).await, message.stored());
-    let keys = [keys::ledger(robbed), keys::fragment(robbed, 1)];
-    let deletions = keys.map(|key| Operation::Delete(proto::Delete { key }));
-    insist(async || thief.transact(Txn::new(None, deletions.clone())).await.ok()).await;
-    let without_mail = ask(silent.other(), Request::fetch(1)).await;
-    assert_ne!(ask(robbed.other(), Request::fetch(1)).await, without_mail, "the loss is told");
+    let stores = store::Config::local(dir.path());
+    let addresses = stores[0].nodes.clone().map(|node| node.client);
+    let (thief, config) =
+        (Client::new(&endpoints(&addresses, None).unwrap()[0]), Config::etcd(addresses.into()));
+    let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+    let proxy = Mailbox::open(&config).unwrap();
+    let undoing = async |key: &[u8]| {
+        let entry = insist(async || thief.range(Range::of(key)).await.ok()?.found.pop()).await;
+        Operation::Put(Put { key: entry.key, value: entry.value })
+    };
+    for call in [1, 2] {
+        let robbed = Leg { call: CallId(call), party: Party::A };
+        let put = async |number| {
+            answer(&proxy, robbed, Request::put(MessageFragment { number, body: vec![2] })).await
+        };
+        put(1).await;
+        let deletion = Operation::Delete(proto::Delete { key: keys::ledger(robbed) });
+        let theft = if call == 1 { deletion } else { undoing(&keys::ledger(robbed)).await };
+        // By then the stores follow their nodes, and have all done with the last theft.
+        sleep(REQUEST_TIMEOUT).await;
+        put(2).await;
+        let epoch = insist(async || proxy.history().filter(|it| it.first_date.is_some())).await.epoch.0;
+        assert_eq!(assurance(&proxy, robbed, Numbering::Renewed { epoch }).await, Assurance::Replicated);
+        let mut cover_up = Vec::new();
+        for key in [keys::EPOCH, keys::FIRST_DATE, keys::DATE, keys::DATE_COPY] {
+            cover_up.push(undoing(key).await);
+        }
+        assert_is_told(&thief, theft, &config, robbed, epoch).await;
+        if call == 2 {
+            // It would remember the later epoch.
+            drop(proxy);
+            sleep(REQUEST_TIMEOUT).await;
+            return assert_is_told(&thief, Operation::Txn(Txn::new(None, cover_up)), &config, robbed, epoch)
+                .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn shelving_is_no_loss_and_the_theft_of_a_shelf_is() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, thief, config) = crowded_cell(&dir);
+    let (proxy, a) = (Mailbox::open(&config).unwrap(), Leg { call: CallId(u64::MAX), party: Party::A });
+    let mail = MessageFragment { number: FIRST_NUMBER, body: vec![2] };
+    answer(&proxy, a, Request::Put(mail, Some(Claim::new(7, 0)))).await;
+    let epoch = insist(async || proxy.history()).await.epoch.0;
+    for after in 0..2 {
+        answer(&proxy, a, goodbye(after).0).await;
+        until_gone(&thief, keys::ledger(a)).await;
+    }
+    sleep(REQUEST_TIMEOUT).await;
+    assert_eq!(assurance(&proxy, a, Numbering::Renewed { epoch }).await, Assurance::Replicated);
+    assert_is_told(&thief, Operation::Delete(proto::Delete { key: keys::shelf(a.call) }), &config, a, epoch)
+        .await;
 }

@@ -40,6 +40,9 @@ pub struct Report {
     /// Whether it has left the gate, and is fetching what it needs before it can take part in an election.
     #[serde(default)]
     pub copying: bool,
+    /// Whether its etcd runs, and it has yet to have the cell record what their cold start has shown.
+    #[serde(default)]
+    pub is_recording: bool,
     /// The history that its disk is of.
     #[serde(default)]
     pub history: u64,

@@ -369,7 +369,7 @@ impl Outgoing {
 
     /// The [`Claim`] that goes with each fragment that it stores.
     pub fn claim(&self) -> Claim {
-        Claim { stream: self.mark, after: 0 }
+        Claim::new(self.mark, 0)
     }
 
     /// The number up to which every fragment is acknowledged or stored. What is stored after a gap counts only once

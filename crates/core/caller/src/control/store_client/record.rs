@@ -129,6 +129,14 @@ impl Record {
         self.goodbye.filter(|it| it.is_late).map_or(Some(self.received.cursor), |it| it.ended_at)
     }
 
+    /// Its [`Claim::collected`]. Only a goodbye says that, so a call that goes on sends no more bytes.
+    fn collected(&self) -> u64 {
+        let Cursor { slot, closed, gap, .. } = self.received.cursor;
+        // The other party's goodbye may have come by its record, and have a fragment too.
+        let last = gap.map_or(slot + Slot::from(closed), |gap| gap.slot);
+        self.goodbye.map_or(0, |_| slot::stored(last))
+    }
+
     /// What the next version has as [`Goodbye::earlier_end`], if it names `stream`.
     pub fn end_before(&self, stream: Slot) -> Option<u64> {
         let Goodbye { after, earlier_end, .. } = self.goodbye?;
@@ -280,8 +288,8 @@ impl Recorder {
         self.writing.take_if(|(record, _)| record.goodbye.is_none() && self.retry.is_due(now));
     }
 
-    /// Sends the write if it is due, and returns when to try again.
-    pub fn send(&mut self, now: Instant, post: &mut Post) -> Instant {
+    /// Sends the write if it is due, and returns when to try again. If this party `has_mail`, that says what can go.
+    pub fn send(&mut self, now: Instant, has_mail: bool, post: &mut Post) -> Instant {
         let (Some(version), Some((record, stamp))) = (self.version, &mut self.writing) else {
             return Instant::NEVER;
         };
@@ -291,7 +299,8 @@ impl Recorder {
                 self.sent_at = now;
             }
             self.continuity.handle_write(version + 1, sealed.stamp());
-            let claim = Claim { stream: record.mark, after: version };
+            let collected = if has_mail { record.collected() } else { 0 };
+            let claim = Claim { stream: record.mark, after: version, collected };
             let pauses = post.mail(now, Request::Put(sealed, Some(claim)), self.retry.was_tried());
             self.retry.tried(now, pauses);
         }

@@ -50,7 +50,8 @@ impl StartupGate {
         let mut back_by = Instant::now();
         loop {
             let is_awaited = Instant::now() < back_by || self.is_fetching_membership(entry);
-            self.report.send_modify(|report| report.copying = is_awaited);
+            let progress = (is_awaited, self.access() == Access::GatesOnly);
+            self.report.send_modify(|report| (report.copying, report.is_recording) = progress);
             let status =
                 timeout(GLANCE * 2, self.clients[self.place].status()).await.ok().and_then(Result::ok);
             if !has_history && status.as_ref().is_some_and(NodeStatus::is_serving) {
@@ -122,6 +123,14 @@ impl StartupGate {
 
     /// Starts etcd again without the limit that kept proxies out, now that the cell has that record.
     async fn let_proxies_in(&mut self) -> Result<(), Error> {
+        self.report.send_modify(|report| report.is_recording = false);
+        // The other node needs this one for its own record, and would else wait for one more election.
+        let both_have_recorded = async {
+            while self.look().await.iter().flatten().any(|other| other.is_recording) {
+                sleep(LOOK).await;
+            }
+        };
+        _ = timeout(self.config.election(), both_have_recorded).await;
         self.etcd.kill().await;
         self.set_history(self.next_history, false).map_err(Error::file(&self.config.data_dir))?;
         self.must_open_check = false;
