@@ -28,6 +28,9 @@ const UNANSWERED_MS = 350;
 /** Time for a restart to take effect, before the next is tried. */
 const RESTART_MS = 2000;
 
+/** A handshake that has not come after a round trip of the longest path may be going to another edge. */
+const SEARCH_MS = 400;
+
 /** libwebrtc gives up a candidate after 15 s, and it is offered again this soon after. */
 const RENEW_MS = 2000;
 
@@ -63,6 +66,8 @@ export class Failover {
   #pair = "";
   /** When that was first seen. */
   #selectedAt = -Infinity;
+  /** Since when ICE has been connected, and the edge that it has chosen has not been the party's. */
+  #waitsSince = Infinity;
   #renewedAt = 0;
   #renewals = 0;
   /** ICE has been restarted in this silence, which may only mean that the other party has stopped sending. */
@@ -98,14 +103,15 @@ export class Failover {
 
   /**
    * Which edges need a socket: the party's own, for the route. One that moves itself also needs those that it
-   * would move to, so that they hold its ticket.
+   * would move to, so that they hold its ticket. If no handshake comes, it asks all: see `rejoin`.
    * @param {Edge[]} edges Those that seem to be up, best first.
    */
   choose(edges) {
     const first = edges.find((edge) => edge === this.edge) ?? edges[0];
     const other = (/** @type {boolean} */ isSibling) =>
       edges.find((edge) => edge !== first && (edge.id.site === first.id.site) === isSibling);
-    return [first, ...(IS_FIREFOX ? [other(true), other(false)] : [])].filter((edge) => edge !== undefined);
+    const rest = performance.now() - this.#waitsSince > SEARCH_MS ? edges : [];
+    return [...new Set([first, ...(IS_FIREFOX ? [other(true), other(false), ...rest] : [])])].filter((edge) => edge !== undefined);
   }
 
   /**
@@ -149,10 +155,11 @@ export class Failover {
     this.#leaveFailedEdge(standbys);
   }
 
-  /** @param {Edge} edge One that is not cut off. @param {{isAdmitted: boolean, isHeard: boolean}} status */
-  noteAnswer(edge, { isAdmitted, isHeard }) {
+  /** @param {Edge} edge One that is not cut off. @param {{isAdmitted: boolean, isHeard: boolean, isEdge: boolean}} status */
+  noteAnswer(edge, { isAdmitted, isHeard, isEdge }) {
     this.#failed.delete(edge);
     if (edge !== this.edge) return;
+    this.#waitsSince = isAdmitted && !isEdge && this.#isWaiting ? Math.min(this.#waitsSince, performance.now()) : Infinity;
     if (isAdmitted && !isHeard) this.#uplink.noteMissed();
     else this.#uplink.clear();
     // A party that sends nothing can't be heard, and an answer is all that its edge can give.
@@ -176,11 +183,9 @@ export class Failover {
    * @param {Edge} edge
    */
   rejoin(edge) {
-    const { connectionState, iceConnectionState } = this.#peer;
-    const isWaiting = connectionState === "connecting" && iceConnectionState === "connected";
     // Until the statistics have named its own, that may be this one.
     if (!this.edge) return;
-    if (IS_FIREFOX && isWaiting && !this.#isRestarting && !this.#negotiation.isOffering) this.restart([edge]);
+    if (IS_FIREFOX && this.#isWaiting && !this.#isRestarting && !this.#negotiation.isOffering) this.restart([edge]);
   }
 
   /** @param {Edge[]} edges */
@@ -191,6 +196,11 @@ export class Failover {
     const later = IS_FIREFOX || !this.edge ? [] : edges.filter((edge) => edge !== this.edge);
     const first = edges.filter((edge) => !later.includes(edge));
     this.#negotiation.restartAlone(candidatesOf(this.#credential, first), candidatesOf(this.#credential, later));
+  }
+
+  /** Whether only the handshake is missing. */
+  get #isWaiting() {
+    return this.#peer.connectionState === "connecting" && this.#peer.iceConnectionState === "connected";
   }
 
   get #isRestarting() {

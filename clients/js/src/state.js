@@ -36,8 +36,12 @@ const fresh = () => ({
   /** Names this storage and its copies, and the other party's as it was last heard of. */
   origin: crypto.getRandomValues(new Uint32Array(1))[0].toString(36),
   peerOrigin: "",
+  /** An earlier load has met the other page, or may have since this state was copied. */
+  mayHaveSent: false,
   /** The last incarnation that had this state and wrote to the mailbox. */
   writer: "",
+  /** The last whose record is known to have been stored. */
+  takenOverBy: "",
   /** @type {string[]} The last few that had written to the mailbox before this state's messages were carried over. */
   known: [],
   /** @type {(Message & {seq?: number})[]} With no receipt, and not safe in the mailbox. The app's messages have a `seq`. */
@@ -131,7 +135,9 @@ export class State {
     this.#owner = this.id = nameAfter(...[this.saved, head, this.#read(this.#keyOf(RIVAL))].map(({ latest = "" }) => latest));
     const writers = [...new Set(this.saved.pending.map(({ from }) => from)), this.id];
     const pending = this.saved.pending.map((it) => ({ ...it, heirs: writers.slice(writers.indexOf(it.from) + 1) }));
-    this.update({ latest: this.id, since, pending, isSettled: false, hadSettled: this.saved.hadSettled || this.saved.isSettled });
+    const mayHaveSent = this.saved.mayHaveSent || this.saved.peerOrigin !== "" || (this.previous !== "" && !this.saved.unloaded);
+    const hadSettled = this.saved.hadSettled || this.saved.isSettled;
+    this.update({ latest: this.id, since, pending, mayHaveSent, isSettled: false, hadSettled });
   }
 
   /** @returns {string | undefined} A later incarnation that has taken this storage over. */

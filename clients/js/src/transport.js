@@ -129,7 +129,7 @@ export class Transport {
     this.#hooks.status({ isAdmitted, isExpired, refusal: reason && { reason, retryAfterMs, ...(ageMs && { ageMs }) } });
     if (this.peer.signalingState === "closed") return;
     if (isCutOff) this.failover.noteFailure(edge, this.sockets.open);
-    else this.failover.noteAnswer(edge, { isAdmitted, isHeard });
+    else this.failover.noteAnswer(edge, { isAdmitted, isHeard, isEdge: Boolean(route) });
     if (!route) return;
     if (edge !== this.failover.edge) return this.failover.rejoin(edge);
     if (JSON.stringify(route) !== JSON.stringify(this.route)) this.#hooks.routed(this.route ? "route" : "admitted", (this.route = route));

@@ -51,7 +51,8 @@ function deadlineOf(servers) {
  *
  * This restarts ICE, so the app must answer `negotiationneeded` with an offer over its own signalling.
  *
- * @param {RTCPeerConnection} peer Its `iceServers` must have an entry for each of at least two relays.
+ * @param {RTCPeerConnection} peer Its `iceServers` must have an entry for each of at least two relays. A move needs a new
+ *   allocation, so give it new credentials by `setConfiguration` before they expire.
  * @param {object} [options]
  * @param {AbortSignal} [options.signal] Stops the watching, as does closing the connection.
  * @param {(tracks: MediaStreamTrack[]) => void} [options.play] If both parties give it, they keep a spare connection through

@@ -290,4 +290,6 @@ test("in any history, acknowledgements are true, and each message of which a cop
 
 test("that holds if tokens expire at any moment too, and such a token only collects", () => play("0..40", true));
 
+test("and in more such histories", () => play("0..160", true));
+
 test("it holds with a window too, which bounds the repeats", () => play("100..140", false, 4));

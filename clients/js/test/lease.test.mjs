@@ -179,6 +179,43 @@ test("and so it is if the sender has gone", async () => {
   assert.deepEqual([b.delivered, b.warnings], [["m"], [true]]);
 });
 
+test("known_issue_a_page_with_one_tab_gets_a_mark_while_the_mailbox_is_down", async () => {
+  const [world, , b] = await backlog();
+  await world.run(3000);
+  assert.deepEqual(b.delivered, ["m"]);
+  assert.throws(() => assert.deepEqual(b.warnings, [false], "only a restart brings marks"), /only a restart brings marks/);
+});
+
+test("known_issue_a_replaced_tab_that_hears_nobody_hands_over_a_message_that_has_expired_since", async () => {
+  const [world, a, b] = empty();
+  const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  first.deafen();
+  sender.call.send("1");
+  await world.run(3000);
+  cutOff(first);
+  a.stored.forEach((_, number) => a.stored.set(number, ""));
+  const handed = overhear([], beside(world, b, ADMITTED));
+  await world.run(3000);
+  sender.call.send("2");
+  await world.runUntil(() => handed.length > 0);
+  overhear(handed, first);
+  await world.run(15_000);
+  assert.throws(() => assert.deepEqual(handed, ["2"], "messages keep their order"), /messages keep their order/);
+});
+
+test("with one file, a first load gets no marks from a sender that was reloaded as it rang", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const { call, window, storage } = new Tab(a);
+  [..."123"].forEach((body) => call.send(body));
+  await world.run(1000);
+  window.dispatchEvent(new Event("pagehide"));
+  new Tab(a, undefined, storage);
+  await world.run(1000);
+  const handed = overhear([], new Tab(b));
+  await world.run(3000);
+  assert.deepEqual(handed, [..."123"]);
+});
+
 /** Opens a tab of B's that reaches only the mailbox, while the `first` reaches only the other page. */
 function split(world, b, first) {
   const second = beside(world, b, ADMITTED);

@@ -188,3 +188,13 @@ test("a page leaves a paused edge though another, which it checked in a restart,
   await run(600);
   assert.equal(peer.edge, 1);
 });
+
+test("a page that waits for a handshake finds its party's edge, though it had no socket there", async (t) => {
+  const page = await connect(t);
+  // By then `joinServer` no longer seeks an earlier load at every edge.
+  await page.run(30_000);
+  Object.assign(page.peer, { connectionState: "connecting", iceConnectionState: "connected" });
+  page.status = (edge) => ({ route: edge === 2 ? { edge: "london/2" } : undefined });
+  await page.run(800);
+  assert.equal(page.peer.edge, 2);
+});

@@ -16,22 +16,26 @@ function confine(tab, pass) {
 
 const [NOTHING, NOTES, MAILBOX] = [() => false, ({ type }) => type === "note", ({ type }) => type !== "note"];
 
-test("a replaced tab's hang-up ends no call, though one file has gone back and takes its record", async () => {
-  const [world, a, b] = empty({ one_file: true });
-  const [old, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
-  await world.run(2000);
-  const [goBack, free, later] = [world.backUp(), confine(old, NOTHING), beside(world, a, ADMITTED)];
-  await world.run(2000);
-  goBack();
-  world.assurance = "one_copy";
-  free();
-  confine(old, MAILBOX);
-  old.call.hangUp();
-  await world.run(1000);
-  [later, other].forEach(({ call }) => call.send("still here"));
-  await world.run(8000);
-  assert.deepEqual([later.ending, other.ending, later.call.counts.acked, other.call.counts.acked], [undefined, undefined, 1, 1]);
-});
+for (const isReloaded of [false, true]) {
+  test(`a replaced tab's hang-up ends no call, though one file has gone back and takes its record${isReloaded ? " during a reload" : ""}`, async () => {
+    const [world, a, b] = empty({ one_file: true });
+    const [old, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+    await world.run(2000);
+    const [goBack, free] = [world.backUp(), confine(old, NOTHING)];
+    let later = beside(world, a, ADMITTED);
+    await world.run(2000);
+    goBack();
+    world.assurance = "one_copy";
+    free();
+    confine(old, MAILBOX);
+    old.call.hangUp();
+    await world.run(1000);
+    if (isReloaded) later = new Tab(later.page, ADMITTED, later.storage);
+    [later, other].forEach(({ call }) => call.send("still here"));
+    await world.run(8000);
+    assert.deepEqual([later.ending, other.ending, later.call.counts.acked, other.call.counts.acked], [undefined, undefined, 1, 1]);
+  });
+}
 
 test("nor does it if a new tab of the other party hears it first", async () => {
   const [world, a, b] = empty();
@@ -70,21 +74,24 @@ test("a tab that hears only how far its party had read is not told of a refusal 
   assert.equal(second.ending, "refused");
 });
 
-test("a hang-up is kept for the next load, if a tab that was held up knows of no later one", async () => {
-  const [world, a, b] = empty();
-  const [, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
-  await world.run(2000);
-  const held = new Tab(a, ADMITTED);
-  await world.step();
-  a.pause();
-  await world.run(3000);
-  held.call.hangUp();
-  a.wake();
-  await world.runUntil(() => held.ended);
-  new Tab(a, ADMITTED, held.storage);
-  await world.run(5000);
-  assert.deepEqual([held.ended.reason, other.ending], ["lost", "peer-hung-up"]);
-});
+for (const hasMessage of [false, true]) {
+  test(`a hang-up is kept for the next load, if a tab that was held up${hasMessage ? " with an old message" : ""} knows of no later one`, async () => {
+    const [world, a, b] = empty();
+    const [, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+    await world.run(2000);
+    let held = new Tab(a, ADMITTED);
+    if (hasMessage) held.call.send("unheard"), (held = new Tab(a, ADMITTED, held.storage));
+    await world.step();
+    a.pause();
+    await world.run(3000);
+    held.call.hangUp();
+    a.wake();
+    await world.runUntil(() => held.ended);
+    new Tab(a, ADMITTED, held.storage);
+    await world.run(5000);
+    assert.deepEqual([held.ended.reason, other.ending], [hasMessage ? "superseded" : "lost", "peer-hung-up"]);
+  });
+}
 
 test("a new tab that was offline reads its log before it heeds a refusal", async () => {
   const [world, a] = empty();
@@ -151,4 +158,25 @@ test("another call leaves the storage of a page that has been open for a month",
   const listed = { length: keys.length, key: (place) => keys[place], getItem: (key) => storage.get(key) };
   new State({ call: "another", party: "a" }, { ...listed, setItem() {}, removeItem: (key) => removed.push(key) });
   assert.deepEqual(removed, []);
+});
+
+test("a reload of a refused call is told the refusal again", async () => {
+  const [world, a] = empty();
+  const first = new Tab(a, () => ({ refusal: { reason: "denied" } }));
+  await world.runUntil(() => first.ended);
+  const again = new Tab(a, first.status, first.storage);
+  await world.runUntil(() => again.ended);
+  assert.deepEqual(again.events.map(({ name, reason }) => `${name} ${reason}`), ["refused denied", "ended refused"]);
+});
+
+test("two pages that have had each other's goodbye end at once, though their cell is in doubt", async () => {
+  const [world, a, b] = empty();
+  const tabs = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(1000);
+  world.backUp()();
+  tabs.forEach(({ call }) => call.send("last"));
+  await world.run(1000);
+  tabs[0].call.hangUp();
+  await world.run(3000);
+  for (const { bodies, ended } of tabs) assert.deepEqual([bodies, ended?.isSettled, ended?.unacknowledged], [["last"], false, 0]);
 });

@@ -2,7 +2,7 @@
 
 Status: mended
 
-**Found by** the random histories of `clients/js/test/histories.test.mjs`, in seeds 200729, 201076 and 201398 with expiring tokens. Seed 200358 had once failed with the same words, but did not again at any of ten commits.
+**Found by** the random histories of `clients/js/test/histories.test.mjs`, in seeds 200729, 201076, 201398, 503840 and 505827. Seed 200358 had once failed with the same words, but did not again at any of ten commits.
 
 **How it showed.** A new tab stood still before its first record, and hung up. It ended as `lost`, and its reload went on with the call.
 

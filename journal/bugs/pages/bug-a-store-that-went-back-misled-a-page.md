@@ -14,7 +14,7 @@ With a cell in doubt, only the first window of many repeats was marked.
 **Cost.** More marks after a loss.
 
 One file [may not say](../mailbox/bug-a-restored-file-said-nothing.md) that it has gone back. But it holds no messages, so only the sender can have given one to another tab. With one file, a page now marks each that the sender says it may have, and each of a load that it never met.
-The last is a needless mark if the sender was reloaded before the receiver first joined.
+A tester found that this marked all messages of a sender that was reloaded as it rang. A sender now says if its earlier loads were unloaded before they had met anyone. After a crash it can't know, and the marks stay.
 
 **What is left.** If the file goes back and both parties return without their storage, nothing knows of the call's end, and it begins anew.
 

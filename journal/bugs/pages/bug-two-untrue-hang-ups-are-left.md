@@ -7,7 +7,7 @@ Status: mended
 | how it showed | cause | fix |
 |---|---|---|
 | A new tab of a refused call got `peer-hung-up` (seed 101186) | A note told it only that its party had read a closing record. It then answered with a plain goodbye, which misled the next tab | Every note of a party that has hung up has its refusal |
-| A replaced tab hung up offline, and one file went back (101571) | The file took that tab's closing record, and both live pages believed it | A page ignores the hang-up of a load that it knows to be replaced, of either party |
+| A replaced tab hung up offline, and one file went back (101571) | The file took that tab's closing record, and both live pages believed it | A page ignores the hang-up of a load that it knows to be replaced, of either party. Its storage knows that too (503960) |
 | The same hang-up reached a new tab of the other party directly (301230) | That tab had met no later load | It goes by the mailbox's records too, and gives those 0.8 s to come |
 
 **Cost.** While the mailbox is down, a page hears of a hang-up no sooner than 0.8 s after its first socket.

@@ -289,8 +289,13 @@ export class Log {
 
   /** Whether this party's hang-up is stored, and the app has all that the other had stored by then. */
   get isSettled() {
+    return this.isDone && !this.isLossy;
+  }
+
+  /** The same, but for what the store may have lost. */
+  get isDone() {
     const isWriting = this.#inbox.hasNews || this.#owesLastSummary || this.#owesFence || this.#batch !== undefined;
-    const hasAll = this.vouches ? this.#hasCollected : this.#hasClosed && !this.isLossy;
+    const hasAll = this.vouches ? this.#hasCollected : this.#hasClosed;
     return hasAll && this.#inbox.logged.length === 0 && !isWriting;
   }
 
@@ -542,6 +547,7 @@ export class Log {
     const [batch, record] = [this.#batch, this.#record];
     if (!batch || !record) return;
     if (!this.hasTakenOver) this.#inbox.lease.noteTakeover(record.askedAt ?? -Infinity);
+    if (!this.hasTakenOver) this.#state.update({ takenOverBy: this.#state.id });
     this.#inbox.lease.noteRecord(record.leaseMs);
     this.#inbox.lease.noteMailbox(record.askedAt ?? -Infinity);
     this.#isFinal ||= record.isFinal;
@@ -597,8 +603,9 @@ export class Log {
     this.logged = found?.number === number && bytes?.length === 0 ? (header.logged ?? number) : number;
     if (header?.by !== this.#state.id) this.#inbox.window.noteEarlier(header?.window);
     if (!header) return;
-    // Only a store that has gone back takes a record from a load that this one has replaced. Its hang-up came too late.
-    if (this.#storedAt > 0 && header.by < this.#state.id && !header.isFinal) [header.isClosed, header.ending] = [false, undefined];
+    // Only a store that has gone back takes a record from a load that this storage's has replaced. Its hang-up came too late.
+    const { takenOverBy, hasHungUp } = this.#state.saved;
+    if (header.by < takenOverBy && !hasHungUp && !header.isFinal) [header.isClosed, header.ending] = [false, undefined];
     this.#inbox.lease.noteEarlier(header.lease);
     this.#isFinal ||= header.isFinal;
     if (header.isFinal) this.#hooks.denied();

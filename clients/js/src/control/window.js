@@ -14,6 +14,8 @@ export class ReceiveWindow {
   #lastMeeting;
   /** @type {Map<string, number>} The same of each load that this one has met. */
   #metAfter = new Map();
+  /** A load of the other page, before which none has sent anything. */
+  firstSender = "";
   size;
   /** @type {Cursor[]} The last messages that were handed over, all of one incarnation. */
   #latest = [];
@@ -68,7 +70,7 @@ export class ReceiveWindow {
    */
   mayHaveGoneToOthers([from, number], sender) {
     const last = this.#metAfter.get(from);
-    return last === undefined ? from !== sender || this.#earlierSize > 0 : number <= last;
+    return last === undefined ? (from !== sender && sender !== this.firstSender) || this.#earlierSize > 0 : number <= last;
   }
 
   /** @param {Cursor} last The last message of the other page's load that an earlier load of this one may have. */

@@ -1,0 +1,15 @@
+# `failOverTurn` can't leave a failed server once its credential has expired
+
+Status: open
+
+**Found by** a tester.
+
+**How it shows.** A TURN call outlasted its credential, and its server was then paused for 4 s. The call was silent for as long.
+
+**Cause.** A move needs a new allocation, which the next server refuses to an expired name. Nothing told apps to renew `iceServers`.
+
+**What was done.** The manual and the function's comment now do. With `setConfiguration` before the expiry, the same pause cost 725 ms in Chromium and 960 ms in Firefox, in one run each. The renewal itself caused no gap.
+
+**Why there is no fix.** The package can't mint a credential. A browser's request has only the name, so a server that took an expired one for a move would take it for a new call too.
+
+**Test.** None. The tester's script showed it.
