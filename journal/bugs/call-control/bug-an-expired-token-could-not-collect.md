@@ -15,6 +15,7 @@ Now a run whose state did not write the record first watches it for longer than 
 
 **A party that never wrote a record** could not collect. Its state now says that an edge has let it in, and that is enough. Without state it looks just like a party that comes too late, whose mail must wait for a token that is minted again.
 Both have the same token, no state and no record, and one that no edge let in is promised that its messages wait. So either gets them with a new token, for as long as [they are kept](bug-mail-expired-before-its-token.md).
+A relay's [memory of the earlier run](../../decisions/call-control/relays-order-a-partys-runs.md) could tell them apart, but only for ten minutes, and a token usually lasts an hour. That was not built.
 The proof of joining is not saved: a run that began after `exp` could then [send](bug-an-expired-token-sends-in-its-second-run.md). It collects without it.
 
 **Test.** `a_run_with_an_expired_token_…`, `a_party_that_is_refused_as_expired_…`, `a_party_that_has_a_record_collects_…`, `a_party_that_was_let_in_collects_…`, `an_expired_token_writes_nothing_…` and the random histories (the caller's stories). `a_party_that_joined_in_time_…` (the relay's).

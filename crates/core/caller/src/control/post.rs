@@ -79,6 +79,11 @@ impl Pace {
         Self { longest_pause: least + Span(u64::from(random) % (most - least).0), ..Self::default() }
     }
 
+    /// Notes that there is an edge again, after a silence that has `lasted` so long.
+    pub fn handle_silence(&mut self, lasted: Span) {
+        self.window.handle_silence(lasted);
+    }
+
     /// Learns from `reply` how long the mailbox takes.
     pub fn handle_reply(&mut self, now: Instant, reply: &Reply) {
         self.silent_since = None;

@@ -59,6 +59,15 @@ impl UplinkWindow {
         self.in_flight.push_back((now, bytes));
     }
 
+    /// Begins afresh if the edge was silent behind a burst, as TCP does after a timeout. By now the queue has drained, so
+    /// the trunk would not show it.
+    pub fn handle_silence(&mut self, lasted: Span) {
+        if self.bytes_in_flight() > LEAST_BYTES && lasted > self.jitter + TARGET_WITHOUT_MEDIA {
+            (self.bytes, self.has_queued) = (LEAST_BYTES, true);
+            self.in_flight.clear();
+        }
+    }
+
     /// Takes what the `trunk` to the edge has had acknowledged. Only a window that was full grows.
     pub fn review(&mut self, now: Instant, trunk: &trunk::Quality, has_hung_up: bool) {
         self.has_queued |= trunk.scatter >= STEADY;

@@ -77,8 +77,7 @@ fn they_pass_a_thin_uplink() {
 }
 
 #[test]
-#[should_panic(expected = "all have come")]
-fn known_issue_long_messages_can_jam_an_uplink_of_64_kbps() {
+fn long_messages_do_not_jam_an_uplink_of_64_kbps() {
     (1_000..=2_000).step_by(100).for_each(|queue| hang_up_behind_a_thin_uplink(64, queue));
 }
 
