@@ -48,6 +48,8 @@ pub struct Goodbyes {
     /// Present if it is a hang-up that no record is known to have. It does not bind an incarnation of another lineage that
     /// started at or after this time, in milliseconds since 1970.
     pub unheard_hang_up: Option<u64>,
+    /// This incarnation's app has hung up too. That binds any other which has gone.
+    is_own_hang_up: bool,
     /// It is a refusal that came before the mailbox's first answer.
     is_hasty: bool,
     /// Edges pass on nothing but this party's goodbye and its fetches.
@@ -214,20 +216,18 @@ impl Control {
         let since_ms = self.unheard_hang_up()?;
         let record =
             self.store.recorder.stored.as_ref().filter(|it| !self.succession.lineage.contains(&it.mark))?;
+        if self.goodbyes.is_own_hang_up && self.succession.has_gone(record) {
+            return None;
+        }
         match if since_ms == 0 { Some(true) } else { self.succession.has_moved_since(since_ms, record) } {
             Some(has_moved) => has_moved.then_some(EndReason::Superseded),
             None => Some(EndReason::Lost),
         }
     }
 
-    /// Makes an inherited hang-up this incarnation's own, since its app has hung up too.
-    pub fn repeat_hang_up(&mut self) {
-        let own = self.succession.started_ms();
-        self.goodbyes
-            .unheard_hang_up
-            .iter_mut()
-            .filter(|_| !self.succession.was_recorded())
-            .for_each(|it| *it = own);
+    /// Notes that this incarnation's app has hung up, whether or not an earlier one had.
+    pub fn note_own_hang_up(&mut self) {
+        self.goodbyes.is_own_hang_up = true;
     }
 
     /// Whether nobody has heard its app's hang-up, and it has left the call to a later incarnation.

@@ -128,13 +128,18 @@ impl Succession {
         self.sightings.all().iter().any(|it| it.started_ms > Some(0) || it.heard_ms > since_ms)
     }
 
+    /// Whether a relay shows that the writer of `record` had been silent for a while when this incarnation started.
+    pub fn has_gone(&self, record: &Record) -> bool {
+        self.sightings.get(record.mark).is_some_and(|it| it.heard_ms <= -millis(AWAY))
+    }
+
     /// Whether the writer of `record` has the call from an incarnation of this device, which started at `since_ms` by the
     /// device's wall clock. Absent unless a relay has seen that writer.
     pub fn has_moved_since(&self, since_ms: u64, record: &Record) -> Option<bool> {
         let writer = self.sightings.get(record.mark)?;
         let since_ms = -self.started_ms().checked_sub(since_ms)?.cast_signed();
         // That clock may have been put back since, so a writer that is still there keeps the call in any case.
-        let is_there = since_ms < 0 && writer.heard_ms > (since_ms + millis(LEASE)).max(-millis(AWAY));
+        let is_there = since_ms < 0 && writer.heard_ms > since_ms + millis(LEASE) && !self.has_gone(record);
         Some(is_there || writer.started_ms? >= since_ms)
     }
 

@@ -294,18 +294,24 @@ fn nor_if_its_clock_is_ahead() {
 }
 
 #[test]
-fn a_hang_up_that_is_repeated_in_a_new_run_counts() {
-    let mut world = World::new(2, true, 1);
-    (world.apps[A].durable, world.options.linger) = (true, ms(3_000));
-    let mut world = world.joined();
-    let state = hang_up_offline(&mut world);
-    world.join(A);
-    world.run(ms(3_000));
-    (world.apps[A].durable, world.apps[A].disk) = (true, state);
-    world.join(A);
-    world.hang_up(A);
-    world.run(ms(5_000));
-    assert_eq!((reasons(&world), world.apps[A].ended().map(|it| it.settled)), (A_HUNG_UP, Some(true)));
+fn a_hang_up_that_is_repeated_in_a_new_run_counts_if_the_later_device_has_gone() {
+    for has_gone in [false, true] {
+        let mut world = World::new(2, true, 1);
+        (world.apps[A].durable, world.apps[A].talks, world.options.linger) = (true, false, ms(3_000));
+        let mut world = world.joined();
+        let state = hang_up_offline(&mut world);
+        world.join(A);
+        world.run(ms(3_000));
+        let second = world.apps[A].pause();
+        world.replaced.extend((!has_gone).then_some(second));
+        world.run(ms(3_000));
+        (world.apps[A].durable, world.apps[A].disk) = (true, state);
+        world.join(A);
+        world.hang_up(A);
+        world.run(ms(5_000));
+        assert_eq!(reasons(&world), if has_gone { A_HUNG_UP } else { [Some(EndReason::Superseded), None] });
+        assert_eq!(world.apps[A].ended().map(|it| it.settled), Some(has_gone));
+    }
 }
 
 #[test]
