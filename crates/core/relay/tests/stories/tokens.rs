@@ -273,3 +273,18 @@ fn a_party_that_joined_in_time_may_wait_at_another_edge_for_ten_minutes_after_it
     world.run(Span::from_secs(600));
     assert!(!is_let_in(&mut world, &ringing.token));
 }
+
+#[test]
+#[should_panic(expected = "it rings on")]
+fn known_issue_a_ringing_party_that_restarts_after_its_token_has_expired_is_refused() {
+    let mut world = three_sites(100.0);
+    let [ringing, _] = world.mint(VideoRate::NONE, [0, 1]);
+    let first = world.join(&ringing, VideoRate::NONE);
+    world.run(Span::from_secs(62));
+    assert!(!world.phone(first).is_refused);
+    let saved = world.phone(first).caller.checkpoint();
+    world.kill(first);
+    let second = world.resume(&ringing, VideoRate::NONE, saved);
+    world.run(Span::from_secs(5));
+    assert!(!world.phone(second).is_refused, "it rings on");
+}
