@@ -17,6 +17,6 @@ Now a run that inherits a hang-up which nobody has heard is no fresh start. If t
 If the later run is gone too, it takes one more run to collect the mail.
 
 **A hang-up that was repeated** in the new run was dropped with the inherited one, so a party could not settle though all was well (history 47010693). It now counts if a relay shows that the later run has been silent for 2.5 s (`a_hang_up_that_is_repeated_in_a_new_run_…`).
-At first it always counted. But the end of input hangs `connect` up, so a command that was run again only to collect would have ended the live call.
+At first it always counted. But the end of input hangs `connect` up, so a command that was run again only to collect ended the live call, as a tester showed (`endings/runs.py collect`).
 
 **Tests.** `a_hang_up_while_offline_holds_for_the_next_run` and `nor_does_a_replaced_devices_hang_up_count_…` with the two after it (the caller's stories), and `restarts/saved_hang_up.py`, `restarts/hang_ups.py offline` and `ringing` among [the findings' cases](../../../tests/outside/findings/README.md).

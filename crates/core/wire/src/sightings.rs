@@ -71,7 +71,12 @@ impl Sightings {
     }
 
     /// Handles an `introduction` that was `sent_at` this time, and returns the answer if one is due.
-    pub fn handle_introduction(&mut self, sent_at: Instant, introduction: Introduction) -> Option<Down> {
+    pub fn handle_introduction(
+        &mut self,
+        sent_at: Instant,
+        introduction: Introduction,
+        has_paths: impl FnOnce() -> bool,
+    ) -> Option<Down> {
         let Introduction { incarnation, age_ms, wants_answer } = introduction;
         let heard_ms = millis(sent_at);
         self.merge(Rival { incarnation, started_ms: Some(heard_ms - i64::from(age_ms)), heard_ms });
@@ -82,6 +87,6 @@ impl Sightings {
             ..*it
         };
         let rivals: Vec<_> = self.0.iter().filter(|it| it.incarnation != incarnation).map(shifted).collect();
-        (wants_answer || !rivals.is_empty()).then_some(Down::Rivals { age_ms, rivals })
+        (wants_answer || !rivals.is_empty()).then(|| Down::Rivals { age_ms, rivals, has_paths: has_paths() })
     }
 }

@@ -247,8 +247,10 @@ impl Attachment {
         let from_edge = self.active == Some(index);
         match down {
             Down::Mail(_) => return Some(down),
-            Down::Rivals { age_ms, .. } => {
-                self.handle_rivals(now, index, age_ms);
+            Down::Rivals { age_ms, has_paths, .. } => {
+                if has_paths {
+                    self.handle_rivals(now, index, age_ms);
+                }
                 return Some(down);
             }
             Down::Status { epoch, revision, state } if from_edge => {

@@ -16,7 +16,8 @@ const ASK_EVERY: Span = Span::from_millis(250);
 pub struct Introductions {
     started: Instant,
     next_question: Instant,
-    /// When a relay last closed a session that worked, as it does when another incarnation connects.
+    /// When a relay last closed a session that worked, as it does when another incarnation connects, or one at
+    /// another site was given up.
     displaced_at: Instant,
 }
 
@@ -53,6 +54,20 @@ impl Attachment {
         }
     }
 
+    /// Notes that the session at `index` is being dropped.
+    pub(super) fn note_lost_witness(&mut self, now: Instant, index: usize) {
+        if self.may_be_beyond_a_cut(index) {
+            self.introductions.iter_mut().for_each(|it| it.displaced_at = now);
+        }
+    }
+
+    /// Whether a relay at another site has fallen silent. That is where an incarnation goes that can't reach the home site.
+    fn may_be_beyond_a_cut(&self, index: usize) -> bool {
+        self.candidates[index].distance > 0
+            && self.candidates[index].is_connected()
+            && !self.is_in_touch(index)
+    }
+
     /// Asks each relay that is in touch for the party's other incarnations, unless it has just been asked.
     pub fn ask_for_rivals(&mut self, now: Instant) {
         let Some(it) = self.introductions.as_mut().filter(|it| now >= it.next_question) else { return };
@@ -72,6 +87,9 @@ impl Attachment {
     }
 
     pub fn testimony(&self, now: Instant) -> Option<Testimony> {
+        if (0..self.candidates.len()).any(|index| self.may_be_beyond_a_cut(index)) {
+            return None;
+        }
         let asked = (0..self.candidates.len()).filter(|&index| self.is_in_touch(index));
         let at_home = self.candidates.iter().filter(|it| it.distance == 0 && it.fitness(now) == Fitness::Fit);
         let connected = at_home.filter_map(|it| it.session.as_ref()?.connected).min()?;

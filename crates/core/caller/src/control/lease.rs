@@ -30,6 +30,9 @@ const SILENT_AFTER: Span = Span::from_secs(1);
 /// sender's packets and asked the rendezvous points, which know of an incarnation that shares no relay with this one.
 const DESERTED_AFTER: Span = Span::from_secs(5);
 
+/// The record is read this long after word of a rival, by when any write of that one has been taken or given up.
+const CLEARED_AFTER: Span = Span::from_secs(4);
+
 /// The interval between notes that ask the sender for a proof.
 const ASK_EVERY: Span = Span::from_millis(250);
 
@@ -43,8 +46,10 @@ pub struct Lease {
     by_witness: Instant,
     /// When the last note of the sender came.
     noted_at: Instant,
-    /// Since when a message has waited for a read, if none has been answered.
+    /// Since when a read has been awaited, if none has been answered.
     unanswered_since: Option<Instant>,
+    /// When to read the record, so that a rival that has gone without taking over stops no message in a later outage.
+    clears_at: Option<Instant>,
     /// Present once the app was refused a message: from when proofs are kept up, and when the sender is next asked for one.
     /// They are kept up until it takes that, however seldom it asks.
     renewal: Option<[Instant; 2]>,
@@ -90,7 +95,12 @@ impl Lease {
         }
     }
 
-    /// Whether a read that a message has waited for is still unanswered. It is tried until it is, so that an outage ends.
+    /// Notes a relay's word of an incarnation that may be taking over.
+    pub fn handle_rival(&mut self, now: Instant) {
+        self.clears_at = Some(now + CLEARED_AFTER);
+    }
+
+    /// Whether such a read, or one that a message has waited for, is still unanswered. It is tried until it is, so that an outage ends.
     pub fn awaits_read(&self) -> bool {
         self.unanswered_since.is_some()
     }
@@ -129,7 +139,12 @@ impl Control {
         let is_mailbox_silent = unanswered_since.is_some_and(|since| time >= since + SILENT_AFTER);
         time < by_record
             || time < by_note.0 && !self.lease.may_be_stored(slot)
-            || time < by_witness && is_mailbox_silent && !self.succession.has_rival_since(by_record)
+            || time < by_witness && is_mailbox_silent && !self.is_contested()
+    }
+
+    /// Whether a relay has seen an incarnation that may have taken over since the record was last read.
+    pub(super) fn is_contested(&self) -> bool {
+        self.succession.has_rival_since(self.lease.by_record)
     }
 
     fn lacks_proof(&self, time: Instant) -> bool {
@@ -145,11 +160,14 @@ impl Control {
 
     /// Asks the relays for a proof, and the sender if it is `present`, when that is due. Returns when to look again.
     pub(super) fn renew_lease(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
+        if self.lease.clears_at.take_if(|at| now >= *at).is_some() && self.is_live() {
+            self.lease.unanswered_since.get_or_insert(now);
+        }
         let is_wanted = self.wants_proof(now);
         let Some(([from, mut next], (slot, due))) =
             self.lease.renewal.zip(self.receiver.incoming.next_to_take())
         else {
-            return Instant::NEVER;
+            return self.lease.clears_at.unwrap_or(Instant::NEVER);
         };
         if is_wanted && (self.lease.needs_read(slot) || !present) {
             self.lease.unanswered_since.get_or_insert(now);

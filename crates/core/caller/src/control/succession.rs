@@ -122,10 +122,12 @@ impl Succession {
         (now < until && self.order_by_relays(mark).is_none()).then_some(until)
     }
 
-    /// Whether a relay has seen a later incarnation, or any other since `time`.
+    /// Whether a relay has seen an incarnation that may have taken over since the record named this one, at `time`.
     pub fn has_rival_since(&self, time: Instant) -> bool {
         let since_ms = self.started.map_or(0, |(at, _)| millis(time - at));
-        self.sightings.all().iter().any(|it| it.started_ms > Some(0) || it.heard_ms > since_ms)
+        let in_flight =
+            |it: &Rival| if it.started_ms > Some(0) { millis(WRITE_IN_FLIGHT + LEASE) } else { 0 };
+        self.sightings.all().iter().any(|it| it.heard_ms.saturating_add(in_flight(it)) > since_ms)
     }
 
     /// Whether a relay shows that the writer of `record` had been silent for a while when this incarnation started.
@@ -139,7 +141,7 @@ impl Succession {
         let writer = self.sightings.get(record.mark)?;
         let since_ms = -self.started_ms().checked_sub(since_ms)?.cast_signed();
         // That clock may have been put back since, so a writer that is still there keeps the call in any case.
-        let is_there = since_ms < 0 && writer.heard_ms > since_ms + millis(LEASE) && !self.has_gone(record);
+        let is_there = writer.heard_ms > since_ms + millis(LEASE) && !self.has_gone(record);
         Some(is_there || writer.started_ms? >= since_ms)
     }
 

@@ -993,11 +993,17 @@ fn nor_one_that_was_checked_and_then_held_up() {
 
 /// B joins again, hangs up and ends, unheard by A and by its earlier incarnation. That is then given a message.
 fn play_with_a_replaced_receiver(is_sent_before: bool, resumes: bool) {
+    [false, true].into_iter().for_each(|is_unseen| replace_receiver(is_sent_before, resumes, is_unseen));
+}
+
+/// Unless the later incarnation `is_unseen` by the relays, the earlier one may learn of it and take no message.
+fn replace_receiver(is_sent_before: bool, resumes: bool, is_unseen: bool) {
     let mut history = History::with_stores(1, true, false, Vec::new(), Some(Stores::Replicated));
     history.world.weather = Weather { delay: ms(20), jitter: ms(0), loss: 0.0, duplication: 0.0 };
     (history.world.options.always_store, history.world.apps[A].durable) = (false, true);
-    // Or the earlier incarnation would learn of the later one, and take no message.
-    history.world.ignore_introductions();
+    if is_unseen {
+        history.world.ignore_introductions();
+    }
     history.start(A, State::Kept);
     history.run(3_000);
     history.world.apps[A].lacks_peer = true;
@@ -1019,7 +1025,7 @@ fn play_with_a_replaced_receiver(is_sent_before: bool, resumes: bool) {
         history.send(A);
     }
     history.run(3_000);
-    assert!(history.lives.iter().any(|life| !life.got().is_empty()));
+    assert!(!is_unseen || history.lives.iter().any(|life| !life.got().is_empty()));
     if resumes {
         history.start(A, State::Kept);
     }

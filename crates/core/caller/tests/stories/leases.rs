@@ -134,6 +134,38 @@ fn a_replaced_incarnation_takes_none_on_its_relays_word() {
     }
 }
 
+/// Its successor may be at work on the other side, with the cell and the sender.
+#[test]
+fn nor_does_any_on_the_word_of_relays_that_are_on_one_side_of_a_cut() {
+    for is_fallback_beyond in [false, true] {
+        let mut world = with_a_backlog(3_000, 4);
+        world.run(ms(1_000));
+        (world.store.down, world.apps[A].caller) = (true, None);
+        if is_fallback_beyond {
+            world.edges.retain(|id, _| id.site.0 == 1);
+        } else {
+            world.cut_from_cell();
+        }
+        world.run(ms(30_000));
+        assert_eq!(world.apps[B].messages().len(), 1, "{is_fallback_beyond}");
+    }
+}
+
+#[test]
+fn a_later_incarnation_that_never_took_over_stops_no_message_in_a_later_outage() {
+    let mut world = with_a_backlog(700, 0);
+    join_beside(&mut world);
+    world.apps[B].lacks_store = true;
+    world.run(ms(1_000));
+    world.apps[B] = world.replaced.remove(0);
+    world.run(ms(15_000));
+    (0..10).for_each(|number| world.send(A, &[number]));
+    world.run(ms(1_500));
+    world.store.down = true;
+    world.run(ms(12_000));
+    assert_eq!(world.apps[B].messages().len(), 10);
+}
+
 #[test]
 fn a_partys_only_incarnation_waits_for_the_cell_if_it_has_no_witness() {
     let mut world = with_a_backlog(3_000, 2);
