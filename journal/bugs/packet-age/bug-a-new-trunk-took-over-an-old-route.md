@@ -1,6 +1,6 @@
 # A new trunk corrected its clock for a route that had ended
 
-Status: partly mended. If the new route has the old one's round trip, no full fix is possible that keeps the first promise, and one idea for a part is untried.
+Status: mended, but for [a clock that is only a little wrong](bug-late-on-an-uneven-last-mile.md#a-clock-that-is-far-out). One that is far out now counts for the worst, which covers what is left below.
 
 **How it showed.** In random stories of a link's route changing while its relays restart, ages were too low by up to 139 ms: in 82 of 600 with wrong wall clocks, and in none of 600 with right ones.
 For example, one direction was 140 ms longer. A relay restarted, and then only the other direction was longer, by 30 ms.
@@ -20,4 +20,4 @@ We tried taking over no rise at all. That mends them, but after any restart it m
 One idea was not built, and is untested. A relay's timestamps begin as its wall clock's, so a clock that stays wrong by the same amount keeps its offset across a restart. A new trunk could compare its bounds with the old trunk's, and take a shift for a changed route.
 It can't be sound across a restart. A clock that was set meanwhile shifts the bounds in just the same way, and that is how an operator ends [a wrong clock's silence](bug-a-wrong-clock-silences-a-long-link.md). And a clock that was set by as much as the route changed shifts nothing.
 
-**Tests** (trunk stories). `a_new_session_takes_over_no_rise_of_a_route_that_has_ended`, `a_new_session_takes_over_a_rise_that_was_measured_late`, `a_new_session_takes_over_the_rise_of_a_live_trunk_and_not_of_a_dead_one`, and `known_issue_a_route_that_changes_between_two_sessions_and_keeps_its_rtt_flatters_ages`.
+**Tests** (trunk stories). `a_new_session_takes_over_no_rise_of_a_route_that_has_ended`, `a_new_session_takes_over_a_rise_that_was_measured_late`, `a_new_session_takes_over_the_rise_of_a_live_trunk_and_not_of_a_dead_one`, and `a_route_that_changes_between_two_sessions_and_keeps_its_rtt_flatters_nothing`.

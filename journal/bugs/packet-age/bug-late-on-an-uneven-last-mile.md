@@ -1,6 +1,6 @@
 # Packets were delivered late over a last mile or a link that is slower one way
 
-Status: partly mended. Last miles are, and links between hosts whose wall clocks are right. For other links no fix is possible that keeps the first promise.
+Status: partly mended. Last miles are, and links between hosts whose wall clocks are right or far out. For a clock that is only a little wrong, no fix is possible that keeps the first promise.
 
 **How it showed.** With 40 ms more on the sender's uplink and on the receiver's downlink, and a slow link between, library parties got packets of 433 ms.
 WebRTC parties had the same flaw, and for TURN clients no last mile was counted at all.
@@ -33,5 +33,17 @@ gets error 438, and the new nonce gives a second sample. A call that would be la
 - For a client without ICE, TURN measures a last mile only as the call begins, and such a client [can be asked nothing later](bug-late-from-a-queued-uplink.md). Others are [challenged](bug-late-from-a-queued-uplink.md).
 - Clocks must still run within 100 ppm of each other.
 
-**Tests.** `a_last_mile_that_is_slower_one_way_flatters_nothing`, `wall_clocks_that_agree_show_which_way_a_link_has_always_been_slower` and `known_issue_a_link_that_has_always_been_slower_one_way_flatters_ages` (trunk stories);
+**Tests.** `a_last_mile_that_is_slower_one_way_flatters_nothing`, `wall_clocks_that_agree_show_which_way_a_link_has_always_been_slower` and `no_age_is_too_low_on_a_link_that_has_always_been_slower_one_way_beside_a_disproved_clock` (trunk stories);
 `both_last_miles_count_in_a_packets_age` and `a_long_last_mile_counts_in_full_for_a_client_without_ice` (TURN stories); `a_last_mile_counts_with_its_whole_round_trip` (`ice/src/path.rs`).
+
+## A clock that is far out
+
+The sound bound now counts on just those links whose bounds disprove the wall clocks, as they are and as they first were (`Clock::other_offsets`). Both relays see that, so nothing is sent. Admission and routing count it.
+
+**What it cost.** Beside a relay that started with such a clock, London to Sydney counts 167 ms and not 125. A link between sites without positions counts its whole round trip. Calls that are then too slow are refused, or fall silent if they fail over to that relay. Setting the clock right ends it, with no restart.
+The simulator's timestamps are not wall clocks, so its worlds keep the even split, as fleets with right clocks do. Only the trunk's stories show this price.
+
+**What was tried.** We first used the bound only if `adjtimex` said that a clock was unsynchronised, and told the peer so. But the systemd unit forbids that call, and a link's own bounds are better evidence.
+
+**What is left.** A clock that is wrong by less than the link's delay passes for right, and makes ages on an uneven link too low by its error at most. Positions that are too far apart do the same by theirs.
+The tests are `a_clock_that_is_far_out_costs_what_light_leaves_open_until_it_is_set_right` and `one_that_is_only_a_little_wrong_flatters_an_uneven_link_by_its_error_at_most`.

@@ -72,6 +72,11 @@ impl Endpoint {
         }
     }
 
+    /// Says that relays' timestamps begin as their wall clocks', so that a link which disproves that has a wrong clock.
+    pub fn use_wall_clock(&mut self) {
+        self.shared.has_wall_clock = true;
+    }
+
     /// The encoded [`Introduction`] for `peer`. It is empty for a caller.
     pub(super) fn introduction(&self, peer: Option<RelayId>) -> Vec<u8> {
         let Some((own, peer)) = self.relay.as_ref().zip(peer) else { return Vec::new() };

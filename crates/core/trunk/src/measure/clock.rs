@@ -9,6 +9,9 @@
 //! allow that two relays' wall clocks agree, a datagram is also taken to be as old as those say. A wall clock
 //! that is set leaves the timestamps alone, and the peer is told of the step. Nothing shows whether it was right
 //! before or after, so the higher age counts.
+//!
+//! If the bounds disprove the wall clocks, nothing shows how the link's RTT is split. Each direction is then
+//! assumed to take only as long as light does.
 
 use wire::{BaseRtt, Instant, Span, Timestamp};
 
@@ -61,6 +64,8 @@ pub struct Clock {
     peers_wall_step: (u32, u64),
     /// The peer's step less ours, at the first time when the bounds allowed that both wall clocks were right.
     first_steps: Option<u32>,
+    /// Both relays' timestamps began as their wall clocks'.
+    pub has_wall_clock: bool,
     windows: u8,
     hop: Hop,
     /// How many round trips were measured.
@@ -124,6 +129,7 @@ impl Clock {
             wall_step: 0,
             peers_wall_step: (0, 0),
             first_steps: None,
+            has_wall_clock: false,
             windows: 0,
             hop,
             samples: 0,
@@ -303,7 +309,16 @@ impl Clock {
         (self.hop == Hop::LINK && offset >= lower).then_some(offset)
     }
 
-    /// The least and the greatest of those offsets: as the wall clocks are now, and as they were when they first agreed.
+    /// The least and the greatest offset that count beside the base RTT: the wall clocks', or else all that light allows.
+    fn other_offsets(&self, now: Instant) -> Option<(i64, i64)> {
+        self.wall_offsets(now).or_else(|| {
+            let width = self.offset.width(now).filter(|_| self.has_wall_clock && self.hop == Hop::LINK)?;
+            let light = if self.light <= width { self.light.0 as i64 / 2 } else { 0 };
+            Some((self.offset.lower(now)? + light, self.offset.upper(now)? - light))
+        })
+    }
+
+    /// The least and the greatest offset by the wall clocks: as they are now, and as they were when they first agreed.
     fn wall_offsets(&self, now: Instant) -> Option<(i64, i64)> {
         if self.hop != Hop::LINK {
             return None;
@@ -312,20 +327,20 @@ impl Clock {
         offsets.into_iter().flatten().min().zip(offsets.into_iter().flatten().max())
     }
 
-    /// How much longer the way in and the way out take by the wall clocks, than the bounds and the base RTT allow.
+    /// How much longer the way in and the way out take by those offsets, than the bounds and the base RTT allow.
     fn skews(&self, now: Instant) -> [Span; 2] {
         let skews = || {
-            let ((least, most), bounds) = (self.wall_offsets(now)?, self.bounds());
+            let ((least, most), bounds) = (self.other_offsets(now)?, self.bounds());
             let half = self.symmetric(bounds.width(now)?).1.0 as i64 / 2;
             Some([bounds.lower(now)? + half - least, most - (bounds.upper(now)? - half)])
         };
         skews().unwrap_or_default().map(|skew| Span(skew.max(0) as u64))
     }
 
-    /// By how much the wall clocks say that one direction is slower than the other. A silence does not change that.
+    /// By how much those offsets say that one direction is slower than the other. A silence does not change that.
     pub fn imbalance(&self, now: Instant) -> Span {
         let imbalance = || {
-            let (least, most) = self.wall_offsets(now)?;
+            let (least, most) = self.other_offsets(now)?;
             let sum = self.offset.lower(now)? + self.offset.upper(now)?;
             Some(Span(sum.abs_diff(least * 2).max(sum.abs_diff(most * 2))))
         };

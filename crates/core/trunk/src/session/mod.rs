@@ -98,6 +98,8 @@ pub struct Shared {
     pub scheduler: Scheduler,
     /// How far this relay's wall clock is ahead of its timestamps, once it has been stepped.
     pub wall_step: Option<u32>,
+    /// Its timestamps began as that clock's, and so did those of other relays.
+    pub has_wall_clock: bool,
     probe_budget: probe_budget::ProbeBudget,
     sample_budget: probe_budget::SampleBudget,
     /// What has come from all other relays together.

@@ -103,6 +103,7 @@ impl Session {
             _ => None,
         };
         self.clock.heard_wall_steps(now, shared.wall_step.unwrap_or(0), peers_step, number);
+        self.clock.has_wall_clock = shared.has_wall_clock;
         self.receipts.note_overtaken(now, if number < newest { overtaken } else { Span::ZERO });
         self.note_requests(now, header, number == newest + 1, self.clock.held_up(now, stamp));
 

@@ -369,9 +369,58 @@ fn a_new_session_takes_over_the_rise_of_a_live_trunk_and_not_of_a_dead_one() {
 
 /// The relays' wall clocks are wrong, so the new session sees just what it would if nothing had changed.
 #[test]
-#[should_panic(expected = "old, but said to be")]
-fn known_issue_a_route_that_changes_between_two_sessions_and_keeps_its_rtt_flatters_ages() {
-    restart_as_the_route_changes([0, 140], 0, [140, 0]);
+fn a_route_that_changes_between_two_sessions_and_keeps_its_rtt_flatters_nothing() {
+    for restarted in [NEAR, FAR] {
+        with_wrong_clocks(
+            |rig| {
+                rig.link(NEAR);
+                rig.run(Span::from_secs(10));
+                lengthen(rig, [0, 140]);
+                murmur(rig, 400, ms(20));
+                rig.restart(restarted);
+            },
+            |rig| {
+                rig.link(restarted);
+                lengthen(rig, [140, 0]);
+            },
+        );
+    }
+}
+
+/// Plays a story whose wall clocks disagree. The rig fails on any age that is too low.
+fn with_wrong_clocks(start: impl Fn(&mut Rig), rest: impl Fn(&mut Rig)) {
+    let mut rig = Rig::strangers(path(72), Default::default(), 1);
+    rig.flattery = ms(1);
+    start(&mut rig);
+    [NEAR, FAR].into_iter().for_each(|end| rig.at(end).0.use_wall_clock());
+    rest(&mut rig);
+    murmur(&mut rig, 400, ms(20));
+    assert!(rig.packets.iter().rev().take(100).filter(|packet| packet.ages.is_some()).count() > 70);
+}
+
+/// The link takes 125 ms each way, and light in a fibre takes 85.
+#[test]
+fn a_clock_that_is_far_out_costs_what_light_leaves_open_until_it_is_set_right() {
+    let (mut rig, mut directory) = (Rig::strangers(path(250), Default::default(), 1), directory());
+    for (site, position) in directory.sites.values_mut().zip([(51.5, -0.1), (-33.9, 151.2)]) {
+        site.position = position;
+    }
+    rig.set_directory(directory);
+    rig.ends[FAR].lead = rig.ends[NEAR].lead + ms(5_000);
+    [NEAR, FAR].into_iter().for_each(|end| rig.at(end).0.use_wall_clock());
+    rig.link(NEAR);
+    rig.run(Span::from_secs(10));
+    for (ahead_ms, excess_ms) in [(5_000, 40), (0, 0)] {
+        set_wall_clock(&mut rig, FAR, ahead_ms);
+        murmur(&mut rig, 200, ms(20));
+        let excess = ms(excess_ms)..ms(excess_ms + 5);
+        let worst = worst_excess(&rig, rig.now - ms(1_000));
+        assert!(excess.contains(&worst), "{worst:?} with {ahead_ms} ms");
+        assert!(
+            [NEAR, FAR].iter().all(|&end| excess.contains(&rig.quality(end).age_error)),
+            "routing knows of it"
+        );
+    }
 }
 
 /// The bounds widen by 24 ms while the link is unsteady, so the rise that is measured afterwards is that much short.
@@ -691,26 +740,34 @@ fn two_clocks_that_are_kept_nearly_right_by_steps_overstate_ages_by_the_links_de
 
 /// One way is 200 ms longer, and the clock was right only between two steps, before this session began.
 #[test]
-#[should_panic(expected = "old, but said to be")]
-fn known_issue_a_new_session_does_not_know_that_a_clock_was_once_right() {
-    let mut rig = Rig::strangers(path(72), Default::default(), 1);
-    (rig.ends[NEAR].lead, rig.flattery) = (rig.ends[FAR].lead + ms(5_000), ms(1));
-    rig.ends[NEAR].wire.conditions.delay += ms(200);
-    [0, 100].into_iter().for_each(|ahead_ms| set_wall_clock(&mut rig, NEAR, ahead_ms));
-    rig.link(NEAR);
-    rig.run(Span::from_secs(10));
-    murmur(&mut rig, 200, ms(20));
+fn a_disproved_clock_that_was_right_only_before_this_session_flatters_nothing() {
+    let start = |rig: &mut Rig| {
+        rig.ends[NEAR].lead = rig.ends[FAR].lead + ms(5_000);
+        rig.ends[NEAR].wire.conditions.delay += ms(200);
+        [0, 300].into_iter().for_each(|ahead_ms| set_wall_clock(rig, NEAR, ahead_ms));
+    };
+    with_wrong_clocks(start, |rig| rig.link(NEAR));
 }
 
-/// Between relays whose wall clocks are wrong, no measurement can tell this from a link that takes 56 ms each way.
+/// The link's delay allows that it is right, so this bounds a limit.
 #[test]
-#[should_panic(expected = "old, but said to be")]
-fn known_issue_a_link_that_has_always_been_slower_one_way_flatters_ages() {
-    let mut rig = Rig::strangers(path(72), Default::default(), 1);
-    lengthen(&mut rig, [40, 0]);
-    rig.link(NEAR);
-    rig.start_calls(1, 0);
-    rig.run(Span::from_secs(5));
+fn one_that_is_only_a_little_wrong_flatters_an_uneven_link_by_its_error_at_most() {
+    for wrong_ms in [10, 50, 100] {
+        let mut rig = Rig::strangers(path(72), Default::default(), 1);
+        (rig.ends[NEAR].lead, rig.flattery) = (rig.ends[FAR].lead + ms(5_000), ms(wrong_ms + 1));
+        rig.ends[NEAR].wire.conditions.delay += ms(200);
+        [0, wrong_ms].into_iter().for_each(|ahead_ms| set_wall_clock(&mut rig, NEAR, ahead_ms));
+        rig.link(NEAR);
+        rig.run(Span::from_secs(10));
+        murmur(&mut rig, 200, ms(20));
+        assert!(rig.packets.iter().filter(|packet| packet.ages.is_some()).count() > 150);
+    }
+}
+
+/// No measurement can tell this from a link that takes 56 ms each way.
+#[test]
+fn no_age_is_too_low_on_a_link_that_has_always_been_slower_one_way_beside_a_disproved_clock() {
+    with_wrong_clocks(|rig| lengthen(rig, [40, 0]), |rig| rig.link(NEAR));
 }
 
 /// Clocks may drift by more than such a round trip while an idle trunk's acknowledgement waits. That is no contradiction.

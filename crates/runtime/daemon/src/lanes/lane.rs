@@ -229,6 +229,7 @@ fn start(lane: wire::Lane, plan: &Plan, services: &Services) -> Relay {
         seed: secrets::random().0,
     };
     let mut relay = Relay::new(services.clock.now(), setup);
+    relay.use_wall_clock();
     relay.set_catching_up(true);
     relay.set_current_until(Instant::default());
     relay
