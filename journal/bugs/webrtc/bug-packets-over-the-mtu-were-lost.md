@@ -10,6 +10,8 @@ Status: mended
 
 **Fix.** While a lane sends such packets of over 1,232 bytes, it lets its host and routers fragment them (`net/src/lane_io.rs`).
 
-**What it cost.** Up to six more system calls for a batch that has such a packet. ICMP is still ignored, so on IPv6 a link beyond the host that is too narrow still loses them.
+**What it cost.** Up to six more system calls for a batch that has such a packet.
 
-**Tests.** `a_stock_clients_packet_is_fragmented_and_a_trunks_is_not` (net). Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/large_packets.py ethernet` and `small`.
+**On IPv6** no router fragments, so a narrow link beyond the host still lost them. There such packets now follow ICMP's Packet Too Big, and only the first are lost. Trunks still ignore it, and so does AF_XDP.
+
+**Tests.** `a_stock_clients_packet_is_fragmented_and_a_trunks_is_not` and `on_ipv6_a_stock_clients_packet_is_fragmented_once_a_router_has_refused_it` (net). Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/large_packets.py ethernet` and `small`.

@@ -171,6 +171,38 @@ mod tests {
         (0..8).map(|_| peer.recv_from(&mut [0; 8]).unwrap().1).collect::<BTreeSet<_>>().len()
     }
 
+    /// A router answers it with Packet Too Big (RFC 4443, section 3.2). It needs the right to make a network namespace.
+    #[test]
+    fn on_ipv6_a_stock_clients_packet_is_fragmented_once_a_router_has_refused_it() {
+        use socket2::{Domain, Protocol, Type};
+        if nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET).is_err() {
+            return eprintln!("skipped: no network namespace can be made");
+        }
+        assert!(
+            std::process::Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success()
+        );
+        let loopback: SocketAddr = "[::1]:0".parse().unwrap();
+        let socket = Socket::bind(loopback).and_then(Socket::forbid_fragments).unwrap();
+        let peer = UdpSocket::bind(loopback).unwrap();
+        let (from, to) = (socket.local_addr().unwrap(), peer.local_addr().unwrap());
+        let mut io = LaneIo::open(vec![socket], Vec::new(), None).unwrap().remove(0);
+        let ip = std::net::Ipv6Addr::LOCALHOST.octets();
+        let udp = [from.port(), to.port(), 1_408, 0].map(u16::to_be_bytes);
+        let too_big =
+            [&[2, 0, 0, 0, 0, 0, 5, 0][..], &[0x60, 0, 0, 0, 5, 128, 17, 64], &ip, &ip, udp.as_flattened()];
+        let router = socket2::Socket::new(Domain::IPV6, Type::RAW, Some(Protocol::ICMPV6)).unwrap();
+        let fragmented = [(); 2].map(|()| {
+            let expires = Some(crate::since_boot() + Duration::from_secs(60));
+            let long = Outgoing { source: 0, to, bytes: &[7; 1_400], expires };
+            assert_eq!(io.send(&mut Sender::default(), || [long; 3].into_iter()).refused, 0);
+            let counters = std::fs::read_to_string("/proc/thread-self/net/snmp6").unwrap();
+            router.send_to(&too_big.concat(), &loopback.into()).unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+            counters.lines().find_map(|it| it.strip_prefix("Ip6FragOKs")).unwrap().trim().to_owned()
+        });
+        assert_eq!(fragmented, ["0", "3"]);
+    }
+
     /// It needs the right to make a network namespace.
     #[test]
     fn a_stock_clients_packet_is_fragmented_and_a_trunks_is_not() {

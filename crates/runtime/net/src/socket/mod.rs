@@ -72,8 +72,9 @@ impl Socket {
     }
 
     /// Lets this host and routers fragment what `send` sends, on a socket that forbids that and has no other thread.
+    /// No router of IPv6 does, so there ICMP's reports count meanwhile. A forged one can cause only fragments.
     pub(crate) fn with_fragments<T>(&self, send: impl FnOnce() -> T) -> T {
-        self.set_mtu_discovery(libc::IP_PMTUDISC_OMIT, libc::IPV6_PMTUDISC_OMIT).ok();
+        self.set_mtu_discovery(libc::IP_PMTUDISC_OMIT, libc::IPV6_PMTUDISC_WANT).ok();
         let outcome = send();
         self.set_mtu_discovery(libc::IP_PMTUDISC_PROBE, libc::IPV6_PMTUDISC_PROBE).ok();
         outcome
