@@ -24,7 +24,7 @@ Four more cases were delivered late, and are mended:
 
 **What it cost.** A sender whose timestamps stood still while it was muted loses a round trip of media when it resumes, or 100 ms without ICE. In a call without audio, up to about 100 ms in the sender's encoder and pacer count as a wait.
 A TURN client without ICE whose clock is over 0.1% slow falls silent after some minutes. In its first 0.3 s a rare codec can seem up to 250 ms too old, until an echo comes. Without ICE, one whose packets are like those of Opus can seem about 120 ms too old in its first 3 s.
-Audio of an unusual rate can always seem about 100 ms too old, and a sparse stream can lose its second packet. Video whose encoder stalls is dropped as if it had been held up. Thin video whose timestamps stood still used to lose nothing, and now loses 100 ms, as `known_issue_thin_video_whose_timestamps_stood_still_loses_packets` shows.
+Audio of an unusual rate can always seem about 100 ms too old, and a sparse stream can lose its second packet. Video whose encoder stalls is dropped as if it had been held up. Thin video whose timestamps stood still used to lose nothing, and now loses 100 ms.
 A client with a format of its own answers 12 challenges a second. Its packets seem up to 80 ms too old, and 80 more for each challenge that is lost. Admission does not count that.
 
 **What is left, and why no fix is possible.** In each case two clients send the same bytes at the same times, and only one's packets are late. TURN has no exchange that the server can begin, and a client without ICE answers nothing, so it must deliver for both or for neither.
@@ -35,12 +35,11 @@ A client with a format of its own answers 12 challenges a second. Its packets se
   Likewise, steps of 1,024 ticks are 44.1 kHz on time, or 48 kHz in a queue that grows.
 - *A TURN client without ICE or audio, in a queue that grows little by little.* The other's pacer has fallen behind its encoder, and its packets are new when it sends them.
 
-**A data channel** is not media, and is challenged only every 2 s, so a queue counts once it has stood for up to 6 s. No relay can keep its messages from being late: SCTP sends again whatever is dropped, in a new packet,
-and DTLS hides which channels do not. To drop more would only stall the others.
+**A data channel** is [dated by echoes](../turn/bug-a-report-first-in-a-stall-came-late.md). No relay can keep its messages from being late: SCTP sends again whatever is dropped, in a new packet.
 
 **Tests.** `what_waited_in_a_queue_on_the_senders_uplink_is_not_delivered_late` and `video_without_audio_is_not_delivered_late_either` (relay stories); `g711_is_followed_from_its_first_packet` and `other_audio_has_waited_even_before_its_rate_is_known` (`wire/src/uplink.rs`); `what_was_held_up_in_a_clients_uplink_is_not_delivered_late`, `nor_is_it_if_the_client_sends_g711`, `nor_is_it_with_a_codec_of_another_rate`,
 `what_waited_in_a_standing_queue_on_a_clients_uplink_is_not_delivered_late`, `a_client_of_ice_is_heard_when_its_timestamps_stood_still_and_not_when_a_queue_stands`,
 `a_client_without_ice_that_is_held_up_before_its_rate_is_known_is_not_delivered_late`, `a_client_without_ice_that_is_held_up_before_it_has_kept_any_pace_is_not_delivered_late`, `nor_is_one_whose_rate_is_none_of_the_usual`, `a_standing_queue_counts_at_the_rate_of_a_compact_disc`,
 `video_that_was_held_up_in_the_uplink_of_a_client_without_ice_is_not_delivered_late`, `nor_is_video_that_is_as_thin_as_speech`, `a_sudden_queue_counts_for_a_client_of_ice_with_a_format_of_its_own` and `a_standing_queue_counts_for_a_client_of_ice_that_sends_no_rtp` (TURN stories).
-Expected to fail, also there: `known_issue_a_packet_that_is_not_rtp_is_held_up`, `known_issue_a_client_without_ice_has_a_rare_codec_and_a_queue_from_the_start`
-and `known_issue_a_data_channel_meets_a_sudden_queue`.
+Two more bound what is left: `a_packet_that_is_not_rtp_is_dated_by_its_clients_first_round_trip_and_its_wait_at_the_server`
+and `a_queue_that_grows_from_the_start_of_a_rare_codec_is_hidden_only_while_it_keeps_the_pace_of_another_rate`.

@@ -40,6 +40,6 @@ One that does so a fourth time in 8 s, never having stayed there, has to wait. O
 
 **Tests,** in `crates/core/relay/tests/stories/abuse.rs`: `an_observer_that_replays_a_check_does_not_take_the_media_away`, `an_observer_that_replays_a_check_gets_nothing_sent_to_the_other_party`,
 `an_observer_draws_no_media_to_a_relay_that_the_party_does_not_check`, `an_observer_behind_the_partys_own_nat_draws_no_media`, `an_observer_does_not_answer_for_a_party_whose_edge_dies`, `an_observer_behind_a_nat_that_keeps_the_partys_port_does_not_answer_for_it`, `a_page_that_has_reloaded_is_not_taken_for_an_observer`,
-and `known_issue_an_observer_behind_the_partys_own_nat_answers_for_it_when_its_edge_dies`. Real browsers move, reload and change their address in `clients/js/test`.
+and `an_observer_behind_the_partys_own_nat_holds_up_its_failover_only_while_it_answers`. That one bounds what is left: an observer that answered for 38 s made a gap of 38 s, and media is back within a second of its end. Real browsers move, reload and change their address in `clients/js/test`.
 
 **Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), so an observer gets no address validated for them, unless it forwards challenges and echoes. What is left above holds for bare parties. The stories are in `signed_echoes.rs`.

@@ -22,6 +22,10 @@ A party that has sent no audio for half a second is known in the same way by its
 The party itself may begin a new stream at any time, and only a check could tell the two apart. To wait for one would silence a muted party for seconds whenever it turns on its camera.
 
 **Tests** (`crates/core/relay/tests/stories/webrtc.rs`). `a_standby_takes_only_the_partys_own_stream_for_proof_of_it`, which also shows that the party itself is served, `a_running_call_that_is_given_a_partys_port_does_not_pass_for_it` and `nor_does_one_that_sends_only_video`.
-`known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own` is expected to fail.
 
 **Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), so a new stream passes for theirs for 0.5 s and a round trip at most. What is left above holds for bare parties. The stories are in `signed_echoes.rs`.
+
+**For a bare party,** such a stream used to hold the address for good, even against its sender's own checks. Now it is on trial until the party checks, or an earlier stream goes on (`ice/src/session/new_streams.rs`). Until then no other relay is told of it.
+It is forgotten, with the proof that it gave, at another call's check from that address, or once it has flowed for two of the party's checks: 8 s, or 13 in a young call. No new stream is learned at an address that another call has claimed.
+A forged check in such a trial silences the party until its next check. A party that sends no checks, as GStreamer, has no trials, so a new stream still holds its address.
+The tests are `such_a_stream_keeps_a_bare_partys_address_only_until_its_sender_checks_or_the_party_has_missed_two_checks` and the two after it.

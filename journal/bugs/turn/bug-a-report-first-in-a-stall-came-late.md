@@ -4,14 +4,27 @@ Status: partly mended
 
 **Found by** a tester.
 
-**How it showed.** After a cut of 1 s, one report came up to 1.85 s old.
+**How it showed.** After a cut of 1 s, one report came up to 1.85 s old. Stories then showed the same of a data channel, by ICE too.
 
-**Cause.** RTCP has no timestamp that a relay can read, and was given the wait of the audio before the stall.
+**Cause.** Such data has no timestamp that a relay can read, and was given the wait of the audio before the stall, or the least of three RTTs.
 
-**Fix.** A report that follows 0.5 s without RTP has waited for all of that, until the client answers something.
+**Fix** (`Uplink::wait_of_data`, for ICE and TURN). It was sent after the last packet of RTP, and after the last challenge that was echoed. All of that time counts at any sign of a stall:
 
-**What it cost.** A client that stops all its media can lose one report.
+- An echo is 40 ms overdue. A TURN client that echoes is challenged every 80 ms while it sends no RTP.
+- RTP has stopped for 150 ms, with no answer since. For a client that has paused before, as muted Opus does, that is 0.5 s.
+- The party has only just turned to this relay. Without that, a story's first packet at another site came 1,055 ms old.
 
-**What is left.** A stall of under 0.5 s looks like the silence of muted Opus. A client without ICE can't be asked.
+To count all of that time always would drop a part of the data on a long path with no fault.
 
-**Tests.** `a_report_that_is_first_in_a_stalled_uplink_is_not_delivered_late` (TURN stories). Expected to fail: `known_issue_a_packet_that_is_not_rtp_is_held_up`. Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/turn_late_rtcp.py`.
+**What it cost.** A listener, or a muted client, answers 12 challenges a second through TURN. Any other client of ICE is asked once as its RTP stops, and can lose what else it sends in that round trip. At first it was not, and lost its first report or packet of data after each mute, with no fault.
+A slow answer to that question delayed the next by 80 ms, and two stories lost one more packet. Another check may now follow after 40.
+
+**What is left.**
+
+- A stall of under 120 ms, or 240 by ICE, makes no echo overdue. It matters only on a path that is in time by less.
+- A client that is asked only when it seems to wait, and sends no steady RTP, is late until its next answer. Through TURN that is pion, libdatachannel or werift, whose peer checks every 2 to 6 s. By ICE it is any stack but libwebrtc.
+  To repeat a peer's checks all the time was not built: each lost answer uses one up, and they are needed to end a silence of media.
+- A client without ICE can't be asked.
+
+**Tests.** `a_browsers_reports_and_data_are_not_delivered_late_after_a_stall_however_short` and the two after it, `a_sudden_queue_counts_for_a_data_channel` and `a_report_that_is_first_in_a_stalled_uplink_is_not_delivered_late` (TURN stories).
+`reports_and_data_are_not_delivered_late_after_a_stall_however_short` (relay stories). Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/turn_late_rtcp.py`.

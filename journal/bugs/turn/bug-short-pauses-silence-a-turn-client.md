@@ -10,5 +10,6 @@ Status: partly mended. It keeps its allocation, and is [heard again after its ne
 
 **Why no fix is possible.** Another client keeps its timestamps running, as RFC 3550 demands, and its uplink grows 80 ms slower eight times. It sends the same bytes at the same times, and its packets are 640 ms old. To forgive the one is to deliver the other's late.
 Error 438 would time the uplink, but only in answer to a request, and those can be minutes apart. A client that does ICE is challenged, and is not silenced.
+To end its allocation [was tried](bug-a-congested-uplink-ended-a-turn-call.md), and on UDP told it nothing sooner. A short lifetime can't be given from the start, when no client has shown ICE yet, since [that ends Firefox's calls](bug-a-short-lifetime-ended-a-firefox-call.md).
 
 **Test.** Expected to fail, among [the findings' cases](../../../tests/outside/findings/README.md): `stock/turn.py short-pauses`.

@@ -1,13 +1,29 @@
 # Through TURN, timestamps that run ahead hide a queue that the client's answers show
 
-Status: open
+Status: partly mended
 
 **Found by** a tester, on real processes.
 
-**How it shows.** A client answers checks as pion does, and its uplink gets a queue of 0.7 s. Its timestamps step ahead by 1 s, or run fast by as much as the queue grows. All that it sends is delivered late, as in 0.2.0. It is also sent nothing, which is new since then.
+**How it showed.** A client answered checks as pion does, and its uplink got a queue of 0.7 s. Its timestamps stepped ahead by 1 s, or ran fast by as much as the queue grew. All that it sent was delivered late, as in 0.2.0. It was also sent nothing, which was new since then. A step within a backlog did the same by ICE.
 
-**Likely cause** (`turn/src/overlay/last_mile.rs`). The part of the RTT that timestamps do not show is put on the downlink.
+**Cause.** Whatever timestamps gained was taken off the wait. The part of the RTT that they did not show was then put on the downlink.
 
-**Why it is open.** A step could be noticed. But a queue that grows as fast as the timestamps gain looks just like one on the downlink, which must cost the client nothing that it sends. No fix has been tried.
+**Fix** (`rtp/src/age/{stream,gain}.rs`).
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `turn/turn_cases.py step` and `fast`.
+| timestamps | now |
+|---|---|
+| leap so far that the packet would have come before it was sent | the leap counts as one usual step |
+| leap less far, among packets that flow | the wait stays until an answer ends it |
+| gain over 0.5% for about 2 s with no queue | that pace is taken off, until an answer meets less queue than it would hide |
+| have shown a wait of 150 ms that an answer confirmed | the RTT counts on the uplink again, until an answer meets no queue |
+
+At first the gain was measured only at a codec's usual rate. A clock that was 8% fast has none, and still hid its queue.
+
+**What it cost.** A client of ICE whose timestamps are over 0.5 s ahead after a pause loses a round trip of media, as one does whose timestamps stood still.
+
+**What is left.** In each case an ordinary client sends the same packets at the same times, and to drop for both would silence that one.
+
+- A clock that begins to gain just as a queue begins to grow as fast, or gains under 0.5%, in a client that ignores challenges. That looks like [a queue on its downlink](bug-a-full-downlink-stopped-an-uplink.md).
+- Without ICE, a step that is shorter than the queue, or is first in a stall, and a fast clock. Those look like a pause in speech, or a queue that drains.
+
+**Tests.** `timestamps_that_step_ahead_hide_neither_a_queue_nor_a_backlog` and the four after it (TURN stories), and `timestamps_that_step_ahead_hide_no_backlog` (relay stories). Among [the findings' cases](../../../tests/outside/findings/README.md): `turn/turn_cases.py step` and `fast`.

@@ -13,6 +13,6 @@ Status: partly mended
 **What it cost.** SCTP sends again what is dropped.
 
 **What is left.** A handshake's packet still lives for 1 s, and may come twice. Custody covers only media, so by the code two relays may each send one packet of DTLS around a failover. That was seen once under load, 549 ms old, but 24 worlds of overlapping faults show no such copy. DTLS rejects them.
-A handshake's are not filtered for longer, since a sidecar repeats those very bytes until the other party answers.
+Its edge drops a copy however late, once both ends have sent media or data (`rtp/src/handshake.rs`). Until then it [must pass](bug-a-retransmitted-handshake-never-passed.md): werift and a sidecar retransmit those very bytes, and no relay knows whether the first arrived.
 
-**Tests.** `a_data_channels_packet_has_the_lifetime_of_media_and_a_handshakes_a_longer_one` and `nor_one_of_a_data_channel` (relay stories). Expected to fail: `known_issue_a_late_copy_of_a_handshakes_packet_is_passed_on`. Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/data_twice.py twice` and `late`.
+**Tests.** `a_data_channels_packet_has_the_lifetime_of_media_and_a_handshakes_a_longer_one` and `nor_one_of_a_data_channel` (relay stories). For handshakes: `a_late_copy_of_a_finished_handshakes_packet_is_dropped`. Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/data_twice.py twice` and `late`.

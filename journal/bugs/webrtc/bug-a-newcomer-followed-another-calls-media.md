@@ -17,4 +17,5 @@ With one SSRC, a packet is the newcomer's if it goes on from that party's number
 They also can if both use one SSRC, and either have different edges or numbers within about 125 of each other. The relay then sees what it would if the owner had begun a stream, or skipped some numbers.
 
 **Tests** (relay stories). `a_newcomer_that_follows_another_calls_media_does_not_pass_for_its_party` and `two_calls_with_one_ssrc_are_told_apart_by_their_numbers`. Among [the findings' cases](../../../tests/outside/findings/README.md): `stock/crossed.py`.
-`known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own` is expected to fail.
+
+**Since then,** a new stream [holds an address only until the newcomer checks there](../security/bug-any-stream-proves-a-party.md), or the owner has missed two checks.

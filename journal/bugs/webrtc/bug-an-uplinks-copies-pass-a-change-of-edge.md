@@ -1,6 +1,6 @@
 # A WebRTC party is sent packets twice as its edge changes
 
-Status: partly mended. For a sender's very first repeat, no fix is possible that keeps a drain free of loss.
+Status: partly mended
 
 **Found by** a tester.
 
@@ -20,7 +20,10 @@ A sender that has repeated RTP loses up to 400 ms more at each change of edge, l
 To drop it, it would have to drop the first 400 ms from every party that comes to it, also in a drain. SRTP rejects the copy.
 
 **Tests** (relay stories). `a_copy_from_the_senders_uplink_is_not_sent_by_the_receivers_next_edge`, `a_packet_that_its_sender_repeats_at_its_next_edge_is_sent_once` and the one after it. Among [the findings' cases](../../../tests/outside/findings/README.md): `stock/webrtc_copies.py` and `stock/streams.py copies-crash FOLLOW=1`.
-`known_issue_a_senders_first_repeat_is_the_first_packet_at_its_next_edge` is expected to fail.
 
 **Since then,** a sidecar sends no packet of RTP to one edge that it has sent to another in the last 2 s. Servers resend under the old number, and outlive an edge only through a sidecar, while browsers resend video under new ones.
-It costs a digest of each packet, and such a resend no longer repairs what a dead edge lost. The test is `a_packet_that_went_to_one_edge_is_not_resent_to_the_next`. What is left above holds for a browser whose audio is repeated.
+It costs a digest of each packet, and such a resend no longer repairs what a dead edge lost. The test is `a_packet_that_went_to_one_edge_is_not_resent_to_the_next`.
+
+**A first repeat** turned out to differ from a new packet after all, by its timestamp. The edge tells its standby how far the party's audio has got, once its rate is settled and then every 8 s (`ice/src/session/audio_clock.rs`). The next edge drops a packet that was due before the party came to it.
+That is one more message, which earlier relays drop. A sender whose timestamps have stood still since the last, or whose way to the new edge is slower, loses as much at a change of edge, and 400 ms at most. The test is `nor_is_one_that_is_the_first_packet_there`.
+A first repeat still passes if it is under 40 ms late, in a call's first second, or at a next edge that was not the standby or was not told. Both parties' edges must change at once.

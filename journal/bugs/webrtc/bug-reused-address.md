@@ -25,6 +25,6 @@ A successor that was asked to take over the silent party [still sent there](bug-
 
 **Tests** (relay stories). `media_stops_going_to_an_address_that_has_fallen_silent_until_the_party_is_back`, `media_stops_going_to_an_address_that_another_call_has_taken`, `no_relay_that_serves_a_newcomer_draws_it_away_for_the_party_that_has_left`,
 and `echoes_alone_do_not_keep_media_going_to_an_address`.
-`known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left` and `known_issue_media_goes_on_for_seconds_to_a_newcomer_that_only_echoes` are expected to fail.
+`media_goes_on_for_only_a_moment_to_an_address_that_its_party_has_left` (35 packets of audio at most) and the test after it bound what is left.
 
 **Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), so a newcomer that echoes gets their call for 0.3 s. For a bare party that is 8 s, and another call's check stops media at once. The stories are in `signed_echoes.rs`.

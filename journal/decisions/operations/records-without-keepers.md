@@ -78,7 +78,7 @@ What the check found, and what each fix was for:
 - If a WebRTC party leaves, the other talks on for a second, and the first one's edge dies within about 2 s, the call is recorded as having died with it.
 - A WebRTC party's gap at a failover is an estimate, so a call near the bar of 200 ms can fall on either side.
 - If its edge fails while a WebRTC call is still connecting, the time before the first packet is taken for loss. That was 2 of 495 calls.
-- A TURN client's packets that waited for admission count as slow on its last mile. In a call of a few seconds that can make it unusable.
+- A TURN client's packets that waited for admission count as slow where they arrive, though [not on its last mile](../../bugs/records/bug-a-wait-for-admission-counted-as-a-slow-last-mile.md). In a call of a few seconds that can make it unusable.
 - During an upgrade from `61ee3f41`, a half that an old edge sends to an old relay is logged there in the old form. `trace` [reads that too](a-calls-history.md), but does not merge it with the other party's stretch.
 
 **Run again** at `32683799`, with the other redesigns in place and a fresh seed (487641): 1,574 calls each had one record, and 1,569 (99.7%) agreed with the judge. Four of the five others were TURN calls.

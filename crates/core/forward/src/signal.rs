@@ -221,6 +221,7 @@ impl Envelope {
             | Signal::Vouch { leg, .. }
             | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
             | Signal::Ice(ice::Message::Absent { leg, .. } | ice::Message::Floor { leg, .. })
+            | Signal::Ice(ice::Message::AudioClock { leg, .. })
             | Signal::Ice(ice::Message::Moved { leg, .. })
             | Signal::Audit(Audit::WantsRoom(leg, _) | Audit::HasRoom(leg) | Audit::Kept { leg, .. })
             | Signal::Audit(Audit::EndNoted { leg, .. } | Audit::Twins(leg, _))

@@ -119,6 +119,13 @@ pub enum Message {
         /// For how long it has already taken none.
         idle: Span,
     },
+    /// From the edge to its standby: "The party's audio has got this far." A packet from well before that may be a repeat.
+    AudioClock {
+        /// The party.
+        leg: Leg,
+        /// Its SSRC, its timestamp now, and its ticks in a second.
+        clock: [u32; 3],
+    },
 }
 
 /// What an edge knows of where its party is.

@@ -42,6 +42,13 @@ impl Agent {
             }
             Message::UnknownPassword { leg, ufrag } => self.tell_password(from, leg, ufrag),
             Message::Password { ufrag, password, .. } => self.take_password(now, &ufrag, password),
+            Message::AudioClock { leg, clock } => {
+                self.with(self.sessions.of(leg), |it, _| {
+                    if it.election.lead().is_some_and(|lead| lead.edge == from) {
+                        it.audio_clock.on_message(now, clock);
+                    }
+                });
+            }
             Message::Absent { leg, streams } => {
                 self.with(self.sessions.of(leg), |it, _| it.on_absence(now, from, &streams));
                 self.sessions.note_names(leg);
@@ -167,6 +174,7 @@ impl Agent {
             Message::Offer { leg, .. }
             | Message::Lead { leg, .. }
             | Message::Absent { leg, .. }
+            | Message::AudioClock { leg, .. }
             | Message::Moved { leg, .. },
             Address::Relay(index),
         ) = (message, to)

@@ -30,6 +30,8 @@ pub struct Uplink {
     pub over_rate: u32,
     is_counted: [bool; 2],
     is_odd_audio: bool,
+    /// When a TURN client's first packet came. Until then its server held them for admission, which is not its last mile's doing.
+    released: Option<Instant>,
 }
 
 /// A packet's header, and the paths that get a best-effort copy of it.
@@ -50,7 +52,12 @@ impl Flow {
         counters: &mut Counters,
     ) -> Option<Marked> {
         let &FromParty { kind, sent_at, body, .. } = packet;
-        match (self.access.sample(kind, sent_at.at, body), &mut self.uplink.as_mut()?.meter) {
+        let (uplink, mut sample) = (self.uplink.as_mut()?, self.access.sample(kind, sent_at.at, body));
+        if self.access == Access::Turn {
+            let released = *uplink.released.get_or_insert(now);
+            sample.iter_mut().for_each(|it| it.sent_at = it.sent_at.max(released));
+        }
+        match (sample, &mut uplink.meter) {
             (Some(sample), meter) if is_on_time => _ = meter.note(now, self.deadline.for_meter(sample)),
             (Some(_), meter) => meter.skip(),
             (None, _) => {}

@@ -114,6 +114,16 @@ impl Session {
         Some((sent, lag))
     }
 
+    /// Challenges a party that gets no heartbeats, once its RTP has stopped.
+    pub fn query_stop(&mut self, now: Instant, shared: &mut Shared) {
+        let Some(due) = self.uplink.stop_query().filter(|&due| now >= due && !self.follows_media) else {
+            return;
+        };
+        if let Some(path) = self.paths.best(now).filter(|it| !it.was_challenged_since(due)) {
+            shared.challenge(now, self.slot, path);
+        }
+    }
+
     /// Whether a `packet` is the party's. The address's next owner must not be heard, nor make its own stream known.
     fn takes_as_own(
         &mut self,
@@ -172,7 +182,8 @@ impl Session {
     /// Whether this relay has passed on a `packet` before, or the party's former edge may have. The other party's edge
     /// can't be left to tell, since it may have changed at the same moment.
     ///
-    /// Its first copy was sent a `lag` ago, if a newer packet shows that. Otherwise it was as long ago as the party's habit allows.
+    /// Its first copy was sent a `lag` ago, if a newer packet shows that. Otherwise it was as long ago as its audio's clock
+    /// says, or the party's habit allows.
     fn may_be_repeat(&mut self, shared: &mut Shared, arrived: Instant, lag: Span, packet: &[u8]) -> bool {
         let since = *self.heard_since.get_or_insert(arrived);
         self.passed_on.allow_retransmission(arrived, packet);
@@ -181,6 +192,8 @@ impl Session {
             return true;
         }
         let habit = self.election.lead().map_or(Span::ZERO, |lead| lead.repeats_within);
-        !is_handshake(packet) && arrived - since < lag.max(habit)
+        let is_new_here = arrived < since + self.claims.deadline.span();
+        let by_clock = is_new_here.then(|| self.audio_clock.lag(arrived, packet)).flatten();
+        !is_handshake(packet) && arrived - since < lag.max(habit).max(by_clock.unwrap_or_default())
     }
 }

@@ -1,6 +1,7 @@
 //! One party's session at one candidate: its state, its checks and its timers. Its media is in `from_party` and
 //! `to_party`, and `election` has the rest.
 
+mod audio_clock;
 mod from_party;
 mod new_streams;
 mod to_party;
@@ -21,6 +22,7 @@ use wire::{
     VideoRate,
 };
 
+use self::audio_clock::AudioClock;
 use self::new_streams::NewStreams;
 use crate::custody::{Custody, Floor};
 use crate::denials::Shown;
@@ -199,6 +201,7 @@ pub struct Session {
     passed_on: RecentPackets,
     /// When its media began to come here, since it last had another edge. This relay knows none of its earlier packets.
     pub heard_since: Option<Instant>,
+    pub audio_clock: AudioClock,
     /// Until when its first stream is expected, after a handshake. That is dated by the last echo before it.
     pub expects_media_until: Instant,
     /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
@@ -252,6 +255,7 @@ impl Session {
             uplink: Uplink::default(),
             passed_on: RecentPackets::new(claims.deadline.span()),
             heard_since: None,
+            audio_clock: AudioClock::default(),
             expects_media_until: Instant(0),
             took_over: Instant(0),
             late: None,

@@ -320,10 +320,8 @@ fn a_first_repeat_that_a_newer_packet_has_overtaken_is_not_passed_on_by_the_next
     assert_eq!([40, 41, 42, 43].map(|steps| repeated_across_a_change_of_edge(true, 101, steps).1), [0; 4]);
 }
 
-/// The next edge sees just what it would if that packet were new.
 #[test]
-#[should_panic(expected = "each packet is sent to a party at most once")]
-fn known_issue_a_senders_first_repeat_is_the_first_packet_at_its_next_edge() {
+fn nor_is_one_that_is_the_first_packet_there() {
     let mut world = three_sites(100.0);
     let [a, b] = world.mint_ice(VideoRate::NONE, [1, 1]).map(|it| world.browse(&it));
     world.run(Span::from_secs(3));

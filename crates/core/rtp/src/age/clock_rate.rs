@@ -16,7 +16,7 @@ use crate::packet::{Header, OPUS_KHZ, TELEPHONE_KHZ, VIDEO_KHZ};
 
 /// Ticks in a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Hertz(u64);
+pub struct Hertz(pub u64);
 
 const TELEPHONE: Hertz = Hertz(TELEPHONE_KHZ * 1_000);
 const OPUS: Hertz = Hertz(OPUS_KHZ * 1_000);

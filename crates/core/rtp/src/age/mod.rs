@@ -14,6 +14,7 @@ mod stalls;
 mod stream;
 mod uplink;
 
+pub use self::history::OLDEST_RESENT;
 pub use self::overtaking::Overtaking;
 pub use self::stalls::Stalls;
 pub use self::stream::{PAUSE, STOPPED};

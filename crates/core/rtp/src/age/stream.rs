@@ -43,7 +43,7 @@ pub struct Stream {
     /// Those of the newest packet that its timestamp has dated.
     payload_type: u8,
     sequence: u16,
-    timestamp: u32,
+    pub timestamp: u32,
     pub arrived: Instant,
     pub wait: Span,
     /// The part of that wait which its own timestamps have shown, without what was assumed when it began.
@@ -228,8 +228,11 @@ impl Stream {
         let with_stops = self.undated(arrived, header);
         let usual = self.rate.step() * u64::from(step.unsigned_abs());
         let is_step_ahead = self.is_step_ahead(ticks, usual, interval, evidence);
-        self.skipped += if is_step_ahead { ticks - usual } else { 0 };
-        let ticks = if is_step_ahead { usual } else { ticks };
+        // With no echoes, the short gaps at such steps would add up to a wait that nothing could refute.
+        let least = if evidence.has_echoes { 0 } else { self.rate.likeliest().ticks_in(interval) };
+        let skipped = if is_step_ahead { ticks - usual.max(least) } else { 0 };
+        self.skipped += skipped;
+        let ticks = ticks - skipped;
         // A lesser leap among packets that flow is a silence within a backlog, or such a step. An echo will say which.
         let is_doubtful = evidence.has_echoes && interval < PAUSE && self.is_leap(ticks, usual);
         if is_next && ticks > 0 && self.rate.on_step(header, ticks, interval) {

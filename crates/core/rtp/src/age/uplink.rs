@@ -86,7 +86,12 @@ impl Uplink {
         }
     }
 
-    /// The same for a packet whose `own` wait is only a guess.
+    /// When to ask a client that is not asked anyway, unless more RTP comes, so that its data is not taken for stalled.
+    pub fn stop_query(&self) -> Option<Instant> {
+        self.last.map(|(last, _)| last + if self.has_paused { STOPPED - NOTABLE } else { PAUSE })
+    }
+
+    /// The wait of a packet whose `own` wait is only a guess.
     pub fn beside_audio(&self, arrived: Instant, own: Span) -> Span {
         // Video also waits for its encoder and its pacer, so its own wait counts only as far as audio is overdue.
         self.audio()
@@ -97,6 +102,14 @@ impl Uplink {
     /// delay what is sent to the client. Only audio shows it, since video also waits for its encoder and its pacer.
     pub fn wait_of_echo(&self, now: Instant) -> Span {
         self.audio().filter(|it| now < it.arrived + STOPPED).map_or(Span::ZERO, |it| it.shown.min(it.wait))
+    }
+
+    /// The SSRC of the client's audio, the timestamp of a packet that would arrive `now` with no wait, and its ticks in a second.
+    pub fn audio_clock(&self, now: Instant) -> Option<[u32; 3]> {
+        let audio = self.audio().filter(|it| it.rate.is_settled() && now < it.arrived + STOPPED)?;
+        let rate = audio.rate.likeliest();
+        let ticks = rate.ticks_in(now - audio.arrived + audio.wait);
+        Some([audio.ssrc, audio.timestamp.wrapping_add(ticks as u32), rate.0 as u32])
     }
 
     /// Whether a `packet` is of a stream whose timestamps have been seen to keep time.

@@ -56,6 +56,8 @@ pub struct LastMile {
     peer_checks: PeerChecks,
     /// Until then it is asked with those though no packet comes, since its frames seem to have waited.
     polled_until: Instant,
+    /// When it is asked once with those, if its RTP has stopped.
+    stop_query: Option<Instant>,
     /// The earliest arrival that the shell gave for the last packet, and when it first gave that.
     stamp: (Instant, Instant),
     unheard: Option<Unheard>,
@@ -102,6 +104,7 @@ impl LastMile {
             data_since: None,
             peer_checks: PeerChecks::default(),
             polled_until: Instant(0),
+            stop_query: None,
             stamp: Default::default(),
             unheard: None,
             wait: Span::ZERO,
@@ -197,7 +200,10 @@ impl LastMile {
         // Only its peer's answer to a check may show that the peer is there, and so let this client be asked again.
         let wakes_peer = protocol == Protocol::Stun && !*echoes && self.peer_checks.is_peer_silent(now);
         match protocol {
-            Protocol::Rtp(_) => (self.last_rtp, self.wait) = (now, wait),
+            Protocol::Rtp(_) => {
+                (self.last_rtp, self.wait) = (now, wait);
+                self.stop_query = uplink.stop_query().filter(|_| self.has_answered_check && !*echoes);
+            }
             _ if wakes_peer => wait = Span::ZERO,
             // Nothing would end the doubt of a client that can't be asked.
             _ if is_data(packet)
@@ -327,6 +333,7 @@ impl LastMile {
             .map(|_| self.challenges.1 + INTERVALS.0)
             .or(heartbeat)
             .or(repeat)
+            .or(self.stop_query)
             .unwrap_or(Instant::NEVER)
     }
 
@@ -340,7 +347,9 @@ impl LastMile {
     pub fn poll_request(&mut self, now: Instant) -> Option<Vec<u8>> {
         if now < self.deadline() {
             return None;
-        } else if self.measured.echoes {
+        }
+        self.stop_query = None;
+        if self.measured.echoes {
             return Some(self.challenge(now).into());
         }
         let check = self.peer_checks.repeat(now);
@@ -358,7 +367,7 @@ impl LastMile {
     /// The call has ended, and with it the challenges that need no packet.
     pub fn end_call(&mut self) {
         (self.has_own_format, self.answered, self.polled_until) = (false, None, Instant(0));
-        self.data_since = None;
+        (self.data_since, self.stop_query) = (None, None);
     }
 
     pub fn prefetch(&self, pass: Pass) {

@@ -41,6 +41,8 @@ struct Check {
     owed: VecDeque<Instant>,
     /// The peer itself still waits for an answer.
     is_awaited: bool,
+    /// When it was last answered.
+    answered: Instant,
 }
 
 /// An answer to a check.
@@ -76,6 +78,7 @@ impl PeerChecks {
                 bytes: packet.into(),
                 owed: [now].into(),
                 is_awaited: true,
+                answered: Instant(0),
             });
         };
         check.is_awaited = true;
@@ -95,24 +98,30 @@ impl PeerChecks {
             asked: check.owed.pop_front()?..=last,
             is_for_peer: std::mem::take(&mut check.is_awaited),
         };
+        check.answered = now;
         self.repeated = (now, false);
         Some(answer)
     }
 
-    /// When a check may next be repeated. That is an `interval` after the last answer, so that a copy which the uplink
+    /// When a check may next be repeated. That is an `interval` after its own last answer, so that a copy which the uplink
     /// makes of one answer is not taken for the next.
     pub fn next_repeat(&self, interval: Span) -> Instant {
         let (last, is_unanswered) = self.repeated;
-        last + if is_unanswered { LIFETIME } else { interval }
+        if is_unanswered {
+            return last + LIFETIME;
+        }
+        let answered = self.checks.iter().filter(|it| it.owed.is_empty()).map(|it| it.answered).min();
+        (answered.unwrap_or(last) + interval).max(last + interval / 2)
     }
 
     pub fn is_peer_silent(&self, now: Instant) -> bool {
         now >= self.peer_heard + PEER_SILENCE
     }
 
-    /// Whether there is a check to repeat whose answer would be exact.
+    /// Whether there is a check to repeat whose answer would be exact, or one that is being repeated.
     pub fn can_ask(&self, now: Instant) -> bool {
-        !self.is_peer_silent(now) && self.checks.iter().any(|it| it.owed.is_empty())
+        let most = if self.repeated.1 { MOST_OWED } else { 1 };
+        !self.is_peer_silent(now) && self.checks.iter().any(|it| it.owed.len() < most)
     }
 
     /// Notes a packet of the client's that was `sent` then at the earliest, and writes off lost answers if it must.
@@ -145,7 +154,7 @@ impl PeerChecks {
             // One whose answer would seem late rests, until what it is owed can be written off.
             false => usable
                 .filter(|it| it.owed.front().is_none_or(|&first| now < first + LIFETIME / 2))
-                .min_by_key(|it| it.owed.len()),
+                .min_by_key(|it| (it.owed.len(), it.answered)),
         }?;
         check.owed.push_back(now);
         self.repeated = (now, true);

@@ -569,6 +569,15 @@ fn nor_are_those_of_a_client_that_ignores_challenges_beside_steady_rtp_or_behind
     }
 }
 
+#[test]
+fn data_that_follows_a_mute_or_goes_beside_a_still_screen_is_not_lost() {
+    for (agent, media) in AGENTS.into_iter().flat_map(|it| {
+        [(it, Track { muted: 4_100..9_000, ..OPUS }), (it, Track { every_ms: 1_000, ..VIDEO })]
+    }) {
+        Story::new(agent, &[Track { every_ms: 1_400, ..DATA }, media]).assert_sound();
+    }
+}
+
 /// Ages count as 336 ms.
 #[test]
 fn with_no_fault_no_report_or_data_is_lost_even_on_a_long_last_mile() {

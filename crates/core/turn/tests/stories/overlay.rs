@@ -833,6 +833,18 @@ fn timestamps_that_go_back_neither_hide_a_queue_nor_cost_a_packet() {
     assert_eq!(counts, [[350, 0, 50]; 3]);
 }
 
+/// A gateway without ICE changes its source every two seconds, which takes 100 ms.
+#[test]
+fn short_gaps_at_steps_ahead_do_not_add_up() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    for sequence in 0..1_000 {
+        world.run(Span::from_millis(if sequence % 100 == 0 { 120 } else { 20 }));
+        let packet = [&numbered(sequence)[..4], &numbered(sequence + sequence / 100 * 500)[4..]].concat();
+        a.send_on_channel(&mut world, &packet);
+    }
+    assert_eq!(b.collect(&mut world).len(), 1_000);
+}
+
 /// The client has used another pair for eleven minutes. Soon after it is back, its queue grows.
 #[test]
 fn numbers_that_have_wrapped_elsewhere_do_not_hide_a_queue() {
@@ -1566,6 +1578,23 @@ fn a_record_has_both_users_and_the_round_trips() {
         assert!((70..=76).contains(&party.round_trips.unwrap().overlay_ms), "{party:?}");
     }
     assert_eq!(world.refusals, []);
+}
+
+/// The client's RTT is 195 ms, and it talks as soon as it has permitted its peer's host.
+#[test]
+fn packets_that_waited_for_admission_are_not_slow_on_their_last_mile() {
+    let mut world = World::new(100.0, Rules::default());
+    let [mut a, mut b] =
+        [(LONDON, 1, 195), (NEW_YORK, 2, 0)].map(|it| far_user(&mut world, it.0, it.1, it.2));
+    a.permit(&mut world, SocketAddr::new(b.relayed.ip(), 0)).unwrap();
+    b.permit(&mut world, SocketAddr::new(a.relayed.ip(), 0)).unwrap();
+    for sequence in 0..150 {
+        a.send(&mut world, b.relayed, &numbered(sequence));
+        world.run(Span::from_millis(20));
+    }
+    world.run(Span::from_secs(70));
+    let mut uplinks = world.stretches.iter().map(|it| it.carried.from_party.audio);
+    assert_eq!(uplinks.find(|it| it.received > 140).map(|it| it.slow), Some(0));
 }
 
 #[test]
