@@ -12,18 +12,19 @@ Status: partly mended
 
 | timestamps | now |
 |---|---|
-| leap so far that the packet would have come before it was sent | the leap counts as one usual step |
+| leap so far that the packet would have come before it was sent | the wait stays as it was |
 | leap less far, among packets that flow | the wait stays until an answer ends it |
 | gain over 0.5% for about 2 s with no queue | that pace is taken off, until an answer meets less queue than it would hide |
 | have shown a wait of 150 ms that an answer confirmed | the RTT counts on the uplink again, until an answer meets no queue |
 
 At first the gain was measured only at a codec's usual rate. A clock that was 8% fast has none, and still hid its queue.
 
-**What it cost.** A client of ICE whose timestamps are over 0.5 s ahead after a pause loses a round trip of media, as one does whose timestamps stood still.
+A gap before a leap also counted as a wait at first. A tester found that this clipped a gateway at each change of source, and silenced one without ICE. Now it counts only if it lasted a second, with no answer in it.
 
 **What is left.** In each case an ordinary client sends the same packets at the same times, and to drop for both would silence that one.
 
 - A clock that begins to gain just as a queue begins to grow as fast, or gains under 0.5%, in a client that ignores challenges. That looks like [a queue on its downlink](bug-a-full-downlink-stopped-an-uplink.md).
+- A step that is the first packet in a stall of under a second.
 - Without ICE, a step that is shorter than the queue, or is first in a stall, and a fast clock. Those look like a pause in speech, or a queue that drains.
 
-**Tests.** `timestamps_that_step_ahead_hide_neither_a_queue_nor_a_backlog` and the four after it (TURN stories), and `timestamps_that_step_ahead_hide_no_backlog` (relay stories). Among [the findings' cases](../../../tests/outside/findings/README.md): `turn/turn_cases.py step` and `fast`.
+**Tests.** `timestamps_that_step_ahead_hide_neither_a_queue_nor_a_backlog` and the five after it (TURN stories), and `timestamps_that_step_ahead_hide_no_backlog` (relay stories). Among [the findings' cases](../../../tests/outside/findings/README.md): `turn/turn_cases.py step` and `fast`.

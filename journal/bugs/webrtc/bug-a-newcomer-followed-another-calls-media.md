@@ -18,4 +18,4 @@ They also can if both use one SSRC, and either have different edges or numbers w
 
 **Tests** (relay stories). `a_newcomer_that_follows_another_calls_media_does_not_pass_for_its_party` and `two_calls_with_one_ssrc_are_told_apart_by_their_numbers`. Among [the findings' cases](../../../tests/outside/findings/README.md): `stock/crossed.py`.
 
-**Since then,** a new stream [holds an address only until the newcomer checks there](../security/bug-any-stream-proves-a-party.md), or the owner has missed two checks.
+**Since then,** a new stream [holds an address only until the newcomer checks there](../security/bug-any-stream-proves-a-party.md), or an owner that is libwebrtc has missed two checks.

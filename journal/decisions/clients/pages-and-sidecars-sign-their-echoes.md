@@ -26,7 +26,7 @@ A party that has missed two checks, and has sent nothing for 8 s, gets no more m
 |---|---|---|---|
 | after its next owner has checked that relay | 0.5 s | 0 | 0 |
 | if its next owner only echoes | 20 s | 8 s, or twice the longest time between checks; 13 s in a young call | 0.3 s and a round trip |
-| if its next owner sends a new stream | for good | [until that one checks, or 8 to 20 s](../../bugs/security/bug-any-stream-proves-a-party.md) | 0.5 s and a round trip; a round trip if it echoes |
+| if its next owner sends a new stream | for good | [until that one checks, or for libwebrtc 8 to 20 s](../../bugs/security/bug-any-stream-proves-a-party.md) | 0.5 s and a round trip; a round trip if it echoes |
 | if nobody answers | 0.7 s | 0.7 s | 0.7 s |
 
 **What it cost.** A signed challenge has about 210 bytes, where the other has 28. A page that sends nothing gets up to five a second. A sidecar's first check of a relay is answered a round trip later.

@@ -271,15 +271,8 @@ impl Path {
 
     /// Whether a queue that is being followed needs another challenge.
     pub fn is_challenge_due(&self, now: Instant) -> bool {
-        self.last_exchange().is_none_or(|last| now >= last + AWAY_INTERVAL * 2)
-    }
-
-    pub fn was_challenged_since(&self, time: Instant) -> bool {
-        self.last_exchange() >= Some(time)
-    }
-
-    fn last_exchange(&self) -> Option<Instant> {
-        self.challenges.back().map(|&(_, sent)| sent).max(self.echoed)
+        let last = self.challenges.back().map(|&(_, sent)| sent).max(self.echoed);
+        last.is_none_or(|last| now >= last + AWAY_INTERVAL * 2)
     }
 
     /// For how long, beyond a round trip, neither an echo nor media has come.

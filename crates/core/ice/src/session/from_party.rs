@@ -116,10 +116,14 @@ impl Session {
 
     /// Challenges a party that gets no heartbeats, once its RTP has stopped.
     pub fn query_stop(&mut self, now: Instant, shared: &mut Shared) {
-        let Some(due) = self.uplink.stop_query().filter(|&due| now >= due && !self.follows_media) else {
+        let Some(due) = self
+            .uplink
+            .stop_query()
+            .filter(|&due| (due..due + STOPPED).contains(&now) && !self.follows_media)
+        else {
             return;
         };
-        if let Some(path) = self.paths.best(now).filter(|it| !it.was_challenged_since(due)) {
+        if let Some(path) = self.paths.best(now).filter(|it| !it.has_echoed_since(due)) {
             shared.challenge(now, self.slot, path);
         }
     }

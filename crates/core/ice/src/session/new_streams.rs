@@ -42,7 +42,8 @@ impl Session {
 
     /// Counts the time up to a packet that `arrived` then, before that is judged.
     pub(super) fn review_new_streams(&mut self, arrived: Instant, from: SocketAddr) {
-        let Some(new) = &mut self.new_streams else { return };
+        // Only libwebrtc is known to check while it sends, and to hurry when a check is lost.
+        let Some(new) = self.new_streams.as_mut().filter(|_| self.follows_media) else { return };
         new.flowed = (arrived, new.flowed.1 + STOPPED.min(arrived - new.flowed.0));
         if self.paths.at(from).is_some_and(|path| new.flowed.1 >= path.two_checks()) {
             self.revoke_new_streams(from);

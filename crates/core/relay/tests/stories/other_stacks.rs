@@ -145,6 +145,46 @@ fn a_party_that_sends_media_and_no_more_checks_keeps_its_consent() {
     assert_eq!(call("other", rejects, 70).0, 100);
 }
 
+/// A party that checks only while it rings, for 16 s, then sends a frame a second and a record every 140 ms. Its uplink holds
+/// what it sends in the ticks of a `stall`, each of 20 ms. Gives the ticks of what never came to the browser.
+fn lost_beside_a_still_screen(stall: std::ops::Range<u16>) -> Vec<u16> {
+    let mut world = World::new(directory(&[1, 1], 100.0));
+    let [other, credential] = world.mint_ice(VideoRate::USUAL, [0, 1]);
+    let (browser, edge, ice) = (world.browse(&other), credential.edges[0].address, credential.ice.unwrap());
+    world.browser(browser).is_judged = false;
+    let (mut held, mut missing) = (Vec::new(), std::collections::BTreeMap::new());
+    for n in 0..1_700_u16 {
+        for (_, to, datagram) in world.tap.replace(Vec::new()).unwrap_or_default() {
+            let request =
+                Message::from_bytes(&datagram).ok().filter(|it| it.has_class(MessageClass::Request));
+            held.extend(request.filter(|_| to == LISTENER).and_then(|it| rejects(&it, &ice)));
+            missing.retain(|it, _| to != browser || *it != datagram);
+        }
+        let frame =
+            [&[0x80, 0xe0][..], &(n / 50).to_be_bytes(), &(u32::from(n) * 1_800).to_be_bytes(), &[7; 900]];
+        if n <= 800 && (n < 5 || n % 100 == 0) {
+            let username = format!("{}:other", ice.ufrag);
+            held.push(write(MessageClass::Request, u128::from(n).into(), Some(&username), Some(&ice.pwd)));
+        } else if (810..1_690).contains(&n) && (n % 50 == 0 || n % 7 == 0) {
+            held.push(if n % 50 == 0 { frame.concat() } else { record(n) });
+            missing.insert(held.last().unwrap().clone(), n);
+        }
+        if !stall.contains(&n) {
+            held.drain(..).for_each(|it| world.inject(LISTENER, edge, &it));
+        }
+        world.run(ms(20));
+    }
+    missing.into_values().collect()
+}
+
+#[test]
+fn a_party_that_checks_only_while_idle_loses_no_data_beside_a_still_screen_unless_that_is_late() {
+    // A stream begins as old as the last echo, so its first frame may be lost.
+    assert!(lost_beside_a_still_screen(0..0).iter().all(|&it| it == 850));
+    let lost = lost_beside_a_still_screen(1_001..1_080);
+    assert!((1_001..1_060).step_by(7).all(|it| lost.contains(&it)), "packets were delivered late: {lost:?}");
+}
+
 /// Party B of a call with a browser. It checks one candidate a few times, and sends no media.
 struct Listener {
     world: World,

@@ -227,9 +227,10 @@ impl Stream {
         let is_next = ahead(header.sequence, self.highest.0) == 1;
         let with_stops = self.undated(arrived, header);
         let usual = self.rate.step() * u64::from(step.unsigned_abs());
-        let is_step_ahead = self.is_step_ahead(ticks, usual, interval, evidence);
-        // With no echoes, the short gaps at such steps would add up to a wait that nothing could refute.
-        let least = if evidence.has_echoes { 0 } else { self.rate.likeliest().ticks_in(interval) };
+        let is_step_ahead = self.is_step_ahead(ticks, usual, interval);
+        // A gap at such a step is the sender's, unless the client was asked in it and has not answered.
+        let has_stalled = evidence.has_echoes && self.echoed.is_none() && interval >= STOPPED * 2;
+        let least = if has_stalled { 0 } else { self.rate.likeliest().ticks_in(interval) };
         let skipped = if is_step_ahead { ticks - usual.max(least) } else { 0 };
         self.skipped += skipped;
         let ticks = ticks - skipped;
@@ -281,15 +282,11 @@ impl Stream {
         self.rate.is_settled() && ticks > usual + self.rate.likeliest().ticks_in(NOTABLE)
     }
 
-    /// Whether they also say that a packet arrived before it was sent. Its timestamp then counts only as a usual step.
-    fn is_step_ahead(&self, ticks: u64, usual: u64, interval: Span, evidence: Evidence) -> bool {
+    /// Whether they also say that a packet arrived before it was sent. Its timestamp then takes nothing off the wait.
+    fn is_step_ahead(&self, ticks: u64, usual: u64, interval: Span) -> bool {
         let excess = self.rate.likeliest().time_of(ticks) - interval - self.unlimited;
-        // After a pause, all of that becomes a wait, which only an echo can refute. A frame may have waited for its pacer.
-        let is_beyond = match interval < PAUSE && self.rate.is_audio() {
-            true => excess >= NOTABLE * 2,
-            false => excess >= STOPPED && (interval < PAUSE || evidence.has_echoes),
-        };
-        is_beyond && self.is_leap(ticks, usual)
+        // The last frame may have waited for its pacer.
+        excess >= if self.rate.is_audio() { NOTABLE * 2 } else { STOPPED } && self.is_leap(ticks, usual)
     }
 
     /// The wait of its newest packet, which came after this `interval`, at a rate that has just been adopted.

@@ -73,20 +73,19 @@ impl Uplink {
     /// The wait of a report or of other data, which has no timestamp. It was sent after the last packet of RTP, and has
     /// waited for no more than the `longest` that the latest echo allows.
     ///
-    /// All of that counts at any sign of a stall: an echo that `is_overdue`, or RTP that has stopped with no echo since.
+    /// All of that counts if an echo `is_overdue`. A silence alone shows no stall: a screen may send one frame a second.
     pub fn wait_of_data(&self, arrived: Instant, longest: Span, is_overdue: bool) -> Span {
-        let (silence, wait) = self.last.map_or((longest + STOPPED, Span::ZERO), |it| (arrived - it.0, it.1));
-        let has_stopped = silence >= if self.has_paused { STOPPED } else { PAUSE };
-        if is_overdue || (has_stopped && longest >= silence) {
+        let (silence, wait) = self.last.map_or((longest + PAUSE, Span::ZERO), |it| (arrived - it.0, it.1));
+        if is_overdue {
             longest.min(wait + silence)
-        } else if has_stopped {
+        } else if silence >= PAUSE {
             self.queue.unwrap_or_default()
         } else {
             wait
         }
     }
 
-    /// When to ask a client that is not asked anyway, unless more RTP comes, so that its data is not taken for stalled.
+    /// When to ask a client that is not asked anyway, unless more RTP comes, so that a stall makes an answer overdue.
     pub fn stop_query(&self) -> Option<Instant> {
         self.last.map(|(last, _)| last + if self.has_paused { STOPPED - NOTABLE } else { PAUSE })
     }

@@ -14,7 +14,7 @@
 
 use std::ops::RangeInclusive;
 
-use rtp::age::{NOTABLE, PAUSE, Uplink};
+use rtp::age::{NOTABLE, PAUSE, STOPPED, Uplink};
 use rtp::{Challenge, Protocol};
 use wire::prefetch::Pass;
 use wire::{Instant, Kind, Span};
@@ -56,7 +56,7 @@ pub struct LastMile {
     peer_checks: PeerChecks,
     /// Until then it is asked with those though no packet comes, since its frames seem to have waited.
     polled_until: Instant,
-    /// When it is asked once with those, if its RTP has stopped.
+    /// When it is asked with those, if its RTP has stopped.
     stop_query: Option<Instant>,
     /// The earliest arrival that the shell gave for the last packet, and when it first gave that.
     stamp: (Instant, Instant),
@@ -133,6 +133,7 @@ impl LastMile {
         if head[8..] != self.prefix {
             let Some(answer) = self.peer_checks.on_response(now, packet) else { return false };
             self.has_answered_check = true;
+            self.stop_query.take_if(|_| *answer.asked.end() >= self.last_rtp + PAUSE);
             // An agent that is still connecting may put off its answers.
             if self.has_sent_data && !self.measured.echoes {
                 self.measured.shortest.get_or_insert(self.by_nonce);
@@ -144,6 +145,7 @@ impl LastMile {
         let sent = now - Span::from_millis(ms.cast_signed().try_into().unwrap_or(0));
         (self.measured.echoes, self.peer_checks, self.polled_until) =
             (true, PeerChecks::default(), Instant(0));
+        self.stop_query = None;
         self.on_round_trip(now, sent..=sent);
         self.answered = self.answered.max(self.has_own_format.then_some(sent));
         true
@@ -191,8 +193,10 @@ impl LastMile {
     ) -> (Instant, Option<Vec<u8>>) {
         let (least, protocol) = (self.least(), Protocol::of(packet));
         self.data_since = self.data_since.or(is_data(packet).then_some(now));
-        let is_overdue =
-            self.heartbeat_after(self.measured.asked).is_some_and(|it| now >= it + least + NOTABLE);
+        let is_overdue = self
+            .heartbeat_after(self.measured.asked)
+            .is_some_and(|it| now >= it + least + NOTABLE)
+            || (!matches!(protocol, Protocol::Rtp(_)) && self.peer_checks.is_overdue(now - least - NOTABLE));
         let Measured { uplink, asked, echoes, round_trips, .. } = &mut self.measured;
         // Timestamps are compared with the present. An arrival that is too early would make later packets seem to wait.
         let lag = uplink.lag(now, packet);
@@ -211,6 +215,12 @@ impl LastMile {
                 && (*echoes || self.peer_checks.can_ask(now)) =>
             {
                 wait = wait.max(uplink.wait_of_data(now, now - *asked - least, is_overdue));
+            }
+            // Its next report may have waited for all of a stop.
+            Protocol::Rtcp
+                if round_trips[0].is_some() && *asked < self.last_rtp && now >= self.last_rtp + STOPPED =>
+            {
+                wait = wait.max(now - self.last_rtp);
             }
             _ => {}
         }
@@ -348,7 +358,9 @@ impl LastMile {
         if now < self.deadline() {
             return None;
         }
-        self.stop_query = None;
+        // A question or its answer may be lost.
+        self.stop_query =
+            self.stop_query.map(|_| now + wire::LIFETIME).filter(|_| now < self.last_rtp + STOPPED * 2);
         if self.measured.echoes {
             return Some(self.challenge(now).into());
         }

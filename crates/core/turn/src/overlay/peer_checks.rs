@@ -167,6 +167,12 @@ impl PeerChecks {
         handed.any(|&it| it > since && now >= it + round_trip + LIFETIME / 2)
     }
 
+    /// Whether a check that was handed over by this `time` is owed an answer, and none has come since.
+    pub fn is_overdue(&self, time: Instant) -> bool {
+        let answered = self.checks.iter().map(|it| it.answered).max();
+        self.checks.iter().flat_map(|it| &it.owed).any(|&it| it <= time && Some(it) > answered)
+    }
+
     /// A check with which to ask whether the client is still there. Only one is used up so.
     pub fn probe(&mut self, now: Instant) -> Option<Vec<u8>> {
         let check = self.checks.iter_mut().max_by_key(|it| it.owed.len())?;

@@ -464,6 +464,15 @@ fn nor_does_one_that_is_first_in_a_stall_hide_that_from_a_client_of_ice() {
     }
 }
 
+/// A gateway changes its source, after a short gap or a hold.
+#[test]
+fn a_pause_before_a_step_ahead_costs_nothing() {
+    for (agent, end) in AGENTS.into_iter().flat_map(|it| [4_100, 4_600, 6_000].map(|end| (it, end))) {
+        let story = Story::new(agent, &[Track { muted: 4_000..end, step: (end, 60_000), ..OPUS }]);
+        Story { one_way_ms: 90, length_ms: 8_000, ..story }.assert_sound();
+    }
+}
+
 #[test]
 fn a_fast_clock_hides_no_queue_that_grows_as_fast_and_costs_the_downlink_nothing() {
     for (agent, gain) in [Agent::Pion, Agent::Browser].into_iter().flat_map(|it| [(it, 20), (it, 80)]) {
@@ -574,7 +583,7 @@ fn data_that_follows_a_mute_or_goes_beside_a_still_screen_is_not_lost() {
     for (agent, media) in AGENTS.into_iter().flat_map(|it| {
         [(it, Track { muted: 4_100..9_000, ..OPUS }), (it, Track { every_ms: 1_000, ..VIDEO })]
     }) {
-        Story::new(agent, &[Track { every_ms: 1_400, ..DATA }, media]).assert_sound();
+        Story::new(agent, &[Track { every_ms: 130, ..DATA }, media]).assert_sound();
     }
 }
 
