@@ -13,3 +13,5 @@ The first frame after a camera's pause looks the same if its timestamps stood st
 To wait for the stream's next packet would make each such frame late. It takes a network that holds one packet for 400 ms while later ones from the same socket pass.
 
 **Tests.** `of_the_frames_that_straggle_beside_audio_only_the_last_of_a_stream_can_come_late` bounds it (TURN stories).
+
+Expected to fail, for what is left: `known_issue_the_last_frame_of_a_stream_straggles_beside_audio`.

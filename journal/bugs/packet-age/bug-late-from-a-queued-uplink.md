@@ -43,3 +43,5 @@ A client with a format of its own answers 12 challenges a second. Its packets se
 `video_that_was_held_up_in_the_uplink_of_a_client_without_ice_is_not_delivered_late`, `nor_is_video_that_is_as_thin_as_speech`, `a_sudden_queue_counts_for_a_client_of_ice_with_a_format_of_its_own` and `a_standing_queue_counts_for_a_client_of_ice_that_sends_no_rtp` (TURN stories).
 Two more bound what is left: `a_packet_that_is_not_rtp_is_dated_by_its_clients_first_round_trip_and_its_wait_at_the_server`
 and `a_queue_that_grows_from_the_start_of_a_rare_codec_is_hidden_only_while_it_keeps_the_pace_of_another_rate`.
+
+Expected to fail, for what is left: `known_issue_a_client_without_ice_has_a_rare_codec_and_a_queue_from_the_start`, `known_issue_a_packet_that_is_not_rtp_is_held_up`, `known_issue_thin_video_whose_timestamps_stood_still_loses_packets`.

@@ -47,3 +47,5 @@ The simulator's timestamps are not wall clocks, so its worlds keep the even spli
 
 **What is left.** A clock that is wrong by less than the link's delay passes for right, and makes ages on an uneven link too low by its error at most. Positions that are too far apart do the same by theirs.
 The tests are `a_clock_that_is_far_out_costs_what_light_leaves_open_until_it_is_set_right` and `one_that_is_only_a_little_wrong_flatters_an_uneven_link_by_its_error_at_most`.
+
+Expected to fail, for what is left: `known_issue_a_new_session_does_not_know_that_a_clock_was_once_right`.

@@ -43,3 +43,5 @@ One that does so a fourth time in 8 s, never having stayed there, has to wait. O
 and `an_observer_behind_the_partys_own_nat_holds_up_its_failover_only_while_it_answers`. That one bounds what is left: an observer that answered for 38 s made a gap of 38 s, and media is back within a second of its end. Real browsers move, reload and change their address in `clients/js/test`.
 
 **Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), so an observer gets no address validated for them, unless it forwards challenges and echoes. What is left above holds for bare parties. The stories are in `signed_echoes.rs`.
+
+Expected to fail, for what is left: `known_issue_an_observer_behind_the_partys_own_nat_answers_for_it_when_its_edge_dies`.

@@ -25,7 +25,9 @@ The party itself may begin a new stream at any time, and only a check could tell
 
 **Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), so a new stream passes for theirs for 0.5 s and a round trip at most. What is left above holds for bare parties. The stories are in `signed_echoes.rs`.
 
-**For a bare party,** such a stream used to hold the address for good, even against its sender's own checks. Now it is on trial until the party checks, or an earlier stream goes on (`ice/src/session/new_streams.rs`). Until then no other relay is told of it.
+**For a bare party,** such a stream used to hold the address for good, even against its sender's own checks. Now it is on trial until the party checks, or an earlier stream goes on (`ice/src/session/new_streams.rs`). At first no other relay was told of it until then. A tester found that a second of loss just after an unmute then cost 3.2 s, so they are told.
 It is forgotten, with the proof that it gave, at another call's check from that address, or for libwebrtc once it has flowed for two of the party's checks: 8 s, or 13 in a young call. At first that time counted for every stack, and a tester found that it cut off one which checks only while idle. No new stream is learned at an address that another call has claimed.
 A forged check in such a trial silences the party until its next check. A party that sends no checks, as GStreamer, has no trials, so a new stream still holds its address. So does one that never checks, at any address but libwebrtc's.
-The tests are `such_a_stream_keeps_a_bare_partys_address_only_until_its_sender_checks_or_the_party_has_missed_two_checks` and the two after it.
+The tests are `such_a_stream_keeps_a_bare_partys_address_only_until_its_sender_checks_or_the_party_has_missed_two_checks` and the three after it.
+
+Expected to fail, for what is left: `known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own`.

@@ -15,7 +15,7 @@ Status: partly mended
 
 To count all of that time always would drop a part of the data on a long path with no fault.
 
-**What it cost.** A listener, or a muted client, answers 12 challenges a second through TURN.
+**What it cost.** A listener, or a muted client, answers 12 challenges a second through TURN. A lost echo looks like a stall: with RTTs of 100 ms and 5% of STUN lost, a tester's clients by ICE lost 1 to 4% of their data while they sent no RTP.
 
 **What went wrong on the way.** At first a stop of RTP counted as a stall, though nobody had asked. A tester found that real data channels then lost up to 28% beside one frame a second, with no fault.
 A slow answer to the question at a stop delayed the next by 80 ms, and two stories lost one more packet. Another check may now follow after 40.

@@ -20,3 +20,5 @@ It also takes back what was forgiven as drift if the queue is real. Without that
 A client without ICE is still silenced [until its next request](bug-a-congested-uplink-ended-a-turn-call.md), and from then on is timed every 5 s if it heeds its lifetime. No fix is known that delivers nothing late.
 
 **Tests.** `its_peers_checks_tell_a_slow_clock_from_a_growing_queue` (367 of 1,500 packets were heard before). `so_is_one_with_a_slow_clock_or_thin_video_which_is_then_timed_often_enough_to_stay_heard` bounds what is left.
+
+Expected to fail, for what is left: `known_issue_a_slow_clock_silences_a_client_that_answers_nothing`.

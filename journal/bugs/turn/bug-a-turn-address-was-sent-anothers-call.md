@@ -24,3 +24,5 @@ TURN lets a client be silent for five minutes and has no challenge, so the serve
 
 **Tests** (TURN stories). `an_address_at_which_another_client_allocates_is_sent_nothing_until_its_owner_is_heard`, `a_client_of_ice_that_stops_answering_is_sent_nothing_until_it_is_back`, `nor_is_it_sent_anything_from_a_peer_outside_the_fleet` and `a_listener_whose_ice_agent_has_stopped_is_not_silenced_for_good`.
 `a_client_that_ignores_challenges_is_sent_nothing_soon_after_it_has_missed_a_check_and_until_it_is_back`, and for what is left `the_address_of_a_client_without_ice_is_sent_its_call_only_until_its_channel_ends`.
+
+Expected to fail, for what is left: `known_issue_an_address_is_sent_its_call_until_a_newcomer_shows_a_credential`.

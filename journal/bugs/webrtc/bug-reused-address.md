@@ -28,3 +28,5 @@ and `echoes_alone_do_not_keep_media_going_to_an_address`.
 `media_goes_on_for_only_a_moment_to_an_address_that_its_party_has_left` (35 packets of audio at most) and the test after it bound what is left.
 
 **Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), so a newcomer that echoes gets their call for 0.3 s. For a bare party that is 8 s, and another call's check stops media at once. The stories are in `signed_echoes.rs`.
+
+Expected to fail, for what is left: `known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left`, `known_issue_media_goes_on_for_seconds_to_a_newcomer_that_only_echoes`.

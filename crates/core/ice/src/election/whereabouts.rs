@@ -91,7 +91,7 @@ impl Session {
             *left -= 1;
             let Some(users) = self.shown.users_beside(self.claims.user) else { return };
             let firsts = self.election.lead.iter().flat_map(|lead| lead.first_successors());
-            let moved = Message::Moved { leg, address, streams: self.own_streams(), users };
+            let moved = Message::Moved { leg, address, streams: self.classifier.streams(), users };
             firsts.for_each(|to| shared.tell(to, moved.clone()));
         }
     }
@@ -129,7 +129,7 @@ impl Session {
     pub(super) fn claim(&self) -> Option<Sighting> {
         let Whereabouts { vouched, is_present, .. } = &self.election.whereabouts;
         (self.election.is_edge() && *is_present)
-            .then(|| Sighting { streams: self.own_streams(), ..vouched.clone() })
+            .then(|| Sighting { streams: self.classifier.streams(), ..vouched.clone() })
     }
 
     /// Whether an `offer` may be for an observer, while another that `could_stand_in` is for the party.

@@ -68,11 +68,4 @@ impl Session {
             self.paths.revoke_proof(new.proved, address);
         }
     }
-
-    /// The streams by which other relays may know the party.
-    pub fn own_streams(&self) -> Vec<u32> {
-        let mut streams = self.classifier.streams();
-        self.new_streams.iter().for_each(|new| streams.retain(|it| !new.ssrcs.contains(it)));
-        streams
-    }
 }

@@ -176,19 +176,25 @@ fn known_issue_a_frame_is_lost_long_after_a_downlink_was_cut() {
     play(Story::random(254));
 }
 
-/// Each party's RTT is 150 ms, and each sends one packet a second.
+/// Each party's RTT is up to 150 ms, and each sends one packet a second.
 #[test]
 #[should_panic(expected = "packets that were in time were dropped")]
 fn known_issue_an_admitted_call_of_sparse_senders_is_silent_on_long_last_miles() {
+    let heard = Vec::from_iter((66..=75).filter_map(heard_of_four_sparse_packets));
+    assert!(heard.iter().all(|&it| it == 4), "packets that were in time were dropped: {heard:?}");
+}
+
+/// There is no count if the call is refused.
+fn heard_of_four_sparse_packets(one_way: u64) -> Option<u64> {
     let mut world = World::new(directory(&[1, 1], 100.0));
     let parties = world.mint_ice(VideoRate::NONE, [1, 0]).map(|it| world.browse(&it));
     for (party, relay) in
         world.directory.clone().relays().flat_map(|it| parties.map(|party| (party, address(it))))
     {
-        world.slow_paths.extend([([party, relay], ms(75)), ([relay, party], ms(75))]);
+        world.slow_paths.extend([([party, relay], ms(one_way)), ([relay, party], ms(one_way))]);
     }
     world.run(ms(6_000));
-    assert!(world.browser(parties[0]).heard[0] > 50, "it was not admitted");
+    let is_admitted = world.browser(parties[0]).heard[0] > 50;
     let heard = [(); 6].map(|()| {
         for (is_muted, length) in [(false, 20), (true, 980)] {
             parties.into_iter().for_each(|it| world.browser(it).is_muted = is_muted);
@@ -196,5 +202,5 @@ fn known_issue_an_admitted_call_of_sparse_senders_is_silent_on_long_last_miles()
         }
         world.browser(parties[0]).heard[0]
     });
-    assert_eq!(heard[5] - heard[1], 4, "packets that were in time were dropped");
+    is_admitted.then_some(heard[5] - heard[1])
 }

@@ -180,6 +180,24 @@ fn a_bare_party_keeps_a_stream_that_it_began_just_before_it_was_cut_off() {
 }
 
 #[test]
+fn nor_does_its_standby_wait_for_a_check_if_its_uplink_fails_just_then() {
+    for phase in 0..8 {
+        let mut world = three_sites(100.0);
+        let (credential, parties @ [party, _]) = settled_call(&mut world, false, true);
+        world.run(ms(phase * 370));
+        world.browser(party).is_muted = false;
+        world.run(ms(300));
+        world.broken_paths.extend(credential.edges.iter().map(|edge| [party, edge.address]));
+        world.run(ms(1_000));
+        world.broken_paths.clear();
+        world.run(ms(300));
+        let before = parties.map(|it| world.browser(it).heard[0]);
+        world.run(ms(1_000));
+        assert!((0..2).all(|n| world.browser(parties[n]).heard[0] >= before[n] + 45), "{phase}");
+    }
+}
+
+#[test]
 fn a_page_loses_no_more_than_a_bare_party_as_it_unmutes_and_turns_on_its_camera() {
     let [page, bare] = [true, false].map(|is_page| {
         let mut world = three_sites(100.0);

@@ -749,6 +749,20 @@ fn a_disproved_clock_that_was_right_only_before_this_session_flatters_nothing() 
     with_wrong_clocks(start, |rig| rig.link(NEAR));
 }
 
+/// One way is 200 ms longer, and the clock was right only between two steps, before this session began.
+#[test]
+#[should_panic(expected = "old, but said to be")]
+fn known_issue_a_new_session_does_not_know_that_a_clock_was_once_right() {
+    let mut rig = Rig::strangers(path(72), Default::default(), 1);
+    (rig.ends[NEAR].lead, rig.flattery) = (rig.ends[FAR].lead + ms(5_000), ms(1));
+    rig.ends[NEAR].wire.conditions.delay += ms(200);
+    [0, 100].into_iter().for_each(|ahead_ms| set_wall_clock(&mut rig, NEAR, ahead_ms));
+    [NEAR, FAR].into_iter().for_each(|end| rig.at(end).0.use_wall_clock());
+    rig.link(NEAR);
+    rig.run(Span::from_secs(10));
+    murmur(&mut rig, 200, ms(20));
+}
+
 /// The link's delay allows that it is right, so this bounds a limit.
 #[test]
 fn one_that_is_only_a_little_wrong_flatters_an_uneven_link_by_its_error_at_most() {

@@ -542,6 +542,14 @@ fn timestamps_show_that_a_connection_has_caught_up_where_the_shell_can_not() {
     }
 }
 
+#[test]
+#[should_panic(expected = "packets were delivered late")]
+fn known_issue_the_last_frame_of_a_stream_straggles_beside_audio() {
+    let tracks = [OPUS, Track { every_ms: 40, muted: 5_240..20_000, ..VIDEO }];
+    Story { up: Fault::Stragglers(5_000..6_000, 1_000), ..Story::new(Agent::Browser, &tracks) }
+        .assert_sound();
+}
+
 /// It looks just like the first frame of video whose timestamps stood still, so this bounds a limit.
 #[test]
 fn of_the_frames_that_straggle_beside_audio_only_the_last_of_a_stream_can_come_late() {

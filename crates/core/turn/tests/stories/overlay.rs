@@ -455,6 +455,15 @@ fn a_report_that_is_first_in_a_stalled_uplink_is_not_delivered_late() {
     assert_eq!(reports.map(|it| it.payload[7]).collect::<Vec<_>>(), [2]);
 }
 
+/// The server sees just what it would of a client without ICE that only listens.
+#[test]
+#[should_panic(expected = "sent another's call")]
+fn known_issue_an_address_is_sent_its_call_until_a_newcomer_shows_a_credential() {
+    let (mut world, Conversation { parties, .. }) = far_call(100.0);
+    world.run(Span::from_secs(3));
+    assert!(reaching(&mut world, &parties) == 0, "a silent newcomer would be sent another's call");
+}
+
 /// The server sees just what it would of a client without ICE that only listens, so this bounds a limit.
 #[test]
 fn the_address_of_a_client_without_ice_is_sent_its_call_only_until_its_channel_ends() {
@@ -945,6 +954,12 @@ fn a_standing_queue_counts_at_the_rate_of_a_compact_disc() {
 }
 
 /// Packets of 320 ticks come 20 ms apart. They are 16 kHz on time, or as here 32 kHz in a queue that grows by 10 ms with each.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_client_without_ice_has_a_rare_codec_and_a_queue_from_the_start() {
+    assert!(heard_of(320, [(50, 20), (10, 20)])[1] == 0, "a packet was delivered late");
+}
+
 /// This bounds that limit: a queue counts as far as it grows any faster.
 #[test]
 fn a_queue_that_grows_from_the_start_of_a_rare_codec_is_hidden_only_while_it_keeps_the_pace_of_another_rate()
@@ -1020,6 +1035,16 @@ fn nor_is_video_that_is_as_thin_as_speech() {
         heard_of(1_800, [(100, 20), (1, 1_020), (30, 0), (20, 0), (50, 20)]).map(|it| it.min(1)),
         [1, 0, 0, 1, 1]
     );
+}
+
+/// The uplink holds a packet for a second. It shows no sending time, so it might as well have been sent then.
+#[test]
+#[should_panic(expected = "a packet was delivered late")]
+fn known_issue_a_packet_that_is_not_rtp_is_held_up() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    world.run(Span::from_secs(1));
+    a.send_on_channel(&mut world, b"sent a second ago");
+    assert!(b.collect(&mut world).is_empty(), "a packet was delivered late");
 }
 
 /// Without ICE it shows no sending time, so a wait on the uplink is unseen. This bounds that limit: all else counts.
@@ -1242,6 +1267,14 @@ fn timestamps_that_stand_still_cost_a_client_of_ice_a_tenth_of_a_second_at_most(
     assert_eq!([before, after], [100, 50]);
     let [before, _, _, after] = heard_from(as_pion, 111, 1_800, [(100, 20), (1, 1_020), (4, 20), (50, 20)]);
     assert_eq!([before, after], [100, 50]);
+}
+
+/// Up to the pause's end these are the very packets of `nor_is_video_that_is_as_thin_as_speech`, but here none has waited.
+#[test]
+#[should_panic(expected = "a packet that was in time was dropped")]
+fn known_issue_thin_video_whose_timestamps_stood_still_loses_packets() {
+    let heard = heard_of(1_800, [(100, 20), (1, 1_020), (50, 20)]);
+    assert!(heard == [100, 1, 50], "a packet that was in time was dropped");
 }
 
 /// A shared screen counts each frame as 40 ms, but has always sent only one a second.
@@ -1641,6 +1674,12 @@ fn heard_of_a_slow_stream(check_every_ms: u32, is_queued: bool) -> usize {
         assert!(packet.at - sent_at < wire::LIFETIME, "a packet was delivered late");
     }
     heard.len()
+}
+
+#[test]
+#[should_panic(expected = "a packet that was in time was dropped")]
+fn known_issue_a_slow_clock_silences_a_client_that_answers_nothing() {
+    assert!(heard_of_a_slow_stream(60_000, false) == 1_500, "a packet that was in time was dropped");
 }
 
 #[test]
