@@ -22,8 +22,8 @@ A slow answer to the question at a stop delayed the next by 80 ms, and two stori
 
 **What is left.**
 
-- A stall that ends before an answer is overdue: 120 to 240 ms for a browser, and up to 0.6 s for another client that pauses. The first matters only on a path that is in time by less.
-- A client that is asked only when it seems to wait, and sends no steady RTP, is late until its next answer. Through TURN that is pion, libdatachannel or werift, whose peer checks every 2 to 6 s. By ICE it is any stack but libwebrtc.
+- A stall that ends before an answer is overdue: 120 to 240 ms for a client that is challenged all the time, and up to 0.6 s for another client that pauses. The first matters only on a path that is in time by less.
+- A client that is asked only when it seems to wait, and sends no steady RTP, is late until its next answer. Through TURN that is pion, libdatachannel or werift, whose peer checks every 2 to 6 s. By ICE it is any stack but libwebrtc, so Firefox too.
   To repeat a peer's checks all the time was not built: each lost answer uses one up, and they are needed to end a silence of media.
 - A client without ICE can't be asked.
 
