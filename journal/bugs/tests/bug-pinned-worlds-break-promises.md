@@ -22,3 +22,4 @@ It breaks promise 1 on 55 of its first 100 seeds at `161ee140`, and on 62 at `62
 **Cost.** Each of those worlds runs twice.
 
 **Test.** `every_pinned_world_is_valid_and_keeps_all_four_promises_except_for_just_the_known_issues`, in `crates/testing/sim/tests/promises`.
+`known_issue_a_call_is_degraded_beside_that_replay` and `known_issue_media_stops_on_that_long_backup` try the seeds of the last two worlds until one fails, whatever their own seeds do.

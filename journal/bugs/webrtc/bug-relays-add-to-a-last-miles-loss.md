@@ -14,4 +14,5 @@ The relays had not changed. The judge's allowances had covered these losses.
 **Cause.** Not traced. In the first two the packets waited in the uplink's queue, and the best path would still have brought them within 400 ms.
 An edge adds [margins to a stock client's age](../../decisions/clients/a-packets-age-for-a-stock-client.md), so it probably took them for late. The third has relays of 13.5 Mbit/s.
 
-**Tests.** The three worlds are in `crates/testing/sim/tests/promises/known-issues.txt`.
+**Tests.** The first two worlds are in `crates/testing/sim/tests/promises/known-issues.txt`.
+`known_issue_media_stops_behind_that_queue` holds the first world to promise 1 as its parties heard it, with nothing left out.

@@ -161,6 +161,24 @@ fn nor_do_they_from_webrtc_parties() {
     compare(World::with_calls(true), 20);
 }
 
+/// Twin worlds do the same periodic work in the same seconds, so only the frames differ.
+#[test]
+fn webrtc_frames_cost_under_one_allocation_in_200_beside_a_quieter_twin() {
+    let [(few, chores), (many, allocations)] = [1, 8].map(|packets| {
+        let mut world = World::with_calls(true);
+        world.run(1_000, 0);
+        world.run(8_000, 8);
+        world.run(10_000, 1);
+        world.run(10_000, packets)
+    });
+
+    assert_eq!((few, many), (10_000, 80_000));
+    assert!(
+        allocations.saturating_sub(chores) < (many - few) / 200,
+        "{chores} allocations with {few} frames, and {allocations} with {many}"
+    );
+}
+
 /// The further frames must cost less than one allocation in so many `frames`.
 fn compare(mut world: World, frames: u64) {
     world.run(1_000, 0);

@@ -48,6 +48,13 @@ fn the_trickle_of_video_does_not_wait_behind_the_rest() {
     assert_eq!(report.get("calls.dropped").unwrap(), 0, "{report}");
 }
 
+/// It passes by luck of timing: other seeds fail.
+#[test]
+fn video_flows_behind_that_gate_on_the_worlds_own_seed() {
+    let report = run(include_str!("trickle-behind-the-gate.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
+}
+
 /// About one seed in twelve shows it. The world's own comes and goes with each change of timing.
 #[test]
 #[should_panic(expected = "media flows again within a second")]

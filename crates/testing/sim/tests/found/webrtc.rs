@@ -14,6 +14,16 @@ fn the_last_edge_allows_for_the_stalls_that_it_has_seen() {
     delivers_nothing_late(include_str!("late-on-a-long-backup.toml"));
 }
 
+/// The world's own seed comes and goes with each change of timing.
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_media_stops_on_that_long_backup() {
+    let world = include_str!("late-on-a-long-backup.toml").replace("seed = 9000040", "seed = 5");
+    for report in on_more_seeds(&world, 40) {
+        assert_ne!(report.promises.recovery, Verdict::Broken, "media stopped for a second: {report}");
+    }
+}
+
 /// A packet that a stall had held at its sender was taken for fresh, and then met a stall at its receiver.
 #[test]
 fn a_packet_that_follows_a_silence_is_taken_to_have_waited() {
@@ -25,6 +35,16 @@ fn a_packet_that_follows_a_silence_is_taken_to_have_waited() {
 fn a_party_that_is_away_gets_nothing_late_from_a_queue_that_is_growing() {
     for seed in ["9001921", "1", "2", "3"] {
         delivers_nothing_late(&include_str!("late-behind-a-replay.toml").replace("9001921", seed));
+    }
+}
+
+/// About one seed in four shows it.
+#[test]
+#[should_panic(expected = "an admitted call was degraded")]
+fn known_issue_a_call_is_degraded_beside_that_replay() {
+    let world = include_str!("late-behind-a-replay.toml").replace("seed = 9001921", "seed = 6");
+    for report in on_more_seeds(&world, 40) {
+        assert_ne!(report.promises.admission, Verdict::Broken, "an admitted call was degraded: {report}");
     }
 }
 

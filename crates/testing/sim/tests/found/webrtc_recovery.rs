@@ -107,6 +107,15 @@ fn a_queue_on_a_partys_uplink_does_not_silence_its_downlink() {
     assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
 }
 
+/// The judge leaves out what that uplink lost, so its verdict does not show what the parties heard.
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_media_stops_behind_that_queue() {
+    for report in on_more_seeds(include_str!("uplink-queue-silences-downlink.toml"), 20) {
+        assert!(figure(&report, "gap_ms.max") < 1_000.0, "media flows again within a second: {report}");
+    }
+}
+
 /// The sibling that their edge preferred had not heard them yet, so they stayed, and overfilled it.
 #[test]
 fn new_calls_move_to_the_sibling_that_has_capacity_for_them() {

@@ -128,6 +128,13 @@ fn a_long_link_whose_mtu_falls_is_not_taken_for_a_narrow_one() {
     assert!(broken <= 4, "media stopped for a second on {broken} seeds of 48");
 }
 
+/// The next test has the seed between them.
+#[test]
+fn a_browsers_video_survives_a_fall_in_mtu_on_each_of_eleven_seeds() {
+    let worlds = |seeds| reseeded(include_str!("webrtc-mtu-falls-2.toml"), seeds);
+    worlds(1..=9).chain(worlds(11..=12)).for_each(|text| recovers(&text));
+}
+
 /// Jitter passed for a queue, so the cut stood.
 #[test]
 fn a_browsers_video_survives_a_fall_in_mtu_on_seed_10() {
