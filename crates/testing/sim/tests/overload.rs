@@ -171,3 +171,23 @@ fn known_issue_the_callers_of_a_full_site_hear_its_outage() {
         "the calls that were hit stay usable"
     );
 }
+
+/// Suspended callers sent media again whenever their edge wrote to them, which kept it swamped.
+#[test]
+fn messages_flow_while_most_calls_are_suspended() {
+    for seed in 1..=3 {
+        let text = format!(
+            "seed = {seed}\nduration_s = 30\n\
+            calls = [{{ name = 'main', count = 30, from = 'london', to = 'london', ramp_s = 2, control_per_s = 0.2 }}]\n\
+            fault = [{{ at_s = 5, target = 'london/0', kind = 'starve', load_share = 0.15, for_s = 20 }}]\n\
+            [world]\nsites = ['london']\nrelays_per_site = 1\nlanes = 1\n\
+            relay_mbps = 25000\nlink_mbps = 25000\nhost_scale = 0.1"
+        );
+        let scenario = Scenario::parse(&text, "overload.toml".as_ref(), Atlas::built_in()).unwrap();
+        let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+        let report = check::judge(&run, &recordings);
+        assert!(figure(&report, "media.loss_percent") > 30.0 && figure(&report, "control.offered") > 300.0);
+        assert_eq!(figure(&report, "control.acked_share"), 1.0);
+        assert!(figure(&report, "control.ack_ms.p99") < 4_000.0, "{report}");
+    }
+}

@@ -289,7 +289,7 @@ impl Session {
 
     /// Accepts a payload. Returns whether the session's deadline may now be earlier.
     pub fn send(&mut self, now: Instant, to: Peer, payload: &Payload) -> bool {
-        if payload.class.is_admitted() && self.is_suspended() {
+        if payload.class.is_admitted() && self.was_last_suspended() {
             return false;
         } else if payload.class.is_admitted() {
             self.end_gap(now);

@@ -81,12 +81,14 @@ impl Session {
         self.peers_pressure >= Pressure::Overloaded
     }
 
-    /// Whether this caller's edge drops its media. A silent edge's last word does not count, so that what is said
-    /// meanwhile can be replayed at another.
+    /// Whether this caller's edge drops its media, and still answers.
     pub(super) fn is_suspended(&self) -> bool {
-        self.side == Side::Caller
-            && self.peers_pressure == Pressure::Suspended
-            && self.liveness.silent_since.is_none()
+        self.was_last_suspended() && self.liveness.silent_since.is_none()
+    }
+
+    /// Whether that was its last word. One that has fallen silent since is most likely swamped, and media would keep it so.
+    pub(super) fn was_last_suspended(&self) -> bool {
+        self.side == Side::Caller && self.peers_pressure == Pressure::Suspended
     }
 
     /// The earliest time for the next probe, if this caller is suspended and its edge is not overdue.

@@ -16,9 +16,13 @@ impl Parts {
     /// Measures a datagram's wait, and says whether this lane has no time to read it.
     pub fn turns_away(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
         self.load.cpu_overload.backlog.note_read(now, arrived);
+        let is_old = now - arrived >= TOO_OLD;
         let is_dropped = self.load.cpu_overload.is_overloaded(now)
-            && (now - arrived >= TOO_OLD
-                || self.load.cpu_overload.is_on() && self.is_shed(now, from, datagram));
+            && if self.load.cpu_overload.is_on() {
+                self.is_shed(now, is_old, from, datagram)
+            } else {
+                is_old
+            };
         self.out.counters.unread += u64::from(is_dropped);
         is_dropped
     }
@@ -44,20 +48,25 @@ impl Parts {
 
     /// Whether it is media that would only be dropped further on. A caller with a trunk is told to slow its video, and
     /// soon does. A WebRTC party can't be told.
-    fn is_shed(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
+    ///
+    /// All else is shed too if it `is_old`, but for what a suspended caller sends beside probes. That holds its messages.
+    fn is_shed(&mut self, now: Instant, is_old: bool, from: SocketAddr, datagram: &[u8]) -> bool {
         let CpuOverload { video, suspension, .. } = &mut self.load.cpu_overload;
         let (agent, endpoint) = (&self.webrtc.agent, &mut self.neighbours.endpoint);
         if let Some((slot, leg)) = agent.flow_at(from) {
-            return video.drops(leg.call) && agent.is_video(from, datagram)
+            return is_old
+                || video.drops(leg.call) && agent.is_video(from, datagram)
                 || suspension.has_caller(slot)
                     && is_rtp(datagram)
                     && !suspension.take_keepalive(now, slot, WEBRTC_KEEPALIVE);
         }
         let Some(slot) = endpoint.slot_of(datagram).filter(|&slot| suspension.has_caller(slot)) else {
-            return false;
+            return is_old;
         };
-        let is_routine = trunk::may_hold_media(datagram) || Purpose::of(datagram) == Purpose::Probe;
-        let is_dropped = is_routine && !suspension.take_keepalive(now, slot, KEEPALIVE);
+        let is_dropped = match Purpose::of(datagram) {
+            Purpose::Probe => is_old || !suspension.take_keepalive(now, slot, KEEPALIVE),
+            _ => (is_old || trunk::may_hold_media(datagram)) && !suspension.take_turn(now, slot),
+        };
         if !is_dropped {
             endpoint.suspend(slot, now + TOLD_FOR);
         }

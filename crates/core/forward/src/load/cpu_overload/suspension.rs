@@ -48,8 +48,9 @@ pub const KEEPALIVE: Span = Span::from_millis(150);
 /// The same for a WebRTC party, which then looks like one that is muted.
 pub const WEBRTC_KEEPALIVE: Span = Span::from_millis(380);
 
-/// A suspended caller is told so for this long after each datagram that is read, which outlasts a delayed acknowledgement.
-pub const TOLD_FOR: Span = Span::from_millis(80);
+/// A suspended caller is told so for this long after each datagram that is read, unless it is told the opposite. That
+/// outlasts several of its probes, since any acknowledgement that did not say so would make it send media again.
+pub const TOLD_FOR: Span = Span::from_secs(5);
 
 /// An admitted leg: whether it is a guest, when it came here, its call, and its caller's slot. The greatest gives way first.
 type Arrival = (bool, Instant, CallId, usize);
@@ -58,8 +59,9 @@ type Arrival = (bool, Instant, CallId, usize);
 struct Caller {
     /// Its call's.
     rank: f32,
-    /// When one of its datagrams was last read.
+    /// When one of its datagrams was last read, and one that was no probe.
     read: Instant,
+    had_turn: Instant,
     /// The last that it was told is that it is suspended.
     is_told: bool,
 }
@@ -162,6 +164,16 @@ impl Suspension {
         is_due
     }
 
+    /// The same for a datagram that may hold a message. Probes can't keep that out.
+    pub fn take_turn(&mut self, now: Instant, slot: usize) -> bool {
+        let caller = &mut self.callers[slot];
+        let is_due = now >= caller.had_turn + KEEPALIVE;
+        if is_due {
+            (caller.read, caller.had_turn) = (now, now);
+        }
+        is_due
+    }
+
     /// Puts the calls in order if that is due, and tells each caller that is now suspended, or no longer is. Of its
     /// `callers`, `legs` gives those that may be suspended.
     pub fn rank<I: Iterator<Item = Arrival>>(
@@ -204,7 +216,10 @@ impl Suspension {
         for (newer, &(.., call, slot)) in legs.iter().rev().enumerate() {
             let rank = *self.ranks.entry(call).or_insert((100.0 * (newer as f64 + 0.5) / all) as f32);
             if slot >= self.callers.len() {
-                self.callers.resize(slot + 1, Caller { rank: f32::MAX, read: Instant(0), is_told: false });
+                self.callers.resize(
+                    slot + 1,
+                    Caller { rank: f32::MAX, read: Instant(0), had_turn: Instant(0), is_told: false },
+                );
             }
             self.callers[slot].rank = rank;
         }
