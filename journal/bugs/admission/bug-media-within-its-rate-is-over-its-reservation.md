@@ -14,6 +14,9 @@ Status: partly mended
 
 **Fix for audio.** A call without video has nothing to give up. So its edge measures the excess, and claims up to 90 kbit/s more on its primary path, which new calls then leave free (`edge/rich_audio.rs`). That link now admits 8 calls of G.711 if they come 7 s apart, and still 10 that keep to 40 kbit/s.
 
-**Still to try.** The excess shows only after some seconds of speech, so calls that come together, or muted, still overfill a link. Nor does a backup have room for it. To know a codec in advance, a token must name its audio rate, and every ledger must count that beside the video.
+**Calls that have not been heard.** The excess shows only after some seconds of speech. Until then a leg now claims the median excess of the last 15 that its lane has heard. So once an edge has carried G.711, that link admits 8 muted calls, and 10 again once it has heard lighter audio. A user who makes most of an edge's calls can so raise the claims of calls that are young or muted, to twice their reservation at most.
 
-**Tests.** `an_app_whose_packets_cost_more_headers_is_told_the_rate_at_which_they_fit` (caller), `new_calls_leave_room_for_audio_that_is_over_its_reservation` (relay stories), and `media/does_not_fit.py video`. Expected to fail: `known_issue_calls_that_are_muted_are_admitted_before_their_codec_is_known`, and among [the findings' cases](../../../tests/outside/findings/README.md): `media/does_not_fit.py audio`.
+**What is left.** Calls that come within a second, or before their edge has heard any, still overfill a link. Nor does a backup have room for the excess.
+No relay can mend the case of the first calls, if they are muted. Until they speak, ten of G.711 send the same bytes as ten that fit, so it must admit both sets or refuse calls that fit. A token would have to name its audio rate. Meanwhile an app can reserve the least video for such audio.
+
+**Tests.** `an_app_whose_packets_cost_more_headers_is_told_the_rate_at_which_they_fit` (caller), `new_calls_leave_room_for_audio_that_is_over_its_reservation` and `muted_calls_are_taken_to_have_the_codec_of_those_that_were_heard` (relay stories), and `media/does_not_fit.py video`. Expected to fail: `known_issue_calls_that_are_muted_are_admitted_before_their_codec_is_known`, and among [the findings' cases](../../../tests/outside/findings/README.md): `media/does_not_fit.py audio`.

@@ -23,6 +23,8 @@ Status: partly mended
 **What it cost.** In the first case, one more signal to each sibling. No format has changed.
 After a removal, the tickets of calls that hung up in the 72 s before it are believed, if their edge can't answer.
 
-**What is left.** Like the first signal, the correction is sent once. If it is lost and the edge dies before it has written a ticket of a later date, the first case is back, and the call has to ask for its bandwidth again. Repeating it has not been tried.
+The correction was at first sent once. After a clock was put back, its loss counted against every ticket until the clock had caught up. It is now repeated with each ticket for that long.
 
-**Tests.** `crates/core/relay/tests/stories/releases.rs`. Its `known_issue_a_raised_rate_is_lost_with_its_edge_if_the_siblings_did_not_hear_of_it` is expected to fail.
+**What is left.** If a correction is lost and the edge dies before its next ticket, which is 10 s at most, the call has to ask for its bandwidth again.
+
+**Tests.** `crates/core/relay/tests/stories/releases.rs`.

@@ -107,7 +107,7 @@ impl ClientSession {
         let named = (!claims.edges.is_empty()).then(|| super::rekeying::digest(claims.edges.iter().copied()));
         let age_s =
             claims.since.map_or(0, |since| edge_state.wall_clock.unix_time(now).saturating_sub(since));
-        let predates_start = age_s > (now - edge_state.started).0 / Span::from_secs(1).0;
+        let predates_start = age_s > (now - parts.neighbours.started).0 / Span::from_secs(1).0;
         Some(Self {
             token: Some(TokenDigest::of(token)),
             named,
@@ -439,6 +439,10 @@ impl ClientSession {
             self.overheard = call_leg.contact.peer.map(Box::new);
             if !matches!(ending, Ending::Vanished | Ending::Denied) {
                 call_leg.hand_over(cx);
+                cx.edge_state
+                    .handovers
+                    .entry(self.pass.leg)
+                    .and_modify(|it| it.was_sent_away = self.is_sent_away);
             }
             call_leg.end(cx, ending);
             call_leg.brief_successor(cx);

@@ -2,7 +2,7 @@
 //!
 //! It sends away every caller whose edge it is not, so no call begins here, and standbys move first. Each attached caller
 //! then has a turn, in which this edge asks its standby for room. Only a caller that gets room is told to move. One that
-//! fails over to here is still taken.
+//! fails over to here is still taken, and so is one that restarts before it has moved.
 
 use routing::Trip;
 use wire::access::Down;
@@ -54,9 +54,19 @@ impl Edge {
 impl ClientSession {
     /// Sends away a caller that has just connected. A TURN allocation can't move, and its server takes no new ones.
     pub(super) fn turn_away_if_drained(&mut self, cx: &mut Context) {
-        if cx.view.is_drained() && self.call_leg.is_none() && !cx.flows.has_access(self.id, Access::Turn) {
+        if cx.view.is_drained()
+            && self.call_leg.is_none()
+            && !cx.flows.has_access(self.id, Access::Turn)
+            && !self.is_back(cx)
+        {
             self.send_away(cx);
         }
+    }
+
+    /// Whether this was the edge of its party's last run, and still keeps that one's reservation.
+    fn is_back(&self, cx: &Context) -> bool {
+        let has_left = cx.edge_state.handovers.get(&self.pass.leg).is_some_and(|it| it.was_sent_away);
+        !self.is_sent_away && !has_left && super::rejoining::left_by(cx, self.pass.leg).is_some()
     }
 
     /// Runs once a second.
@@ -73,7 +83,7 @@ impl ClientSession {
         }
         self.name_stand_ins(cx);
         match self.call_leg.as_deref() {
-            None if self.has_token() => self.send_away(cx),
+            None if self.has_token() && !self.is_back(cx) => self.send_away(cx),
             // A TURN allocation can't move.
             Some(leg)
                 if routing::may_leave_drained(cx.now, leg.pass.leg.call)

@@ -32,6 +32,7 @@ pub(super) struct EdgeState {
     pub releases: super::succession::Releases,
     pub load: EdgeLoad,
     pub shortages: Shortages,
+    pub usual_excess: super::rich_audio::UsualExcess,
     /// Until when the site is known to lack capacity for admitted calls.
     pub crowded_until: Instant,
     /// Until when this relay is taken to lose packets.
@@ -46,7 +47,6 @@ pub(super) struct EdgeState {
     pub best_paths: [Cached; 2],
     pub seal: TicketSealer,
     pub wall_clock: WallClock,
-    pub started: Instant,
     pub clocks: super::clocks::Clocks,
     /// When each trunk peer last restarted.
     pub restarts: BTreeMap<RelayId, Instant>,
@@ -77,6 +77,7 @@ impl EdgeState {
             releases: Default::default(),
             load: EdgeLoad::default(),
             shortages: Shortages::default(),
+            usual_excess: Default::default(),
             crowded_until: now,
             lossy_until: now,
             debts: FxHashMap::default(),
@@ -85,7 +86,6 @@ impl EdgeState {
             best_paths: Default::default(),
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,
-            started: now,
             clocks: Default::default(),
             restarts: BTreeMap::new(),
             forgotten: Default::default(),

@@ -31,6 +31,7 @@ pub(super) struct Handover {
     left: Instant,
     /// This edge had the bandwidth for it.
     had_place: bool,
+    pub was_sent_away: bool,
     pub legacy: Option<Inheritance>,
 }
 
@@ -164,9 +165,14 @@ impl CallLeg {
     }
 
     /// Corrects that if it would count against a ticket written now. Dates are whole seconds, and clocks are put back.
+    /// The correction may be lost, so it is repeated with each ticket until such a clock has caught up.
     pub fn correct_lowered(&self, cx: &mut Context) {
         let key = (self.pass.leg, cx.view.me);
-        if self.kept().is_some_and(|video| released_since(cx, key, video, cx.unix_time()).is_some()) {
+        let is_behind = cx.edge_state.releases.get(&key).is_some_and(|it| cx.unix_time() < it.date);
+        if self
+            .kept()
+            .is_some_and(|video| is_behind || released_since(cx, key, video, cx.unix_time()).is_some())
+        {
             self.announce_lowered(cx, self.kept());
         }
     }
@@ -178,7 +184,7 @@ impl CallLeg {
     /// Notes that the site leaders keep the leg's reservation for its next edge.
     pub fn note_handover(&self, cx: &mut Context) {
         let (had_place, legacy) = (!self.load.is_surplus, self.legacy(cx));
-        let handover = |video| Handover { video, left: cx.now, had_place, legacy };
+        let handover = |video| Handover { video, left: cx.now, had_place, was_sent_away: false, legacy };
         let kept = self.kept().or(self.inheritance.map(|it| it.own.video));
         cx.edge_state.handovers.extend(kept.map(|video| (self.pass.leg, handover(video))));
     }

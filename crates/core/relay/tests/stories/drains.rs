@@ -222,3 +222,20 @@ fn a_call_may_turn_its_camera_on_again_on_a_drained_link_that_it_can_not_leave()
     }
     assert!(place(&mut world, 1, VideoRate::NONE, [0, 1]).is_empty());
 }
+
+#[test]
+fn a_party_that_restarts_without_state_rejoins_its_call_at_a_drained_site() {
+    let (mut world, none) = (World::new(directory(&[1, 3], 100.0)), VideoRate::NONE);
+    let credentials = world.mint(none, [1, 1]);
+    let [_, b] = credentials.each_ref().map(|it| world.join(it, none));
+    world.run(Span::from_secs(3));
+    world.kill(address(relay(0, 0)));
+    let (next, now) = (Directory { drained: paris(), ..(*world.directory).clone() }, world.now);
+    next.relays_at(PARIS).for_each(|it| world.relay(it).set_directory(now, next.clone().into()));
+    world.run(ROUND);
+    world.kill(b);
+    let again = world.join(&credentials[1], none);
+    world.run(Span::from_secs(1));
+    assert!(world.phone(again).has_heard(), "it was turned away");
+    assert!(place(&mut world, 1, none, [1, 1]).is_empty());
+}

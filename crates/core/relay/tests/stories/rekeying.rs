@@ -294,6 +294,9 @@ fn a_caller_finds_a_relay_that_moved_before_its_edge_started() {
         world.directory = next.into();
         world.start(edge);
         world.run(Span::from_secs(15));
+        let before = world.phone(call[0]).heard.len();
+        world.run(Span::from_secs(1));
+        assert!(world.phone(call[0]).heard.len() > before, "it is back at its edge");
         world.start(moved);
         if !is_forwarded {
             world.move_host(address(moved), new);

@@ -138,8 +138,7 @@ fn a_stolen_relays_word_that_a_call_has_hung_up_does_not_outlive_its_removal() {
 
 /// The correction is best effort, so it is not repaired after its 400 ms.
 #[test]
-#[should_panic(expected = "an admitted call was degraded")]
-fn known_issue_a_raised_rate_is_lost_with_its_edge_if_the_siblings_did_not_hear_of_it() {
+fn a_raised_rate_outlives_its_edge_though_the_siblings_missed_the_first_word_of_it() {
     let (mut world, _, call) = only_call();
     request(&mut world, call[0], VideoRate(500));
     world.run(Span::from_secs(2));

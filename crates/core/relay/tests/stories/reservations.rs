@@ -250,7 +250,10 @@ fn parties_hear_of_their_admission_however_long_the_names_of_sites() {
 
 /// How many calls with so many `bytes` in each packet of audio a link of 1 Mbit/s admits, if they speak at once or `are_muted`.
 fn audio_calls_admitted(bytes: usize, are_muted: bool) -> usize {
-    let mut world = World::new(directory(&[2, 2], 1.0));
+    fill_with_audio(&mut World::new(directory(&[2, 2], 1.0)), bytes, are_muted)
+}
+
+fn fill_with_audio(world: &mut World, bytes: usize, are_muted: bool) -> usize {
     let calls = [(); 11].map(|_| {
         let call = world.mint(VideoRate::NONE, [0, 1]).map(|it| world.join(&it, VideoRate::NONE));
         call.iter().for_each(|&party| world.phone(party).audio_bytes = bytes);
@@ -271,6 +274,16 @@ fn audio_calls_admitted(bytes: usize, are_muted: bool) -> usize {
 #[test]
 fn new_calls_leave_room_for_audio_that_is_over_its_reservation() {
     assert_eq!([100, 172].map(|bytes| audio_calls_admitted(bytes, false)), [10, 8]);
+}
+
+#[test]
+fn muted_calls_are_taken_to_have_the_codec_of_those_that_were_heard() {
+    let mut world = World::new(directory(&[1, 1], 1.0));
+    let rounds = [(172, false), (172, true), (100, false), (100, true)];
+    assert_eq!(
+        rounds.map(|(bytes, are_muted)| fill_with_audio(&mut world, bytes, are_muted)),
+        [8, 8, 10, 10]
+    );
 }
 
 #[test]
