@@ -74,3 +74,31 @@ None broke promise 2 or 3. The library's are sorted by their faults and by what 
 | Callers flee from a stall to a full site | | 346 |
 
 Only the last overbooked a ledger. It is like seed 93400369 at 0.2.0: before any fault, lone relays stall for about 40 ms, and the site that is overbooked has just taken over callers from another, which need no grant.
+
+## The WebRTC failures, by cause
+
+At `2ac93eef` the same seeds fail 6, 9 and 55 times. For each WebRTC failure, the first call that the judge names was run again, with the fate of its packets and the edges' reasons for dropping them.
+
+| cause | seeds | |
+|---|---|---|
+| The path takes 280 ms or more, and the last edge drops what may be late | 12 | 030 060 255 305 371 393 411 423 431 447 558 599 |
+| A party's own last mile narrows. Edges drop what may be late, or send it nothing while it is unheard | 9 | 053 175 325 369 429 455 525 545 547 |
+| A link is congested with no way round, and few whole frames cross it | 13 | 000 012 084 202 210 224 256 277 302 366 420 461 501 |
+| The same, and audio stops or trickles | 4 | 007 047 105 113 |
+| Parties are away from home, or on their way back | 6 | 010 107 137 192 233 391 |
+| A site's only relay fails, or loses about half | 5 | 019 141 197 263 550 |
+| A small relay is overfilled, mostly after a stall has moved parties to it | 4 | 045 146 407 566 |
+| A ledger is over after stalls | 1 | 218 |
+| Packets take just over 300 ms | 1 | 552 |
+
+The first two rows are the price of the second promise. An edge counts both last miles in full, and up to 70 ms for stalls of the parties' hosts. So it drops packets whose true age is 290 to 400 ms, and the judge counts their path as working.
+In 012, 277, 302 and 366 the link hardly holds its audio.
+
+| tried | failures among those 55 seeds. With none of these, 50 | kept? |
+|---|---|---|
+| Silences in a party's handshake are not taken for stalls, which leaves a young call up to 40 ms more | 39 | No: its host has had no time to show its stalls, so packets could come late |
+| Gateways give up a WebRTC packet 65 ms sooner, so that a full link carries none that the last edge would drop | 44 | No: of all 600 seeds 54 then failed, and fewer calls were usable. The gain was chance |
+| The same, and whole frames are not paced | 43 | No |
+| The same, and a full link sends a stream's newest frame first | 43 | No |
+
+So the failures were not halved. With the margin as it is, that would take mending nearly all the other rows.

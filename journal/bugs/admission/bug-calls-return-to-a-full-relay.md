@@ -16,7 +16,7 @@ Now such a call's edge asks the home's leader for a place, as for a new call, an
 So it goes home a few seconds later, or stays away for good. It goes without a place if its edge fails or its media is late, or if its video has been cut, or its access is queueing, and the leader has not yet said no.
 
 **What is left.** [The way home](bug-no-way-home.md) is kept from new calls only, and not for a call that began away.
-A place grows without a grant if its call's video does while it is away. The pinned world `away-from-a-full-home` passes now, probably only by timing. Its last failure was not traced.
+A place grows without a grant if its call's video does while it is away. The pinned world `away-from-a-full-home` passes only by timing. A browser on Wi-Fi is kept away there, and its edge drops packets as late whenever an echo is overdue, since that may be a queue: 9 in a run that passed, and 19 in one that failed.
 
 **A pinned world that the change of timing broke.** In `joined-behind-a-full-link`, calls are admitted while all of a site's links are narrow and very slow, and some are silent, as they were before.
 The judge now finds a link overfilled then, and so no longer excuses them. That is chance: of 100 other seeds of that world, 28 failed before and 24 do now. Of 80 more, 18 fail without the request for a place and 24 with it.

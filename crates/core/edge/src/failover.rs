@@ -176,6 +176,7 @@ impl CallLeg {
     pub fn stop_refreshing(&mut self, cx: &mut Context) {
         self.requests.abandon(cx);
         (self.refresh_from, self.requests.not_before) = (Instant::NEVER, Instant::NEVER);
+        self.release_remote_access(cx);
         self.update_refresh(cx);
     }
 

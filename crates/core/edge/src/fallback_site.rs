@@ -4,7 +4,7 @@
 //! other party. From there the call may be too slow. Its edge has the link state, so it advises a better site: in
 //! advance while the caller is at home, or afterwards if the caller had to choose without advice.
 
-use routing::{FallbackSite, Trip};
+use routing::{FallbackSite, SiteBandwidthModel, Trip};
 use wire::access::Down;
 use wire::{Directory, SiteId, Span};
 
@@ -18,9 +18,14 @@ const FITTING: f64 = 0.7;
 const REPEAT: Span = Span::from_secs(1);
 
 impl CallLeg {
-    /// Whether this edge's callers would overload the link to this leg's fallback site, if they all failed over to it.
+    /// Whether this edge's callers would overload this leg's fallback site or the link to it, if they all failed over to it.
     pub fn is_fallback_site_narrow(&self, cx: &Context) -> bool {
-        let usable = |site| cx.view.directory.capacity(self.pass.homes[0], site).scaled(FITTING);
+        let usable = |site| {
+            let link = cx.view.directory.capacity(self.pass.homes[0], site);
+            // A move to a sibling adds nothing to this site.
+            let relays = (site != cx.view.me.site).then(|| SiteBandwidthModel::of(&cx.view.directory, site));
+            relays.map_or(link, |it| link.min(it.site.capacity)).scaled(FITTING)
+        };
         self.fallback_site(cx)
             .is_some_and(|site| cx.edge_state.load.staying() * cx.view.lanes() > usable(site))
     }

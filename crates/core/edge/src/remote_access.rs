@@ -120,7 +120,8 @@ impl CallLeg {
     /// Requests bandwidth on the link to the home site when that is due, or gives up video if the link is congested.
     pub fn seek_remote_access(&mut self, cx: &mut Context) {
         self.resize_remote_access(cx);
-        let Some(remote_access) = &mut self.remote_access else { return };
+        let has_moved = self.refresh_from == Instant::NEVER;
+        let Some(remote_access) = self.remote_access.as_mut().filter(|_| !has_moved) else { return };
         let access = cx.neighbours.endpoint.quality(Peer::Access(self.id));
         if remote_access.request.video().is_some()
             && access.is_some_and(|it| it.queueing_delay >= QUEUED)
@@ -237,8 +238,14 @@ impl CallLeg {
         (is_denied && granted < self.rates.far).then_some(granted.max(VideoRate::LEAST))
     }
 
-    pub fn end_remote_access(&mut self, cx: &mut Context) {
+    /// Gives the link up, for a caller that has another edge. If that is at its home, its route needs the same link.
+    pub fn release_remote_access(&mut self, cx: &mut Context) {
         self.reserve_remote_access(cx, Tenure::Awaited);
+        self.postpone_remote_access(cx.now);
+    }
+
+    pub fn end_remote_access(&mut self, cx: &mut Context) {
+        self.release_remote_access(cx);
         self.remote_access = None;
         self.claim_way_in(cx);
         self.way_in = Default::default();

@@ -262,7 +262,7 @@ pub enum State {
         video: VideoStatus,
         /// From this edge the other party is so far that little or nothing arrives in time.
         is_late: bool,
-        /// The link to the standby's site lacks capacity for all who would fail over to it, so after a failover video
+        /// The standby's site, or the link to it, lacks capacity for all who would fail over, so after a failover video
         /// should wait for the new edge's status.
         is_fallback_site_narrow: bool,
         /// The RTT from the edge to the other party, without queues.

@@ -1,7 +1,7 @@
 //! A caller whose home is Paris, and who stays at London: what it holds there, and when it is told to go home.
 
 use attack::{Handle, World, address, directory, identity, relay};
-use wire::access::Down;
+use wire::access::{Down, State};
 use wire::{Address, Header, Kind, Path, Rate, RelayId, Span, VideoRate};
 
 use crate::abuse::pair;
@@ -101,4 +101,20 @@ fn a_loss_that_is_over_does_not_refuse_a_party_that_was_waiting_alone() {
     }
     world.run(Span::from_secs(2));
     assert_eq!(waiting.map(|it| world.rogue(it).ticket().is_some()), [true, true, false]);
+}
+
+/// Its callers then bear a stall of their edge, and don't flee to a site that they would overfill.
+#[test]
+fn a_caller_is_told_if_the_relays_of_its_fallback_site_are_too_small() {
+    for mbps in [5.0, 100.0] {
+        let mut fleet = directory(&[1, 1], 100.0);
+        fleet.sites.get_mut(&EDGE.site).unwrap().relays.get_mut(&0).unwrap().rate = Rate::from_mbps(mbps);
+        let mut world = World::new(fleet);
+        let plot = Plot::hatch(&mut world, VideoRate::USUAL, [1, 1]);
+        world.run(Span::from_secs(2));
+        let is_told = world.rogue(plot.parties[0]).messages().any(|it| {
+            matches!(it, Down::Status { state: State::Admitted { is_fallback_site_narrow: true, .. }, .. })
+        });
+        assert_eq!(is_told, mbps < 100.0);
+    }
 }

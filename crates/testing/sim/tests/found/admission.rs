@@ -395,3 +395,9 @@ fn a_call_without_a_reservation_takes_a_path_that_has_no_backup() {
     assert_eq!(report.all.calls.admitted, 3, "{report}");
     assert!(report.get("media.loss_percent").unwrap().as_f64().unwrap() < 1.0, "{report}");
 }
+
+/// Each browser's former edge still held the link for it, so the call's own route was denied.
+#[test]
+fn a_browser_that_goes_home_is_not_in_its_own_way() {
+    holds_and_admits(include_str!("in-its-own-way-home.toml"), 33);
+}
