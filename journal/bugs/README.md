@@ -4,20 +4,20 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 2 | 11 | 1 | 38 |
-| [Call control](call-control/README.md) | 3 | 6 | 3 | 106 |
+| [Admission](admission/README.md) | 2 | 12 | 1 | 39 |
+| [Call control](call-control/README.md) | 3 | 6 | 3 | 109 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 115 |
-| [Failover](failover/README.md) | 2 | 12 | 0 | 29 |
-| [Mailbox](mailbox/README.md) | 2 | 3 | 2 | 115 |
-| [Packet age](packet-age/README.md) | 3 | 5 | 4 | 30 |
-| [Pages](pages/README.md) | 1 | 6 | 0 | 119 |
-| [Records](records/README.md) | 0 | 1 | 0 | 54 |
-| [Security](security/README.md) | 2 | 5 | 3 | 33 |
+| [Failover](failover/README.md) | 2 | 12 | 0 | 30 |
+| [Mailbox](mailbox/README.md) | 1 | 3 | 2 | 118 |
+| [Packet age](packet-age/README.md) | 3 | 4 | 5 | 32 |
+| [Pages](pages/README.md) | 2 | 7 | 0 | 121 |
+| [Records](records/README.md) | 0 | 1 | 0 | 55 |
+| [Security](security/README.md) | 1 | 6 | 3 | 33 |
 | [Tests](tests/README.md) | 5 | 2 | 1 | 24 |
-| [TURN](turn/README.md) | 2 | 6 | 0 | 34 |
-| [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 45 |
+| [TURN](turn/README.md) | 1 | 7 | 0 | 35 |
+| [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 46 |
 
 ## Open
 
@@ -25,7 +25,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
-- [In a deep overload, a suspended call's messages wait up to 15 s](call-control/bug-a-suspended-calls-messages-wait.md)
+- [A ringing party that restarts after its token's expiry is refused](call-control/bug-a-ringing-party-that-restarts-is-refused.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
 - [Callers away from home keep a narrow link's queue full](congestion/bug-away-behind-a-narrow-link.md)
 - [A crash overfills full links whose hosts stall](congestion/bug-full-links-on-late-hosts.md)
@@ -35,20 +35,18 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [At the peak, nearly all callers of a site that goes dark hear a gap](failover/bug-a-full-sites-outage-is-heard.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A cell that is founded again from its first files can hide its loss](mailbox/bug-a-cell-that-is-founded-again-hides-its-loss.md)
-- [A torn database hosts though a sound disk has its whole log, and mail is then withheld](mailbox/bug-a-torn-database-hosts-on-its-second-start.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
-- [The last frame of a stream can straggle past its audio, and come late](packet-age/bug-a-last-frame-straggles-beside-audio.md)
+- [By ICE, an admitted call of sparse senders is silent on long last miles](packet-age/bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
+- [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
 - [A call's secret that leaks later opens a recording of the call](security/bug-a-leaked-secret-opens-recordings.md)
-- [A proxy's certificate can delete acknowledged mail, and nobody is told](security/bug-a-proxys-certificate-deletes-mail-unseen.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
-- [Through TURN, timestamps that run ahead hide a queue that the client's answers show](turn/bug-timestamps-that-gain-hide-a-queue.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](webrtc/bug-a-young-browser-has-no-other-site.md)

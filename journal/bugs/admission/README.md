@@ -12,6 +12,7 @@
 - [A WebRTC party that came back to its call was admitted to a full link](bug-a-returning-party-had-no-grant.md)
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
 - [A relay admitted a call between two spells of overload](bug-admitted-between-two-overloads.md)
+- [Callers fled from a stall to a site that was too small for them](bug-callers-fled-a-stall-to-a-small-site.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
 - [Media that keeps to the documents is over its reservation](bug-media-within-its-rate-is-over-its-reservation.md)
@@ -25,6 +26,7 @@
 
 ## Mended
 
+- [A browser that went home was denied the link that it held itself](bug-a-browser-was-in-its-own-way-home.md)
 - [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)

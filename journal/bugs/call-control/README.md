@@ -4,7 +4,7 @@
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
-- [In a deep overload, a suspended call's messages wait up to 15 s](bug-a-suspended-calls-messages-wait.md)
+- [A ringing party that restarts after its token's expiry is refused](bug-a-ringing-party-that-restarts-is-refused.md)
 
 ## Partly mended
 
@@ -29,6 +29,7 @@
 - [An admitted call that resumed offline ended as `refused`](bug-a-call-that-resumed-offline-was-refused.md)
 - [A call whose name had been used before was blocked, and still acknowledged](bug-a-calls-name-used-again.md)
 - [After a long power cut, stored messages were skipped](bug-a-cell-in-doubt-skipped-stored-mail.md)
+- [Behind a cut, a replaced run repeated its backlog without marks](bug-a-cut-passed-for-an-outage.md)
 - [A flipped bit in a state file's key held up a join for 100 s](bug-a-damaged-key-held-up-a-join.md)
 - [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
 - [The library reported the other party's denial as its hang-up](bug-a-denial-was-reported-as-a-hang-up.md)
@@ -67,6 +68,7 @@
 - [A device that had never joined hung up its successor's call](bug-a-replaced-device-hung-up-the-call.md)
 - [After a restart, the wrong party was said to have hung up](bug-a-restart-forgot-who-hung-up.md)
 - [A sender that had resumed waited without end for a note that was lost](bug-a-resumed-sender-waited-for-a-lost-note.md)
+- [A run that never took over stopped the live run's messages in each later outage](bug-a-run-that-never-took-over-stopped-messages.md)
 - [More than one message came again when the sender was replaced too](bug-a-second-repeat-when-both-restart.md)
 - [With one file, a second run calls the other party's denial a hang-up](bug-a-second-run-forgets-a-denial.md)
 - [A receiver that is run again after its end can hide an acknowledgement](bug-a-second-run-hides-an-acknowledgement.md)
@@ -80,6 +82,7 @@
 - [A state file that was cut short was taken for a sound one](bug-a-state-file-that-was-cut-short.md)
 - [A state file that was a link, or had a relative path, was written somewhere else](bug-a-state-file-was-written-elsewhere.md)
 - [A superseded process leaves its successor deaf for 2.3 s](bug-a-superseded-process-deafens-its-successor.md)
+- [In a deep overload, a suspended call's messages wait up to 15 s](bug-a-suspended-calls-messages-wait.md)
 - [A token that was extended by over a day found no trace of earlier mail](bug-a-token-that-outlasts-its-mail.md)
 - [After many restarts, a message was acknowledged and never sent](bug-a-writer-many-restarts-ago.md)
 - [After one party was denied, the other's messages were acknowledged for nobody](bug-acknowledged-after-a-denial.md)

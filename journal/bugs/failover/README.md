@@ -28,6 +28,7 @@
 - [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [At a fallback site, a change of rate cuts a call's video for good](bug-a-change-of-rate-away-from-home-loses-the-video.md)
 - [A credential names only stopped relays](bug-a-credential-names-only-stopped-relays.md)
+- [A drained relay turned away a party of a call that it was keeping](bug-a-drain-turned-away-a-restarted-party.md)
 - [A caller falls back to a site that has no link to its measured home](bug-a-fallback-site-without-a-link-home.md)
 - [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
 - [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)

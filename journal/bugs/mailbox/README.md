@@ -3,13 +3,12 @@
 ## Open
 
 - [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
-- [A torn database hosts though a sound disk has its whole log, and mail is then withheld](bug-a-torn-database-hosts-on-its-second-start.md)
 
 ## Partly mended
 
-- [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
 - [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)
 - [One file that had gone back handed out old messages, and said nothing](bug-a-restored-file-said-nothing.md)
+- [Mail that had been collected was kept for a day](bug-collected-mail-was-kept-for-a-day.md)
 
 ## No fix is possible
 
@@ -46,6 +45,7 @@
 - [A file that had filled its disk stayed full](bug-a-file-that-filled-its-disk-stayed-full.md)
 - [One file that answered nobody looked well](bug-a-file-that-was-down-looked-well.md)
 - [What filled a store's file system took its reserve too](bug-a-filler-took-the-reserve-too.md)
+- [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
 - [One flipped bit in one database made the cell report a loss](bug-a-flipped-index-passed-for-a-loss.md)
 - [A flipped index overruled a sound disk, while the third store could not start](bug-a-flipped-index-won-beside-an-unfit-store.md)
 - [A former proxy hid a cell that answered no caller](bug-a-former-proxy-hid-a-cell-that-was-down.md)
@@ -96,6 +96,7 @@
 - [A store that once could not start keeps a cell with one garbled disk down](bug-a-store-that-once-could-not-start-keeps-a-cell-down.md)
 - [A store that vanished during a TLS handshake was lost to its proxies for good](bug-a-store-that-vanished-in-a-handshake-was-lost-to-its-proxies.md)
 - [A backend whose clock was ahead hid a store's loss](bug-a-token-from-the-future-hid-a-loss.md)
+- [A torn database hosts though a sound disk has its whole log, and mail is then withheld](bug-a-torn-database-hosts-on-its-second-start.md)
 - [A typo in the operator's file kept `enrol` from renewing a cell](bug-a-typo-stopped-renewals.md)
 - [Files that were copied back within ten minutes passed for a power cut](bug-a-young-backup-passed-for-a-power-cut.md)
 - [One disk of a younger cell wiped the two sound ones](bug-a-younger-cells-disk-won.md)
@@ -117,6 +118,7 @@
 - [Most proxies vouched for a cell that had lost a write](bug-most-proxies-vouched-for-a-lost-write.md)
 - [A new call had no messages while the one-file mailbox was down](bug-new-calls-waited-for-one-file.md)
 - [One damaged database lost a later write, or kept the cell down](bug-one-damaged-database.md)
+- [One party at its quota paged the operator for a cell that was well](bug-one-full-mailbox-paged-for-its-cell.md)
 - [One reset connection kept a cell down after a flipped index](bug-one-reset-kept-a-cell-down.md)
 - [One slow disk stops the mail of a cell whose other two stores are healthy](bug-one-slow-disk-stops-a-cell.md)
 - [One token could hold up other calls' mail](bug-one-token-held-up-the-mailbox.md)

@@ -3,12 +3,11 @@
 ## Open
 
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
-- [The last frame of a stream can straggle past its audio, and come late](bug-a-last-frame-straggles-beside-audio.md)
+- [By ICE, an admitted call of sparse senders is silent on long last miles](bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](bug-timely-packets-are-lost-after-two-faults.md)
 
 ## Partly mended
 
-- [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A stream whose timestamps stepped far back was silent for a second](bug-a-step-back-silenced-a-stream.md)
 - [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
 - [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
@@ -16,6 +15,7 @@
 
 ## No fix is possible
 
+- [The last frame of a stream can straggle past its audio, and come late](bug-a-last-frame-straggles-beside-audio.md)
 - [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
 - [A packet that is held up after the last edge reaches a stock client late](bug-held-up-after-the-last-edge.md)
 - [A path that is only just in time carries nothing](bug-silent-on-a-path-just-in-time.md)
@@ -26,6 +26,7 @@
 - [A backlog that came in bursts was delivered seconds late](bug-a-backlog-in-bursts-was-forgiven.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
 - [A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
+- [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A pause within a turn sent expired packets](bug-a-pause-within-a-turn-sent-expired-packets.md)
 - [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [Once its stream had stopped, a resent packet came again and again](bug-a-resent-packet-came-again-and-again.md)
@@ -46,6 +47,7 @@
 - [Packets were delivered late behind two full links that grew longer](bug-late-behind-two-full-links.md)
 - [A packet from a WebRTC party that is away was delivered late](bug-late-from-a-party-that-is-away.md)
 - [Numbers that went back cost a TURN client 0.8 s](bug-numbers-that-went-back-cost-a-second.md)
+- [By ICE, reordered echoes or a backlog on TCP cost timely packets](bug-reordered-echoes-cost-timely-packets.md)
 - [Video frames that are sent out of order can come late after a stall](bug-reordered-frames-come-late-after-a-stall.md)
 - [Calls went silent some minutes after their link's route had grown longer](bug-silent-after-a-longer-route.md)
 - [A TURN client's timestamps that went back hid its queue](bug-timestamps-that-went-back-hid-a-queue.md)

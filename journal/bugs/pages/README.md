@@ -3,12 +3,14 @@
 ## Open
 
 - [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
+- [`failOverTurn` can't leave a failed server once its credential has expired](bug-turn-failover-needs-a-valid-credential.md)
 
 ## Partly mended
 
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
 - [With wrong clocks, the latest tab can end `superseded`](bug-clocks-still-order-some-tabs.md)
+- [While the cell was down, a page was not handed messages that it held](bug-held-messages-waited-while-the-cell-was-down.md)
 - [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
@@ -71,11 +73,13 @@
 - [The other page's reload ended Chromium's simulcast and data channels](bug-a-reload-ended-simulcast-and-data.md)
 - [A reload forgot that mail had expired, and ended settled](bug-a-reload-forgot-that-mail-had-expired.md)
 - [The other page's reload half undid a hold, and every later one](bug-a-reload-half-undid-a-hold.md)
+- [A reload of a refused call was not told why](bug-a-reload-was-not-told-its-refusal.md)
 - [A replaced tab that joined again ended both itself and the live tab](bug-a-replaced-tab-ended-both-tabs.md)
 - [A replaced tab was handed a repeat without its mark](bug-a-replaced-tab-repeated-without-a-mark.md)
 - [A replaced tab's hang-up ended the live call when that tab joined again](bug-a-replaced-tabs-hang-up-ended-a-live-call.md)
 - [A restart of ICE withdrew the offer to a reloaded page, and the call stayed silent](bug-a-restart-withdrew-the-offer-to-a-reloaded-page.md)
 - [A ringing tab that crashed after its token's expiry was refused](bug-a-ringing-tab-that-crashed-was-refused.md)
+- [A second Firefox tab waited for its handshake at the wrong edge](bug-a-second-firefox-tab-waited-at-the-wrong-edge.md)
 - [After offers had crossed, Firefox refused Chromium's next](bug-a-second-offer-used-a-number-twice.md)
 - [`joinServer` ignored `online`](bug-a-server-call-ignored-a-new-network.md)
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
@@ -109,7 +113,6 @@
 - [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
 - [A page in Firefox that had been offline for 9 s was never heard again](bug-firefox-was-unheard-after-an-outage.md)
 - [Firefox stayed with a dead edge while the other party sent no audio](bug-firefox-without-audio.md)
-- [While the cell was down, a page was not handed messages that it held](bug-held-messages-waited-while-the-cell-was-down.md)
 - [While the cell was down, a page missed the last messages of one that hung up](bug-last-messages-were-lost-while-the-cell-was-down.md)
 - [A page's later loads did not know how its call had ended](bug-later-loads-did-not-know-how-a-call-ended.md)
 - [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
@@ -122,6 +125,7 @@
 - [A page with an old state was acknowledged for messages that were dropped](bug-page-with-an-old-state.md)
 - [A page acknowledged a message that no listener had](bug-page-without-a-listener.md)
 - [A page without state never got what was acknowledged for it](bug-page-without-state.md)
+- [With a cell in doubt, pages stayed for 25 s after their goodbyes](bug-pages-in-doubt-stayed-for-25-s.md)
 - [After a site had grown, two of its pages could not find each other](bug-pages-of-a-site-that-grew.md)
 - [Pages whose issuer was removed do not outlive a restart of the fleet](bug-pages-without-their-issuer-die-with-the-fleet.md)
 - [A page that was party A, and had no track, never connected](bug-party-a-without-a-track.md)

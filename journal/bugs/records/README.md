@@ -34,6 +34,7 @@
 - [A stream that is taken now for audio and now for video is recorded as lost](bug-a-stream-of-two-kinds-is-recorded-as-lost.md)
 - [A stuck lane or TURN worker left its relay half alive](bug-a-stuck-thread-goes-unnoticed.md)
 - [A torn file hid the first line of the next](bug-a-torn-file-hid-the-next-line.md)
+- [A TURN client's wait for admission counted as a slow last mile](bug-a-wait-for-admission-counted-as-a-slow-last-mile.md)
 - [A WebRTC redial is recorded as a failure](bug-a-webrtc-redial-is-recorded-as-a-failure.md)
 - [A sound fleet raises `MeshlineLinkDown` for two sites that have no link](bug-an-alert-for-a-link-that-does-not-exist.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)

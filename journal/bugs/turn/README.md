@@ -3,7 +3,6 @@
 ## Open
 
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
-- [Through TURN, timestamps that run ahead hide a queue that the client's answers show](bug-timestamps-that-gain-hide-a-queue.md)
 
 ## Partly mended
 
@@ -13,9 +12,11 @@
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
 - [TURN passed on an uplink's copies of RTCP, and of a client's own format](bug-copies-of-other-data-passed.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
+- [Through TURN, timestamps that run ahead hide a queue that the client's answers show](bug-timestamps-that-gain-hide-a-queue.md)
 
 ## Mended
 
+- [A TURN client whose peer was silent stayed unheard after a queue](bug-a-client-with-a-silent-peer-stayed-unheard.md)
 - [A congested uplink, or timestamps that lagged, ended a TURN call](bug-a-congested-uplink-ended-a-turn-call.md)
 - [A drained relay still makes TURN allocations](bug-a-drained-relay-makes-allocations.md)
 - [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)

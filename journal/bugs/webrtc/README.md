@@ -50,6 +50,7 @@
 - [A WebRTC party that came back with a credential for more video never got it](bug-a-new-credential-got-no-more-video.md)
 - [After a sidecar's pause, calls between two of its parties stayed silent](bug-a-paused-party-followed-an-old-bid.md)
 - [A browser on TCP waits 3 to 4 s for a standby that has restarted](bug-a-restarted-standby-is-waited-for-on-tcp.md)
+- [By ICE, a handshake that was retransmitted with the same bytes never passed](bug-a-retransmitted-handshake-never-passed.md)
 - [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
 - [With `joinServer`, a second tab silences both](bug-a-second-tab-silences-a-servers-call.md)
 - [A sidecar forgot packets before their deadline](bug-a-sidecar-forgot-packets-before-their-deadline.md)
