@@ -27,4 +27,4 @@ The correction was at first sent once. After a clock was put back, its loss coun
 
 **What is left.** If a correction is lost and the edge dies before its next ticket, which is 10 s at most, the call has to ask for its bandwidth again.
 
-**Tests.** `crates/core/relay/tests/stories/releases.rs`.
+**Tests.** `a_raised_rate_outlives_its_edge_though_the_siblings_missed_the_first_word_of_it`, and the others in `crates/core/relay/tests/stories/releases.rs`. None shows what is left.
