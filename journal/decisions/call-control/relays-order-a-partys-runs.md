@@ -27,3 +27,6 @@ A stolen relay can lie about rivals. It can then end a run that has no record ye
 
 **What is left.** `started_ms` stays in the record, and decides if no relay has seen both runs: their tokens name other sites, or the relays have restarted or run 0.2.0.
 To give way there too would end, as `lost`, each party that restarts without state while its site has a power cut. A hang-up that was held up no longer goes by those clocks.
+
+**Checks.** 102,000 fresh histories held (six kinds, seeds 82000000 to 82017000), and so did 300 calls of `restarts/last_words.py`.
+That was before a tester found three bugs of this change, which those missed: [a cut](../../bugs/call-control/bug-a-cut-passed-for-an-outage.md), [a passing run](../../bugs/call-control/bug-a-run-that-never-took-over-stopped-messages.md) and [a repeated hang-up](../../bugs/call-control/bug-a-hang-up-while-offline-was-forgotten.md).

@@ -201,6 +201,16 @@ fn a_goodbye_that_the_mailbox_missed_goes_ahead_of_its_partys_next_requests() {
 
 #[test]
 fn so_does_that_of_a_party_that_is_killed_before_it_can_repeat_it() {
+    hang_up_and_join_again(false);
+}
+
+#[test]
+#[should_panic(expected = "the first goodbye goes ahead")]
+fn known_issue_it_does_not_if_the_next_run_hangs_up_too() {
+    hang_up_and_join_again(true);
+}
+
+fn hang_up_and_join_again(hangs_up_again: bool) {
     let mut world = World::new(fleet());
     let credentials = world.mint(VideoRate::NONE, [0, 2]);
     let [leaver, _] = credentials.each_ref().map(|it| world.join(it, VideoRate::NONE));
@@ -217,8 +227,16 @@ fn so_does_that_of_a_party_that_is_killed_before_it_can_repeat_it() {
     world.run(ms(300));
     world.kill(leaver);
     world.run(ms(3_000));
-    world.mail.clear();
-    world.join(&credentials[0], VideoRate::NONE);
-    world.run(ms(1_000));
-    assert!(is_goodbye(&world.mail.iter().find(|(_, job)| job.leg == leg).unwrap().1.request));
+    let requests = |world: &mut World| -> Vec<_> {
+        world.mail.drain(..).filter(|(_, job)| job.leg == leg).map(|(_, job)| job.request).collect()
+    };
+    let goodbye = requests(&mut world).into_iter().rfind(is_goodbye).expect("it has put its goodbye");
+    let (later, now) = (world.join(&credentials[0], VideoRate::NONE), world.now);
+    if hangs_up_again {
+        world.phone(later).caller.hang_up(now);
+        world.run(ms(1_000));
+        world.mail.clear();
+    }
+    world.run(ms(if hangs_up_again { 3_000 } else { 1_000 }));
+    assert_eq!(requests(&mut world)[0], goodbye, "the first goodbye goes ahead");
 }
