@@ -8,6 +8,9 @@ Status: mended
 
 **Cause.** The registrar wrote a whole unconfirmed batch into the operator's file, where the removal passed for an edit.
 
-**Fix** (`fleet/joining`). Only joins wait in that file. A departure that is not confirmed fails, and changes no file. That was already so for dead relays, so the switch between the two is gone.
+**Fix** (`fleet/joining`). Only joins wait in that file. A departure that was never sent fails, and changes no file. That was already so for dead relays, so the switch between the two is gone.
+
+**What is left.** One that fails after the votes may have reached a relay, so it stays in the file, as an unconfirmed denial does, and the next `publish` completes it.
+A tester showed that. In the one run in which the relay had joined again meanwhile, that `publish` was refused.
 
 **Test.** `a_departure_that_fails_leaves_nothing_to_be_published_later` (fleet).

@@ -123,12 +123,11 @@ fn an_old_file_that_overrules_the_fleet_keeps_its_later_cells_and_numbers() {
     for (number, superseded) in [(1_001, vec![]), (1_002, vec![wire::CellId(1_001)])] {
         old_files.push(file(&fleet));
         let mut listing = fleet.listing();
-        let (number, proxies) = (wire::CellId(number), vec![listing.relay("paris/0").unwrap()]);
+        let number = wire::CellId(number);
         listing
             .directory
             .renewals
             .insert(first, wire::Renewal { number, epoch: number.0.into(), superseded });
-        listing.directory.cells.insert(wire::CellId(1), wire::Cell { proxies });
         listing.write(&fleet.shared("directory.toml")).unwrap();
         fleet.run("publish");
     }
@@ -139,6 +138,16 @@ fn an_old_file_that_overrules_the_fleet_keeps_its_later_cells_and_numbers() {
         let kept = fleet.listing().directory;
         assert_eq!((&kept.cells, &kept.renewals), (&latest.cells, &latest.renewals));
     }
+
+    let (old, mut listing) = (file(&fleet), fleet.listing());
+    let proxies = vec![listing.relay("paris/0").unwrap()];
+    listing.directory.cells.insert(wire::CellId(1), wire::Cell { proxies });
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    fleet.run("publish");
+    std::fs::write(fleet.shared("directory.toml"), old).unwrap();
+    assert!(
+        String::from_utf8(fleet.attempt("publish --serial 1").stderr).unwrap().contains("older than cell 1")
+    );
 }
 
 #[test]

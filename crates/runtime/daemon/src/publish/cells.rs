@@ -1,19 +1,24 @@
 //! The cells and numbers that a directory keeps from another. Tokens name them, so mail is out of reach without them.
 
-use wire::{Cell, Directory, Renewal};
+use wire::{Directory, Renewal};
 
-/// Gives the `next` directory each number that the `other` has for one of its cells. If it `is_older`, it can't have
-/// removed a cell that it lacks, and gets that too.
-pub(super) fn keep(next: &mut Directory, other: &Directory, is_older: bool) {
+use super::Edition;
+use crate::Problem;
+
+/// Refuses a `base` that lacks a cell of the `newest` directory since it is older. It lacks that cell's proxies too.
+pub(super) fn check(base: &Edition, newest: &Edition) -> Result<(), Problem> {
+    let mut cells = newest.listing.directory.cells.keys().filter(|_| base.version < newest.version);
+    cells.find(|id| !base.listing.directory.cells.contains_key(id)).map_or(Ok(()), |id| {
+        Err(Problem::new(
+            format!("nothing was published: this file is older than cell {}, whose messages would be out of reach", id.0),
+            "start from a relay's /v1/directory",
+        ))
+    })
+}
+
+/// Gives the `next` directory each number that the `other` has for one of its cells.
+pub(super) fn keep_numbers(next: &mut Directory, other: &Directory) {
     let is_free = |next: &Directory, number| !next.cells.contains_key(&next.cell_named(number).0);
-    for (&id, cell) in other.cells.iter().filter(|_| is_older) {
-        let proxies = Vec::from_iter(cell.proxies.iter().copied().filter(|&it| next.member(it).is_some()));
-        if is_free(next, id) && !proxies.is_empty() {
-            next.cells.insert(id, Cell { proxies });
-            next.retiring.extend(other.retiring.get(&id));
-            next.one_file.extend(other.one_file.get(&id));
-        }
-    }
     for (&id, theirs) in &other.renewals {
         let numbers = theirs.superseded.iter().chain([&theirs.number]).copied();
         let lacking = Vec::from_iter(numbers.filter(|&it| is_free(next, it)));

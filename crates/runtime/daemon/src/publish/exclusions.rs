@@ -65,7 +65,7 @@ impl<'a> Exclusions<'a> {
             denied.calls.extend(&theirs.calls);
             denied.users.extend(&theirs.users);
             self.take_out_issuers(&mut listing, edition, other);
-            cells::keep(&mut listing.directory, &other.listing.directory, edition.version < other.version);
+            cells::keep_numbers(&mut listing.directory, &other.listing.directory);
             for id in self.removed_relays(&listing, other) {
                 listing = self.without(listing, id, other);
             }

@@ -149,6 +149,7 @@ impl<'a> Proposal<'a> {
         let (base, exclusions) = (self.base(newest, is_shown)?, self.exclusions());
         if self.change.amendment.is_none() {
             exclusions.check(base)?;
+            super::cells::check(base, newest)?;
         }
         let base = exclusions.kept_in(base);
         let fleet = if self.change.amendment.is_some() { &base } else { newest };
