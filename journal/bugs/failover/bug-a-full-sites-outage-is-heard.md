@@ -17,4 +17,7 @@ It is no regression from a release: [`61ee3f41`](../../experiments/61ee3f41-at-p
 So in the simulator that change costs 9 ms, and is not the cause. The versions have not been run in turn on real processes, which takes nine quiet cores.
 Quicker failure detection once kept 28 to 43% of the guests usable, and is still to be tried on the sweeps.
 
+A debug build of `2ac93eef` was run three times on nine cores that other work shared. `sites-dark` kept 2.3, 2.6 and 5.8% of the calls hit, with gaps of up to 404 ms.
+`sites-restart` kept 0.2 and 21.8%, with gaps of 1,092 and 426 ms, and the first broke the fourth promise. Its third run was invalid. The relays of `61ee3f41` refuse the benchmark's `[[mailbox]]` table, so they were not run beside it.
+
 **Test.** Expected to fail: `known_issue_the_callers_of_a_full_site_hear_its_outage` (simulator).
