@@ -17,4 +17,14 @@ Two flips left stores that were not alike after 150 s:
 
 A seed fixes the choices, but not the database's layout, so it need not hit the same byte again.
 
-`at_peak.py` was not run, since it needs seven cores.
+## Cold starts at peak load
+
+`at_peak.py cores`, with `--store-fault 'kill all'` ten times in each run. The cores were shared with other work. The times are from the stores' start until the proxies' check had passed, after which the cell answers.
+
+| program | seconds | acknowledged, and lost |
+|---|---|---|
+| host and guest restart etcd in turn | 4.4, 6.5, 6.1, 3.8, 5.9, 3.1, 5.0, 4.6, 6.1, 4.9 | 19,837, and 0 |
+| they restart it together | 3.9, 4.4, 4.0, 4.5, 4.5, 4.0, 3.3, 4.1, 4.9, 4.5 | 20,187, and 0 |
+
+No cell came into doubt. Neither run passed as a whole. The first had no fault of a relay, and failed the judge's test of itself.
+The second had one, and a load average of 70, with stalls of the checker of up to 2.7 s. It broke ten promises on media and its records, which were not traced.

@@ -9,6 +9,11 @@ Status: open
 **Cause.** Every disk, memory and clock of the cell is as at its first start, after which it must acknowledge.
 
 **What would mend it.** No number is good until a renewal has bound it to an epoch. Every new cell would then give its calls errors until a command or a registrar had run, with no fault.
-That breaks the released procedure, and the promise that a cell needs no separate first step. It was not built. An operator gets that rule by deleting `new`.
+That breaks the released procedure, and the promise that a cell needs no separate first step. An operator gets that rule by deleting `new`.
+
+**Tried** in that way, on real processes. A new fleet with no fault acknowledged 0 of 3 messages, and its first call got the error, until `meshline renew` was run. So it is not the default.
+
+**No rule has both.** If the directory is from the first files too, every input of the second founding is one that a first founding can have. So whatever acknowledges at a first start hides this loss.
+Two rules would make it rarer, and were not built. The proxies' clocks could date the founding too, but one that is ahead would then put a sound cell in doubt. A running registrar could write the first epoch into the directory, which needs a new field there.
 
 **Test.** Expected to fail: `known_issue_a_cell_that_is_founded_as_new_again_with_slow_clocks_and_new_proxies_hides_its_loss` (store).

@@ -20,4 +20,6 @@ The cell was still down 35 s later in three runs of three, and served 5 to 8 s a
 **Tests.** `a_node_that_no_other_confirms_is_sent_one_batch_at_a_time` (mailbox) and `a_cold_start_ends_though_each_request_is_slow` (store) fail without the fix.
 `a_cold_start_under_load_ends_with_nothing_lost`, a small form of the fault, passes without the change to the stores too.
 The test of `f169e02a`, `a_cell_that_can_confirm_nothing_is_sent_no_writes_until_it_can`, is back, and passes without the fix: an open check already stops writes.
-Not run again since the fix: the fault `kill all` of `tests/outside/at_peak.py`.
+
+**At peak load.** `at_peak.py cores` with `--store-fault 'kill all'` ten times lost nothing, but five starts took 5 s or more. Whichever of host and guest was first restarted its etcd, and the other waited for an election to finish its record.
+The first now waits for the second, for one election timeout at most. [That run](../../experiments/random-flips-and-restores.md#cold-starts-at-peak-load) is the only test of the difference.

@@ -14,7 +14,7 @@ It is set aside and copied anew. It hosts only if no other disk has its log. A r
 
 A comparison that leaves the databases different raises a key in the cell, and the proxies then count one store as out. Earlier programs pass over that key, so no format changes.
 
-Proxies also read the keys `e memory` from two nodes now, and not one. That has no test with a damaged node.
+Proxies also read the keys `e memory` from two nodes now, and not one. Its test is `a_use_of_a_memory_counts_if_either_of_two_nodes_has_it` (mailbox).
 
 **Cost.** Each start reads the entries beyond the index once more.
 

@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** With TLS, one mostly sleeping thread for each of etcd's endpoints, and for each gate's settings.
 
-**Tests.** `a_proxy_serves_while_a_read_of_its_certificate_hangs` (store), and the cases `databases/certificates.py hung` and `rekey`.
+**Tests.** `a_proxy_serves_while_a_read_of_its_certificate_hangs` (store), `a_renewal_counts_only_once_both_its_files_are_there` (mailbox), and the cases `databases/certificates.py hung` and `rekey`.

@@ -16,6 +16,9 @@ use crate::{Exit, Outcome, publish};
 /// New numbers are drawn from here on, and leave the lower ones to the cells that operators add.
 const LOWEST_NUMBER: u16 = 1_000;
 
+/// How the name of a cell's first epoch begins.
+const NO_LOSSES: &str = "0000";
+
 /// How long a cell that has just started is waited for. Its proxies may vote for 10 s.
 const PATIENCE: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(250);
@@ -138,7 +141,13 @@ fn latest(mut seen: Vec<CellEpoch>) -> BTreeMap<CellId, CellEpoch> {
 
 /// The epoch of each cell that is in doubt.
 fn in_doubt(seen: Vec<CellEpoch>) -> BTreeMap<CellId, u64> {
-    let in_doubt = latest(seen).into_values().filter(|it| it.is_in_doubt);
+    // Before its first loss, each proxy judges a cell by its own clock. A needless renewal would doubt all running calls.
+    let is_outvoted = |doubt: &CellEpoch| {
+        let alike = || seen.iter().filter(|it| (it.cell, &it.epoch) == (doubt.cell, &doubt.epoch));
+        doubt.epoch.starts_with(NO_LOSSES)
+            && 2 * alike().filter(|it| it.is_in_doubt).count() <= alike().count()
+    };
+    let in_doubt = latest(seen.clone()).into_values().filter(|it| it.is_in_doubt && !is_outvoted(it));
     in_doubt.filter_map(|it| Some((it.cell, u64::from_str_radix(&it.epoch, 16).ok()?))).collect()
 }
 
@@ -210,6 +219,20 @@ mod tests {
             };
             assert!(wait_for_epochs(&fleet, ask).0[0].is_in_doubt);
         }
+    }
+
+    #[test]
+    fn one_proxy_with_a_slow_clock_has_no_new_cell_renewed() {
+        let is_renewed = |losses: u64, doubts: &[bool]| {
+            let epoch = format!("{:016x}", losses << 48 | 7);
+            let reading =
+                |&is_in_doubt| CellEpoch { cell: CellId(3), epoch: epoch.clone(), is_in_doubt, age_ms: 0 };
+            !in_doubt(doubts.iter().map(reading).collect()).is_empty()
+        };
+        assert!(!is_renewed(0, &[true, false]));
+        assert!(
+            is_renewed(0, &[true]) && is_renewed(0, &[true, true, false]) && is_renewed(1, &[true, false])
+        );
     }
 
     #[test]

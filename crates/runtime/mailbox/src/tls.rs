@@ -120,3 +120,30 @@ fn contents(files: &Tls) -> Option<[Vec<u8>; 3]> {
 fn read(path: &Path) -> Result<Vec<u8>, Error> {
     fs::read(path).map_err(Error::file(path))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_renewal_counts_only_once_both_its_files_are_there() {
+        let dir = tempfile::tempdir().unwrap();
+        let [ca, cert, key] = ["ca", "cert", "key"].map(|name| dir.path().join(name));
+        [&ca, &cert, &key].into_iter().for_each(|file| fs::write(file, "old").unwrap());
+        let (tls, (mismatch, mismatches)) = (Tls { ca, cert, key }, mpsc::channel());
+        let files = tls.clone();
+        let make = move || match [read(&files.cert)?, read(&files.key)?] {
+            [cert, key] if cert == key => Ok(cert),
+            _ => Err(Error::Setting(format!("{:?}", mismatch.send(())))),
+        };
+        let mut current = Current::new(Some(tls.clone()), make).unwrap();
+        fs::write(&tls.cert, "new").unwrap();
+        (0..2).for_each(|_| mismatches.recv_timeout(60 * REREAD).unwrap());
+        assert_eq!(current.get(), b"old");
+        fs::write(&tls.key, "new").unwrap();
+        tokio::time::timeout(60 * REREAD, current.0.changed()).await.unwrap().unwrap();
+        assert_eq!(current.get(), b"new");
+    }
+}

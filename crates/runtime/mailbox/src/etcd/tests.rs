@@ -191,6 +191,18 @@ async fn the_cell_keeps_the_start_of_the_latest_call_under_a_memory_whatever_the
     }
 }
 
+/// A node of another cell stands for one that has lost the key.
+#[tokio::test]
+async fn a_use_of_a_memory_counts_if_either_of_two_nodes_has_it() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [(_one, sound, _), (_other, damaged, _)] = dirs.each_ref().map(cell);
+    insist(async || sound.transact(Txn::new(None, [Uses::put(100, 2_000)])).await.ok()).await;
+    for (chosen, other) in [(&sound, &damaged), (&damaged, &sound)] {
+        let nodes = super::contact::Nodes { chosen: chosen.clone(), others: vec![other.clone()] };
+        assert_eq!(insist(async || RecentUses::default().get(&nodes).await.ok()).await.of_call(2_000), 100);
+    }
+}
+
 #[tokio::test]
 async fn an_open_check_is_a_loss_to_a_released_proxy_and_one_that_has_passed_is_none() {
     let dir = tempfile::tempdir().unwrap();
