@@ -19,7 +19,8 @@ A padded log vouches for no other disk, so those stay aside. No format changes.
 
 **Cost.** Earlier calls are still told of a possible loss, since such a copy may have other tears. Each start reads a few entries again, or the whole log if those don't fit. The operator has two disks to delete.
 
-**What is left.** Nothing is found if the last ledger is older than the log or than 32,768 revisions, or if etcd's own alarm was raised. An index whose name is damaged is not written anew: that host replays its log, and the loss is told.
+**What is left.** A store that still runs 0.2.0 does not see its own tear, and so hosts in place of upgraded ones that do. A tester then got 11 of 14 messages, and no error. So upgrade all three before a restore.
+Nothing is found if the last ledger is older than the log or than 32,768 revisions, or if etcd's own alarm was raised. An index whose name is damaged is not written anew: that host replays its log, and the loss is told.
 
 **Tests.** `a_host_whose_index_is_behind_loses_no_mail_and_the_other_disks_are_kept`, `a_transaction_that_the_last_leaf_has_half_of_is_applied_whole` and
 `a_host_that_applies_entries_twice_vouches_for_no_earlier_call` (store), and the case `databases/replayed.py all`, which now demands all of the mail.
