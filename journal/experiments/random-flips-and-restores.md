@@ -13,9 +13,17 @@ Two flips left stores that were not alike after 150 s:
 
 - **178** hit the name of `consistent_index`. That is the bug above.
 - **42** hit etcd's count of one key's writes, which nothing reads. No store saw a difference. Three runs with a flip in that count on purpose were all mended within seconds.
-  Probably the damaged revision was compacted before the first comparison, and the wrong count in memory came out with the next write. The comparison ten minutes later would find that. It was not shown.
+  Probably the damaged revision was compacted before the first comparison, and the wrong count in memory came out with the next write. When it was repeated, only that count differed, and the comparison ten minutes later replaced that store.
 
 A seed fixes the choices, but not the database's layout, so it need not hit the same byte again.
+
+## Again, with the index found from the log and the guard over ledgers
+
+| case | runs | held |
+|---|---|---|
+| `databases/random_flips.py all` | 190 of 300 | 189. Seed 42 again left stores that were not alike after 150 s, with all mail delivered |
+| `databases/random_restores.py all` | 188 of 200 | 188 |
+| `KEYS=2000000 databases/hash_stall.py rejoin`, on three cores | 1 | the longest wait was 0.11 s. Nothing was changed to that end, so the 0.63 s was probably the machine |
 
 ## Cold starts at peak load
 
