@@ -23,4 +23,4 @@ A store whose machine is suspended for longer than `memory_s` may put its cell i
 While a stolen proxy is listed it can also lie to callers, whatever the cell has. So still [replace its cell](../../../docs/operate/runbook.md#a-stolen-relay).
 
 **Tests.** `a_proxys_access_takes_no_mail_out_of_a_ledger_untold`, `shelving_is_no_loss_and_the_theft_of_a_shelf_is` and `no_puts_make_a_ledger_seem_to_go_back` (mailbox), and the cases of `databases/stolen_access.py`.
-Expected to fail: `known_issue_the_first_answer_after_a_theft_of_mail_shows_no_loss`.
+The first 50 ms have no test. One that blocked the stores' thread after the theft showed them in 7 runs of 12, and had not ended after 30 s in the rest. That was not traced.

@@ -521,27 +521,3 @@ async fn shelving_is_no_loss_and_the_theft_of_a_shelf_is() {
     assert_is_told(&thief, Operation::Delete(proto::Delete { key: keys::shelf(a.call) }), &config, a, epoch)
         .await;
 }
-
-/// The stores' guards run on this thread, which is blocked from the theft until the answer.
-#[tokio::test]
-#[should_panic(expected = "the loss is told")]
-async fn known_issue_the_first_answer_after_a_theft_of_mail_shows_no_loss() {
-    let dir = tempfile::tempdir().unwrap();
-    let (_stores, thief, proxy) = cell(&dir);
-    let robbed = Leg { call: CallId(1), party: Party::A };
-    let message = MessageFragment { number: 1, body: vec![2] };
-    assert_eq!(answer(&proxy, robbed, Request::put(message.clone())).await, [message.stored()]);
-    let keys = [keys::ledger(robbed), keys::fragment(robbed, 1)];
-    let deletions = keys.map(|key| Operation::Delete(proto::Delete { key }));
-    insist(async || thief.transact(Txn::new(None, deletions.clone())).await.ok()).await;
-    let fetch = |_| {
-        let (answered, replies) = std::sync::mpsc::channel();
-        let token = Validity { since: unix_time(), lasts_s: 600, overdue_s: 0 };
-        proxy.ask(robbed.other(), Numbering::First, Some(token), Request::fetch(1), move |it| {
-            _ = answered.send(it)
-        });
-        replies.recv().ok()?.pop()
-    };
-    let first = (0..20).find_map(fetch).expect("the cell answers");
-    assert!(matches!(first, Reply::Fetched { assurance: Assurance::Unknown, .. }), "the loss is told");
-}
