@@ -4,7 +4,7 @@ Status: open
 
 **Found by** the random stories of a last mile, in 500 seeds each by ICE, by TURN on UDP and by TURN on TCP. Nothing came late or twice.
 
-**How it shows.** Over a second after the last fault, a browser with sixteen streams lost 10 packets of 667 by TURN on TCP. One with only video lost a frame by ICE.
+**How it shows.** Over a second after the last fault, a browser with sixteen streams lost 10 packets of 667 by TURN on TCP. One with only video lost a frame by ICE. In a later run, seed 390 by ICE lost 26 packets as a stream unmuted after a queue on its downlink. That was not traced either.
 
 **Cause.** Neither was traced. In the first, the shell never sees the connection catch up, so a stream whose rate is not settled is dated by the last echo.
 

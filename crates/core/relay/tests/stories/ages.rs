@@ -204,3 +204,9 @@ fn heard_of_four_sparse_packets(one_way: u64) -> Option<u64> {
     });
     is_admitted.then_some(heard[5] - heard[1])
 }
+
+#[test]
+#[should_panic(expected = "ms old at")]
+fn known_issue_a_late_copy_of_the_only_frame_that_a_relay_has_had_is_delivered() {
+    play(Story::on_tcp(254));
+}

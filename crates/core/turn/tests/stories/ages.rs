@@ -645,3 +645,9 @@ fn assert_all_sound(story: fn(u64) -> Story) {
 fn known_issue_a_browser_on_tcp_loses_packets_long_after_both_ways_have_stalled() {
     story_on_tcp(196).assert_sound();
 }
+
+#[test]
+#[should_panic(expected = "packets were delivered late")]
+fn known_issue_the_end_of_a_backlog_in_bursts_comes_a_little_late() {
+    story_on_tcp(439).assert_sound();
+}
