@@ -82,3 +82,13 @@ What the check found, and what each fix was for:
 - During an upgrade from `61ee3f41`, a half that an old edge sends to an old relay is logged there in the old form. `trace` [reads that too](a-calls-history.md), but does not merge it with the other party's stretch.
 
 **Run again** at `32683799`, with the other redesigns in place and a fresh seed (487641): 1,574 calls each had one record, and 1,569 (99.7%) agreed with the judge. Four of the five others were TURN calls.
+
+**A later run failed** (seed 940903, `--calls 300`, a development build on a busy machine). All 646 calls had one record, but only 601 (93%) agreed: 162 of 162 by the library, 143 of 148 by WebRTC, and 296 of 336 by TURN. None of this is mended.
+
+| calls | record | judge | what they share |
+|---|---|---|---|
+| 38 by TURN | `unknown` | usable | one of their servers crashed within the minute that it waits for a silent client, so its stretch is missing |
+| 2 by TURN | a last mile | usable | they lasted under a second |
+| 3 by WebRTC | usable | unusable | an edge failed, and the loss or the gap was near the bar |
+| 1 by WebRTC | usable | 18 packets lost | a party was admitted again at another edge in its first second |
+| 1 by WebRTC | usable | 27 packets lost | both parties left one lossy edge, whose last counts the merge leaves out |

@@ -128,11 +128,15 @@ impl CallLeg {
     ) {
         let (here, is_new_here) = (cx.view.me.site, !super::succession::is_of_this_run(cx, written));
         self.recorder.has_left_drain = cx.view.directory.drained.has_relay(before);
+        let is_silent = |relay| cx.neighbours.quality(relay).map(|trunk| cx.now >= trunk.heard + STALL);
+        // A WebRTC party is also moved for its own silence.
+        let is_sound =
+            self.is_webrtc(cx) && is_silent(before) == Some(false) && !cx.neighbours.has_failed(before);
         // No trunk need join two sites' edges, but a party leaves its home site only when that fails or is drained.
         let has_failed = match before.site == here {
             true if before == cx.view.me => is_new_here,
             true => cx.neighbours.has_failed(before),
-            false => before.site == self.pass.homes[0] && !self.recorder.has_left_drain,
+            false => before.site == self.pass.homes[0] && !self.recorder.has_left_drain && !is_sound,
         };
         history.has_lost_edge |= has_failed;
         let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
@@ -143,7 +147,6 @@ impl CallLeg {
             self.recorder.lost_since = Some(trunk.heard).filter(|_| !has_witness);
         }
         // No standby at home has timed the silence. A site that drains hands its parties over while it still answers.
-        let is_silent = |relay| cx.neighbours.quality(relay).map(|trunk| cx.now >= trunk.heard + STALL);
         let is_dark = || cx.view.directory.relays_at(before.site).filter_map(is_silent).all(|it| it);
         if has_failed
             && before.site != here
@@ -182,6 +185,7 @@ impl CallLeg {
                 if let Some(flow) = cx.flows.get_mut(&self.pass.leg) {
                     flow.meter = Some(Default::default());
                 }
+                self.recall_silent_run(cx);
                 if !self.recorder.history.moves.is_empty() {
                     return;
                 }
@@ -250,10 +254,11 @@ impl CallLeg {
         let meter = &cx.flows.get(&self.pass.leg)?.meter.as_ref()?.meter;
         let (span, Tally { received, lost, .. }) =
             (cx.now - meter.idle(cx.now)? - since, meter.reception().audio);
-        let missing = (as_ms(span) / PACKET_MS).checked_sub(received + lost).filter(|&it| it <= MOST_LOST)?;
+        let missing =
+            (as_ms(span) / meter.packet_ms()).checked_sub(received + lost).filter(|&it| it <= MOST_LOST)?;
         let audio = &mut self.recorder.history.for_party.0.audio;
         audio.lost = audio.lost.saturating_add(missing);
-        audio.note_gap(Span::from_millis(((missing + 1) * PACKET_MS).into()));
+        audio.note_gap(Span::from_millis(((missing + 1) * meter.packet_ms()).into()));
         Some(())
     }
 

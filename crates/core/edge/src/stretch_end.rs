@@ -3,7 +3,7 @@
 //! A stock client can't say that it leaves, and a meter can't tell a final silence from a hang-up. So while a leg lasts
 //! its edge notes when the party was last there, and whether the far edge still answered when the media stopped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use ice::{Message, Watched};
@@ -16,7 +16,7 @@ use forward::Event;
 use forward::flow::{Access, Flow};
 use forward::parts::Parts;
 use forward::signal::Signal;
-use record::{Cause, Ending, Stretch};
+use record::{Cause, Ending, Stretch, Unheard};
 
 /// The other party sends something each second, and a failover takes less. So after this long its edge is pinged.
 const SILENT: Span = Span::from_millis(1_500);
@@ -45,6 +45,9 @@ const LAST_PACKETS: Span = Span::from_secs(2);
 /// A change of the far edge with such a gap was a failover. A planned move leaves none, and an absence a longer one.
 const FAILOVER_GAP_MS: Range<u32> = 3 * PACKET_MS..3_000;
 
+/// How many [`SilentRuns`] an edge keeps. Each is needed only until its party is admitted again.
+const SILENT_RUNS_KEPT: usize = 64;
+
 /// What an edge has noted about how a leg may end.
 #[derive(Default)]
 pub(super) struct Signs {
@@ -53,6 +56,10 @@ pub(super) struct Signs {
     interrupted: Option<Instant>,
     /// When the party was last heard, as of the last review at which it sent no media.
     heard: Instant,
+    /// The packets of audio that had come for the party by the last review after which it was heard, and by the last of all.
+    sent_down: [u32; 2],
+    /// What the party's previous run left unheard.
+    unheard_before: Option<Unheard>,
     /// When its page said that it had hung up.
     goodbye: Option<Instant>,
     far_edge: Option<RelayId>,
@@ -78,6 +85,9 @@ enum FarSilence {
 
 /// When each far edge was last pinged, and when it last answered.
 pub(super) type FarEdges = BTreeMap<RelayId, [Instant; 2]>;
+
+/// The latest parties that had fallen silent before a new session replaced theirs, with their incarnations, and when.
+pub(super) type SilentRuns = VecDeque<(Leg, u32, Instant, Unheard)>;
 
 pub(super) fn as_ms(span: Span) -> u32 {
     span.as_millis_f64() as u32
@@ -106,6 +116,8 @@ impl Edge {
 
 impl CallLeg {
     pub fn review_signs(&mut self, cx: &mut Context) {
+        self.recorder.signs.sent_down =
+            [self.sent_while_there(cx), self.carried(cx).for_party.audio.received];
         let (signs, far_edge) = (&mut self.recorder.signs, self.contact.peer.map(|it| it.location.edge));
         if signs.is_out_of_touch(cx) {
             signs.interrupted = Some(cx.now);
@@ -121,6 +133,32 @@ impl CallLeg {
         }
         self.recorder.signs.far_silence = self.explain_far_silence(cx);
         self.recorder.signs.unanswered = self.unanswered(cx);
+    }
+
+    /// The packets of audio that are known to have come for the party before it was last heard.
+    fn sent_while_there(&self, cx: &Context) -> u32 {
+        let signs = &self.recorder.signs;
+        signs.sent_down[usize::from(signs.reviewed.is_some_and(|at| self.last_heard(cx) >= at))]
+    }
+
+    /// The audio that has come for the library's party since it fell silent. Reviews count it to a second, and time to a packet.
+    fn unheard(&self, cx: &Context) -> Option<Unheard> {
+        let flow = cx.flows.get(&self.pass.leg).filter(|it| it.access == Access::Trunk)?;
+        let (meter, heard, signs) = (&flow.meter.as_ref()?.meter, self.last_heard(cx), &self.recorder.signs);
+        let span = cx.now - meter.idle(cx.now)? - heard;
+        let counted = meter.reception().audio.received.saturating_sub(self.sent_while_there(cx));
+        let packets = counted.min(as_ms(span) / meter.packet_ms());
+        let was_listening = !signs.is_out_of_touch(cx) && signs.interrupted.is_none_or(|at| at < heard);
+        (span >= PAUSE && was_listening).then(|| Unheard { packets, ms: packets * meter.packet_ms() })
+    }
+
+    /// Takes up what the party's previous run has just left unheard here, since a leg is counted by its last stretch alone.
+    pub(super) fn recall_silent_run(&mut self, cx: &mut Context) {
+        let runs = &mut cx.edge_state.silent_runs;
+        let run = runs.iter().rposition(|it| it.0 == self.pass.leg).and_then(|at| runs.remove(at));
+        self.recorder.signs.unheard_before = run.and_then(|(_, incarnation, ended, unheard)| {
+            (incarnation != self.epoch.incarnation && cx.now < ended + CATCHING_UP).then_some(unheard)
+        });
     }
 
     /// When the party's last media came, or else when this edge took it.
@@ -186,6 +224,13 @@ impl CallLeg {
     /// Stops measuring, and logs the stretch.
     pub fn end_stretch(&mut self, cx: &mut Context, ending: Ending) {
         if let Some(stretch) = self.take_stretch(cx, ending) {
+            if let Some(unheard) = stretch.unheard.filter(|_| !stretch.ending.is_final()) {
+                let runs = &mut cx.edge_state.silent_runs;
+                if runs.len() == SILENT_RUNS_KEPT {
+                    runs.pop_front();
+                }
+                runs.push_back((self.pass.leg, self.epoch.incarnation, cx.now, unheard));
+            }
             cx.out.events.push_back(Event::Stretch(stretch.into()));
         }
     }
@@ -195,10 +240,12 @@ impl CallLeg {
         let (recorder, far_idle) = (&self.recorder, flow.meter.as_ref()?.meter.idle(cx.now));
         let (mut carried, (.., mut is_hit)) = (self.carried(cx), self.measure(cx));
         let audio = &mut carried.for_party.audio;
+        let talked =
+            Span::from_millis(u64::from(audio.received) * u64::from(flow.meter.as_ref()?.meter.packet_ms()));
         let is_stranded = flow.access == Access::Ice
             && recorder.cause != Cause::Admitted
             && self.uplink(cx.flows).is_none_or(|it| it.packets == 0)
-            && Span::from_millis(u64::from(audio.received) * u64::from(PACKET_MS)) >= TALKS_ON;
+            && talked >= TALKS_ON;
         let (ending, left) = self.explain_ending(cx, ending, is_stranded, flow.access == Access::Turn);
 
         // An edge that lost its party may itself have been the one that was cut off.
@@ -207,7 +254,7 @@ impl CallLeg {
             audio.note_gap(unanswered);
         }
         if ending == Ending::Stranded {
-            audio.note_gap(Span::from_millis(u64::from(audio.received) * u64::from(PACKET_MS)));
+            audio.note_gap(talked);
         }
         is_hit |= unanswered >= wire::STALL || ending == Ending::Stranded;
         let may_be_far_failover =
@@ -225,6 +272,9 @@ impl CallLeg {
             idle_ms: self.uplink(cx.flows).and_then(|it| it.meter.idle(cx.now)).map(as_ms),
             missed_ms: as_ms(missed),
             missed_at_edge_ms: as_ms(far_idle.unwrap_or(missed).min(missed)),
+            unheard: self.unheard(cx).filter(|_| matches!(ending, Ending::Moved | Ending::Vanished)),
+            unheard_before: recorder.signs.unheard_before,
+            packet_ms: self.uplink(cx.flows).map(|it| it.meter.packet_ms()).filter(|&it| it > PACKET_MS),
             is_hit,
             may_be_far_failover,
             is_far_silent: far_idle.is_none_or(|it| it >= SILENT),

@@ -4,7 +4,7 @@
 //! at the receiver's edge by the overlay, and at the receiver by that party's last mile.
 
 use serde::{Deserialize, Serialize};
-use wire::reception::Reception;
+use wire::reception::{Reception, TOLERABLE_LOSS, Tally};
 use wire::{Party, STALL, Span};
 
 use super::PartyRecord;
@@ -53,8 +53,18 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         at_party.iter_mut().for_each(|it| it.audio.note_gap(missed));
     }
 
-    let at_senders = sender.zip(at_far_edge).map(|(sender, at_far_edge)| sender.in_full(at_far_edge));
-    let mut at_receivers = receiver.in_full(at_edge);
+    if let Some((sender, at_far_edge)) = sender.zip(at_far_edge.as_mut()) {
+        note_loss_between_edges(sender, &mut at_far_edge.audio, at_edge.audio);
+        note_loss_between_edges(sender, &mut at_far_edge.video, at_edge.video);
+    }
+    let at_party = at_party.map(|it| it.then(receiver.lost_while_down));
+
+    let all_arrived = Some(at_edge).filter(|_| !receiver.has_lost_edge);
+    let all_sent =
+        at_far_edge.filter(|_| sender.is_some_and(|it| !it.has_lost_edge && it.last.ending.is_final()));
+    let at_senders =
+        sender.zip(at_far_edge).map(|(sender, at_far_edge)| sender.in_full(at_far_edge, all_arrived));
+    let mut at_receivers = receiver.in_full(at_edge, all_sent);
     // Time does not show how much video a failed edge had received, but the sender's edge has counted it.
     if let Some(sent) = at_far_edge.filter(|_| receiver.has_lost_edge) {
         let video = &mut at_receivers.video;
@@ -77,6 +87,20 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     }
 }
 
+/// Adds what the `sender` lost on its last mile as it changed edge, which neither edge saw both ends of. The receiver's edge
+/// did, so those are the packets that it accounts for and the sender's edges do not.
+fn note_loss_between_edges(sender: &LegTotals, at_far_edge: &mut Tally, at_edge: Tally) {
+    // If more arrived than the sender's edges passed on, some of their counts are missing.
+    let is_counted = at_far_edge.received.saturating_add(TOLERABLE_LOSS) >= at_edge.received;
+    let lost_later = at_edge.lost.saturating_sub(at_far_edge.lost);
+    let unseen = lost_later.saturating_sub(at_far_edge.received.saturating_sub(at_edge.received));
+    if sender.has_changed_edge && !sender.has_lost_edge && is_counted && unseen > 0 {
+        at_far_edge.lost += unseen;
+        let gap_ms = unseen.saturating_add(1).saturating_mul(sender.packet_ms).min(at_edge.worst_gap_ms);
+        at_far_edge.worst_gap_ms = at_far_edge.worst_gap_ms.max(gap_ms);
+    }
+}
+
 /// Whether the overlay silenced the party until the call ended.
 pub(super) fn was_silenced(receiver: &LegTotals, record: &PartyRecord) -> bool {
     Span::from_millis(receiver.last.missed_at_edge_ms.into()) >= STALL && record.blame == Some(Blame::Overlay)
@@ -95,7 +119,7 @@ fn worst_part(
     at_party: Option<Reception>,
 ) -> Option<Blame> {
     let party = receiver.last.party;
-    let mut in_all = at_party.unwrap_or(at_edge).harm();
+    let mut in_all = at_party.unwrap_or(at_edge.then(receiver.lost_while_down)).harm();
     // A party that has restarted knows nothing of what it missed before.
     if at_party.is_some_and(|it| packets(it) + UNDER_WAY < packets(receiver.media.for_party)) {
         in_all = in_all.max(at_edge.harm());

@@ -28,7 +28,7 @@ pub use self::history::{History, Move};
 pub use self::merge::merge;
 pub use self::report::{AdmissionRecord, CallReport, Line, RefusalRecord, reports};
 pub use self::round_trips::{RoundTripMeter, RoundTrips};
-pub use self::stretch::{Media, Stretch};
+pub use self::stretch::{Media, Stretch, Unheard};
 
 /// How a call went.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use wire::reception::{PACKET_MS, Reception, TOLERABLE_LOSS};
+use wire::reception::{PACKET_MS, Reception, TOLERABLE_LOSS, Tally};
 use wire::{Party, Span};
 
 use super::blame::{judge, packets, was_silenced};
-use super::{Blame, CallRecord, Cause, Media, PartyRecord, Placement, RoundTrips, Stretch};
+use super::{Blame, CallRecord, Cause, Media, PartyRecord, Placement, RoundTrips, Stretch, Unheard};
 use crate::Ending;
 
 /// A name that has had no leg for this many seconds is another call's when it comes again. No ticket lasts longer.
@@ -115,6 +115,11 @@ pub(super) struct LegTotals<'a> {
     pub round_trips: Option<RoundTrips>,
     pub media: Media,
     pub at_party: Option<Reception>,
+    /// What came for it between a crash and its next run.
+    pub lost_while_down: Reception,
+    /// The time between two packets of its audio.
+    pub packet_ms: u32,
+    pub has_changed_edge: bool,
     /// The longest time between a sound edge's giving it up for its silence, and its return.
     pub absence: Span,
     /// By how many seconds its edges' clocks were stepped forward while they had it.
@@ -147,6 +152,9 @@ impl<'a> LegTotals<'a> {
             round_trips: RoundTrips::over(stretches),
             media: admissions().map(media_of).fold(Media::default(), Media::then),
             at_party: accounts.reduce(Reception::then),
+            lost_while_down: lost_while_down(stretches),
+            packet_ms: stretches.iter().filter_map(|it| it.packet_ms).fold(PACKET_MS, u32::max),
+            has_changed_edge: stretches.iter().any(|it| it.cause.is_of_edge()),
             absence: Span::from_secs(absence.min(u32::MAX.into())),
             stepped_s: stretches.iter().filter_map(|it| it.stepped_s).fold(0, i64::saturating_add),
             is_hit: stretches.iter().any(|it| it.is_hit),
@@ -157,12 +165,13 @@ impl<'a> LegTotals<'a> {
     }
 
     /// What was `measured` at its edges, with the audio that a failed one had received since its last ticket. Without that,
-    /// a few lost packets would be too large a share.
-    pub fn in_full(&self, mut measured: Reception) -> Reception {
+    /// a few lost packets would be too large a share. No more were sent than were `counted` at another point, if any has them all.
+    pub fn in_full(&self, mut measured: Reception, counted: Option<Reception>) -> Reception {
         let left = self.last.left().saturating_sub_signed(self.stepped_s);
         let seconds = left.saturating_sub(self.last.admitted).min(u16::MAX.into()) as u32;
         if self.has_lost_edge {
-            let expected = (seconds * (1_000 / PACKET_MS)).saturating_sub(measured.audio.lost);
+            let sent = u64::from(seconds * (1_000 / PACKET_MS)).min(counted.map_or(u64::MAX, packets));
+            let expected = (sent as u32).saturating_sub(measured.audio.lost);
             measured.audio.received = measured.audio.received.max(expected);
         }
         measured
@@ -179,6 +188,18 @@ impl<'a> LegTotals<'a> {
 /// Whether both parties had left, and this one came back with a new credential. A bare WebRTC client hangs up by falling silent.
 fn is_redial(before: &Stretch, after: &Stretch) -> bool {
     before.is_far_silent && before.at_party.is_none() && before.expires != after.expires
+}
+
+/// The audio that came between the runs of the party with these `stretches`. A run counts only from its first packet.
+fn lost_while_down(stretches: &[&Stretch]) -> Reception {
+    let earlier = [None].into_iter().chain(stretches.iter().map(Some));
+    let losses = earlier.zip(stretches).filter_map(|(before, it)| {
+        let before = before.filter(|before| before.epoch.incarnation != it.epoch.incarnation);
+        let Unheard { packets, ms } = it.unheard_before.or_else(|| before?.unheard)?;
+        let audio = Tally { lost: packets, worst_gap_ms: ms, ..Tally::default() };
+        Some(Reception { audio, ..Reception::default() })
+    });
+    losses.fold(Reception::default(), Reception::then)
 }
 
 /// The media of one admission.

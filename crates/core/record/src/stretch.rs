@@ -49,6 +49,15 @@ pub struct Stretch {
     pub missed_ms: u32,
     /// For how much of that time nothing had come for it to this edge.
     pub missed_at_edge_ms: u32,
+    /// The audio that came for the library's party after it was last heard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unheard: Option<Unheard>,
+    /// That of the party's previous run, if this edge had that too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unheard_before: Option<Unheard>,
+    /// The time between two packets of the party's audio, if that is more than the usual 20 ms.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub packet_ms: Option<u32>,
     /// A failure in the overlay has touched the leg since its admission.
     pub is_hit: bool,
     /// The other party changed edge, and there was a gap. It counts as a hit only where that party's stretches are missing.
@@ -78,6 +87,15 @@ pub struct Stretch {
     pub carried: Media,
     /// What the party says has reached it since its admission. A WebRTC party says nothing.
     pub at_party: Option<Reception>,
+}
+
+/// Audio that an edge sent to a party that no longer answered. If the party had crashed, no meter has it as lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unheard {
+    /// How many packets.
+    pub packets: u32,
+    /// How long they last.
+    pub ms: u32,
 }
 
 /// Both directions of a leg's media, as they reached its edge.
@@ -132,6 +150,9 @@ impl Stretch {
             idle_ms: None,
             missed_ms: 0,
             missed_at_edge_ms: 0,
+            unheard: None,
+            unheard_before: None,
+            packet_ms: None,
             is_hit: history.is_hit,
             may_be_far_failover: false,
             is_far_silent: false,

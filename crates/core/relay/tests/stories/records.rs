@@ -612,3 +612,77 @@ fn a_call_is_not_complete_if_a_party_was_admitted_after_its_last_stretch() {
         assert_eq!((record.is_complete, record.blame, record.parties.len()), (blame.is_none(), blame, 2));
     }
 }
+
+#[test]
+fn what_came_for_a_party_while_it_was_down_is_lost_and_a_quick_restart_or_a_mute_loses_nothing() {
+    for (down_ms, has_state, muted, lost) in [
+        (15_000, true, None, 750),
+        (8_000, false, None, 400),
+        (2_000, true, Some(1), 100),
+        (8_000, true, Some(0), 0),
+        (0, true, None, 0),
+        (0, true, Some(1), 0),
+    ] {
+        for before_ms in [2_100, 2_500, 2_900] {
+            let (mut world, credentials, [a, b]) = call(&[2, 2], [0, 1]);
+            muted.into_iter().for_each(|it: usize| world.phone([a, b][it]).is_muted = true);
+            world.run(Span::from_millis(before_ms));
+            let saved = world.phone(b).caller.checkpoint();
+            world.kill(b);
+            world.run(Span::from_millis(down_ms));
+            let b = match has_state {
+                true => world.resume(&credentials[1], VideoRate::NONE, saved),
+                false => world.join(&credentials[1], VideoRate::NONE),
+            };
+            world.run(Span::from_secs(8));
+            [a, b].into_iter().for_each(|it| hang_up(&mut world, it));
+            let (legs, record) = (counted(&world), record(world));
+            let (audio, blame) =
+                (record.parties[1].received().audio, (lost > 0).then_some(Blame::LastMile(Party::B)));
+            assert_eq!((record.blame, legs[1].2), (blame, blame), "{down_ms} ms, {muted:?}: {record:?}");
+            assert!(audio.lost.abs_diff(lost) <= 10, "{lost} were lost: {audio:?}");
+        }
+    }
+}
+
+#[test]
+fn an_uplinks_outage_that_moves_a_webrtc_party_is_blamed_on_its_last_mile() {
+    for (relays, outage_ms) in [(2, 400), (3, 400), (2, 1_500), (1, 400), (1, 1_500)] {
+        let mut world = World::new(directory(&[relays, 2], 100.0));
+        let [a, b] = world.mint_ice(VideoRate::NONE, [0, 1]).map(|it| world.browse(&it));
+        world.run(Span::from_secs(10));
+        [a, b].into_iter().for_each(|it| world.browser(it).is_judged = false);
+        let edge = address(edge_of(&mut world, a));
+        world.broken_paths.extend(Vec::from_iter(world.directory.relays().map(|it| [a, address(it)])));
+        world.run(Span::from_millis(outage_ms));
+        // Another relay is the first to hear it again.
+        world.broken_paths.retain(|it| it[1] == edge);
+        for _ in 0..300 {
+            if world.browser(a).client.edge().is_none_or(|it| it == edge) {
+                world.run(Span::from_millis(10));
+            }
+        }
+        world.broken_paths.clear();
+        world.run(Span::from_secs(10));
+        [a, b].into_iter().for_each(|it| world.kill(it));
+        let record = record(world);
+        assert_eq!(
+            record.parties[1].blame,
+            Some(Blame::LastMile(Party::A)),
+            "{relays} {outage_ms}: {record:?}"
+        );
+    }
+}
+
+#[test]
+fn loss_in_a_call_that_was_mostly_muted_is_not_weighed_against_its_length_when_an_edge_has_failed() {
+    for (sent, blame) in [(300, Some(Blame::Overlay)), (3_000, None)] {
+        let edit = |a: &mut Stretch, b: &mut Stretch| {
+            let audio = &mut a.carried.for_party.audio;
+            (a.has_lost_edge, audio.received, audio.lost) = (true, 280, 20);
+            (a.ended, b.ended) = (a.ended + 60, b.ended + 60);
+            b.carried.from_party.audio.received = sent;
+        };
+        assert_eq!(blame_after(edit), blame);
+    }
+}

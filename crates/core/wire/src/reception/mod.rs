@@ -16,7 +16,7 @@ const SLOW: Span = Span::from_millis(300);
 /// So many packets may be lost of however short a stream.
 pub const TOLERABLE_LOSS: u32 = 5;
 
-/// The usual time between two packets of a stream that is being sent. Any more is a pause of the sender's.
+/// The usual time between two packets of a stream that is being sent. A meter learns a longer one from the stream.
 pub const PACKET_MS: u32 = 20;
 
 /// How many series a meter follows, besides the latest of each kind.
@@ -269,6 +269,11 @@ impl Meter {
         self.last_arrival.map(|at| now - at)
     }
 
+    /// The time between two packets of the latest audio, while it is being sent.
+    pub fn packet_ms(&self) -> u32 {
+        self.latest[0].packet_ms()
+    }
+
     /// The totals so far.
     pub fn reception(&self) -> Reception {
         let [audio, video] = self.tallies;
@@ -306,6 +311,15 @@ mod tests {
         assert_eq!(audio(&[(1, 0, 50), (2, 20, 300), (3, 40, 300)]), [3, 0, 250]);
         assert_eq!(audio(&[(1, 0, 50), (16, 300, 350)]), [2, 14, 300]);
         assert_eq!(audio(&[(1, 0, 50), (2, 5_000, 5_050)]), [2, 0, 20]);
+    }
+
+    #[test]
+    fn a_gap_has_its_length_with_long_packets_and_sparse_ones_are_not_taken_for_long() {
+        for (ms, gap) in [(20, 160), (40, 320), (60, 480), (120, 960), (400, 160)] {
+            let sent = |it: u16| u64::from(it) * ms + if it > 25 { 5_000 } else { 0 };
+            let packets = Vec::from_iter((0..10).chain(17..30).map(|it| (it, sent(it), sent(it) + 50)));
+            assert_eq!(audio(&packets), [23, 7, gap]);
+        }
     }
 
     #[test]

@@ -12,6 +12,9 @@ const MOST_SPEED_UP: u64 = 4;
 /// A packet can be told from a repeat if it is less than this far behind the highest.
 const WINDOW: i32 = u128::BITS.cast_signed();
 
+/// The most audio that a packet holds: Opus's limit (RFC 6716). Packets that are further apart have a pause between them.
+const LONGEST_PACKET_MS: u32 = 120;
+
 /// What a meter remembers of a series. The default one has no packets, and takes none.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Series {
@@ -33,6 +36,9 @@ pub(super) struct Series {
     /// How far its numbers have advanced, and in how long.
     pub advance: u32,
     lasted_ms: u32,
+    /// The time between its last two packets of audio, and the last such time that came twice in a row.
+    last_interval_ms: u8,
+    interval_ms: u8,
 }
 
 impl Series {
@@ -49,6 +55,8 @@ impl Series {
             arrived: now,
             advance: 0,
             lasted_ms: 0,
+            last_interval_ms: 0,
+            interval_ms: 0,
         }
     }
 
@@ -97,7 +105,10 @@ impl Series {
             self.window = self.window.unbounded_shl(distance) | 1;
             self.advance = self.advance.saturating_add(distance);
             tally.lost = tally.lost.saturating_add(distance - 1);
-            sending_ms.saturating_sub(distance.saturating_mul(PACKET_MS))
+            if distance == 1 && !self.is_video {
+                self.note_interval(sending_ms);
+            }
+            sending_ms.saturating_sub(distance.saturating_mul(self.packet_ms()))
         } else if self.window >> distance & 1 == 0 {
             self.window |= 1 << distance;
             tally.lost = tally.lost.saturating_sub(1);
@@ -109,6 +120,20 @@ impl Series {
         self.arrived = now;
         self.lasted_ms = self.lasted_ms.saturating_add(idle_ms.saturating_sub(pause_ms));
         true
+    }
+
+    /// The time between two of its packets while it is being sent.
+    pub fn packet_ms(&self) -> u32 {
+        PACKET_MS.max(self.interval_ms.into())
+    }
+
+    /// Packets hold a multiple of 10 ms, so rounding takes out jitter.
+    fn note_interval(&mut self, ms: u32) {
+        let rounded = ms.saturating_add(5) / 10 * 10;
+        let ms = if rounded <= LONGEST_PACKET_MS { rounded as u8 } else { 0 };
+        if std::mem::replace(&mut self.last_interval_ms, ms) == ms && ms > 0 {
+            self.interval_ms = ms;
+        }
     }
 
     fn step_to(&self, sample: &Sample) -> i32 {
