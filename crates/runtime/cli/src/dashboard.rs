@@ -21,7 +21,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let mut signals = Signals::new([SIGINT, SIGTERM])?;
-        let console = self.fleet.console()?;
+        let console = self.fleet.lasting_console()?;
         let password = console.dashboard_password().filter(|_| !self.listen.ip().is_loopback());
         let dashboard = Dashboard::start(self.listen, console, None)?;
         println!("The dashboard is at {}", dashboard.url());

@@ -45,6 +45,13 @@ impl Whereabouts {
         self.current_console().map(|(console, _)| console)
     }
 
+    /// One for a command that may outlast the admin secret.
+    pub fn lasting_console(&self) -> Result<Console, Problem> {
+        let mut console = self.console()?;
+        console.follow_secret(&self.directory(), self.token_file.as_deref());
+        Ok(console)
+    }
+
     /// That of the fleet whose directory is this `file`, with the relays at these `tunnels`.
     pub fn console_of(&self, file: String, tunnels: &[String]) -> Result<Console, Problem> {
         Console::after_publishing(&self.directory(), file, tunnels, self.token_file.as_deref())

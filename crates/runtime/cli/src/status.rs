@@ -83,13 +83,5 @@ fn print_relay(name: &str, answer: &Result<Report, Problem>, all: &[&Report]) {
     for file in report.secrets.unshared(all) {
         println!("  its {file} is not one that most relays have");
     }
-    for it in report.epochs.iter().filter(|it| it.is_in_doubt) {
-        println!("  cell {} may have lost mail, and acknowledges none: run `meshline renew`", it.cell.0);
-    }
-    for cell in &report.cells_down {
-        println!("  cell {} answers no caller: read its stores' logs", cell.0);
-    }
-    for (cell, count) in report.stores_out.iter().filter(|(_, count)| *count > 0) {
-        println!("  stores of cell {} that do not serve: {count}", cell.0);
-    }
+    report.cell_troubles().iter().for_each(|(_, trouble)| println!("  {trouble}"));
 }

@@ -73,7 +73,8 @@ async fn answer(work: impl FnOnce() -> Result<Value, String> + Send + 'static) -
 }
 
 async fn world(State(fleet): Shared) -> Json<Value> {
-    let sites = fleet.console.listing.directory.sites.values();
+    // A site stays listed after its last relay has left.
+    let sites = fleet.console.listing.directory.sites.values().filter(|site| !site.relays.is_empty());
     let sites = sites
         .map(|site| json!({ "name": site.name, "position": site.position, "relays": site.relays.len() }));
     Json(json!({ "sites": sites.collect::<Value>(), "lab": fleet.lab.is_some() }))

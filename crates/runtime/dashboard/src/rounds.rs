@@ -8,7 +8,7 @@ use daemon::admin::{Bulletin, Client, Console, Report};
 use relay::CallStatus;
 use serde::Serialize;
 use serde_json::{Value, json};
-use wire::{Party, RelayId};
+use wire::{CellId, Party, RelayId};
 
 use crate::news::{News, Topic};
 
@@ -49,6 +49,8 @@ struct Seen {
     trunks: usize,
     good_trunks: usize,
     mbps: f64,
+    #[serde(skip)]
+    cell_troubles: Vec<(CellId, String)>,
 }
 
 impl Seen {
@@ -65,6 +67,7 @@ impl Seen {
             trunks: status.trunks.len(),
             good_trunks: report.good_trunks(),
             mbps: report.mbps(),
+            cell_troubles: report.cell_troubles(),
         }
     }
 }
@@ -130,7 +133,13 @@ impl Rounds {
     /// The whole fleet in brief.
     pub fn overview(&self, console: &Console) -> Value {
         let mut sites = BTreeMap::<_, Tally>::new();
+        let mut cell_troubles = BTreeMap::<_, Vec<_>>::new();
         for (id, relay) in &self.relays {
+            // A relay may have been configured for a cell that was then dropped from the draft.
+            let is_listed = |cell| console.listing.directory.cells.contains_key(cell);
+            for (_, trouble) in relay.cell_troubles.iter().filter(|(cell, _)| is_listed(cell)) {
+                cell_troubles.entry(trouble).or_default().push(&relay.name);
+            }
             let tally = sites.entry(console.listing.directory.site_name(id.site)).or_default();
             tally.seen += 1;
             tally.ready += u32::from(relay.state == "ready");
@@ -138,7 +147,7 @@ impl Rounds {
             tally.mbps += relay.mbps;
         }
         let calls: Vec<_> = self.calls.values().map(|(_, leg)| leg).collect();
-        json!({ "sites": sites, "calls": calls, "news": self.news.headlines() })
+        json!({ "sites": sites, "cell_troubles": cell_troubles, "calls": calls, "news": self.news.headlines() })
     }
 
     /// The last known state of each of `relays`.

@@ -27,6 +27,8 @@ export class Fleet {
   links = [];
   calls = [];
   news = [];
+  /** @type {[string, string[]][]} What is wrong with the mailbox's cells, and the proxies that say so. */
+  cellTroubles = [];
   #byEnds = new Map();
 
   constructor({ sites, lab }) {
@@ -48,7 +50,8 @@ export class Fleet {
     }
   }
 
-  takeOverview({ sites, calls, news }) {
+  takeOverview({ sites, calls, news, cell_troubles }) {
+    this.cellTroubles = Object.entries(cell_troubles);
     for (const [name, tally] of Object.entries(sites)) Object.assign(this.sites.get(name), tally);
     Object.assign(this, { calls, news });
   }

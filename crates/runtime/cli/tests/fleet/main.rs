@@ -8,6 +8,7 @@ mod changes;
 mod churn;
 mod confirming;
 mod conversation;
+mod dashboard;
 mod deployment;
 mod exclusions;
 mod floods;

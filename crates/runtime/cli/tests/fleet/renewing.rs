@@ -59,7 +59,7 @@ fn after_each_power_cut_of_everything_one_command_has_the_cell_acknowledge_again
 }
 
 /// Two proxies, and a cell that has yet to start.
-fn with_a_cell() -> (Deployment, LocalCell) {
+pub fn with_a_cell() -> (Deployment, LocalCell) {
     let hosts = ["london", "london", "london store=0", "london store=0", "london store=0"];
     let fleet = Deployment::plan(&hosts, ipv4, "");
     let config = |place| Config::read(&fleet.shared(&format!("store-0-{place}/store.toml"))).unwrap();

@@ -3,7 +3,7 @@
 use std::cmp::{Reverse, max_by_key};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
@@ -34,6 +34,8 @@ pub struct Console {
     pub listing: Listing,
     /// The operator's secret, from which each relay's token is derived.
     secret: Option<Secret>,
+    /// The file from which it is read anew for each request, if any.
+    secret_file: Option<PathBuf>,
     /// The relays whose URL in the operator's file is out of date. They are not asked.
     pub moved: BTreeSet<RelayId>,
 }
@@ -50,7 +52,12 @@ impl Console {
             let remedy = "give its relays `admin` URLs, as `meshline fleet --open-admin` does";
             return Err(Problem::new(format!("{} lists no admin API", directory.display()), remedy));
         }
-        Ok(Self { listing, secret: Self::secret(directory, token_file)?, moved: BTreeSet::new() })
+        Ok(Self {
+            listing,
+            secret: Self::secret(directory, token_file)?,
+            secret_file: None,
+            moved: BTreeSet::new(),
+        })
     }
 
     /// Opens the fleet of a `file` that has just been confirmed from the directory at `path`, [through](Self::through)
@@ -77,7 +84,7 @@ impl Console {
                 listing.admin.entry(relay).or_insert(url.clone());
             }
         }
-        Self { listing, secret, moved: BTreeSet::new() }
+        Self { listing, secret, secret_file: None, moved: BTreeSet::new() }
     }
 
     /// The newest among the directory file at `path` and those in force at the `tunnels`, of which one must answer.
@@ -101,8 +108,13 @@ impl Console {
 
     /// The admin secret in `token_file`, or else in `admin.key` beside the `directory`, if that is there.
     pub fn secret(directory: &Path, token_file: Option<&Path>) -> Result<Option<Secret>, Problem> {
-        let usual = directory.with_file_name("admin.key");
-        token_file.or(usual.exists().then_some(&usual)).map(secrets::read).transpose()
+        secret_file(directory, token_file).as_deref().map(secrets::read).transpose()
+    }
+
+    /// Goes by what that file holds at each request, so that the secret can be replaced under a program that keeps running.
+    pub fn follow_secret(&mut self, directory: &Path, token_file: Option<&Path>) {
+        // A pipe can be read only once.
+        self.secret_file = secret_file(directory, token_file).filter(|it| it.is_file());
     }
 
     /// Goes by the fleet's directory from now on, if that is newer than the file at `path`, and says whether it differs in
@@ -176,7 +188,8 @@ impl Console {
     /// A client of `relay`, if its API is listed.
     pub fn client(&self, relay: RelayId) -> Option<Client> {
         let name = self.listing.directory.unique_name(relay);
-        let token = self.secret.map(|secret| String::from(token_of(&secret, &name)));
+        let secret = self.secret_file.as_deref().and_then(|it| secrets::read(it).ok()).or(self.secret);
+        let token = secret.map(|secret| String::from(token_of(&secret, &name)));
         self.listing.admin.get(&relay).map(|url| Client::new(url, token.as_deref()))
     }
 
@@ -225,6 +238,10 @@ impl Console {
         let clients = directory.relays_at(site).filter_map(|relay| self.client(relay));
         clients.fold(unlisted, |answer, client| answer.or_else(|_| question(&client)))
     }
+}
+
+fn secret_file(directory: &Path, token_file: Option<&Path>) -> Option<PathBuf> {
+    token_file.map(Path::to_owned).or(Some(directory.with_file_name("admin.key")).filter(|it| it.exists()))
 }
 
 /// The relays to which a `newer` directory gives another URL than the operator's `own` file at `path` has. The operator may

@@ -67,6 +67,23 @@ pub struct DirectoryReport {
 }
 
 impl Report {
+    /// What is wrong with the cells of which it is a proxy, in words.
+    pub fn cell_troubles(&self) -> Vec<(wire::CellId, String)> {
+        let mut troubles = Vec::new();
+        for cell in self.epochs.iter().filter(|it| it.is_in_doubt).map(|it| it.cell) {
+            let text =
+                format!("cell {} may have lost mail, and acknowledges none: run `meshline renew`", cell.0);
+            troubles.push((cell, text));
+        }
+        for &cell in &self.cells_down {
+            troubles.push((cell, format!("cell {} answers no caller: read its stores' logs", cell.0)));
+        }
+        for &(cell, count) in self.stores_out.iter().filter(|(_, count)| *count > 0) {
+            troubles.push((cell, format!("stores of cell {} that do not serve: {count}", cell.0)));
+        }
+        troubles
+    }
+
     /// `ready`, `draining` or `starting`.
     pub fn state(&self) -> &'static str {
         match (self.status.ready, self.status.draining) {

@@ -1,7 +1,7 @@
 // The whole fleet: its totals, news and calls, and the inspector while nothing is chosen.
 
 import { h } from "../dom.js";
-import { delayOf, works } from "../fleet.js";
+import { delayOf, siteOf, works } from "../fleet.js";
 import { GRADIENT, METRICS, count, rate } from "../metrics.js";
 import { FAULT_S, address, callRow, harm, linkRow, section } from "./parts.js";
 
@@ -84,7 +84,15 @@ export function overview({ fleet, metric }) {
         site.isDark ? "dark" : `${site.seen - site.ready} of ${site.relays} not ready`,
       ),
     );
+  const cellRow = (/** @type {[string, string[]]} */ [text, proxies]) =>
+    h(
+      "a.row",
+      { href: address("site", siteOf(proxies[0])), title: `${text} (${proxies.join(", ")})` },
+      h("span.dot.bad"),
+      h("span.wide", text),
+    );
   const troubles = [
+    ...fleet.cellTroubles.slice(0, ROWS).map(cellRow),
     ...sites.slice(0, ROWS).map(siteRow),
     ...fleet
       .troubled()
