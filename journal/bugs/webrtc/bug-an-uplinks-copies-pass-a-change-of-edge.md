@@ -27,3 +27,8 @@ It costs a digest of each packet, and such a resend no longer repairs what a dea
 **A first repeat** turned out to differ from a new packet after all, by its timestamp. The edge tells its standby how far the party's audio has got, once its rate is settled and then every 8 s (`ice/src/session/audio_clock.rs`). The next edge drops a packet that was due before the party came to it.
 That is one more message, which earlier relays drop. A sender whose timestamps have stood still since the last, or whose way to the new edge is slower, loses as much at a change of edge, and 400 ms at most. The test is `nor_is_one_that_is_the_first_packet_there`.
 A first repeat still passes if it is under 40 ms late, in a call's first second, or at a next edge that was not the standby or was not told. Both parties' edges must change at once.
+
+**Only for calls within a site.** At first every call had that message, and three pinned worlds then broke the fourth promise. All three held with only the message taken out.
+`away-from-a-full-home` and `late-on-a-long-backup` also broke if it was sent and ignored, so it shifted their timing. `late-behind-a-replay` broke only if packets were dropped by it.
+On 30 other seeds the first two failed 0 and 11 times, against 0 and 10 before. The message now goes only where one failure or drain can change both edges, and the three hold again. Nothing in those worlds was mended.
+Between two sites, a first repeat still passes if both edges change at once.

@@ -37,12 +37,14 @@ impl AudioClock {
 }
 
 impl Session {
-    /// Tells the standby, if that is due.
+    /// Tells the standby, if that is due. Between two sites the other party's edge drops the copy, since no one failure
+    /// changes both.
     pub fn tell_audio_clock(&mut self, now: Instant, shared: &mut Shared) {
         let standby = self.election.lead().and_then(|lead| lead.successors.first().copied());
         let is_due =
             |&to: &RelayId| self.audio_clock.told.is_none_or(|it| it.0 != to || now >= it.1 + INTERVAL);
-        if let Some(to) = standby.filter(is_due)
+        if self.claims.homes[0] == self.claims.homes[1]
+            && let Some(to) = standby.filter(is_due)
             && let Some(clock) = self.uplink.audio_clock(now)
         {
             self.audio_clock.told = Some((to, now));
