@@ -13,7 +13,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Mailbox](mailbox/README.md) | 1 | 3 | 2 | 118 |
 | [Packet age](packet-age/README.md) | 3 | 4 | 5 | 32 |
 | [Pages](pages/README.md) | 2 | 7 | 0 | 121 |
-| [Records](records/README.md) | 0 | 1 | 0 | 55 |
+| [Records](records/README.md) | 0 | 1 | 0 | 61 |
 | [Security](security/README.md) | 1 | 6 | 3 | 33 |
 | [Tests](tests/README.md) | 5 | 2 | 1 | 24 |
 | [TURN](turn/README.md) | 1 | 7 | 0 | 35 |

@@ -10,6 +10,7 @@
 - [Commands panicked when their reader had seen enough](bug-a-closed-pipe-made-commands-panic.md)
 - [A restart while a party was closing logged its call twice](bug-a-closing-party-was-logged-again.md)
 - [`trace --log` read bzip2 and zip as an empty log](bug-a-compressed-log-read-as-empty.md)
+- [A call whose party was down for half of it was recorded as usable](bug-a-crashed-partys-call-was-usable.md)
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
 - [A TURN call that outlived a long cut was logged as short and usable](bug-a-cut-turn-call-was-logged-as-usable.md)
 - [A denial is blamed on its user's last mile](bug-a-denial-was-blamed-on-a-last-mile.md)
@@ -37,8 +38,11 @@
 - [A TURN client's wait for admission counted as a slow last mile](bug-a-wait-for-admission-counted-as-a-slow-last-mile.md)
 - [A WebRTC redial is recorded as a failure](bug-a-webrtc-redial-is-recorded-as-a-failure.md)
 - [A sound fleet raises `MeshlineLinkDown` for two sites that have no link](bug-an-alert-for-a-link-that-does-not-exist.md)
+- [A WebRTC party's own uplink was blamed on the overlay](bug-an-uplink-was-blamed-on-the-overlay.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
 - [Lines of admission misled `trace` in three ways, and `route` ignored a drain](bug-lines-of-admission-misled-trace.md)
+- [With packets of 60 ms, a gap of 480 ms was recorded as 120](bug-long-packets-shrank-a-gap.md)
+- [After an edge's failure, loss was weighed against packets that were never sent](bug-loss-was-weighed-against-a-mute.md)
 - [With all of a cell's proxies down, nothing pages](bug-no-alert-when-all-proxies-are-down.md)
 - [No alert, and no line of `status`, showed a store that was out](bug-nothing-showed-a-store-that-was-out.md)
 - [`plan --measured` believed a relay that was cut off](bug-plan-believed-a-relay-that-was-cut-off.md)
@@ -54,8 +58,10 @@
 - [`route` showed a path for a site that was full](bug-route-shows-a-path-for-a-full-site.md)
 - [The dashboard said of a live call that no relay had it, or that it had ended](bug-the-dashboard-called-a-live-call-ended.md)
 - [The dashboard counted a link between two dark sites as up](bug-the-dashboard-counted-an-unknown-link-as-up.md)
+- [The dashboard kept an old admin secret](bug-the-dashboard-kept-an-old-admin-secret.md)
 - [The dashboard stayed empty, for want of a file of the package](bug-the-dashboard-lacked-a-file-of-the-package.md)
 - [The dashboard stayed blank after the package for pages gained a file](bug-the-dashboard-lacked-a-file.md)
+- [The dashboard's verdict missed a cell, and counted a site that had left](bug-the-dashboards-verdict-was-wrong.md)
 - [The last calls that `plan` says fit can be refused at first](bug-the-last-calls-of-a-plan-are-refused-at-first.md)
 - [`status` and `trace` left out relays that the file lacked](bug-the-status-left-out-new-relays.md)
 - [`trace` gave part of an answer as the whole](bug-trace-gave-part-of-an-answer-as-the-whole.md)
