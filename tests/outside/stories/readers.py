@@ -15,6 +15,7 @@ from smalldisk import SmallDisk
 DURATION_S = 25
 ESCAPED = "\x01"  # Six bytes in JSON, so the largest message makes a line of 96 KiB.
 LONG_LINE = [16384, 0, 0]
+CLOSES_AFTER_S = 0.5  # A line that a socket's reader has read counts only if it does not close just then.
 
 
 def pipe(_):
@@ -68,8 +69,8 @@ class SlowReader:
                 break
             await asyncio.sleep(0 if dead else self.pause_s)
         self.cuts += bool(rest)
-        if self.output is unix_socket and not rest:  # A line that it has read counts only if it does not close just then.
-            asyncio.get_running_loop().call_later(0.5, os.close, self.ours)
+        if self.output is unix_socket and not rest and CLOSES_AFTER_S:
+            asyncio.get_running_loop().call_later(CLOSES_AFTER_S, os.close, self.ours)
         else:
             os.close(self.ours)
 
