@@ -5,13 +5,13 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 2 | 12 | 1 | 39 |
-| [Call control](call-control/README.md) | 3 | 6 | 3 | 109 |
+| [Call control](call-control/README.md) | 6 | 6 | 3 | 109 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
-| [`meshline connect`](connect/README.md) | 0 | 0 | 0 | 24 |
+| [`meshline connect`](connect/README.md) | 1 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 115 |
 | [Failover](failover/README.md) | 2 | 12 | 0 | 30 |
-| [Mailbox](mailbox/README.md) | 1 | 3 | 2 | 118 |
-| [Packet age](packet-age/README.md) | 3 | 4 | 5 | 32 |
+| [Mailbox](mailbox/README.md) | 1 | 4 | 2 | 118 |
+| [Packet age](packet-age/README.md) | 4 | 4 | 5 | 32 |
 | [Pages](pages/README.md) | 2 | 7 | 0 | 121 |
 | [Records](records/README.md) | 0 | 1 | 0 | 61 |
 | [Security](security/README.md) | 1 | 6 | 3 | 33 |
@@ -24,6 +24,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](admission/bug-a-lossy-leader-overfills-a-link.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
+- [With the default window, a backlog delays a call's end by over 40 s](call-control/bug-a-backlog-in-the-default-window-delays-the-end.md)
+- [A denied party's next run ends `superseded`, and leaves mail uncollected](call-control/bug-a-denied-partys-run-was-superseded.md)
+- [A hang-up waits for a mailbox that is cut off](call-control/bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](call-control/bug-a-ringing-party-that-restarts-is-refused.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
@@ -32,12 +35,14 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
+- [A line comes again if a Unix socket's reader closes as soon as it has read it](connect/bug-a-line-comes-again-if-its-socket-closes-at-once.md)
 - [At the peak, nearly all callers of a site that goes dark hear a gap](failover/bug-a-full-sites-outage-is-heard.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A cell that is founded again from its first files can hide its loss](mailbox/bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](packet-age/bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)
+- [Two random stories of a last mile on TCP deliver packets late](packet-age/bug-two-random-last-miles-deliver-late.md)
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
 - [A call's secret that leaks later opens a recording of the call](security/bug-a-leaked-secret-opens-recordings.md)

@@ -16,8 +16,10 @@
 - [Failures at peak load, with bids at once](peak-load-with-bids-at-once.md)
 - [Failures at peak load, with the flow table](peak-load-with-the-flow-table.md)
 - [Random flips and restores of a cell](random-flips-and-restores.md)
+- [Seven real stacks, beside 0.2.0](real-stacks-beside-0-2-0.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [Tests that changed after 0.2.0](tests-that-changed-after-0-2-0.md)
+- [Tests that gave way before 0.2.0](tests-that-gave-way-before-0-2-0.md)
 - [The baseline](the-baseline.md)
 - [The fault table at 0.2.0](the-fault-table-at-0-2-0.md)
 - [The flow table, the fast path and AF_XDP under faults](the-flow-table-under-faults.md)

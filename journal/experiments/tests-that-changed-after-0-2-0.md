@@ -34,3 +34,16 @@ These were read in the same way. The large directory checks P225 again, the two 
 | the meter's test of RTP, and `61ee3f41`'s records | every stream is metered, and one direction alone is `unknown` | as strict |
 | two pinned worlds | they pass by a shift of timing | stricter. Nothing was mended |
 | three searches for known issues | they begin at other seeds of their ranges | not read by another |
+
+## With the order of runs, and the dating of data
+
+| test | why it changed | verdict |
+|---|---|---|
+| the pages' histories with expiring tokens | seeds 0..40 play their original workload, which is now pinned, beside 0..160 | as strict. Restored byte for byte it misses its floor, and this form was chosen after two others had |
+| three tests of a page's messages while the mailbox is down | they now demand `mayBeRepeat` | **looser:** that narrows P200. The old assertion is an expected failure |
+| twelve expected failures of addresses, ages and clocks | each was replaced by a bound | **looser,** so all twelve are back beside their bounds |
+| the random test of ICE on TCP | its model was changed after 24 seeds had failed | kinder than its twin for TURN |
+| the library's stories of a lease, and of a replaced receiver | they also run under relays that order no runs | as strict. Three later edits were not read by another |
+| a caller finds a relay that has moved | it asserts that the call lives, not that an address is known | as strict |
+| a proxy's access deletes mail | it uses a token, and waits for the stores | **looser** in timing: a receiver that comes at once has no test |
+| the case `stolen-publisher` | with `STOPPED=1` it needs `--sign-only` again | not read by another |

@@ -3,6 +3,9 @@
 ## Open
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
+- [With the default window, a backlog delays a call's end by over 40 s](bug-a-backlog-in-the-default-window-delays-the-end.md)
+- [A denied party's next run ends `superseded`, and leaves mail uncollected](bug-a-denied-partys-run-was-superseded.md)
+- [A hang-up waits for a mailbox that is cut off](bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](bug-a-ringing-party-that-restarts-is-refused.md)
 

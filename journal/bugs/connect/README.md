@@ -1,5 +1,9 @@
 # Bugs: `meshline connect`
 
+## Open
+
+- [A line comes again if a Unix socket's reader closes as soon as it has read it](bug-a-line-comes-again-if-its-socket-closes-at-once.md)
+
 ## Mended
 
 - [Another writer hid that `connect`'s reader had died with a line unread](bug-a-blocked-writer-hid-a-readers-death.md)

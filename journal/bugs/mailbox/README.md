@@ -8,6 +8,7 @@
 
 - [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)
 - [One file that had gone back handed out old messages, and said nothing](bug-a-restored-file-said-nothing.md)
+- [One proxy with a slow clock called a new cell in doubt](bug-a-slow-proxy-had-a-new-cell-renewed.md)
 - [Mail that had been collected was kept for a day](bug-collected-mail-was-kept-for-a-day.md)
 
 ## No fix is possible

@@ -5,6 +5,7 @@
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](bug-timely-packets-are-lost-after-two-faults.md)
+- [Two random stories of a last mile on TCP deliver packets late](bug-two-random-last-miles-deliver-late.md)
 
 ## Partly mended
 

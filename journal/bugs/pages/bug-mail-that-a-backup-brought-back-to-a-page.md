@@ -10,6 +10,8 @@ Status: partly mended. The order is mended; for the message itself no fix is pos
 
 **Fix.** It is never handed over after a later one. It is still delivered if none has come. To deliver it in order in every case, a page would have to wait for ever.
 
+If the page has old storage too, neither it nor the cell knows of the later messages, and it is handed the restored one after them. Seed 700835 with expiring tokens showed that. No fix was tried.
+
 **The judge** of those histories now excuses a message only if the cell has been without it, and a later one was delivered.
 
 **Tests.** "mail that a backup brings back…" and the expected failure beside it, in `clients/js/test/doubt.test.mjs`.

@@ -19,6 +19,7 @@ Status: partly mended
 **The second** looks just like a new call that is refused while the mailbox is down. To wait in both would keep every refusal from its callers for the whole outage.
 So both pages are still told of the edge's refusal. But a tab that can't read its log says no goodbye for it, and only tells the other page in a note. Both can join again, and their mail is kept.
 A tab also took its own time offline for the mailbox's silence, which a random history showed. It now counts that from its last new socket.
+A new tab whose answers are only held up for 3 s is still refused so, in about one random history of 20,000.
 
 **The third** is mended. A storage of the app's own names the browser in which it was last used, by a random name under `meshline/browser` in `localStorage`. A late load in another browser does not take itself for a reload, and so watches the log for 63 s before it collects.
 A copy of the browser's whole profile looks just like a restart of that browser.

@@ -12,4 +12,4 @@ Status: open
 
 **Why there is no fix.** The package can't mint a credential. A browser's request has only the name, so a server that took an expired one for a move would take it for a new call too.
 
-**Test.** None. The tester's script showed it.
+**Test.** Expected to fail: `pages/turn-offline.mjs expired` among [the findings' cases](../../../tests/outside/findings/README.md).

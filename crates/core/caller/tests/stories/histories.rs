@@ -957,6 +957,12 @@ fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
 }
 
 #[test]
+#[should_panic(expected = "the promise broke")]
+fn known_issue_a_denied_partys_next_run_is_superseded_before_it_collects() {
+    play_each("83003831..83003832", 0, play_with_expiries);
+}
+
+#[test]
 fn a_state_that_a_write_in_flight_outdates_collects_after_the_lease() {
     play_with_expiries(22_000_555, false);
 }
