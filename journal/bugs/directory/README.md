@@ -80,6 +80,7 @@
 - [Changing the keys of a fleet of two stopped new calls](bug-changing-relay-keys-left-no-voter.md)
 - [`relay --check` passes a configuration that can't start](bug-check-passes-what-can-not-start.md)
 - [`meshline fleet` and `join` overwrote a relay's directory with an older one](bug-commands-overwrote-a-relays-directory.md)
+- [Damage just after a relay had stored its directory went unseen](bug-damage-just-after-a-write-went-unseen.md)
 - [`deny` vouched for a relay that an earlier command had overruled](bug-deny-vouched-for-an-overruled-relay.md)
 - [During an upgrade, `deny` vouched for relays that have no lease](bug-deny-vouched-for-relays-without-leases.md)
 - [After a join during a typo, `fleet` calls the new relay removed](bug-fleet-calls-a-joined-relay-removed.md)

@@ -123,7 +123,11 @@ pub fn patch_file(path: &Path) -> PathBuf {
 pub fn write(config: &Config, next: &Published, known: Known) -> Result<Known, Problem> {
     let (_turn, path) = (WRITING.lock(), &config.directory);
     let Some(patch) = known.patch_for(next, config) else {
-        return write_whole(config, next).map(|()| Known { base: next.tree.clone(), stamps: stamps(path) });
+        write_whole(config, next)?;
+        // The file may have changed since it got its name, so its stamp counts only if it is sound afterwards.
+        let (stamps, known) = (stamps(path), Known::unchecked(next.tree.clone()));
+        let is_sound = fs::read_to_string(path).is_ok_and(|it| it == next.file());
+        return Ok(if is_sound { Known { stamps, ..known } } else { known });
     };
     let file = patch_file(path);
     document::replace(&file, patch, 0o666).map_err(|error| Problem::io("write", &file, &error))?;
