@@ -8,7 +8,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Call control](call-control/README.md) | 6 | 6 | 3 | 109 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 1 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 0 | 0 | 0 | 115 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 116 |
 | [Failover](failover/README.md) | 2 | 12 | 0 | 30 |
 | [Mailbox](mailbox/README.md) | 1 | 4 | 2 | 118 |
 | [Packet age](packet-age/README.md) | 4 | 4 | 5 | 32 |

@@ -35,6 +35,7 @@
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [What breaks the first promise in the sweeps](what-breaks-the-first-promise-in-the-sweeps.md)
+- [What the fixes cost](what-the-fixes-cost.md)
 - [What the check from outside found](what-the-outside-check-found.md)
 - [What only the full size showed](what-the-planet-found.md)
 - [How much of the sweep's failures comes from ledgers and grants](what-the-sweep-blames-on-ledgers.md)

@@ -13,6 +13,6 @@ Status: mended
 **Cost.** While the mailbox is down, a page hears of a hang-up no sooner than 0.8 s after its first socket.
 
 **Limit.** A page that has heard of the later tab from nobody can't tell such a hang-up from a true one. That takes a new tab, and a mailbox that is down or has lost the record.
-One of 26,500 fresh histories showed it: seed 804482, in which one file goes back without a word.
+One of 27,250 fresh histories showed it: seed 804482, in which one file goes back without a word.
 
 **Tests.** The first three of `clients/js/test/truth.test.mjs`.
