@@ -212,8 +212,9 @@ impl Control {
     }
 
     /// How an incarnation with an unheard hang-up ends, unless the record's writer is shown to be bound by that.
+    /// A party that is denied has no call left to move.
     fn reason_to_give_way(&self) -> Option<EndReason> {
-        let since_ms = self.unheard_hang_up()?;
+        let since_ms = self.unheard_hang_up().filter(|_| !self.goodbyes.is_denied)?;
         let record =
             self.store.recorder.stored.as_ref().filter(|it| !self.succession.lineage.contains(&it.mark))?;
         if self.goodbyes.is_own_hang_up && self.succession.has_gone(record) {

@@ -957,8 +957,7 @@ fn nor_is_it_if_tokens_expire_and_parties_are_denied_at_any_moment() {
 }
 
 #[test]
-#[should_panic(expected = "the promise broke")]
-fn known_issue_a_denied_partys_next_run_is_superseded_before_it_collects() {
+fn a_denied_party_collects_though_it_has_inherited_an_unheard_hang_up() {
     play_each("83003831..83003832", 0, play_with_expiries);
 }
 
