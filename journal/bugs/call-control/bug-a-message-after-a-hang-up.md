@@ -17,7 +17,7 @@ It now keeps the first put too, which counts once B has hung up (`so_does_that_o
 **What is left,** if the later run has another edge, or A was killed before that put had left. The later run may reach the cell before any word from B has reached either. The cell then acknowledges its message, and B delivers it after the event, since it must not be lost.
 That run sees just what it would after a plain kill with B offline, where the cell must acknowledge. So the only cure is that B holds back the event until a record has a goodbye. That would hide every hang-up during an outage of the cell, which is promised not to happen.
 
-**A tester found one more way,** in 16 calls of 16. If the later run hangs up too, its edge takes its requests for the first run's, and puts no goodbye ahead of them. With a B of 0.2.0 that happens by itself, in about half of the calls.
-The edge could tell the two runs apart by the mark in the kept put. Expected to fail: `known_issue_it_does_not_if_the_next_run_hangs_up_too`, and `endings/goodbye.py away leaves`.
+**A tester found one more way,** in 16 calls of 16. If the later run hung up too, its edge took its requests for the first run's, and put no goodbye ahead of them. With a B of 0.2.0 that happened by itself, in about half of the calls.
+The edge now notes which run had the leg when the call ended, and puts the goodbye ahead of any other's requests (`and_though_the_next_run_hangs_up_too`, and `endings/goodbye.py away leaves`).
 
 **Tests.** `no_message_follows_a_goodbye_…` (the caller's stories), and `restarts/hang_ups.py after` among [the findings' cases](../../../tests/outside/findings/README.md). Expected to fail: `known_issue_one_does_if_a_cell_has_acknowledged_it_while_its_receiver_was_away`.

@@ -454,7 +454,7 @@ impl ClientSession {
         if let Some(call_leg) = &mut self.call_leg {
             call_leg.on_leg_state(cx, leg_state, first_hand);
             if call_leg.have_both_hung_up() {
-                cx.edge_state.goodbyes.confirm(cx.now, self.pass.leg);
+                cx.edge_state.goodbyes.confirm(cx.now, self.run());
             }
             self.attend(cx);
         } else if first_hand && !self.overheard.as_ref().is_some_and(|known| leg_state.is_before(known)) {
@@ -505,6 +505,11 @@ impl ClientSession {
         cx.out.tell_caller(self.id, Down::Status { epoch, revision: self.revision, state });
     }
 
+    /// Its leg, and the incarnation that has joined, or 0.
+    fn run(&self) -> (wire::Leg, u32) {
+        (self.pass.leg, self.epoch.map_or(0, |it| it.incarnation))
+    }
+
     fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
         // A party that is denied must still record its goodbye, or the mailbox would go on acknowledging messages for
         // it, and must collect those that it has acknowledged.
@@ -516,7 +521,7 @@ impl ClientSession {
         if let Some(proxy) = cx.view.store_proxy(cell, self.pass.leg.call, attempt) {
             let (leg, is_over) =
                 (self.pass.leg, self.call_leg.as_ref().is_some_and(|it| it.have_both_hung_up()));
-            let goodbye = cx.edge_state.goodbyes.handle_request(cx.now, leg, &request, is_over);
+            let goodbye = cx.edge_state.goodbyes.handle_request(cx.now, self.run(), &request, is_over);
             for request in goodbye.into_iter().chain([request]) {
                 let validity = Some(term.validity(&request, cx.unix_time()));
                 cx.out.tell(proxy, Signal::Mail { cell, leg, request, validity, is_own: false });

@@ -25,25 +25,27 @@ const ANSWERED_WITHIN: Span = Span::from_secs(60);
 struct Goodbye {
     put: Request,
     until: Instant,
-    /// Both parties have hung up. One alone may be a process that was replaced.
-    is_final: bool,
+    /// The incarnation that had the leg when both parties had hung up. One alone may be a process that was replaced.
+    ended_by: Option<u32>,
 }
 
 #[derive(Default)]
 pub(super) struct Goodbyes(BTreeMap<Leg, Goodbye>);
 
 impl Goodbyes {
-    /// Notes a `request` of `leg`, whose call `is_over` or not. Returns the put that must go before it.
+    /// Notes a `request` of an `incarnation` of `leg`, whose call `is_over` or not. Returns the put that must go before it.
     pub fn handle_request(
         &mut self,
         now: Instant,
-        leg: Leg,
+        (leg, incarnation): (Leg, u32),
         request: &Request,
         is_over: bool,
     ) -> Option<Request> {
         let kept = self.0.get(&leg);
-        if !is_over && let Some(kept) = kept.filter(|it| it.is_final) {
-            return Some(kept.put.clone());
+        if let Some(Goodbye { put, ended_by: Some(ended_by), .. }) = kept
+            && (!is_over || *ended_by != incarnation)
+        {
+            return Some(put.clone());
         }
         // A later process that has read no record tries to replace none.
         let version =
@@ -51,18 +53,18 @@ impl Goodbyes {
         let is_latest = kept.map_or(self.0.len() < MOST, |it| version(&it.put) <= version(request));
         if version(request).is_some() && request.is_parting() && is_latest {
             self.0
-                .insert(leg, Goodbye { put: request.clone(), until: now + ANSWERED_WITHIN, is_final: false });
+                .insert(leg, Goodbye { put: request.clone(), until: now + ANSWERED_WITHIN, ended_by: None });
         }
         if is_over {
-            self.confirm(now, leg);
+            self.confirm(now, (leg, incarnation));
         }
         None
     }
 
     /// Notes that both parties have hung up. The process that wrote the goodbye of `leg` may not live to repeat it.
-    pub fn confirm(&mut self, now: Instant, leg: Leg) {
+    pub fn confirm(&mut self, now: Instant, (leg, incarnation): (Leg, u32)) {
         if let Some(it) = self.0.get_mut(&leg) {
-            (it.is_final, it.until) = (true, now + KEPT_FOR);
+            (it.ended_by, it.until) = (it.ended_by.or(Some(incarnation)), now + KEPT_FOR);
         }
     }
 

@@ -205,8 +205,7 @@ fn so_does_that_of_a_party_that_is_killed_before_it_can_repeat_it() {
 }
 
 #[test]
-#[should_panic(expected = "the first goodbye goes ahead")]
-fn known_issue_it_does_not_if_the_next_run_hangs_up_too() {
+fn and_though_the_next_run_hangs_up_too() {
     hang_up_and_join_again(true);
 }
 
