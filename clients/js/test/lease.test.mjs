@@ -151,7 +151,7 @@ test("while the mailbox is down, a page is handed the last messages of one that 
   await world.run(1200);
   b.isListening = true;
   await world.run(3000);
-  assert.deepEqual([b.delivered, b.warnings], [["m"], [true]]);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
 });
 
 /** A page holds an acknowledged message, and the mailbox has gone down. */
@@ -169,24 +169,27 @@ async function backlog() {
 test("and an acknowledged message that it holds", async () => {
   const [world, , b] = await backlog();
   await world.run(3000);
-  assert.deepEqual([b.delivered, b.warnings], [["m"], [true]]);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
 });
 
-test("and so it is if the sender has gone", async () => {
+test("known_issue_a_held_message_waits_for_the_mailbox_if_its_sender_has_gone", async () => {
   const [world, a, b] = await backlog();
   a.isAway = true;
   await world.run(20_000);
-  assert.deepEqual([b.delivered, b.warnings], [["m"], [true]]);
+  assert.throws(() => assert.deepEqual(b.delivered, ["m"], "it is handed over"), /it is handed over/);
+  world.isStoreDown = false;
+  await world.run(4000);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
 });
 
-test("known_issue_a_page_with_one_tab_gets_a_mark_while_the_mailbox_is_down", async () => {
+test("a page with one tab gets no mark while the mailbox is down", async () => {
   const [world, , b] = await backlog();
   await world.run(3000);
   assert.deepEqual(b.delivered, ["m"]);
-  assert.throws(() => assert.deepEqual(b.warnings, [false], "only a restart brings marks"), /only a restart brings marks/);
+  assert.deepEqual(b.warnings, [false], "only a restart brings marks");
 });
 
-test("known_issue_a_replaced_tab_that_hears_nobody_hands_over_a_message_that_has_expired_since", async () => {
+test("a replaced tab that hears nobody does not hand over a message that has expired since", async () => {
   const [world, a, b] = empty();
   const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
   first.deafen();
@@ -200,7 +203,7 @@ test("known_issue_a_replaced_tab_that_hears_nobody_hands_over_a_message_that_has
   await world.runUntil(() => handed.length > 0);
   overhear(handed, first);
   await world.run(15_000);
-  assert.throws(() => assert.deepEqual(handed, ["2"], "messages keep their order"), /messages keep their order/);
+  assert.deepEqual(handed, ["2"], "messages keep their order");
 });
 
 test("with one file, a first load gets no marks from a sender that was reloaded as it rang", async () => {
@@ -228,7 +231,7 @@ function split(world, b, first) {
   return second;
 }
 
-test("those have the mark, since a tab that only the mailbox knows of may have had them", async () => {
+test("a tab that reaches only the other page learns from it of a tab that only the mailbox knows of", async () => {
   for (const ms of [600, 680, 800, 960, 4000]) {
     const [world, a, b] = empty();
     const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
@@ -240,8 +243,64 @@ test("those have the mark, since a tab that only the mailbox knows of may have h
     await world.run(ms);
     overhear(handed, first);
     await world.run(4000);
-    assert.deepEqual(handed, ["m?", "m?"], `after ${ms} ms`);
+    assert.deepEqual(handed, ["m?"], `after ${ms} ms`);
   }
+});
+
+/** A tab holds an acknowledged message. */
+async function holder() {
+  const [world, a, b] = empty();
+  const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  first.deafen();
+  sender.call.send("m");
+  await world.runUntil(() => sender.call.counts.acked === 1);
+  return { world, a, b, first };
+}
+
+/** As a relay does, if a tab that names itself dials it. */
+function takeSocket(from, by) {
+  const reason = [...by.sockets][0].load;
+  [...from.sockets][0].onclose(reason ? { code: 4002, reason } : { code: 1006 });
+}
+
+/** What two tabs are handed of a message that the first holds, once they are split. The `witness` can know of both. */
+async function handedInSplit(witness) {
+  const { world, a, b, first } = await holder();
+  const [second, { handle }] = [split(world, b, first), a.control];
+  if (witness !== "sender") a.control.handle = (message) => message.type === "note" && handle(message);
+  if (witness === "relay") takeSocket(first, second);
+  const handed = overhear([], second);
+  await world.runUntil(() => handed.length > 0);
+  overhear(handed, first);
+  await world.run(10_000);
+  return handed;
+}
+
+test("it does so though the other page has sent nothing since", async () => {
+  assert.deepEqual(await handedInSplit("sender"), ["m?"]);
+});
+
+test("if that page does not reach the mailbox either, a relay tells it", async () => {
+  assert.deepEqual(await handedInSplit("relay"), ["m?"]);
+});
+
+test("known_issue_a_replaced_tab_repeats_without_a_mark_if_nobody_knows_of_both_tabs", async () => {
+  const handed = await handedInSplit("nobody");
+  assert.equal(handed[0], "m?");
+  assert.throws(() => assert.ok(!handed.includes("m"), "each repeat is marked"), /each repeat is marked/);
+});
+
+test("a tab that took a socket, and never took over, stops no message in a later outage", async () => {
+  const { world, b, first } = await holder();
+  const passing = Object.assign(beside(world, b, ADMITTED), { isOffline: true });
+  takeSocket(first, passing);
+  await world.run(5000);
+  world.isStoreDown = true;
+  await world.run(1500);
+  const handed = overhear([], first);
+  await world.run(3000);
+  assert.deepEqual(handed, ["m"]);
 });
 
 test("a message is stored in good time if the tab that held it back has gone", async () => {
@@ -265,7 +324,7 @@ test("a page whose line is slower than the lease is handed a message while the m
     if (step === 150) say(a, "m");
     while (queue[0]?.[0] <= now) send(queue.shift()[1]);
   }
-  assert.deepEqual([b.delivered, b.warnings], [["m"], [true]]);
+  assert.deepEqual([b.delivered, b.warnings], [["m"], [false]]);
 });
 
 test("a replaced tab does not take answers that were held up for a sign that the mailbox is down", async () => {

@@ -42,8 +42,11 @@ globalThis.WebSocket = class {
   readyState = 0;
 
   constructor(url) {
-    const [route, query] = url.split("?");
-    Object.assign(this, routes.get(route), { query });
+    const [route, all] = url.split("?");
+    const proofs = new URLSearchParams(all);
+    const load = proofs.get("load");
+    proofs.delete("load");
+    Object.assign(this, routes.get(route), { query: `${proofs}` || undefined, load });
     this.tab.sockets.add(this);
   }
 

@@ -19,7 +19,7 @@ It now runs from when a stored message came, or from when the sender turned to t
 **Tried.** A marked message needed no lease, so a replaced tab handed over expired mail after its successor had had later messages. A slow answer held for 100 ms in any case, and a random history found the repeat that this allows. The sender stored what the receiver was only holding back, so a note now says that it waits. A read for the lease held up the read for an acknowledgement, which now goes ahead of it.
 
 **Cost.** The first messages after a reload come a lease later. A backlog costs up to two reads a second. A message from a page of 0.2.0 has no date, and waits for a read.
-While the mailbox is down, an older message [waits, and is marked](bug-held-messages-waited-while-the-cell-was-down.md).
+While the mailbox is down, an older message [needs its sender's word](bug-held-messages-waited-while-the-cell-was-down.md).
 Random histories that reload every few seconds acknowledge 14% fewer messages in a cell in doubt.
 
 **Limits.** While the mailbox is down, a replaced tab may have the word of the other party's replaced tab. A store that has lost the later tab's record can't tell of it.

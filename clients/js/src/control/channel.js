@@ -20,6 +20,11 @@ const RESENT = 4;
 /** The least time between probes. */
 const PROBE_MS = 250;
 
+const PROBE = cut([]).pieces[0];
+
+/** @param {import("./format.js").Piece} piece */
+export const isProbe = ({ isFirst, bytes }) => isFirst && bytes.length === PROBE.bytes.length;
+
 export class Channel {
   /** The last of the unbroken run of fragments that has come. It is no receipt: the app may not have them yet. */
   arrived = 0;
@@ -62,7 +67,7 @@ export class Channel {
   probe(probedAt) {
     if (probedAt < this.#probedAt + PROBE_MS || this.unarrived.length >= IN_FLIGHT) return;
     this.#probedAt = probedAt;
-    this.unarrived.push({ ...cut([]).pieces[0], number: ++this.#written, after: 0, probedAt, isSent: false });
+    this.unarrived.push({ ...PROBE, number: ++this.#written, after: 0, probedAt, isSent: false });
   }
 
   /** The next fragment to send, if one is due. @param {number} now */

@@ -7,8 +7,8 @@
 // Such a time is when the message was written, or when a question was asked whose answer knows of no later tab. The mailbox's
 // answer holds for any message, and the other page's for those that it has not stored.
 //
-// While the mailbox is down, a party with one tab must still have its messages. So one that no answer covers is then handed
-// over all the same, with the mark, unless the other page knows of a later tab.
+// While the mailbox is down, a party with one tab must still have its messages. So the other page's answer then holds for
+// any message, unless that page or a relay has seen another tab. If the other page is silent too, the message waits.
 
 /** @typedef {import("./format.js").Message} Message */
 
@@ -24,6 +24,9 @@ const LONGEST_MS = 16_000;
 /** While the mailbox is silent no longer lease can be recorded, so a slow answer holds for this long. */
 const SHORTEST_MS = 100;
 
+/** The mailbox is asked this long after word of another tab, by when that one has taken over if it can. As in the library. */
+const CLEARED_MS = 4000;
+
 export class Lease {
   /** How long this load needs an answer to hold. On a slow line that is longer, once its record tells later tabs to wait for it. */
   neededMs = LEASE_MS;
@@ -36,6 +39,8 @@ export class Lease {
   #answer = { at: -Infinity, tookMs: 0 };
   /** @type {{since: number, at: number, until: number} | undefined} The unbroken run of probes that were answered after that. */
   #probed;
+  /** Another tab may have taken over, until the mailbox has answered a question from this time or later. */
+  #clearsAt = -Infinity;
   #sleptMs = 0;
   #takenOverAt = Infinity;
   #turnedAt = -Infinity;
@@ -72,9 +77,13 @@ export class Lease {
     return ms > LEASE_MS ? ms : undefined;
   }
 
-  /** Whether the mailbox is taken to be down, and the other page has just shown that it knows of no later tab. */
-  get isProbed() {
-    return this.now < (this.#probed?.until ?? -Infinity);
+  /** Whether to ask the mailbox, so that a tab which has gone without taking over stops no message in a later outage. */
+  get owesCheck() {
+    return this.#isContested && this.now >= this.#clearsAt;
+  }
+
+  get #isContested() {
+    return this.#askedAt.mailbox < this.#clearsAt;
   }
 
   get owesRecord() {
@@ -142,7 +151,12 @@ export class Lease {
     this.#answer = { at: this.now, tookMs };
   }
 
-  /** Nor has the other page. @param {number} askedAt */
+  /** A relay or the other page has seen another tab. */
+  noteRival() {
+    this.#clearsAt = this.now + CLEARED_MS;
+  }
+
+  /** The other page has shown no later tab. @param {number} askedAt */
   notePeer(askedAt) {
     this.#askedAt.peer = askedAt;
   }
@@ -176,6 +190,7 @@ export class Lease {
   covers(message, mayBeStored) {
     const until = Math.max(this.#askedAt.mailbox, message.writtenAt ?? -Infinity) + this.#recordedMs;
     if (until < this.now + LEASE_MS / 2) this.#wantedSince = Math.min(this.#wantedSince, this.now);
+    if (this.#probed && this.now < this.#probed.until && !this.#isContested) return true;
     return this.now < until || (!mayBeStored && this.now < this.#askedAt.peer + this.#recordedMs);
   }
 }

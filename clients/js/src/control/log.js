@@ -468,8 +468,8 @@ export class Log {
    */
   #sendCheck(now, isLate) {
     const { sent, safe, acked } = this.#state.saved;
-    const { now: askedAt, wantedMs } = this.#inbox.lease;
-    const isUnsure = this.#mayBeReplaced || wantedMs >= 0;
+    const { now: askedAt, wantedMs, owesCheck } = this.#inbox.lease;
+    const isUnsure = this.#mayBeReplaced || wantedMs >= 0 || owesCheck;
     const answered = Math.max(this.receipts.checked, acked);
     const isOwed = isUnsure || answered < safe || (isLate && this.checked < sent);
     if (!this.isCurrent || !isOwed) return;
