@@ -134,6 +134,27 @@ for (const isReloaded of [false, true]) {
   }
 }
 
+test("known_issue_restored_mail_follows_later_messages_if_the_pages_storage_is_old_too", async () => {
+  const [world, a, b, lose] = await doomed();
+  b.isAway = true;
+  await world.run(6000);
+  say(a, "first");
+  await world.runUntil(() => a.acked === 1);
+  const [bringBack, old] = [world.backUp(), new Map(b.storage)];
+  lose();
+  b.isAway = false;
+  say(a, "second");
+  await world.runUntil(() => a.acked === 2);
+  a.isAway = b.isAway = true;
+  await world.run(200);
+  bringBack();
+  Object.assign(b, { isAway: false }).restore(old);
+  await world.run(10_000);
+  assert.equal(b.delivered[0], "second");
+  assert.throws(() => assert.ok(!b.delivered.includes("first"), "they keep their order"), /they keep their order/);
+  assert.deepEqual([b.warnings[1], b.troubles.length], [true, 2], "it is marked, and each load has had an error");
+});
+
 test("known_issue_a_message_that_nobody_heard_follows_those_of_a_later_tab_if_the_cell_and_the_other_page_go_back_too", async () => {
   const [world, a, b, lose] = await doomed();
   a.isAway = true;

@@ -10,8 +10,9 @@ Status: partly mended. The order is mended; for the message itself no fix is pos
 
 **Fix.** It is never handed over after a later one. It is still delivered if none has come. To deliver it in order in every case, a page would have to wait for ever.
 
-If the page has old storage too, neither it nor the cell knows of the later messages, and it is handed the restored one after them. Seed 700835 with expiring tokens showed that. No fix was tried.
+If the page has old storage too, neither it nor the cell knows of the later messages, and it is handed the restored one after them. Seed 700835 with expiring tokens once showed that.
+The page has the error, and the message its mark. It sees just what it would if no later message had come, when it must deliver this one. Only the sender knows more, and it may have gone. So no fix was tried.
 
 **The judge** of those histories now excuses a message only if the cell has been without it, and a later one was delivered.
 
-**Tests.** "mail that a backup brings back…" and the expected failure beside it, in `clients/js/test/doubt.test.mjs`.
+**Tests.** "mail that a backup brings back…" and the two expected failures beside it, in `clients/js/test/doubt.test.mjs`.

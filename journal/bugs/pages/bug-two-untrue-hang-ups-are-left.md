@@ -1,6 +1,6 @@
 # A page could still be told `peer-hung-up` untruly
 
-Status: mended
+Status: partly mended
 
 **Found by** the random histories of `clients/js/test/tabs.test.mjs`, in 3 of 11,200 after [the other causes](bug-a-refusal-or-an-answer-was-told-as-a-hang-up.md) were mended.
 
@@ -14,5 +14,6 @@ Status: mended
 
 **Limit.** A page that has heard of the later tab from nobody can't tell such a hang-up from a true one. That takes a new tab, and a mailbox that is down or has lost the record.
 One of 27,250 fresh histories showed it: seed 804482, in which one file goes back without a word.
+There the file takes the closing record of a replaced tab that hung up offline. Both live pages ignore it, but a new tab without storage believes it, and hangs up in its own name.
 
-**Tests.** The first three of `clients/js/test/truth.test.mjs`.
+**Tests.** The first three of `clients/js/test/truth.test.mjs`. Expected to fail, in `tabs.test.mjs`: `known_issue_a_new_tab_believes_a_replaced_tabs_hang_up_…`.
