@@ -2,6 +2,7 @@
 
 import { USUAL_DEADLINE_MS } from "./age.js";
 import { selectedCandidate, watchArrivals } from "./arrivals.js";
+import { IS_FIREFOX } from "./description.js";
 import { LateFilter, lateFilter } from "./late.js";
 import { Spare } from "./spare.js";
 
@@ -46,6 +47,25 @@ function deadlineOf(servers) {
 }
 
 /**
+ * Given the choice, Firefox answers an ICE restart as the DTLS client though it is the server. libwebrtc refuses that answer,
+ * and can never restart again. So offers to a server leave it no choice.
+ * @param {RTCPeerConnection} peer
+ */
+function keepDtlsRole(peer) {
+  const set = peer.setRemoteDescription;
+  const fingerprintOf = (sdp = "") => sdp.match(/^a=fingerprint:.*/m)?.[0];
+  /** @param {RTCSessionDescriptionInit} description @param {any[]} callbacks */
+  peer.setRemoteDescription = (description, ...callbacks) => {
+    const [local, remote] = [peer.currentLocalDescription?.sdp ?? "", peer.currentRemoteDescription?.sdp ?? ""];
+    const isServer = /^a=setup:passive/m.test(local) || /^a=setup:active/m.test(remote);
+    if (isServer && description?.type === "offer" && fingerprintOf(description.sdp) === fingerprintOf(remote)) {
+      description = { type: "offer", sdp: description.sdp?.replaceAll("a=setup:actpass", "a=setup:active") };
+    }
+    return Reflect.apply(set, peer, [description, ...callbacks]);
+  };
+}
+
+/**
  * Moves a relayed call to the next of its TURN servers when its audio stops. A browser would take seconds to
  * notice, and would then try the dead server first.
  *
@@ -72,6 +92,7 @@ export function failOverTurn(peer, { signal, play, late } = {}) {
     late.deadlineMs = deadlineOf(peer.getConfiguration().iceServers ?? []);
     late.watch(peer);
   } else warn();
+  if (IS_FIREFOX) keepDtlsRole(peer);
   const spare = play && new Spare(peer, play, late);
   watchArrivals(
     () => peer,

@@ -105,3 +105,22 @@ test("a TURN call restarts again while its last restart has reached no server, a
     assert.equal(restarts, expected);
   }
 });
+
+test("a TURN call's DTLS server is left no choice of roles by a later offer", async (t) => {
+  t.mock.method(console, "error", () => {});
+  const described = (role, key = "AA") => role && { sdp: `a=fingerprint:sha-256 ${key}\r\na=setup:${role}\r\n` };
+  for (const [own, other, key, expected] of [
+    ["actpass", "active", "AA", "active"],
+    ["passive", "actpass", "AA", "active"],
+    ["active", "actpass", "AA", "actpass"],
+    ["actpass", "passive", "AA", "actpass"],
+    ["actpass", "active", "BB", "actpass"],
+    [null, null, "AA", "actpass"],
+  ]) {
+    const peer = Object.assign(new Connection(), { currentLocalDescription: described(own), currentRemoteDescription: described(other) });
+    peer.setRemoteDescription = async ({ sdp }) => sdp;
+    failOverTurn(peer);
+    peer.close();
+    assert.equal(await peer.setRemoteDescription({ type: "offer", ...described("actpass", key) }), described(expected, key).sdp);
+  }
+});
