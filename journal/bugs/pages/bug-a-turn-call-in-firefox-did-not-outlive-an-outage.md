@@ -15,5 +15,6 @@ If the signalling is cut too, ICE reaches `failed` after about 30 s, and Firefox
 
 **Tried.** After the outage, a new track, a hold and its end, and another ICE restart each left the sender dead. A new transceiver on the same connection is heard, so that is enough for an app.
 `failOverTurn` adds none itself: the app's mute and hold would not govern it.
+Switching the sender's encodings off and on by `setParameters`, once ICE was back, did not help either. Nor did the option `play`. Each had one run.
 
 **Tests.** "a TURN call restarts again…" in `clients/js/test/firefox.test.mjs`, and `pages/turn-offline.mjs` among [the findings' cases](../../../tests/outside/findings/README.md), where `one` is expected to fail.
