@@ -10,4 +10,6 @@ Status: mended
 
 **Fix.** When the path changes, it counts nothing as stored, and writes the directory and its promise there. Its proxies' marks [follow too](../mailbox/bug-a-mark-froze-when-its-directory-moved.md).
 
-**Tests.** `a_relay_whose_directory_is_moved_by_a_reload_keeps_its_denials` (fleet).
+**What the first fix got wrong.** The writer looked at the path once a second, and until then the relay still said "on disk". A tester's run of all the cases showed that. A reload now wakes it.
+
+**Tests.** `a_relay_whose_directory_is_moved_by_a_reload_keeps_its_denials` (fleet), and `procedures/procedures.py moved-state`.
