@@ -1,6 +1,6 @@
 # A departure that failed was published later
 
-Status: mended
+Status: mended, but for one that fails after the votes
 
 **Found by** a tester. `cc437d93` has it too.
 
@@ -13,4 +13,4 @@ Status: mended
 **What is left.** One that fails after the votes may have reached a relay, so it stays in the file, as an unconfirmed denial does, and the next `publish` completes it.
 A tester showed that. In the one run in which the relay had joined again meanwhile, that `publish` was refused.
 
-**Test.** `a_departure_that_fails_leaves_nothing_to_be_published_later` (fleet).
+**Test.** `a_departure_that_fails_leaves_nothing_to_be_published_later` (fleet). Expected to fail: `known_issue_a_departure_that_fails_after_the_votes_stays_in_the_file`.

@@ -1,6 +1,6 @@
 # `publish --serial` dropped a cell's renewal, and its mail
 
-Status: mended
+Status: mended, but for a cell that only silent relays knew
 
 **Found by** a tester.
 
@@ -11,7 +11,9 @@ Status: mended
 **Fix** (`publish/cells.rs`). Every directory keeps the numbers of each directory that anyone shows. A file that is older than a cell is refused.
 
 **What the first fix got wrong.** It kept such a cell if the file listed one of its proxies. A tester showed that a file from before a cell lacks those too.
+The refusal was then missing from `--sign-only`, with which another tester lost three messages of three.
 
-**What is left.** `--after-theft` believes nothing that the fleet shows, so the operator must copy them. By reading, a cell that only silent relays knew is not merged when they return.
+**What is left.** `--after-theft` believes nothing that the fleet shows, so the operator must copy them. A cell that only silent relays knew is not merged when they return.
+A directory does not record a cell's removal, so a merge could bring back a dead cell, for which new calls would be minted.
 
-**Test.** `an_old_file_that_overrules_the_fleet_keeps_its_later_cells_and_numbers` (fleet).
+**Test.** `an_old_file_that_overrules_the_fleet_keeps_its_later_cells_and_numbers` (fleet). Expected to fail: `known_issue_a_cell_that_only_overruled_relays_knew_is_dropped`.

@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** the benchmark at peak load.
+
 **How it shows.** In `bench peak`, `sites-dark` and `sites-restart` keep [under 10% of the calls hit](../../experiments/peak-load-at-0-2-0.md) usable, with longest gaps of 290 to 640 ms. The promises hold, and the neighbour's calls are unharmed. The rows' aims did not count those calls, and now do.
 
 It is no regression from a release: [`61ee3f41`](../../experiments/61ee3f41-at-peak-load.md) kept none, with gaps of 1.5 to 2.5 s. Of the versions since, [`833176ed`](../../experiments/peak-load-with-the-flow-table.md) kept up to 11%, and only [`87235146`](../../experiments/peak-load-with-bids-at-once.md) kept 8 to 100%. Each ran on another machine.

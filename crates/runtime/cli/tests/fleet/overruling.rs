@@ -327,3 +327,24 @@ fn an_overruled_relay_that_sets_nothing_aside_gets_the_directory_only_once_its_o
         assert!(denies(in_force(&fleet, "rome/0"), "eve"));
     }
 }
+
+#[test]
+#[should_panic(expected = "the cell's mail is within reach")]
+fn known_issue_a_cell_that_only_overruled_relays_knew_is_dropped() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    copy_the_folder(&fleet, "other");
+    fleet.stop("rome/0", SIGKILL);
+    let (mut listing, cell) = (fleet.listing(), wire::CellId(1));
+    let proxies = vec![listing.relay("paris/0").unwrap()];
+    listing.directory.cells.insert(cell, wire::Cell { proxies });
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    fleet.run("publish");
+    RUNNING[..2].iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
+    fleet.spawn("rome/0");
+    eventually("it runs", || fleet.admin("rome/0").status().is_ok());
+    fleet.run("deny --user mallory --serial 2 --directory other/directory.toml");
+    RUNNING.iter().for_each(|relay| fleet.spawn(relay));
+    agree(&fleet, &RUNNING);
+    fleet.run("deny --user trudy --directory other/directory.toml");
+    assert!(held(&fleet).cells.contains_key(&cell), "the cell's mail is within reach");
+}

@@ -148,6 +148,8 @@ fn an_old_file_that_overrules_the_fleet_keeps_its_later_cells_and_numbers() {
     assert!(
         String::from_utf8(fleet.attempt("publish --serial 1").stderr).unwrap().contains("older than cell 1")
     );
+    let signing = fleet.attempt("publish --serial 1 --sign-only");
+    assert!(String::from_utf8(signing.stderr).unwrap().contains("older than cell 1"));
 }
 
 #[test]

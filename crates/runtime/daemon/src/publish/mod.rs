@@ -219,6 +219,7 @@ pub fn sign_to_overrule(path: &Path, change: &Change) -> Result<(Version, Vec<St
     let survey = office.survey_for(change, survey::VOTE_TIMEOUT);
     let exclusions = Exclusions::new(&office, &survey, change);
     exclusions.check(&office.draft)?;
+    cells::check(&office.draft, &survey.newest)?;
     let serial = eras::first_serial(change.serial.unwrap_or(0), 0);
     let next = exclusions.kept_in(&office.draft).succeeding(&survey.newest);
     let next = next.with_record(exclusions.merged().chain([eras::begun(serial)]));
