@@ -5,18 +5,18 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 2 | 12 | 1 | 39 |
-| [Call control](call-control/README.md) | 6 | 6 | 3 | 109 |
+| [Call control](call-control/README.md) | 6 | 6 | 3 | 110 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 1 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 116 |
 | [Failover](failover/README.md) | 2 | 12 | 0 | 30 |
 | [Mailbox](mailbox/README.md) | 1 | 4 | 2 | 118 |
 | [Packet age](packet-age/README.md) | 4 | 4 | 5 | 32 |
-| [Pages](pages/README.md) | 2 | 7 | 0 | 121 |
-| [Records](records/README.md) | 0 | 1 | 0 | 61 |
+| [Pages](pages/README.md) | 3 | 8 | 0 | 121 |
+| [Records](records/README.md) | 1 | 1 | 0 | 61 |
 | [Security](security/README.md) | 1 | 6 | 3 | 33 |
 | [Tests](tests/README.md) | 5 | 2 | 1 | 24 |
-| [TURN](turn/README.md) | 1 | 7 | 0 | 35 |
+| [TURN](turn/README.md) | 2 | 7 | 0 | 35 |
 | [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 46 |
 
 ## Open
@@ -25,8 +25,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](call-control/bug-a-backlog-in-the-default-window-delays-the-end.md)
-- [A denied party's next run ends `superseded`, and leaves mail uncollected](call-control/bug-a-denied-partys-run-was-superseded.md)
 - [A hang-up waits for a mailbox that is cut off](call-control/bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
+- [A party that is away when its issuer is removed gets no mail](call-control/bug-a-removed-issuers-party-gets-no-mail.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](call-control/bug-a-ringing-party-that-restarts-is-refused.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
@@ -44,7 +44,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)
 - [Two random stories of a last mile on TCP deliver packets late](packet-age/bug-two-random-last-miles-deliver-late.md)
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
+- [A TURN call between Chromium and Firefox can stay silent after a failover](pages/bug-crossed-restarts-leave-a-turn-call-silent.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
+- [A denied party was recorded as having hung up](records/bug-a-denied-party-was-recorded-as-hanging-up.md)
 - [A call's secret that leaks later opens a recording of the call](security/bug-a-leaked-secret-opens-recordings.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
@@ -52,6 +54,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [An unusual RTP clock rate hides a TURN client's uplink queue](turn/bug-an-unusual-clock-rate-hides-a-queue.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](webrtc/bug-a-young-browser-has-no-other-site.md)

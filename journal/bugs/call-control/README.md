@@ -4,8 +4,8 @@
 
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](bug-a-backlog-in-the-default-window-delays-the-end.md)
-- [A denied party's next run ends `superseded`, and leaves mail uncollected](bug-a-denied-partys-run-was-superseded.md)
 - [A hang-up waits for a mailbox that is cut off](bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
+- [A party that is away when its issuer is removed gets no mail](bug-a-removed-issuers-party-gets-no-mail.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](bug-a-ringing-party-that-restarts-is-refused.md)
 
@@ -36,6 +36,7 @@
 - [A flipped bit in a state file's key held up a join for 100 s](bug-a-damaged-key-held-up-a-join.md)
 - [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
 - [The library reported the other party's denial as its hang-up](bug-a-denial-was-reported-as-a-hang-up.md)
+- [A denied party's next run ends `superseded`, and leaves mail uncollected](bug-a-denied-partys-run-was-superseded.md)
 - [A device with a fast clock that hung up offline ends the live call](bug-a-fast-clock-lets-an-old-device-hang-up.md)
 - [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
 - [A former state file was given up too early](bug-a-former-state-was-given-up-too-early.md)

@@ -3,6 +3,7 @@
 ## Open
 
 - [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
+- [A TURN call between Chromium and Firefox can stay silent after a failover](bug-crossed-restarts-leave-a-turn-call-silent.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](bug-turn-failover-needs-a-valid-credential.md)
 
 ## Partly mended
@@ -14,6 +15,7 @@
 - [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
+- [A page could still be told `peer-hung-up` untruly](bug-two-untrue-hang-ups-are-left.md)
 
 ## Mended
 
@@ -107,6 +109,7 @@
 - [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)
 - [Chromium could not restart ICE once its simulcast had been declined](bug-declined-simulcast-ended-restarts.md)
 - [Ended calls filled `localStorage`, and then no message was delivered](bug-ended-calls-filled-the-storage.md)
+- [After one TURN failover with Firefox, Chromium could make no other](bug-firefox-changed-its-dtls-role-in-a-turn-call.md)
 - [After Firefox had restarted ICE, a Chromium page could add no track](bug-firefox-changed-its-dtls-role.md)
 - [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)
 - [Firefox stayed with a dead edge for up to 2 s after any restart of ICE](bug-firefox-waited-for-a-restart-that-was-over.md)
@@ -137,6 +140,5 @@
 - [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
 - [Two tabs that were opened together after expiry were handed the same message](bug-two-late-tabs-had-the-same-message.md)
 - [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
-- [A page could still be told `peer-hung-up` untruly](bug-two-untrue-hang-ups-are-left.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -1,5 +1,9 @@
 # Bugs: Records
 
+## Open
+
+- [A denied party was recorded as having hung up](bug-a-denied-party-was-recorded-as-hanging-up.md)
+
 ## Partly mended
 
 - [The library dropped large packets that its edge would have carried](bug-key-frames-of-large-packets-were-dropped.md)

@@ -3,6 +3,7 @@
 ## Open
 
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [An unusual RTP clock rate hides a TURN client's uplink queue](bug-an-unusual-clock-rate-hides-a-queue.md)
 
 ## Partly mended
 
