@@ -19,7 +19,11 @@ A padded log vouches for no other disk, so those stay aside. No format changes.
 
 **Cost.** Earlier calls are still told of a possible loss, since such a copy may have other tears. Each start reads a few entries again, or the whole log if those don't fit. The operator has two disks to delete.
 
-**What is left.** A store that still runs 0.2.0 does not see its own tear, and so hosts in place of upgraded ones that do. A tester then got 11 of 14 messages, and no error. So upgrade all three before a restore.
+**Beside 0.2.0.** A store of that version does not see its own tear, and so hosts in place of upgraded ones that do. A tester then got 11 of 14 messages, and no error.
+A gate that finds its index wrong now also reports a note that is ahead of any log. A host of 0.2.0 takes that for a loss and records it, and a later one skips it.
+The cost is a needless doubt if one index is damaged at a cold start amid an upgrade. The tests are `a_wrong_index_is_a_loss_only_to_a_host_that_does_not_check_its_own` (mailbox) and the case `databases/replayed.py mixed`.
+
+**What is left.** A host of 0.2.0 still loses that mail. If only its own copy is torn, no upgraded gate has a sign of that, and nobody may be told. That has no test. So upgrade all three before a restore.
 Nothing is found if the last ledger is older than the log or than 32,768 revisions, or if etcd's own alarm was raised. An index whose name is damaged is not written anew: that host replays its log, and the loss is told.
 
 **Tests.** `a_host_whose_index_is_behind_loses_no_mail_and_the_other_disks_are_kept`, `a_transaction_that_the_last_leaf_has_half_of_is_applied_whole` and

@@ -1,6 +1,7 @@
 """A database that applies its log twice hosts a cold start.
 
 all: the three are restored from live copies (database first, log last), each with an index that is BACK (6) entries behind its last leaf.
+mixed: the same, and the first OLD (1) stores then run $V0_2_0. Mail may be lost, but not untold.
 one: only the first is. The other two disks are old backups; with EMPTY=1 the third is empty.
 FILL (12,000) other entries come first, so that the log no longer goes back to its first entry.
 --control: the same copies, with their indexes as they were.
@@ -35,7 +36,7 @@ def restore(f, name):
     subprocess.run(["cp", "-a", "--sparse=always", f.folder / f"{name}.backup", f.data(name)], check=True)
 
 
-def story(count):
+def story(count, earlier=0):
     with Fleet() as f:
         f.start_all()
         torn, old, copies = f.stores[:count], f.stores[count:], {}
@@ -71,14 +72,16 @@ def story(count):
             restore(f, name)
         if os.environ.get("EMPTY"):
             shutil.rmtree(f.data(f.stores[2]))
-        f.start(*f.stores)
+        f.start(*f.stores[:earlier], program=os.environ.get("V0_2_0"))
+        f.start(*f.stores[earlier:])
         need(f.serving(patience_s=90), "the cell did not start")
         time.sleep(5)
         got, errors, settled = collect(f, bodies, b, 10)
         show(f, *f.stores, lines=12), show(f, *f.relays, lines=3)
         say("keys of mail in each database:", [len(f.keys(it)) for it in f.stores if f.serves(it)], "and before:", before)
         say("stores that saw the tear:", sum("newer than its index" in f.log(it) for it in f.stores))
-        return got < len(bodies), f"{sender.told()} acknowledged, {got} delivered, errors {errors}, settled {settled}"
+        is_told = earlier and errors and not settled
+        return got < len(bodies) and not is_told, f"{sender.told()} acknowledged, {got} delivered, errors {errors}, settled {settled}"
 
 
-main({"all": lambda: story(3), "one": lambda: story(1)})
+main({"all": lambda: story(3), "one": lambda: story(1), "mixed": lambda: story(3, int(os.environ.get("OLD", 1)))})

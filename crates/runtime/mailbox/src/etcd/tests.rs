@@ -504,6 +504,34 @@ async fn a_proxys_access_takes_no_mail_out_of_a_ledger_untold() {
     }
 }
 
+/// The receiver's first answer counts. The stores' gates run on this test's thread, so none looks while that waits.
+#[tokio::test]
+#[should_panic(expected = "the loss is told")]
+async fn known_issue_a_theft_is_not_told_to_a_receiver_that_comes_before_the_stores_have_looked() {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = store::Config::local(dir.path());
+    let addresses = stores[0].nodes.clone().map(|node| node.client);
+    let _stores: JoinSet<_> = stores.into_iter().map(store::serve).collect();
+    let proxy = Mailbox::open(&Config::etcd(addresses.to_vec())).unwrap();
+    let is_ready = |it: &History| it.first_date.is_some() && proxy.stores_out() == 0;
+    let numbering =
+        Numbering::Renewed { epoch: insist(async || proxy.history().filter(is_ready)).await.epoch.0 };
+    let robbed = Leg { call: CallId(1), party: Party::A };
+    let message = MessageFragment { number: 1, body: vec![2] };
+    assert_eq!(answer(&proxy, robbed, Request::put(message.clone())).await, [message.stored()]);
+    assert_eq!(assurance(&proxy, robbed, numbering).await, Assurance::Replicated);
+    let rob_and_fetch = async || {
+        let thief = Client::new(&endpoints(&addresses, None).unwrap()[0]);
+        let keys = [keys::ledger(robbed), keys::fragment(robbed, 1)];
+        let deletions = keys.map(|key| Operation::Delete(proto::Delete { key }));
+        insist(async || thief.transact(Txn::new(None, deletions.clone())).await.ok()).await;
+        assurance(&proxy, robbed, numbering).await
+    };
+    let elsewhere = || crate::runtime().unwrap().block_on(rob_and_fetch());
+    let told = std::thread::scope(|scope| scope.spawn(elsewhere).join().unwrap());
+    assert_eq!(told, Assurance::Unknown, "the loss is told");
+}
+
 #[tokio::test]
 async fn shelving_is_no_loss_and_the_theft_of_a_shelf_is() {
     let dir = tempfile::tempdir().unwrap();

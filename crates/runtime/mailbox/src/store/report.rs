@@ -6,6 +6,9 @@ use super::node::Start;
 use super::plan::{Disk, Fitness};
 use super::wal::Log;
 
+/// A commit index that no log reaches. See [`Report::warn_earlier_gates`].
+const BEYOND_ANY_LOG: u64 = u64::MAX;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub cell: String,
@@ -162,7 +165,15 @@ impl Report {
     pub fn furthest(&self, log: Option<&Log>) -> (u64, u64) {
         let is_of_cell = |note: &&[u64; 3]| log.is_some_and(|log| log.cluster == note[0]);
         let notes = self.progress.iter().filter(is_of_cell).map(|note| (note[1], note[2]));
-        notes.fold(self.witnessed, Ord::max)
+        notes.filter(|&(_, index)| index != BEYOND_ANY_LOG).fold(self.witnessed, Ord::max)
+    }
+
+    /// Has a host of 0.2.0 record a loss, if the database beside this `log` has a wrong index. That host's own copy may
+    /// have the same tear, which it can't see. It takes a note that is ahead of its log for a loss.
+    pub fn warn_earlier_gates(&mut self, log: &Log) {
+        if log.has_wrong_index && self.may_be_backup {
+            self.progress.push([log.cluster, self.history, BEYOND_ANY_LOG]);
+        }
     }
 
     /// Whether it founded the cell, and has not waited at the gate since.

@@ -236,6 +236,17 @@ mod tests {
     }
 
     #[test]
+    fn a_wrong_index_is_a_loss_only_to_a_host_that_does_not_check_its_own() {
+        let mut torn = used(2, true);
+        torn.warn_earlier_gates(&Log::default());
+        assert!(torn.progress.is_empty());
+        torn.warn_earlier_gates(&Log { has_wrong_index: true, ..Log::default() });
+        // The rule of 0.2.0, for a host whose log ends at 50.
+        assert!(torn.progress.iter().any(|&[cell, history, index]| cell == 0 && (history, index) > (0, 50)));
+        assert_eq!(verdict([used(0, true), used(1, true), torn]), Verdict::Unchecked);
+    }
+
+    #[test]
     fn a_founding_is_a_loss_unless_all_three_disks_are_marked_as_new() {
         let marked =
             |count| [0, 1, 2].map(|place| Report { is_new: place < count, ..waiting_with(place, None) });
