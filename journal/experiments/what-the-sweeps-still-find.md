@@ -102,3 +102,7 @@ In 012, 277, 302 and 366 the link hardly holds its audio.
 | The same, and a full link sends a stream's newest frame first | 43 | No |
 
 So the failures were not halved. With the margin as it is, that would take mending nearly all the other rows.
+
+## At `6112b41e`
+
+Of 600 fresh seeds from 98,400,000, 8 failed in the first sweep, 5 in the second, and 61 with WebRTC. `cc437d93` failed 8, 8 and 48 of 600 others. So the aim of half as many is missed. These were not traced.
