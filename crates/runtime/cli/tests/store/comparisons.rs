@@ -30,11 +30,13 @@ fn keeps_its_database_and_says(rig: &Rig, place: usize, what: &str) {
     assert!(!is_replaced(), "a sound database stays");
 }
 
-/// Flips a bit in a ledger of the store that neither leads nor is `away`.
-fn damage_the_follower(rig: &Rig, away: usize) {
+/// Flips a bit in a ledger of the store that neither leads nor is `away`, and gives its place.
+fn damage_the_follower(rig: &Rig, away: usize) -> usize {
     let follows = |&place: &usize| place != away && !rig.cell.store_status(place).leader;
     wait_until("a leader", || (0..3).filter(follows).count() == 1);
-    flip_its_key_in(&committed_database(rig, (0..3).find(follows).unwrap()));
+    let follower = (0..3).find(follows).unwrap();
+    flip_its_key_in(&committed_database(rig, follower));
+    follower
 }
 
 #[test]
@@ -94,7 +96,9 @@ fn a_store_that_was_paused_amid_a_comparison_judges_its_snapshot_at_once() {
     let paused = Instant::now();
     *trap.lock().unwrap() = None;
     outrun(&rig, away);
-    damage_the_follower(&rig, away);
+    let damaged = damage_the_follower(&rig, away);
+    // Its own first comparison is due 100 s after its start. It would replace itself, and leave nothing to judge.
+    rig.cell.pause_gate(damaged);
     // A rest of three times the pause would outlast the test's patience.
     std::thread::sleep((AGES / 3 + Duration::from_secs(2)).saturating_sub(paused.elapsed()));
     rig.cell.resume(away);
