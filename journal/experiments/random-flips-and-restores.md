@@ -25,6 +25,17 @@ A seed fixes the choices, but not the database's layout, so it need not hit the 
 | `databases/random_restores.py all` | 188 of 200 | 188 |
 | `KEYS=2000000 databases/hash_stall.py rejoin`, on three cores | 1 | the longest wait was 0.11 s. Nothing was changed to that end, so the 0.63 s was probably the machine |
 
+## All seeds, at `6112b41e`
+
+Seven fleets ran at once on two cores.
+
+| case | runs | held |
+|---|---|---|
+| `databases/random_flips.py all` | 300 | 299. All mail was delivered in all 300. Seed 221 left [a damaged store that took itself for the best](../bugs/mailbox/bug-a-flipped-revision-outranks-two-sound-stores.md) |
+| `databases/random_restores.py all` | 200 | 200 |
+
+Seed 42 held, but it hit another field this time. Nothing was changed to that end.
+
 ## Cold starts at peak load
 
 `at_peak.py cores`, with `--store-fault 'kill all'` ten times in each run. The cores were shared with other work. The times are from the stores' start until the proxies' check had passed, after which the cell answers.

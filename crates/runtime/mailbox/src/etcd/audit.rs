@@ -380,6 +380,21 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "the sound database is not the worse")]
+    async fn known_issue_a_database_whose_revisions_have_jumped_outranks_a_sound_one() {
+        let mut sound = sound();
+        let mut jumped = sound.clone();
+        let sender = Leg { call: CallId(1), party: Party::A };
+        let key = keys::ledger(sender);
+        jumped.0.get_mut(&key).unwrap().mod_revision += 1 << 59;
+        // The next write's condition on that revision holds only on the sound node.
+        let mut kept = Kept::decode(sender, &sound.0[&key].value).unwrap();
+        kept.lifetimes.as_mut().unwrap().ledger_s += 1;
+        sound.apply(5, [Operation::Put(Put { key, value: kept.encode(sender) })]);
+        assert_ne!(worse([&sound, &jumped]).await.unwrap(), Some(0), "the sound database is not the worse");
+    }
+
+    #[tokio::test]
     async fn a_walk_meets_every_key_and_has_etcd_count_each_only_a_few_times() {
         let mut all = sound();
         (0..20_000).for_each(|call| all.store(5, wire::mix(call, 1), 1));
