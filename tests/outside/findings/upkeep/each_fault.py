@@ -78,7 +78,8 @@ def story(folder):
         shown = next(it for it in ask(f"http://127.0.0.1:8080/api/sites/{site}") if it["name"] == name)
         said = {"/readyz": fleet.get(name, "/readyz")[0] == 200, "status": reported[name], "metric": fleet.metrics(name).get("meshline_ready") == 1, "dashboard": shown["state"] == "ready"}
         check(set(said.values()) == {bool(admits[name])}, f"{name} admits calls: {bool(admits[name])}, and is ready by {said}")
-    check((status.returncode == 0) == all(admits.values()), f"`status` exits with {status.returncode}")
+    has_cell = CONTROL or CASE != "cell"
+    check((status.returncode == 0) == (all(admits.values()) and has_cell), f"`status` exits with {status.returncode}")
 
     def works(here, there):
         ends = [[name for name in RELAYS if name.startswith(site)] for site in (here, there)]
