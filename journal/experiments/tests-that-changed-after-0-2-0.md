@@ -42,7 +42,7 @@ These were read in the same way. The large directory checks P225 again, the two 
 | the pages' histories with expiring tokens | seeds 0..40 play their original workload, which is now pinned, beside 0..160 | as strict. Restored byte for byte it misses its floor, and this form was chosen after two others had |
 | three tests of a page's messages while the mailbox is down | they now demand `mayBeRepeat` | **looser:** that narrows P200. The old assertion is an expected failure |
 | twelve expected failures of addresses, ages and clocks | each was replaced by a bound | **looser,** so all twelve are back beside their bounds |
-| the random test of ICE on TCP | its model was changed after 24 seeds had failed | kinder than its twin for TURN |
+| the random test of ICE on TCP | its model was changed after 24 seeds had failed | kinder than its twin for TURN. That twin's model is back beside it, and [those seeds are an open bug](../bugs/packet-age/bug-ice-on-tcp-needs-to-see-a-backlog-end.md) |
 | the library's stories of a lease, and of a replaced receiver | they also run under relays that order no runs | as strict. Three later edits were not read by another |
 | a caller finds a relay that has moved | it asserts that the call lives, not that an address is known | as strict |
 | a proxy's access deletes mail | it uses a token, and waits for the stores | **looser** in timing: a receiver that comes at once has no test |

@@ -38,8 +38,10 @@ struct Story {
     is_page: bool,
     /// What a stall has held comes out in its order.
     keeps_order: bool,
-    /// It is on TCP, and the shell dates its input to this time until an echo comes by itself.
+    /// It is on TCP, and the shell dates its input to this time from then on.
     backlog_since: Option<u64>,
+    /// That ends with the first echo after the fault.
+    catches_up: bool,
 }
 
 impl Story {
@@ -52,6 +54,7 @@ impl Story {
             is_page: false,
             keeps_order: true,
             backlog_since: None,
+            catches_up: true,
         }
     }
 
@@ -70,8 +73,9 @@ impl Story {
     }
 }
 
-fn play(story: Story) {
-    let (story, Story { tracks, one_way, up, down, is_page, keeps_order, backlog_since }) =
+/// Nothing comes late or twice. Gives when each packet was sent that was lost over a second after the faults.
+fn lost_in(story: Story) -> Vec<u64> {
+    let (story, Story { tracks, one_way, up, down, is_page, keeps_order, backlog_since, catches_up }) =
         (format!("{story:?}"), story);
     let mut world = World::new(directory(&[1, 1], 100.0));
     let credentials = world.mint_ice(VideoRate::USUAL, [1, 0]);
@@ -109,7 +113,7 @@ fn play(story: Story) {
         }
         world.run(ms(1));
         let tap = world.tap.take().unwrap();
-        if now >= up_end && tap.iter().any(|it| it.0 == a && it.2[0] == 1) {
+        if catches_up && now >= up_end && tap.iter().any(|it| it.0 == a && it.2[0] == 1) {
             caught_up = caught_up.min(now + one_way);
         }
         world.on_tcp.iter_mut().filter(|_| now >= caught_up).for_each(|it| it.1 = Instant::NEVER);
@@ -120,9 +124,11 @@ fn play(story: Story) {
         }
     }
     let calm = up.end().max(down.end()) + 1_000..LENGTH;
-    let lost = Vec::from_iter(
-        sent.iter().filter(|it| calm.contains(&it.0) && !heard.contains(&it.1)).map(|it| it.0),
-    );
+    Vec::from_iter(sent.iter().filter(|it| calm.contains(&it.0) && !heard.contains(&it.1)).map(|it| it.0))
+}
+
+fn play(story: Story) {
+    let (story, lost) = (format!("{story:?}"), lost_in(story));
     assert!(
         lost.is_empty(),
         "{} packets that were in time were dropped, from {:?} to {:?}: {story}",
@@ -141,6 +147,18 @@ fn whatever_the_streams_and_the_last_mile_nothing_comes_late_or_twice_and_media_
 #[test]
 fn so_it_is_on_tcp() {
     assert_all_sound(Story::on_tcp);
+}
+
+#[test]
+fn nothing_comes_late_or_twice_on_tcp_if_the_shell_never_sees_a_backlog_end() {
+    (0..100).step_by(2).for_each(|seed| _ = lost_in(Story { catches_up: false, ..Story::on_tcp(seed) }));
+}
+
+/// This is the model that the TURN server passes.
+#[test]
+#[should_panic(expected = "these seeds failed")]
+fn known_issue_media_is_not_back_by_ice_if_the_shell_never_sees_a_backlog_end() {
+    assert_all_sound(|seed| Story { catches_up: false, ..Story::on_tcp(seed) });
 }
 
 #[test]
@@ -206,7 +224,6 @@ fn heard_of_four_sparse_packets(one_way: u64) -> Option<u64> {
 }
 
 #[test]
-#[should_panic(expected = "ms old at")]
-fn known_issue_a_late_copy_of_the_only_frame_that_a_relay_has_had_is_delivered() {
+fn a_late_copy_of_the_only_frame_that_a_relay_has_had_is_dropped() {
     play(Story::on_tcp(254));
 }

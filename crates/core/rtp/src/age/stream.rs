@@ -6,6 +6,7 @@ use super::NOTABLE;
 use super::clock_rate::ClockRate;
 use super::gain::Gain;
 use super::history::{History, OLDEST_RESENT};
+use crate::duplicates::digest;
 use crate::packet::Header;
 
 /// A longer silence is a stop: of the sender, or of its uplink.
@@ -69,6 +70,8 @@ pub struct Stream {
     /// The packets that have come in order since the newest, though it has overtaken them.
     behind: Option<Behind>,
     history: History,
+    /// The digest of its first packet, if its client uses ICE, and so has no other data that looks like RTP.
+    pub first: Option<u64>,
     /// The number of the last packet, if only that was behind.
     renumbered: Option<u16>,
 }
@@ -128,7 +131,9 @@ impl Stream {
         // Until it has shown a clock it may be other data that looks like RTP, unless its numbers and timestamps agree.
         let is_rtp = self.rate.has_clock() || (self.rate.is_video() && self.numbers > 0);
         let is_timed = |&ticks: &u64| {
-            is_rtp || (ticks > 0 && rate.time_of(ticks) <= PAUSE * u64::try_from(behind).unwrap_or(0))
+            is_rtp
+                || (ticks > 0 && rate.time_of(ticks) <= PAUSE * u64::try_from(behind).unwrap_or(0))
+                || self.first.is_some_and(|first| first == digest(packet))
         };
         let ticks = u64::try_from(self.timestamp.wrapping_sub(header.timestamp).cast_signed()).ok();
         let Some(ticks) = ticks.filter(is_behind).filter(is_timed) else {
@@ -258,9 +263,13 @@ impl Stream {
         } else if evidence.has_echoes {
             // An echo's queue counts, with what it has grown by, only if no other packets came between. Otherwise the stream
             // may have been elsewhere, while one queue drained and the next began.
-            let most = self
-                .echoed
-                .and_then(|it| if is_next { Some(it + (interval - shortest)) } else { evidence.longest });
+            let grown = |queue: Span| {
+                let steady = queue + (interval - shortest);
+                // A backlog comes in bursts. A packet that was sent just after the echo may have waited for the next.
+                let in_bursts = at_most(queue + (interval - (shortest - PAUSE)), evidence.longest);
+                if queue >= PAUSE { steady.max(in_bursts) } else { steady }
+            };
+            let most = self.echoed.and_then(|it| if is_next { Some(grown(it)) } else { evidence.longest });
             at_most(self.unlimited + interval - shortest, most)
         } else if has_new_rate {
             self.wait_at_new_rate(interval)

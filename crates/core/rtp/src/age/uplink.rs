@@ -15,6 +15,7 @@ use wire::{Instant, Span};
 
 use super::stream::{Evidence, PAUSE, STOPPED, Stream};
 use crate::classifier::MOST_STREAMS;
+use crate::duplicates::digest;
 use crate::packet::Header;
 
 /// A shorter wait needs no challenge: it is jitter.
@@ -54,7 +55,8 @@ impl Uplink {
     pub fn wait(&mut self, arrived: Instant, packet: &[u8], is_video: bool, longest: Option<Span>) -> Span {
         let evidence = Evidence { has_echoes: longest.or(self.queue).is_some(), longest };
         let header = Header::of(packet);
-        let own = header.map_or(Span::ZERO, |header| self.follow(arrived, header, is_video, evidence));
+        let own =
+            header.map_or(Span::ZERO, |header| self.follow(arrived, header, packet, is_video, evidence));
         let wait = match self.audio() {
             _ if self.stream_of(header).is_some_and(|it| it.rate.is_audio() && it.arrived == arrived) => own,
             // With no challenges, nothing would end the wait of audio that has stopped.
@@ -160,9 +162,16 @@ impl Uplink {
         self.last.iter_mut().for_each(|(_, wait)| *wait = queue.min(*wait));
     }
 
-    fn follow(&mut self, arrived: Instant, header: Header, is_video: bool, evidence: Evidence) -> Span {
+    fn follow(
+        &mut self,
+        arrived: Instant,
+        header: Header,
+        packet: &[u8],
+        is_video: bool,
+        evidence: Evidence,
+    ) -> Span {
         let Some(index) = self.streams.iter().position(|it| it.ssrc == header.ssrc) else {
-            return self.begin(arrived, header, is_video, evidence);
+            return self.begin(arrived, header, packet, is_video, evidence);
         };
         self.streams[index].follow_renumbering(arrived, header);
         if self.streams[index].is_undated(header, evidence) {
@@ -183,12 +192,20 @@ impl Uplink {
     }
 
     /// Follows a new stream, and returns the wait of its first packet. With no echo, that is the present queue's.
-    fn begin(&mut self, arrived: Instant, header: Header, is_video: bool, evidence: Evidence) -> Span {
+    fn begin(
+        &mut self,
+        arrived: Instant,
+        header: Header,
+        packet: &[u8],
+        is_video: bool,
+        evidence: Evidence,
+    ) -> Span {
         let flowing =
             self.streams.iter().filter(|it| it.is_timed(evidence) && arrived < it.arrived + STOPPED);
         let present = flowing.max_by_key(|it| it.arrived).map(|it| it.wait);
         let wait = self.bound(arrived, evidence).or(present).unwrap_or_default();
-        let stream = Stream::new(arrived, header, is_video, wait);
+        let mut stream = Stream::new(arrived, header, is_video, wait);
+        stream.first = evidence.has_echoes.then(|| digest(packet));
         if self.streams.len() < MOST_STREAMS {
             self.streams.reserve_exact(1);
             self.streams.push(stream);

@@ -647,7 +647,15 @@ fn known_issue_a_browser_on_tcp_loses_packets_long_after_both_ways_have_stalled(
 }
 
 #[test]
-#[should_panic(expected = "packets were delivered late")]
-fn known_issue_the_end_of_a_backlog_in_bursts_comes_a_little_late() {
+fn an_answer_at_the_end_of_one_burst_does_not_make_the_next_seem_younger() {
     story_on_tcp(439).assert_sound();
+}
+
+#[test]
+#[should_panic(expected = "packets were delivered late")]
+fn known_issue_an_unusual_clock_rate_hides_a_queue() {
+    for (hertz, agent) in [1_000, 192_000].into_iter().flat_map(|it| AGENTS.map(|agent| (it, agent))) {
+        let story = Story::new(agent, &[Track { hertz, ..OPUS }]);
+        Story { up: Fault::Queue(4_000..12_000), ..story }.assert_sound();
+    }
 }

@@ -1,0 +1,13 @@
+# An unusual clock rate hides an uplink's queue
+
+Status: open
+
+**Found by** a tester, on real processes. 0.2.0 has it too, and worse.
+
+**How it shows.** Through TURN, a stream whose RTP clock runs at 1 or 192 kHz is delivered 1 s old from a queue. Of 380 packets, up to 66 were late for a client of ICE, and nearly all for one without.
+
+**Cause,** by reading. `rtp/src/age/clock_rate.rs` confirms only the usual rates from 8 to 90 kHz. At 1 kHz the steps are too short to count as a clock.
+
+**Fix.** None has been tried.
+
+**Tests.** Expected to fail: `known_issue_an_unusual_clock_rate_hides_a_queue` (TURN stories).
