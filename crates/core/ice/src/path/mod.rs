@@ -114,6 +114,8 @@ pub struct Path {
     kept_until: Instant,
     /// When media last came.
     sent: Instant,
+    /// Until when each challenge is sent twice.
+    doubled_until: Instant,
     /// When it may next be challenged because a copy of it has been heard.
     next_challenge: Instant,
     round_trips: [Option<Span>; SAMPLES],
@@ -267,6 +269,16 @@ impl Path {
             self.challenges.pop_front();
         }
         self.challenges.push_back((id, now));
+    }
+
+    /// Notes data that only echoes can date. A lost one would pass for a stall, so challenges go twice for a while.
+    pub fn note_undated_data(&mut self, now: Instant) {
+        self.doubled_until = now + CHECK_INTERVAL;
+    }
+
+    /// Whether a challenge is sent twice. Only its first echo counts.
+    pub fn doubles_challenges(&self, now: Instant) -> bool {
+        now < self.doubled_until && self.has_consent(now)
     }
 
     /// Whether a queue that is being followed needs another challenge.

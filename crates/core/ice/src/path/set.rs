@@ -88,6 +88,7 @@ impl Paths {
                 checks: (now, now, Span::ZERO),
                 kept_until: Instant(0),
                 sent: Instant(0),
+                doubled_until: Instant(0),
                 next_challenge: Instant(0),
                 round_trips: [None; SAMPLES],
                 uplink_waits: [Span::ZERO; SAMPLES],

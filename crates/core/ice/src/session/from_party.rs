@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use rtp::age::NOTABLE;
+use rtp::age::{NOTABLE, PAUSE};
 use rtp::{Protocol, is_handshake};
 use wire::{Instant, Kind, Span, Trouble, VideoRate};
 
@@ -92,6 +92,9 @@ impl Session {
         let path = self.paths.source(from)?;
         let longest = path.longest_wait(timed);
         let wait = if Protocol::of(packet) == Protocol::Rtcp || rtp::is_channel_data(packet) {
+            if rtp::is_channel_data(packet) && arrived >= self.positioned + PAUSE {
+                path.note_undated_data(now);
+            }
             // No echo can be overdue at a relay to which the party has only just turned.
             let is_unasked = !path.has_echoed_since(self.heard_since.unwrap_or(arrived));
             let wait = self.uplink.wait_of_data(

@@ -121,6 +121,9 @@ impl Shared {
         if path.permits(now, challenge) {
             path.note_challenge(now, id);
             self.outbox.push(path.address, challenge);
+            if path.doubles_challenges(now) {
+                self.outbox.push(path.address, challenge);
+            }
         }
     }
 }

@@ -339,6 +339,47 @@ fn nor_is_one_that_is_the_first_packet_there() {
     assert_eq!(sent_to(&mut world, &[b]).1, 0, "each packet is sent to a party at most once");
 }
 
+/// A sender within one site pauses for 2 s, and its timestamps with it. Its edge is killed at this tick of 20 ms, where
+/// 250 is the end of the pause. Gives how many packets were lost from then on.
+fn lost_after_timestamps_stood_still(killed_at: u16) -> usize {
+    let mut world = three_sites(100.0);
+    let patient = |it| crate::denials::amended(&it, |claims| claims.deadline = 1_500_u64.try_into().unwrap());
+    let [a, b] = world.mint(VideoRate::NONE, [1, 1]).map(|it| world.browse(&attack::with_ice(patient(it))));
+    world.browser(a).is_muted = true;
+    [a, b].into_iter().for_each(|it| world.browser(it).is_judged = false);
+    world.run(Span::from_secs(3));
+    let mut missing = Vec::new();
+    for (number, tick) in (0..150).chain(250..400).enumerate() {
+        if tick == 250 {
+            world.run(Span::from_secs(2));
+        }
+        let edge = world.browser(a).client.edge().unwrap();
+        if tick == killed_at {
+            world.kill(edge);
+        }
+        let counts = [&(number as u16).to_be_bytes()[..], &(number as u32 * 960).to_be_bytes()].concat();
+        let packet = [&[0x80, 111][..], &counts, &[7; 60]].concat();
+        world.tap = Some(Vec::new());
+        world.inject(a, edge, &packet);
+        missing.extend((killed_at..390).contains(&tick).then_some(packet));
+        world.run(ms(20));
+        missing.retain(|packet| !world.tap.iter().flatten().any(|it| it.1 == b && it.2 == *packet));
+    }
+    missing.len()
+}
+
+#[test]
+fn audio_whose_timestamps_stood_still_is_not_taken_for_repeats_at_the_next_edge() {
+    let lost = lost_after_timestamps_stood_still(275);
+    assert!(lost < 10, "{lost} packets were lost");
+}
+
+#[test]
+fn it_is_heard_within_a_second_even_if_its_edge_had_no_time_to_tell_of_that() {
+    let lost = lost_after_timestamps_stood_still(250);
+    assert!(lost < 30, "{lost} packets were lost");
+}
+
 /// The agent of a party's edge, alone, which has validated the party's `address`.
 fn lone_agent(world: &World, credential: &wire::Credential, address: Handle) -> Agent {
     let (id, now) = (LaneId { relay: credential.edges[0].id, lane: Lane::of(0, 1) }, world.now);

@@ -185,6 +185,54 @@ fn a_party_that_checks_only_while_idle_loses_no_data_beside_a_still_screen_unles
     assert!((1_001..1_060).step_by(7).all(|it| lost.contains(&it)), "packets were delivered late: {lost:?}");
 }
 
+/// A party checks every 2 s, and sends only a record every 20 ms, with an RTT of 100 ms. After its first 5 s, so many echoes
+/// `in_a_row` are lost, at most once a second. Gives how many records never came to the browser.
+fn lost_with_echoes(in_a_row: u8) -> usize {
+    let mut world = World::new(directory(&[1, 1], 100.0));
+    let [other, credential] = world.mint_ice(VideoRate::USUAL, [0, 1]);
+    let (browser, edge, ice) = (world.browse(&other), credential.edges[0].address, credential.ice.unwrap());
+    world.browser(browser).is_judged = false;
+    world.slow_paths.insert([LISTENER, edge], ms(100));
+    let (mut missing, mut to_lose, mut lost_echoes) = (Vec::new(), 0, 0);
+    for n in 0..1_700_u16 {
+        if n >= 250 && n % 50 == 25 {
+            to_lose = in_a_row;
+        }
+        for (from, to, datagram) in world.tap.replace(Vec::new()).unwrap_or_default() {
+            let request =
+                Message::from_bytes(&datagram).ok().filter(|it| it.has_class(MessageClass::Request));
+            match request.filter(|_| [from, to] == [edge, LISTENER]).and_then(|it| rejects(&it, &ice)) {
+                Some(_) if to_lose > 0 => (to_lose, lost_echoes) = (to_lose - 1, lost_echoes + 1),
+                Some(echo) => world.inject(LISTENER, edge, &echo),
+                None => missing.retain(|it| to != browser || *it != datagram),
+            }
+        }
+        if n < 5 || n % 100 == 0 {
+            let username = format!("{}:other", ice.ufrag);
+            let check = write(MessageClass::Request, u128::from(n).into(), Some(&username), Some(&ice.pwd));
+            world.inject(LISTENER, edge, &check);
+        }
+        if (150..1_680).contains(&n) {
+            world.inject(LISTENER, edge, &record(n));
+            missing.extend((n >= 250).then(|| record(n)));
+        }
+        world.run(ms(20));
+    }
+    assert!(lost_echoes >= 2 * in_a_row);
+    missing.len()
+}
+
+#[test]
+fn a_lost_echo_costs_a_data_channel_nothing() {
+    assert_eq!([0, 1].map(lost_with_echoes), [0, 0], "packets that were in time were dropped");
+}
+
+#[test]
+#[should_panic(expected = "packets that were in time were dropped")]
+fn known_issue_two_lost_echoes_in_a_row_cost_timely_data() {
+    assert_eq!(lost_with_echoes(2), 0, "packets that were in time were dropped");
+}
+
 /// Party B of a call with a browser. It checks one candidate a few times, and sends no media.
 struct Listener {
     world: World,
