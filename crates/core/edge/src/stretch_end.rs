@@ -56,7 +56,7 @@ pub(super) struct Signs {
     interrupted: Option<Instant>,
     /// When the party was last heard, as of the last review at which it sent no media.
     heard: Instant,
-    /// The packets of audio that had come for the party by the last review after which it was heard, and by the last of all.
+    /// The packets of audio that had come for the party at the last review: before it was last heard, and in all.
     sent_down: [u32; 2],
     /// What the party's previous run left unheard.
     unheard_before: Option<Unheard>,
@@ -135,13 +135,16 @@ impl CallLeg {
         self.recorder.signs.unanswered = self.unanswered(cx);
     }
 
-    /// The packets of audio that are known to have come for the party before it was last heard.
+    /// The packets of audio that had come for the party before it was last heard.
     fn sent_while_there(&self, cx: &Context) -> u32 {
-        let signs = &self.recorder.signs;
-        signs.sent_down[usize::from(signs.reviewed.is_some_and(|at| self.last_heard(cx) >= at))]
+        let (signs, heard) = (&self.recorder.signs, self.last_heard(cx));
+        let ([while_there, in_all], reviewed) = (signs.sent_down, signs.reviewed.unwrap_or(self.started));
+        let flow =
+            cx.flows.get(&self.pass.leg).and_then(|it| it.meter.as_ref()).filter(|_| heard >= reviewed);
+        flow.map_or(while_there, |it| it.meter.audio_by(heard, (reviewed, in_all)))
     }
 
-    /// The audio that has come for the library's party since it fell silent. Reviews count it to a second, and time to a packet.
+    /// The audio that has come for the library's party since it fell silent.
     fn unheard(&self, cx: &Context) -> Option<Unheard> {
         let flow = cx.flows.get(&self.pass.leg).filter(|it| it.access == Access::Trunk)?;
         let (meter, heard, signs) = (&flow.meter.as_ref()?.meter, self.last_heard(cx), &self.recorder.signs);

@@ -587,6 +587,18 @@ fn a_call_is_not_known_to_be_usable_if_media_was_sent_after_a_partys_last_stretc
     }
 }
 
+/// These are the counts of a real call, which had lost 7 of its 693 packets.
+#[test]
+#[should_panic(expected = "an unusable call was recorded as usable")]
+fn known_issue_the_estimate_of_a_failovers_loss_decides_a_verdict_at_the_bar() {
+    let edit = |a: &mut Stretch, b: &mut Stretch| {
+        let audio = &mut a.carried.for_party.audio;
+        (a.has_lost_edge, a.ended, audio.received, audio.lost) = (true, a.admitted + 15, 439, 6);
+        b.carried.from_party.audio.received = 693;
+    };
+    assert!(blame_after(edit).is_some(), "an unusable call was recorded as usable");
+}
+
 #[test]
 fn video_that_is_lost_with_an_edge_is_weighed_against_all_that_was_sent() {
     for (sent, blame) in [(424, Some(Blame::Overlay)), (1_044, None)] {
@@ -641,6 +653,34 @@ fn what_came_for_a_party_while_it_was_down_is_lost_and_a_quick_restart_or_a_mute
                 (record.parties[1].received().audio, (lost > 0).then_some(Blame::LastMile(Party::B)));
             assert_eq!((record.blame, legs[1].2), (blame, blame), "{down_ms} ms, {muted:?}: {record:?}");
             assert!(audio.lost.abs_diff(lost) <= 10, "{lost} were lost: {audio:?}");
+        }
+    }
+}
+
+#[test]
+fn what_a_party_heard_before_it_went_down_is_not_lost_if_the_other_mutes_meanwhile() {
+    // A mutes so long before B goes down, for so long after that, and then talks for so long before B is back.
+    for (early_ms, muted_ms, talk_ms) in
+        [(0, 4_000, 60), (0, 600, 60), (300, 400, 400), (1_500, 200, 600), (0, 2_000, 1_000)]
+    {
+        for before_ms in (2_100..3_100).step_by(200) {
+            let (mut world, credentials, [a, b]) = call(&[2, 2], [0, 1]);
+            world.run(Span::from_millis(before_ms));
+            world.phone(a).is_muted = true;
+            world.run(Span::from_millis(early_ms));
+            let saved = world.phone(b).caller.checkpoint();
+            world.kill(b);
+            world.run(Span::from_millis(muted_ms));
+            world.phone(a).is_muted = false;
+            world.run(Span::from_millis(talk_ms));
+            let b = world.resume(&credentials[1], VideoRate::NONE, saved);
+            world.run(Span::from_secs(8));
+            [a, b].into_iter().for_each(|it| hang_up(&mut world, it));
+            let (audio, lost) = (record(world).parties[1].received().audio, talk_ms as u32 / 20);
+            assert!(
+                audio.lost.abs_diff(lost) <= 5,
+                "{before_ms}, {muted_ms} ms: {lost} were lost: {audio:?}"
+            );
         }
     }
 }

@@ -19,6 +19,9 @@ pub const TOLERABLE_LOSS: u32 = 5;
 /// The usual time between two packets of a stream that is being sent. A meter learns a longer one from the stream.
 pub const PACKET_MS: u32 = 20;
 
+/// Audio has paused if it is silent for this long: more than its longest packets last.
+const PAUSE: Span = Span::from_millis(150);
+
 /// How many series a meter follows, besides the latest of each kind.
 const MOST_OTHERS: usize = 16;
 
@@ -192,6 +195,9 @@ pub struct Meter {
     latest: [Series; 2],
     others: Vec<Series>,
     last_arrival: Option<Instant>,
+    last_audio: Instant,
+    /// When audio last came after a pause, and how many packets of it had come before.
+    resumed: (Instant, u32),
     final_silence: Span,
 }
 
@@ -212,6 +218,9 @@ impl Meter {
         if is_followed && !self.latest[kind].note(now, &sample, if is_probe { &mut unweighed } else { tally })
         {
             return false;
+        }
+        if !sample.is_video() && now >= std::mem::replace(&mut self.last_audio, now) + PAUSE {
+            self.resumed = (now, tally.received);
         }
         let slow = u32::from(now - sample.sent_at >= SLOW);
         *tally = tally.then(Tally { bytes: sample.bytes as u64, received: 1, slow, ..Tally::default() });
@@ -272,6 +281,15 @@ impl Meter {
     /// The time between two packets of the latest audio, while it is being sent.
     pub fn packet_ms(&self) -> u32 {
         self.latest[0].packet_ms()
+    }
+
+    /// How many packets of audio had come by a recent `time`, given their `count` at an `earlier` one.
+    pub fn audio_by(&self, time: Instant, (earlier, count): (Instant, u32)) -> u32 {
+        let packets = |span: Span| millis(span) / self.packet_ms();
+        match self.resumed {
+            (resumed, before) if resumed > time => before.min(count.saturating_add(packets(time - earlier))),
+            _ => count.max(self.tallies[0].received.saturating_sub(packets(self.last_audio - time))),
+        }
     }
 
     /// The totals so far.
