@@ -30,6 +30,7 @@
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
 - [The whole fleet on separate machines](the-whole-fleet-on-separate-machines.md)
+- [The whole suites on real processes, after the fixes to 0.2.0](the-whole-suites-after-0-2-0.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [Three versions in turn](three-versions-in-turn.md)
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)

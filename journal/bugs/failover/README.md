@@ -13,6 +13,7 @@
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
 - [A call whose issuer was removed is lost after an absence, or a restart of the fleet](bug-a-removed-issuers-call-is-lost.md)
 - [A short stall of both its relays moved a caller onto a full link](bug-a-stall-of-two-relays-moves-a-caller.md)
+- [A caller whose edge and standby are cut off together hears nothing](bug-an-edge-and-its-standby-are-cut-off-together.md)
 - [One relay that grows slow silences calls for good](bug-calls-go-back-to-a-slow-relay.md)
 - [Calls stay silent when parts of two sites are cut off together](bug-calls-stay-silent-in-a-cut-across-sites.md)
 - [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
@@ -40,7 +41,6 @@
 - [An edge that returned made sound calls give way](bug-a-returning-edge-revoked-sound-calls.md)
 - [A local call that rang as its site was cut off was neither admitted nor refused](bug-a-ringing-party-stayed-on-an-island.md)
 - [A party can't resume after its edges have changed their lanes](bug-a-state-file-lacks-the-edges-ports.md)
-- [A caller whose edge and standby are cut off together hears nothing](bug-an-edge-and-its-standby-are-cut-off-together.md)
 - [An overloaded transit relay silences calls whose backup is idle](bug-an-overloaded-transit-relay-silences-calls.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
 - [Legs on a late backup missed their link's return](bug-late-legs-missed-a-links-return.md)

@@ -3,6 +3,7 @@
 ## Open
 
 - [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
+- [A database with a flipped revision takes itself for the best](bug-a-flipped-revision-outranks-two-sound-stores.md)
 
 ## Partly mended
 

@@ -3,12 +3,15 @@
 ## Open
 
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
+- [An unusual clock rate hides an uplink's queue](bug-an-unusual-clock-rate-hides-a-queue.md)
+- [By ICE on TCP, media is lost until a backlog is seen to end](bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
+- [Slow video with long runs of B-frames is dropped as late, by TURN without ICE](bug-slow-video-with-long-groups-is-dropped.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](bug-timely-packets-are-lost-after-two-faults.md)
-- [Two random stories of a last mile on TCP deliver packets late](bug-two-random-last-miles-deliver-late.md)
 
 ## Partly mended
 
+- [A lost echo cost a data channel timely packets](bug-a-lost-echo-cost-timely-data.md)
 - [A stream whose timestamps stepped far back was silent for a second](bug-a-step-back-silenced-a-stream.md)
 - [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
 - [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
@@ -54,6 +57,7 @@
 - [A TURN client's timestamps that went back hid its queue](bug-timestamps-that-went-back-hid-a-queue.md)
 - [A clock rate that was judged too high let packets come late or twice](bug-too-high-a-rate-made-packets-young.md)
 - [With two audio tracks, a TURN client's packets were never dated](bug-two-audio-tracks-were-never-dated.md)
+- [Two random stories of a last mile on TCP deliver packets late](bug-two-random-last-miles-deliver-late.md)
 - [Video was taken for Opus for good, and delivered late](bug-video-was-taken-for-opus.md)
 - [Video whose timestamps never moved was dropped after each pause](bug-video-without-a-clock-was-taken-for-late.md)
 

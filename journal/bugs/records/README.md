@@ -3,6 +3,7 @@
 ## Open
 
 - [A denied party was recorded as having hung up](bug-a-denied-party-was-recorded-as-hanging-up.md)
+- [Some stock clients' records disagree with the judge](bug-stock-clients-records-disagree-with-the-judge.md)
 
 ## Partly mended
 
@@ -44,6 +45,7 @@
 - [A sound fleet raises `MeshlineLinkDown` for two sites that have no link](bug-an-alert-for-a-link-that-does-not-exist.md)
 - [A WebRTC party's own uplink was blamed on the overlay](bug-an-uplink-was-blamed-on-the-overlay.md)
 - [Call records counted calls twice, and called some usable that were not](bug-call-records.md)
+- [After a mute and a restart, a record counted audio as lost that was heard](bug-heard-audio-was-lost-after-a-mute-and-a-restart.md)
 - [Lines of admission misled `trace` in three ways, and `route` ignored a drain](bug-lines-of-admission-misled-trace.md)
 - [With packets of 60 ms, a gap of 480 ms was recorded as 120](bug-long-packets-shrank-a-gap.md)
 - [After an edge's failure, loss was weighed against packets that were never sent](bug-loss-was-weighed-against-a-mute.md)

@@ -10,6 +10,7 @@
 
 ## Partly mended
 
+- [A test of a paused store raced another store's verdict](bug-a-test-of-a-paused-store-raced-another-verdict.md)
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
 - [The long run of real stacks has not passed](bug-the-long-run-of-stacks-fails.md)
 

@@ -65,6 +65,7 @@
 - [A stream that a WebRTC party added was taken for a newcomer's](bug-an-added-stream-was-taken-for-a-newcomers.md)
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
 - [After `drain --undo`, a relay never stood by again for a WebRTC party](bug-an-undrained-relay-never-stood-by-again.md)
+- [After a pause, a party's next edge took its audio for repeats](bug-audio-after-a-pause-was-taken-for-repeats.md)
 - [A relay that had lost the other relays took WebRTC parties from edges that worked](bug-cut-off-relay-takes-webrtc-parties.md)
 - [A WebRTC party was sent some packets twice](bug-duplicates-to-a-stock-client.md)
 - [Two libraries are refused as `incompatible` after browsers have left their call](bug-libraries-are-refused-after-browsers.md)
