@@ -13,6 +13,8 @@ And none counts while a relay at another site is silent, or once such a one has 
 
 **Cost.** If the sender has gone, and the cell's site or the fallback's is dark, held messages wait for the cell.
 
-**What is left,** by reading. A cut that runs through sites can hide the successor from every relay and rendezvous point that the first run reaches, while each site still has a path.
+**What is left.** A cut that runs through sites can hide the successor from every relay and rendezvous point that the first run reaches, while each site still has a path.
+A story shows the repeat, with a successor that shares no relay with the first run. A try on real processes did not. Link state does not name a far site's live relays, so it can't show such a cut.
+The cure would be never to go by the relays' word, and held messages would then wait for the cell whenever their sender has gone. That has not been done.
 
-**Tests.** `nor_does_any_on_the_word_of_relays_that_are_on_one_side_of_a_cut` in the caller's `leases.rs`, and `endings/runs.py split four`.
+**Tests.** `nor_does_any_on_the_word_of_relays_that_are_on_one_side_of_a_cut` in the caller's `leases.rs`, and `endings/runs.py split four`. Expected to fail: `known_issue_one_does_if_the_cut_runs_through_sites`.

@@ -151,6 +151,25 @@ fn nor_does_any_on_the_word_of_relays_that_are_on_one_side_of_a_cut() {
     }
 }
 
+/// Each site is on both sides, so all relays that the first incarnation reaches are well, and none has seen the second.
+#[test]
+#[should_panic(expected = "each repeat is marked")]
+fn known_issue_one_does_if_the_cut_runs_through_sites() {
+    let mut world = with_a_backlog(3_000, 4);
+    world.run(ms(2_000));
+    (world.apps[A].caller, world.apps[B].lacks_store) = (None, true);
+    let earlier = world.apps[B].pause();
+    world.replaced.push(earlier);
+    world.apps[B].credential.edges = world.apps[A].credential.edges.clone();
+    world.apps[B].credential.edges.retain(|it| it.id.site.0 == 0);
+    world.apps[B].address.set_port(6_000);
+    (world.apps[B].pace, world.apps[B].lacks_store) = (Some(ms(1)), false);
+    world.join(B);
+    world.run(ms(30_000));
+    assert_eq!(world.apps[B].messages().last(), Some(&vec![3]));
+    assert_each_repeat_is_marked(&world, 4);
+}
+
 #[test]
 fn a_later_incarnation_that_never_took_over_stops_no_message_in_a_later_outage() {
     let mut world = with_a_backlog(700, 0);
