@@ -5,7 +5,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 2 | 12 | 1 | 39 |
-| [Call control](call-control/README.md) | 6 | 6 | 3 | 110 |
+| [Call control](call-control/README.md) | 6 | 6 | 3 | 111 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 1 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 116 |

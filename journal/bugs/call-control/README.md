@@ -58,6 +58,7 @@
 - [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
 - [A party's own hang-up came back as the other's, or is forgotten](bug-a-partys-own-hang-up-came-back.md)
 - [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
+- [A quick rerun was dated before its predecessor, and ended as superseded](bug-a-quick-rerun-was-dated-before-its-predecessor.md)
 - [A receipt was given before the app had the message](bug-a-receipt-before-the-app-had-the-message.md)
 - [Messages came again because a receipt named only the last writer](bug-a-receipt-named-only-the-last-writer.md)
 - [A receiver that found no record took itself for the first](bug-a-receiver-that-found-no-record-took-itself-for-the-first.md)

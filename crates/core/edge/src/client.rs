@@ -260,7 +260,7 @@ impl ClientSession {
                     cx.out.counters.policed += 1;
                     cx.out.counters.over_limit += 1;
                 }
-                Ok(Up::Introduce(it)) => self.on_introduction(cx, packet.sent_at.at, it),
+                Ok(Up::Introduce(it)) => self.on_introduction(cx, packet.sent_at.latest(cx.now), it),
                 Ok(message) => return self.on_message(cx, message),
                 Err(_) => cx.out.counters.malformed += 1,
             },

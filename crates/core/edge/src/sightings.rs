@@ -48,12 +48,12 @@ impl Edge {
 
 impl ClientSession {
     /// Only the leg's present session is answered. A later one has closed any other.
-    pub fn on_introduction(&mut self, cx: &mut Context, sent_at: Instant, introduction: Introduction) {
+    pub fn on_introduction(&mut self, cx: &mut Context, sent_by: Instant, introduction: Introduction) {
         if cx.flows.session_of(self.pass.leg) == Some(self.id) {
             let (sightings, left) = cx.edge_state.register.legs.entry(self.pass.leg).or_default();
             (*left, self.introduced) = (None, Some(introduction.incarnation));
             if let Some(answer) =
-                sightings.handle_introduction(sent_at, introduction, || self.has_paths(cx.view))
+                sightings.handle_introduction(sent_by, introduction, || self.has_paths(cx.view))
             {
                 cx.out.tell_caller(self.id, answer);
             }

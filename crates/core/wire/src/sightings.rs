@@ -70,15 +70,17 @@ impl Sightings {
         self.merge(Rival { incarnation, started_ms: None, heard_ms: millis(time) });
     }
 
-    /// Handles an `introduction` that was `sent_at` this time, and returns the answer if one is due.
+    /// Handles an `introduction` that was `sent_by` this time at the latest, and returns the answer if one is due.
+    ///
+    /// No start is then dated too early, so an incarnation never seems to be older than one that was heard before it began.
     pub fn handle_introduction(
         &mut self,
-        sent_at: Instant,
+        sent_by: Instant,
         introduction: Introduction,
         has_paths: impl FnOnce() -> bool,
     ) -> Option<Down> {
         let Introduction { incarnation, age_ms, wants_answer } = introduction;
-        let heard_ms = millis(sent_at);
+        let heard_ms = millis(sent_by);
         self.merge(Rival { incarnation, started_ms: Some(heard_ms - i64::from(age_ms)), heard_ms });
         let origin = self.get(incarnation)?.started_ms?;
         let shifted = |it: &Rival| Rival {

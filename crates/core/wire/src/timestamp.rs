@@ -18,6 +18,12 @@ impl Timestamp {
     pub fn earliest(self) -> Instant {
         self.at - self.error
     }
+
+    /// A packet that came over one hop, and is here `now`, was not sent after this. The estimate takes at most half of the
+    /// round trip for the way here, so it is no further from this than from the earliest time.
+    pub fn latest(self, now: Instant) -> Instant {
+        (self.at + self.error).min(now)
+    }
 }
 
 impl From<Instant> for Timestamp {

@@ -317,12 +317,17 @@ impl World {
 
     /// The same, with any bytes for its `greeting`.
     pub fn greet(&mut self, edge: RelayId, greeting: &[u8]) -> Handle {
+        let handle = self.dial(edge, greeting);
+        self.run(Span::from_millis(3));
+        handle
+    }
+
+    /// The same, before it has sent anything.
+    pub fn dial(&mut self, edge: RelayId, greeting: &[u8]) -> Handle {
         let mut endpoint = Endpoint::for_caller(self.now, trunk::Settings::default(), self.seed());
         let id = endpoint.dial(self.now, address(edge), identity(edge).exchange_key(), greeting);
         let rogue = Rogue::new(self.now, endpoint, Some(Peer::Access(id)), self.serial);
-        let handle = self.settle(edge.site, Host::Rogue(rogue.into()));
-        self.run(Span::from_millis(3));
-        handle
+        self.settle(edge.site, Host::Rogue(rogue.into()))
     }
 
     /// A rogue takes the address of the relay `id`, says that it is that relay, and dials all the others.

@@ -108,7 +108,12 @@ impl Edge {
         for (sent_at, payload) in payloads.iter() {
             let Some(client) = self.clients.get(&id) else { return };
             if payload[0] == Kind::Signal as u8 {
-                self.handle_signal([now, sent_at.at], id, wire::decode(&payload[1..]).unwrap(), fleet);
+                self.handle_signal(
+                    [now, sent_at.latest(now)],
+                    id,
+                    wire::decode(&payload[1..]).unwrap(),
+                    fleet,
+                );
             } else if fleet.denied[client.party as usize] && now < fleet.sweeps_at {
                 continue;
             } else if client.epoch.is_none() || fleet.denied[client.party as usize] {
@@ -142,7 +147,7 @@ impl Edge {
         }
     }
 
-    fn handle_signal(&mut self, [now, sent_at]: [Instant; 2], id: AccessId, up: Up, fleet: &mut Fleet) {
+    fn handle_signal(&mut self, [now, sent_by]: [Instant; 2], id: AccessId, up: Up, fleet: &mut Fleet) {
         let client = self.clients.get_mut(&id).unwrap();
         match up {
             Up::Attach { epoch, .. } | Up::StandBy { epoch, .. }
@@ -180,7 +185,7 @@ impl Edge {
                     let seen = client.introduced.zip(self.trunks.quality(Peer::Access(other)));
                     seen.inspect(|(incarnation, trunk)| sightings.note_heard(*incarnation, trunk.heard));
                 }
-                let answer = sightings.handle_introduction(sent_at, it, || !fleet.is_cut_from_cell);
+                let answer = sightings.handle_introduction(sent_by, it, || !fleet.is_cut_from_cell);
                 answer.inspect(|answer| self.tell(now, id, answer));
             }
             Up::Leave => {

@@ -59,3 +59,25 @@ fn an_edge_learns_from_the_rendezvous_point_of_an_incarnation_at_another_site() 
     world.run(ms(1_000));
     assert!(ask(&mut world, asker, 1_100).iter().any(|it| it.heard_ms > 0));
 }
+
+/// Half of the round trip is only a guess at the way up, and here it is far too much.
+#[test]
+fn a_slow_way_down_does_not_date_an_incarnation_before_the_one_that_it_follows() {
+    for down_ms in [20, 50, 400] {
+        let mut world = fleet();
+        let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
+        let (edge, first) = (credential.edges[0].id, join(&mut world, &credential));
+        world.run(ms(5));
+        world.kill(first);
+        let started = world.now;
+        let second = world.dial(edge, credential.token.as_bytes());
+        world.slow_paths.insert([attack::address(edge), second], ms(down_ms));
+        world.run(ms(down_ms + 3));
+        let age_ms = ((world.now - started).0 / 1_000) as u32;
+        world.rogue(second).tell(&Up::Introduce(Introduction { incarnation: 7, age_ms, wants_answer: true }));
+        world.run(ms(down_ms + 10));
+        let rivals = |it| if let Down::Rivals { rivals, .. } = it { Some(rivals) } else { None };
+        let rivals = world.rogue(second).messages().find_map(rivals).expect("the relay answers");
+        assert!(matches!(rivals[..], [Rival { started_ms: Some(..0), .. }]), "{down_ms} ms: {rivals:?}");
+    }
+}
