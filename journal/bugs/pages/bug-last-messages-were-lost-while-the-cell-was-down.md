@@ -11,6 +11,6 @@ Status: mended
 **Fix** (`clients/js/src/control/lease.js`). A page that lacks its lease sends probes: empty batches, which a page of any version confirms.
 Once they have been answered for a second and the mailbox has not, an answer holds for any message, as in the library. A break in the answers starts that second again.
 
-**Cost.** Such a message waits for about 1.5 s, with four probes a second. It waits for the mailbox [if another tab has been seen](bug-held-messages-waited-while-the-cell-was-down.md).
+**Cost.** Such a message waits for about 1.5 s, with four probes a second. It has `mayBeRepeat`, since a tab unknown to the sender may have fetched it. It waits for the mailbox [if another tab has been seen](bug-held-messages-waited-while-the-cell-was-down.md).
 
 **Tests.** "while the mailbox is down, a page is handed the last messages…" and "a replaced tab does not take answers that were held up…" in `clients/js/test/lease.test.mjs`.

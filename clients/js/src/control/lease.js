@@ -7,8 +7,9 @@
 // Such a time is when the message was written, or when a question was asked whose answer knows of no later tab. The mailbox's
 // answer holds for any message, and the other page's for those that it has not stored.
 //
-// While the mailbox is down, a party with one tab must still have its messages. So the other page's answer then holds for
-// any message, unless that page or a relay has seen another tab. If the other page is silent too, the message waits.
+// While the mailbox is down, a party with one tab must still have its messages. So the other page's answer then lets any
+// message through, with the mark, since a tab that only the mailbox knows of may have had it. The message waits if that page
+// or a relay has seen another tab, or if that page is silent too.
 
 /** @typedef {import("./format.js").Message} Message */
 
@@ -75,6 +76,11 @@ export class Lease {
   get longestMs() {
     const ms = Math.max(this.neededMs, this.now < this.#takenOverAt + this.#earlierMs ? this.#earlierMs : 0);
     return ms > LEASE_MS ? ms : undefined;
+  }
+
+  /** Whether the mailbox is taken to be down, the other page has just answered, and nobody has seen another tab. */
+  get isProbed() {
+    return this.now < (this.#probed?.until ?? -Infinity) && !this.#isContested;
   }
 
   /** Whether to ask the mailbox, so that a tab which has gone without taking over stops no message in a later outage. */
@@ -190,7 +196,6 @@ export class Lease {
   covers(message, mayBeStored) {
     const until = Math.max(this.#askedAt.mailbox, message.writtenAt ?? -Infinity) + this.#recordedMs;
     if (until < this.now + LEASE_MS / 2) this.#wantedSince = Math.min(this.#wantedSince, this.now);
-    if (this.#probed && this.now < this.#probed.until && !this.#isContested) return true;
     return this.now < until || (!mayBeStored && this.now < this.#askedAt.peer + this.#recordedMs);
   }
 }
