@@ -13,6 +13,6 @@ The run then sends directly. `acked` still waits for the record. Both parties ne
 
 **What is left** is the slow receipt with a window of 1, and no fix keeps the limit on repeats. The stored message has no receipt in either record, so a later run without state would fetch it again. If the next message were handed over, and the run were killed before its receipt had left, that would come again too.
 That is two with a window of 1. The receiver can't tell a cell that is down from one that only it can't reach, nor whether the put was taken. A larger window goes on, with one place less.
-[The relays' word](bug-late-notes-give-no-lease.md) does not help here. It shows that no later run exists now, and this is about one that may start after a kill.
+[The relays' word](bug-late-notes-give-no-lease.md) would not help here. It could show only that no later run exists now, and this is about one that may start after a kill.
 
 **Tests.** `after_a_cut_a_party_sends_on_the_others_word_…` and the next (the caller's stories), and `restarts/cell_down.py cut`. Expected to fail: `restarts/cell_down.py slow` among [the findings' cases](../../../tests/outside/findings/README.md).

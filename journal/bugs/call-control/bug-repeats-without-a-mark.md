@@ -35,7 +35,6 @@ While neither the mailbox nor the sender answers, it gets no message. If the cal
 **What is left.** Each of these repeats keeps its `stream` and `seq`, so an app that checks every message is safe.
 
 - A replaced process reaches the sender but not the mailbox, and its successor the mailbox but not the sender, and no relay knows of both: they run 0.2.0, or the two share neither a relay nor a rendezvous point. The first sees just what a party's only run sees while the cell is down, and must go on. The second sees what it would if the sender had gone, and must collect.
-  So can two on either side of [a cut that link state does not show](bug-a-cut-passed-for-an-outage.md).
 - An answer of the mailbox that took over 0.4 s still counts for 0.1 s, or a distant party could take no message.
 - A `--first-join` run never reached the mailbox, and its sender has gone, or the next run says `--first-join` too and has no state. One message comes again. To mark it would mark the ring of every call.
 

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use forward::view::View;
 use rustc_hash::FxHashMap;
 use trunk::Peer;
 use wire::sightings::{Introduction, Sightings};
@@ -52,23 +51,10 @@ impl ClientSession {
         if cx.flows.session_of(self.pass.leg) == Some(self.id) {
             let (sightings, left) = cx.edge_state.register.legs.entry(self.pass.leg).or_default();
             (*left, self.introduced) = (None, Some(introduction.incarnation));
-            if let Some(answer) =
-                sightings.handle_introduction(sent_by, introduction, || self.has_paths(cx.view))
-            {
+            if let Some(answer) = sightings.handle_introduction(sent_by, introduction) {
                 cx.out.tell_caller(self.id, answer);
             }
         }
-    }
-
-    /// Whether link state shows a path to the other party's home, and to the site of each of the cell's proxies.
-    fn has_paths(&self, view: &mut View) -> bool {
-        let directory = view.directory.clone();
-        let cell = self.pass.cell.and_then(|(cell, _)| directory.cells.get(&directory.cell_named(cell).0));
-        let paths = view.signal_paths();
-        cell.is_some_and(|cell| {
-            let mut sites = cell.proxies.iter().map(|it| it.site).chain([self.pass.homes[1]]);
-            sites.all(|site| paths.cost_to(site).is_some())
-        })
     }
 
     pub fn note_departure(&self, cx: &mut Context) {

@@ -186,10 +186,6 @@ pub enum Down {
         age_ms: u32,
         /// The others.
         rivals: Vec<Rival>,
-        /// This relay has a path to each site of the call's cell, and to the other party's home. If not, an incarnation
-        /// may be at work beyond the cut.
-        #[serde(default)]
-        has_paths: bool,
     },
 }
 

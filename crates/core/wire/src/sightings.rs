@@ -73,12 +73,7 @@ impl Sightings {
     /// Handles an `introduction` that was `sent_by` this time at the latest, and returns the answer if one is due.
     ///
     /// No start is then dated too early, so an incarnation never seems to be older than one that was heard before it began.
-    pub fn handle_introduction(
-        &mut self,
-        sent_by: Instant,
-        introduction: Introduction,
-        has_paths: impl FnOnce() -> bool,
-    ) -> Option<Down> {
+    pub fn handle_introduction(&mut self, sent_by: Instant, introduction: Introduction) -> Option<Down> {
         let Introduction { incarnation, age_ms, wants_answer } = introduction;
         let heard_ms = millis(sent_by);
         self.merge(Rival { incarnation, started_ms: Some(heard_ms - i64::from(age_ms)), heard_ms });
@@ -89,6 +84,6 @@ impl Sightings {
             ..*it
         };
         let rivals: Vec<_> = self.0.iter().filter(|it| it.incarnation != incarnation).map(shifted).collect();
-        (wants_answer || !rivals.is_empty()).then(|| Down::Rivals { age_ms, rivals, has_paths: has_paths() })
+        (wants_answer || !rivals.is_empty()).then_some(Down::Rivals { age_ms, rivals })
     }
 }

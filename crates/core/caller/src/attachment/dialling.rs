@@ -223,7 +223,6 @@ impl Attachment {
 
     /// Closes the trunk to a relay. One that is `to_blame` is not dialled again soon.
     pub(super) fn drop_session(&mut self, now: Instant, index: usize, to_blame: bool) {
-        self.note_lost_witness(now, index);
         self.tell(now, index, &Up::Leave);
         let edge = &mut self.candidates[index];
         let Some(session) = edge.session.take() else { return };

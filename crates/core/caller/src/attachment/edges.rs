@@ -44,8 +44,6 @@ pub struct Session {
     /// The RTT of the link between its site and the home site, if it has reported one.
     pub link: Option<BaseRtt>,
     pub room: Room,
-    /// When it was sent the last introduction that it has answered.
-    pub asked_at: Instant,
 }
 
 impl Session {
@@ -63,7 +61,6 @@ impl Session {
             avoided_until: now,
             link: None,
             room: Room::Unknown,
-            asked_at: Instant::default(),
         }
     }
 }

@@ -36,7 +36,6 @@ pub use self::rate::Video;
 use self::replay::HeldVideo;
 use self::spares::Spares;
 use self::witnesses::Introductions;
-pub use self::witnesses::Testimony;
 use crate::backoff::Backoff;
 use crate::event::Events;
 
@@ -246,13 +245,7 @@ impl Attachment {
         let index = self.index_of(id)?;
         let from_edge = self.active == Some(index);
         match down {
-            Down::Mail(_) => return Some(down),
-            Down::Rivals { age_ms, has_paths, .. } => {
-                if has_paths {
-                    self.handle_rivals(now, index, age_ms);
-                }
-                return Some(down);
-            }
+            Down::Mail(_) | Down::Rivals { .. } => return Some(down),
             Down::Status { epoch, revision, state } if from_edge => {
                 self.handle_status(now, index, (epoch, revision), state, events);
             }
@@ -359,7 +352,6 @@ impl Attachment {
 
     fn handle_closed(&mut self, now: Instant, index: usize) {
         let was_connected = self.candidates[index].is_connected();
-        self.note_displacement(now, index);
         self.drop_session(now, index, !was_connected);
         // A relay that has lost our session has restarted, and may be the only one that works.
         if was_connected && self.need == Need::Anything {

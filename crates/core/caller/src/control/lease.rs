@@ -11,24 +11,20 @@
 //! | a prompt note of the sender, which knows of no later one | none had been sent the message, and none could fetch it unless it was stored |
 //!
 //! A party with one incarnation must go on during an outage. So while the mailbox does not answer, and no relay has seen
-//! another incarnation, a *witness* will do: any note of the sender, or else the answers of all this party's relays.
+//! another incarnation, a *witness* will do: any note of the sender. The relays' word alone will not, since a cut that
+//! hides the mailbox and the sender can hide a later incarnation from them too.
 
 use wire::{Instant, Span};
 
 use super::sender::check::LEASE;
 use super::slot::{self, Slot};
 use super::{Control, Owed, Post};
-use crate::attachment::Testimony;
 
 /// A proof that was slow to come is still good for this long, or a distant party could take no message.
 const SHORTEST: Span = Span::from_millis(100);
 
 /// The mailbox is taken to be down when a read and its first retry have had no answer.
 const SILENT_AFTER: Span = Span::from_secs(1);
-
-/// The relays are witnesses when neither it nor the sender has been heard for this long. By then the edge has missed the
-/// sender's packets and asked the rendezvous points, which know of an incarnation that shares no relay with this one.
-const DESERTED_AFTER: Span = Span::from_secs(5);
 
 /// The record is read this long after word of a rival, by when any write of that one has been taken or given up.
 const CLEARED_AFTER: Span = Span::from_secs(4);
@@ -85,13 +81,6 @@ impl Lease {
         (self.by_witness, self.noted_at) = (self.by_witness.max(until), now);
         if is_prompt {
             self.by_note = self.by_note.max((until, stored.max(slot::stored(stream)).saturating_add(1)));
-        }
-    }
-
-    pub fn handle_testimony(&mut self, now: Instant, Testimony { asked_at, since }: Testimony) {
-        let last_word = self.by_record.max(self.noted_at);
-        if since <= last_word && asked_at >= last_word + DESERTED_AFTER {
-            self.by_witness = self.by_witness.max(end_of_proof(now, asked_at));
         }
     }
 
@@ -158,7 +147,7 @@ impl Control {
             && (self.lacks_proof(now) || self.lacks_proof(now + ASK_EVERY))
     }
 
-    /// Asks the relays for a proof, and the sender if it is `present`, when that is due. Returns when to look again.
+    /// Asks the relays for rivals, and the sender for a proof if it is `present`, when that is due. Returns when to look again.
     pub(super) fn renew_lease(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
         if self.lease.clears_at.take_if(|at| now >= *at).is_some() && self.is_live() {
             self.lease.unanswered_since.get_or_insert(now);

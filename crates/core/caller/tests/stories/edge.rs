@@ -44,8 +44,6 @@ pub struct Fleet {
     pub stopped_proxy: Option<u8>,
     /// No relay tells an incarnation of another, as none of 0.2.0 does.
     pub ignores_introductions: bool,
-    /// Link state shows no path to the cell.
-    pub is_cut_from_cell: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -185,7 +183,7 @@ impl Edge {
                     let seen = client.introduced.zip(self.trunks.quality(Peer::Access(other)));
                     seen.inspect(|(incarnation, trunk)| sightings.note_heard(*incarnation, trunk.heard));
                 }
-                let answer = sightings.handle_introduction(sent_by, it, || !fleet.is_cut_from_cell);
+                let answer = sightings.handle_introduction(sent_by, it);
                 answer.inspect(|answer| self.tell(now, id, answer));
             }
             Up::Leave => {

@@ -234,10 +234,6 @@ impl World {
         self.fleet.ignores_introductions = true;
     }
 
-    pub fn cut_from_cell(&mut self) {
-        (self.fleet.is_cut_from_cell, self.store.down) = (true, true);
-    }
-
     pub fn stop_proxy(&mut self, proxy: u8) {
         self.fleet.stopped_proxy = Some(proxy);
     }
