@@ -6,6 +6,7 @@
 //! | a stall of the client's host | [`Stalls`] | the silences in what it sends |
 //! | a slow way through the client's former edge | [`Overtaking`] | newer packets of its stream |
 
+mod b_frames;
 mod clock_rate;
 mod gain;
 mod history;

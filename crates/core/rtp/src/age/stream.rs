@@ -3,6 +3,7 @@
 use wire::{Instant, Span};
 
 use super::NOTABLE;
+use super::b_frames::BFrames;
 use super::clock_rate::ClockRate;
 use super::gain::Gain;
 use super::history::{History, OLDEST_RESENT};
@@ -53,6 +54,7 @@ pub struct Stream {
     highest: (u16, Instant),
     /// The longest stop since the newest packet that was dated.
     stop: Span,
+    b_frames: BFrames,
     /// How far its timestamps, and its numbers, have gone since its first packet.
     ticks: u64,
     numbers: u64,
@@ -107,7 +109,7 @@ impl Stream {
         (self.wait, self.unlimited, self.shown) = (wait, wait, self.shown.min(wait));
         (self.ticks, self.numbers, self.skipped, self.origin) = (0, 0, 0, (arrived - wait, 0));
         (self.echoed, self.behind, self.prompt) = (None, None, None);
-        self.history = History::default();
+        (self.history, self.b_frames) = Default::default();
     }
 
     fn advance(&mut self, arrived: Instant, Header { payload_type, sequence, timestamp, .. }: Header) {
@@ -202,6 +204,28 @@ impl Stream {
         self.wait + self.stop
     }
 
+    /// If such a packet is in a long run of B-frames, how much longer it has waited than that.
+    pub fn slip_of_b_frame(&mut self, arrived: Instant, header: Header, evidence: Evidence) -> Option<Span> {
+        let ticks = u64::try_from(-i64::from(self.lead_of(header).1)).ok()?;
+        let rate = self.rate.likeliest();
+        (self.rate.is_video() && !evidence.has_echoes && self.b_frames.take(ticks, self.stop, rate))
+            .then(|| self.b_frames.slip(arrived - self.arrived, rate))
+    }
+
+    /// If the stream goes straight on from what seemed to be B-frames, the frame ahead of them had a stray timestamp. It is then
+    /// timed from the last of them.
+    pub fn forget_stray_frame(&mut self, header: Header) {
+        let Some(rest) = self.b_frames.rest() else { return };
+        let Ok(ticks) = u64::try_from(self.lead_of(header).1) else { return };
+        let ((sequence, arrived), rate) = (self.highest, self.rate.likeliest());
+        if ahead(header.sequence, sequence) == 1 && rate.time_of(ticks) < self.stop.clamp(PAUSE, STOPPED) {
+            // The stray frame has had the turn of one of them.
+            let slip = self.b_frames.slip(arrived - self.arrived + rate.time_of(rest + ticks), rate);
+            let last = Header { sequence, timestamp: self.timestamp.wrapping_sub(rest as u32), ..header };
+            self.count_from(arrived, last, self.wait + slip);
+        }
+    }
+
     /// Whether it must be timed anew from such a packet, since none would be dated. Its numbers may have wrapped while it
     /// was elsewhere, or its timestamps have stepped back.
     pub fn is_out_of_step(&self, arrived: Instant, header: Header, evidence: Evidence) -> bool {
@@ -227,6 +251,7 @@ impl Stream {
         // An overtaken packet is dated by its lag.
         let (step @ 1.., ticks @ 0..) = self.lead_of(header) else { return self.wait };
         let (ticks, interval) = (u64::from(ticks.unsigned_abs()), arrived - self.arrived);
+        self.b_frames.on_step(ticks);
         let periods = (arrived.0 / DRIFT.1.0).saturating_sub(self.arrived.0 / DRIFT.1.0);
         let drift = if self.wait < PAUSE { DRIFT.0 * periods } else { Span::ZERO };
         let is_next = ahead(header.sequence, self.highest.0) == 1;

@@ -174,10 +174,14 @@ impl Uplink {
             return self.begin(arrived, header, packet, is_video, evidence);
         };
         self.streams[index].follow_renumbering(arrived, header);
+        self.streams[index].forget_stray_frame(header);
         if self.streams[index].is_undated(header, evidence) {
             let bound = self.bound(arrived, evidence);
             let stream = &mut self.streams[index];
             let with_stops = stream.undated(arrived, header);
+            if let Some(slip) = stream.slip_of_b_frame(arrived, header, evidence) {
+                return with_stops + slip;
+            }
             let wait = bound.unwrap_or(if stream.is_timed(evidence) { with_stops } else { Span::ZERO });
             if stream.is_out_of_step(arrived, header, evidence) {
                 stream.count_from(arrived, header, wait);

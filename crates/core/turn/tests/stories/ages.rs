@@ -372,6 +372,49 @@ fn so_is_one_whose_video_comes_to_lag_for_good() {
     Story { length_ms: 30_000, ..story.clone() }.play().assert_sound(6_000..30_000, &story);
 }
 
+/// A client without ICE sends only video, at five frames a second, in these `groups`.
+fn slow_video(groups: &'static [u64]) -> Story {
+    Story { length_ms: 28_000, ..Story::new(Agent::None, &[Track { every_ms: 200, groups, ..VIDEO }]) }
+}
+
+#[test]
+fn slow_video_with_long_runs_of_b_frames_is_not_lost() {
+    for story in [&[3], &[6], &[8], &[16]].map(|it| slow_video(it)) {
+        story.play().assert_sound(0..28_000, &story);
+    }
+}
+
+/// The fault begins at each place in a group. All is heard again from the first group after it.
+#[test]
+fn nor_does_it_come_late_from_a_stall_or_a_queue() {
+    for start in (9_600..11_200).step_by(200) {
+        let (short, long) = (start..start + 1_500, start..start + 10_000);
+        for up in [
+            Fault::Loss(start..start + 200),
+            Fault::Stall(short.clone(), 0),
+            Fault::Stall(short, 140),
+            Fault::Queue(long.clone()),
+            Fault::SlowQueue(long, 300),
+        ] {
+            let story = Story { up, ..slow_video(&[8]) };
+            story.play().assert_sound((story.up.end() + 200).next_multiple_of(1_600)..28_000, &story);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "packets that were in time were dropped")]
+fn known_issue_a_short_run_of_b_frames_is_lost_after_a_long_one() {
+    slow_video(&[8, 4]).assert_sound();
+}
+
+#[test]
+#[should_panic(expected = "packets were delivered late")]
+fn known_issue_long_runs_of_b_frames_hide_a_queue_in_faster_video() {
+    let story = Story::new(Agent::None, &[Track { every_ms: 100, groups: &[16], ..VIDEO }]);
+    Story { up: Fault::Stall(6_400..7_900, 0), ..story }.assert_sound();
+}
+
 #[test]
 fn a_stream_that_flows_shows_that_anothers_timestamps_only_stood_still() {
     let paused = |track| Track { muted: 4_000..7_000, stand_still: true, ..track };

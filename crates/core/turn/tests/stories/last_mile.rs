@@ -20,6 +20,8 @@ pub struct Track {
     /// At this time its timestamps step ahead by so much, and they gain so many ms in each second.
     pub step: (u64, u64),
     pub gain: u64,
+    /// Its frames come in groups of these sizes in turn. The last of each is sent ahead of the others, which are B-frames.
+    pub groups: &'static [u64],
     /// The first bytes of its packets, if they are not RTP.
     pub head: &'static [u8],
 }
@@ -33,6 +35,7 @@ pub const OPUS: Track = Track {
     lags_from: u64::MAX,
     step: (0, 0),
     gain: 0,
+    groups: &[1],
     head: &[],
 };
 pub const VIDEO: Track = Track { hertz: 90_000, every_ms: 33, bytes: 1_100, ..OPUS };
@@ -51,9 +54,18 @@ impl Track {
         let clock = now - u64::from(has_stood) * (self.muted.end - self.muted.start);
         let clock = clock - lagging + lagging / 1_000 * self.every_ms;
         let clock = clock + u64::from(now >= self.step.0) * self.step.1 + now * self.gain / 1_000;
+        let clock = clock + self.lead(now / self.every_ms) * self.every_ms;
         *sequence = sequence.wrapping_add(1);
         let packet = rtp(now, ssrc, *sequence, clock * self.hertz / 1_000, self.bytes);
         Some([self.head, &packet[self.head.len()..]].concat())
+    }
+
+    /// By how many frames the timestamp of the one that is sent in this `turn` is ahead of a B-frame's.
+    fn lead(&self, turn: u64) -> u64 {
+        let leads =
+            self.groups.iter().flat_map(|&size| (0..size).map(move |n| if n == 0 { size } else { 0 }));
+        let lead = leads.cycle().nth((turn % self.groups.iter().sum::<u64>()) as usize).unwrap();
+        if self.groups == [1] { 0 } else { lead }
     }
 }
 

@@ -125,6 +125,32 @@ fn a_b_frame_has_waited_since_the_last_echo_or_the_last_frame_that_was_dated() {
     assert_eq!(waits, [0, 200, 200, 1_700, 500]);
 }
 
+/// Five frames a second, of which the twentieth is 3 s ahead. From some frame on, they are held up for a second.
+#[test]
+fn a_stray_timestamp_in_slow_video_neither_silences_it_nor_hides_a_stall() {
+    for first_held in 21..50_u16 {
+        let mut uplink = Uplink::default();
+        for n in 0..=first_held {
+            let (frame, stall) =
+                (u32::from(n) + if n == 20 { 15 } else { 0 }, u64::from(n == first_held) * 1_000);
+            let wait = wait_ms(&mut uplink, u64::from(n) * 200 + stall, n, frame * 18_000, true);
+            assert!((stall..=stall * 2 + 200).contains(&wait), "frame {n} of {first_held}: {wait}");
+        }
+    }
+}
+
+/// The same stream meets a queue that grows by 60 ms with each frame.
+#[test]
+fn nor_does_it_hide_a_queue() {
+    let mut uplink = Uplink::default();
+    for n in 0..50_u16 {
+        let (frame, queue) =
+            (u32::from(n) + if n == 20 { 15 } else { 0 }, u64::from(n.saturating_sub(20)) * 60);
+        let wait = wait_ms(&mut uplink, u64::from(n) * 200 + queue, n, frame * 18_000, true);
+        assert!((queue..=queue + 200).contains(&wait), "frame {n}: {wait}");
+    }
+}
+
 /// The stream begins while echoes take a second too long, which may be on their way down. Then its uplink stops.
 #[test]
 fn only_a_wait_that_audio_has_shown_is_known_to_be_on_the_uplink() {
