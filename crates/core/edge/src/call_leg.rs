@@ -171,7 +171,13 @@ impl CallLeg {
         call_leg
     }
 
-    pub fn on_attach(&mut self, cx: &mut Context, epoch: Epoch, standby: Option<RelayId>, hung_up: bool) {
+    pub fn on_attach(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        standby: Option<RelayId>,
+        ending: Option<Ending>,
+    ) {
         if self.refresh_from == Instant::NEVER {
             self.take_over(cx);
             self.skip_time_away(cx);
@@ -180,10 +186,10 @@ impl CallLeg {
             (self.epoch, self.location.standby) = (epoch, standby);
             self.contact.changed(cx.now);
         }
-        if hung_up && self.phase != Phase::HungUp {
+        if let Some(ending) = ending.filter(|_| self.phase != Phase::HungUp) {
             self.pass_on_refusal(cx);
             self.route_state.inspect(|_| self.announce_lowered(cx, None));
-            self.end(cx, Ending::HungUp);
+            self.end(cx, ending);
             self.enter(cx, Phase::HungUp);
         }
         self.has_news = true;

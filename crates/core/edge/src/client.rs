@@ -389,11 +389,16 @@ impl ClientSession {
             self.call_leg = Some(Box::new(call_leg));
             cx.load.processor.redeem(leg);
         }
+        // A party may hear of its denial from the other's edge, and leave before this one has come to evict it.
+        let ending = hung_up.then(|| match self.objection(cx, true) {
+            Some(Reason::Denied) => Ending::Denied,
+            _ => Ending::HungUp,
+        });
         if let Some(call_leg) = &mut self.call_leg {
             let standby = standby.filter(|&standby| cx.view.directory.member(standby).is_some());
             call_leg.rates.caller_receivable = video.receivable;
             call_leg.recorder.note_account(account);
-            call_leg.on_attach(cx, epoch, standby, hung_up);
+            call_leg.on_attach(cx, epoch, standby, ending);
             call_leg.on_video_request(cx, video);
             let Pass { leg, expires, .. } = self.pass;
             let may_outwait_token = cx.unix_time() + LONGEST_WAIT_S >= expires;

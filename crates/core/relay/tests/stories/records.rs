@@ -67,6 +67,26 @@ fn a_denial_is_blamed_on_nobody() {
     assert_eq!((record.blame, record.is_complete, record.parties[0].ending), (None, true, Ending::Denied));
 }
 
+/// Each edge finds its party denied at its own moment, so one party often hears of it from the other's edge.
+#[test]
+fn both_parties_of_a_denied_call_are_recorded_as_denied() {
+    let mut world = World::new(directory(&[2, 1], 100.0));
+    let mut next = (*world.directory).clone();
+    for _ in 0..6 {
+        for credential in world.mint(VideoRate::NONE, [0, 1]) {
+            world.join(&credential, VideoRate::NONE);
+            next.denied.calls.insert(wire::CallId::named(&credential.call));
+        }
+    }
+    world.run(Span::from_secs(5));
+    world.reload(next);
+    world.run(Span::from_secs(80));
+    let records = merge(&world.stretches);
+    let endings = Vec::from_iter(records.iter().flat_map(|it| &it.parties).map(|it| it.ending));
+    assert_eq!(endings, [Ending::Denied; 12]);
+    assert!(records.iter().all(|it| it.blame.is_none() && it.is_complete), "{records:#?}");
+}
+
 #[test]
 fn a_silence_until_the_end_is_blamed_on_the_overlay_if_it_began_there() {
     let (mut world, _, [a, b]) = call(&[2, 2], [0, 1]);
