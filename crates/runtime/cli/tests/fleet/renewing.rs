@@ -144,6 +144,12 @@ fn an_old_file_that_overrules_the_fleet_keeps_its_later_cells_and_numbers() {
     listing.directory.cells.insert(wire::CellId(1), wire::Cell { proxies });
     listing.write(&fleet.shared("directory.toml")).unwrap();
     fleet.run("publish");
+    let present = file(&fleet);
+    let undone = format!("{}\n{}", present.lines().next().unwrap(), old.split_once('\n').unwrap().1);
+    std::fs::write(fleet.shared("directory.toml"), undone).unwrap();
+    for command in ["publish --serial 1", "publish --serial 1 --sign-only"] {
+        assert!(String::from_utf8(fleet.attempt(command).stderr).unwrap().contains("cell 1 is in use"));
+    }
     std::fs::write(fleet.shared("directory.toml"), old).unwrap();
     assert!(
         String::from_utf8(fleet.attempt("publish --serial 1").stderr).unwrap().contains("older than cell 1")

@@ -6,6 +6,7 @@ use super::Edition;
 use crate::Problem;
 
 /// Refuses a `base` that lacks a cell of the `newest` directory since it is older. It lacks that cell's proxies too.
+/// Its head may not show its age, so it must have each cell that is in use whatever that says.
 pub(super) fn check(base: &Edition, newest: &Edition) -> Result<(), Problem> {
     let mut cells = newest.listing.directory.cells.keys().filter(|_| base.version < newest.version);
     cells.find(|id| !base.listing.directory.cells.contains_key(id)).map_or(Ok(()), |id| {
@@ -13,7 +14,19 @@ pub(super) fn check(base: &Edition, newest: &Edition) -> Result<(), Problem> {
             format!("nothing was published: this file is older than cell {}, whose messages would be out of reach", id.0),
             "start from a relay's /v1/directory",
         ))
-    })
+    })?;
+    check_in_use(&newest.listing.directory, &base.listing.directory)
+}
+
+/// Refuses to drop a cell that backends are still giving calls to.
+pub(super) fn check_in_use(old: &Directory, next: &Directory) -> Result<(), Problem> {
+    match old.cells.keys().find(|id| !next.cells.contains_key(id) && !old.retiring.contains(id)) {
+        None => Ok(()),
+        Some(cell) => Err(Problem::new(
+            format!("cell {} is in use, and its messages would be out of reach", cell.0),
+            "first publish it with `retiring = true`, and wait until its calls have ended, its tokens and their mail have expired, and then `memory_s` has passed",
+        )),
+    }
 }
 
 /// Gives the `next` directory each number that the `other` has for one of its cells.

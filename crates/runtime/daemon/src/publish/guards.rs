@@ -85,13 +85,7 @@ fn keeps_cells(old: &wire::Directory, next: &wire::Directory) -> Result<(), Prob
             "copy that cell's `id`, `former` and `epoch` from the fleet's directory",
         ));
     }
-    match old.cells.keys().find(|id| !next.cells.contains_key(id) && !old.retiring.contains(id)) {
-        None => Ok(()),
-        Some(cell) => Err(Problem::new(
-            format!("cell {} is in use, and its messages would be out of reach", cell.0),
-            "first publish it with `retiring = true`, and wait until its calls have ended, its tokens and their mail have expired, and then `memory_s` has passed",
-        )),
-    }
+    super::cells::check_in_use(old, next)
 }
 
 /// Refuses new lanes for several running relays. Each has no trunks until it restarts, and can't get ready without the others.
