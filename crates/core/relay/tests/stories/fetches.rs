@@ -1,11 +1,13 @@
 //! A small mailbox fetch draws up to 32 messages across the overlay. These try to use that as an amplifier.
 
-use attack::{World, address, directory, relay};
-use wire::access::{Down, Up};
+use attack::{Handle, World, address, directory, relay};
+use wire::access::{Down, Reason, Refusal, State, Ticket, Up};
 use wire::mail::{CLOSING, Claim, MAX_FRAGMENT, MessageFragment, OPEN, RECORD, Reply, Request};
-use wire::{CallId, Cell, CellId, Denied, Directory, RelayId, SiteId, Span, VideoRate};
+use wire::{
+    CallId, Cell, CellId, Denied, Directory, Issuer, Kind, RelayId, Secret, SiteId, Span, UserId, VideoRate,
+};
 
-use crate::ms;
+use crate::{Plot, attach, ms};
 
 const PROXY: RelayId = relay(1, 0);
 const FETCH: Up = Up::Mail { attempt: 0, request: Request::Fetch { from: 1, copy: 0 } };
@@ -144,6 +146,67 @@ fn a_party_that_is_denied_can_record_its_goodbye_and_collect_but_store_nothing_e
     answer(&mut world, 1);
     world.run(ms(50));
     assert_eq!(world.rogue(caller).messages().filter(|down| matches!(down, Down::Mail(_))).count(), 2);
+}
+
+/// Removes the issuer and denies it, and waits until no relay vouches for its tokens.
+fn deny_the_issuer(world: &mut World) {
+    let mut next = Directory::clone(&world.directory);
+    next.denied.users.insert(UserId::of_issuer(next.issuers[0]));
+    next.issuers = vec![Issuer::new(&Secret([88; 32])).public_key()];
+    world.reload(next);
+    world.run(Span::from_secs(400));
+}
+
+/// How many of a message, an open record, a goodbye and a fetch reach the mailbox.
+fn parting_requests(world: &mut World, caller: Handle) -> [usize; 4] {
+    let put = |(number, head)| {
+        let request = Request::Put(MessageFragment { number, body: vec![head] }, Some(Claim::new(1, 0)));
+        Up::Mail { attempt: 0, request }
+    };
+    [put((1, CLOSING)), put((RECORD, OPEN)), put((RECORD, CLOSING)), FETCH].map(|request| {
+        world.rogue(caller).tell(&request);
+        world.run(ms(50));
+        std::mem::take(&mut world.mail).len()
+    })
+}
+
+#[test]
+fn the_holder_of_a_denied_issuers_token_is_told_and_collects_only_with_its_own_ticket() {
+    let mut world = World::new(fleet());
+    let plot = Plot::hatch(&mut world, VideoRate::NONE, [0, 2]);
+    deny_the_issuer(&mut world);
+    let [own, others] = plot.tickets.clone();
+    for (ticket, passes) in [(None, 0), (Some(others), 0), (Some(Ticket(vec![7; 80])), 0), (Some(own), 1)] {
+        let caller = attach(&mut world, plot.edge(0), &plot.credentials[0].token, ticket);
+        world.run(ms(50));
+        let state = world.rogue(caller).state();
+        assert!(matches!(state, Some(State::Refused(Refusal { reason: Reason::Denied, .. }))), "{state:?}");
+        assert_eq!(parting_requests(&mut world, caller), [0, 0, passes, passes]);
+    }
+}
+
+#[test]
+fn a_token_that_a_thief_of_a_denied_issuers_key_has_signed_does_not_touch_its_call() {
+    let mut world = World::new(fleet());
+    let [forged, _] = world.mint_named("shared".into(), VideoRate::NONE, [0, 2]);
+    deny_the_issuer(&mut world);
+    world.app_key = Secret([88; 32]);
+    let honest = world.mint_named("shared".into(), VideoRate::NONE, [0, 2]);
+    let parties = honest.each_ref().map(|it| attach(&mut world, it.edges[0].id, &it.token, None));
+    world.run(ms(500));
+    let thief = attach(&mut world, honest[0].edges[0].id, &forged.token, None);
+    assert_eq!(parting_requests(&mut world, thief), [0; 4]);
+
+    // Nor if the denial is undone while its session lasts.
+    world.reload(Directory { denied: Denied::default(), ..Directory::clone(&world.directory) });
+    world.rogue(thief).attach(None, None);
+    assert_eq!(parting_requests(&mut world, thief), [0; 4]);
+    world.rogue(thief).say(Kind::Audio, &[1; 40]);
+    world.rogue(parties[1]).say(Kind::Audio, &[2; 40]);
+    world.run(ms(200));
+    let heard =
+        [parties[0], parties[1], thief].map(|it| world.rogue(it).payloads(Kind::Audio).count().min(1));
+    assert_eq!(heard, [1, 0, 0]);
 }
 
 #[test]
