@@ -69,6 +69,22 @@ export class Succession {
   }
 
   /**
+   * The other page has turned to this load, and names the log's last writer. That is remembered just if it would be from the log,
+   * so that a reload can keep its messages though the log could not be read before.
+   * @param {string} writer
+   */
+  noteWriter(writer) {
+    if (this.isFresh && writer < this.#state.id && !this.#carriesMessages && !this.#carriesGoodbye) this.#remember(writer);
+  }
+
+  /** Whether `writer` began before all that this load has carried over, unless a clock is wrong. @param {string} writer */
+  mayBeEarlier(writer) {
+    const { id, saved } = this.#state;
+    const { from = id } = saved.pending[0] ?? {};
+    return from !== id && writer < from;
+  }
+
+  /**
    * Whether the other page knows of a load that has run since this storage's messages, or its goodbye, were written. That stands
    * in for a log that can't be read.
    * @param {boolean} isClosed The other party has hung up.
