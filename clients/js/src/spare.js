@@ -15,6 +15,12 @@ const KINDS = ["audio", "video"];
 
 const fingerprint = (/** @type {RTCSessionDescription | null} */ it) => it?.sdp.match(/^a=fingerprint:.*/m)?.[0] ?? "";
 
+/** Whether the app has stopped a sender by `setParameters`. @param {RTCRtpSender} sender */
+function isSwitchedOff(sender) {
+  const { encodings = [] } = sender.getParameters();
+  return encodings.length > 0 && encodings.every(({ active }) => active === false);
+}
+
 export class Spare {
   #peer;
   #play;
@@ -82,7 +88,7 @@ export class Spare {
   /** The app may mute or replace a track at any time, so the spare follows at each review. @param {boolean} isSending */
   #send(isSending) {
     this.#isSending = isSending;
-    const sent = this.#peer.getTransceivers().filter((it) => isSending && it.currentDirection?.includes("send"));
+    const sent = this.#peer.getTransceivers().filter((it) => isSending && it.currentDirection?.includes("send") && !isSwitchedOff(it.sender));
     for (const { sender, receiver } of this.#spare?.getTransceivers() ?? []) {
       const track = sent.find((it) => it.sender.track?.kind === receiver.track.kind)?.sender.track ?? null;
       if (track === (this.#tracks.get(sender) ?? null)) continue;

@@ -10,7 +10,8 @@ class Connection {
   static last;
   signalingState = "closed";
   channel = { send() {} };
-  sender = { track: null, replaceTrack: async (track) => (this.sender.track = track) };
+  encodings = [{ active: true }];
+  sender = { track: null, getParameters: () => ({ encodings: this.encodings }), replaceTrack: async (track) => (this.sender.track = track) };
 
   constructor() {
     Connection.last = this;
@@ -34,6 +35,21 @@ test("the spare stops sending a microphone that the app has muted", async () => 
     spare.review(true, []);
     assert.ok(Connection.last !== peer && Connection.last.sender.track === track);
   }
+});
+
+test("nor does it send a track whose encodings the app has all switched off", async () => {
+  globalThis.RTCPeerConnection = Connection;
+  const peer = new Connection();
+  const spare = new Spare(peer, () => {});
+  peer.channel.onmessage({ data: JSON.stringify({ description: { type: "offer" } }) });
+  await turn();
+  peer.sender.track = { kind: "audio" };
+  const isSent = (actives) => {
+    peer.encodings = actives.map((active) => ({ active }));
+    spare.review(true, []);
+    return Connection.last.sender.track !== null;
+  };
+  assert.deepEqual([[false], [true], [false, false], [false, true], []].map(isSent), [false, true, false, true, true]);
 });
 
 test("a server is known by a URL that has no port", () => {
