@@ -79,10 +79,11 @@ export class Spare {
 
   /** @param {RTCPeerConnection} from */
   #playFrom(from) {
-    const sent = this.#peer.getTransceivers().filter((it) => it.currentDirection?.includes("recv"));
-    const tracks = from.getReceivers().map(({ track }) => track);
-    const kinds = KINDS.filter((kind) => sent.some(({ receiver }) => receiver.track.kind === kind));
-    this.#play(kinds.flatMap((kind) => tracks.find((track) => track.kind === kind) ?? []));
+    const receiving = this.#peer.getTransceivers().filter((it) => it.currentDirection?.includes("recv"));
+    const receivers = from === this.#peer ? receiving.map(({ receiver }) => receiver) : from.getReceivers();
+    const tracks = receivers.map(({ track }) => track);
+    const kinds = KINDS.filter((kind) => receiving.some(({ receiver }) => receiver.track.kind === kind));
+    this.#play(kinds.flatMap((kind) => tracks.filter((track) => track.kind === kind)));
   }
 
   /** The app may mute or replace a track at any time, so the spare follows at each review. @param {boolean} isSending */

@@ -52,6 +52,31 @@ test("nor does it send a track whose encodings the app has all switched off", as
   assert.deepEqual([[false], [true], [false, false], [false, true], []].map(isSent), [false, true, false, true, true]);
 });
 
+/** Has the other page offer a spare, whose one reading shows audio. */
+async function hearSpare(peer) {
+  globalThis.RTCPeerConnection = class extends Connection {
+    signalingState = "stable";
+    getStats = async () => [{ type: "inbound-rtp", kind: "audio", packetsReceived: 1, timestamp: 0 }];
+  };
+  peer.channel.onmessage({ data: JSON.stringify({ description: { type: "offer" } }) });
+  await turn();
+  return Object.assign(Connection.last, { signalingState: "closed" });
+}
+
+test("after the spare, the app plays those of the first connection's tracks that receive", async () => {
+  const [peer, played] = [new Connection(), []];
+  const carry = (connection, tracks) => {
+    const all = tracks.map(([kind, id, currentDirection]) => ({ sender: connection.sender, receiver: { track: { kind, id } }, currentDirection }));
+    Object.assign(connection, { getTransceivers: () => all, getReceivers: () => all.map(({ receiver }) => receiver) });
+  };
+  carry(peer, [["audio", "own", "sendonly"], ["video", "removed", "inactive"], ["video", "camera", "sendrecv"], ["audio", "voice", "recvonly"], ["video", "screen", "recvonly"]]);
+  const spare = new Spare(peer, (tracks) => played.push(tracks.map(({ id }) => id)));
+  const second = await hearSpare(peer);
+  carry(second, [["audio", "spare voice"], ["video", "spare camera"]]);
+  for (const hasStopped of [true, false]) spare.review(hasStopped, []);
+  assert.deepEqual(played, [["spare voice", "spare camera"], ["voice", "camera", "screen"]]);
+});
+
 test("a server is known by a URL that has no port", () => {
   const servers = ["turn:a", "turn:b?transport=udp", "turns:b", "turn:[::1]"].map((urls) => ({ urls }));
   const found = ["turn:b:3478?transport=udp", "turns:b:5349?transport=tcp", "turn:[::1]:3478"].map((it) => serverOf(servers, it));
