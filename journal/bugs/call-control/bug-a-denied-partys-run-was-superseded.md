@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A run with [an inherited hang-up](bug-a-hang-up-while-offline-was-forgotten.md) gives way to the record's writer, so as not to end a call that has moved. But a denied party has no call to protect.
 
-**Fix.** A run that has been told of its denial takes over and collects, as one without state does (`Control::reason_to_give_way`).
+**Fix.** A run that has been told of its denial takes over and collects, as one without state does (`Control::review_hang_up`). [The denial replaces its hang-up](bug-a-denial-was-told-as-an-old-hang-up.md).
 
 **Cost.** None known. One that reads its record before it hears of the denial still gives way, and the next run collects.
 

@@ -1,7 +1,7 @@
 //! Both parties' goodbyes, and how far this incarnation is through its own.
 //!
 //! A party's goodbye is written once. Its [`Farewell`] is kept in the state and in the record, and later incarnations only
-//! copy it. The one amendment is [`Control::handle_denial`].
+//! copy it. Only a denial amends it: see [`Control::handle_denial`] and [`Control::review_hang_up`].
 
 use wire::Instant;
 use wire::access::{Reason, Refusal};
@@ -52,8 +52,8 @@ pub struct Goodbyes {
     is_own_hang_up: bool,
     /// It is a refusal that came before the mailbox's first answer.
     is_hasty: bool,
-    /// Edges pass on nothing but this party's goodbye and its fetches.
-    is_denied: bool,
+    /// Present if edges pass on nothing but this party's goodbye and its fetches.
+    denial: Option<Refusal>,
     announcement: Announcement,
     /// The other party's last receipt that acknowledged nothing, because it was late.
     pub late_receipt: Cursor,
@@ -76,7 +76,7 @@ impl Goodbyes {
 
     /// Whether this party can store no fragment, or the other could not use one.
     pub fn is_denied(&self) -> bool {
-        self.is_denied || self.cause.is_some_and(Cause::is_denial)
+        self.denial.is_some() || self.cause.is_some_and(Cause::is_denial)
     }
 
     /// What counts of the other party's `echo` of our receipt. It does not say who hung up first, so it ends the call only
@@ -200,21 +200,27 @@ impl Control {
 
     /// Keeps a hang-up from ending a call that has moved elsewhere. An incarnation that has inherited one is no fresh start:
     /// it only finishes the work of the one that hung up, and has no better right to the record.
-    pub(super) fn review_hang_up(&mut self) {
+    ///
+    /// A party that is denied has no call left to move. It stays to collect, and the denial takes that hang-up's place.
+    pub(super) fn review_hang_up(&mut self, now: Instant, events: &mut Events) {
         let is_inherited = self.goodbyes.unheard_hang_up != Some(self.succession.started_ms());
         if self.store.recorder.stored.as_ref().is_some_and(|it| it.goodbye.is_some()) {
             self.goodbyes.unheard_hang_up = None;
         } else if let Some(reason) = self.reason_to_give_way().filter(|_| is_inherited)
             && self.sender.outgoing.stream.is_none()
         {
-            self.succession.give_way(reason);
+            if let Some(denial) = self.goodbyes.denial {
+                (self.goodbyes.cause, self.goodbyes.unheard_hang_up) = (Some(Cause::Refused(denial)), None);
+                self.wrote(now, events);
+            } else {
+                self.succession.give_way(reason);
+            }
         }
     }
 
     /// How an incarnation with an unheard hang-up ends, unless the record's writer is shown to be bound by that.
-    /// A party that is denied has no call left to move.
     fn reason_to_give_way(&self) -> Option<EndReason> {
-        let since_ms = self.unheard_hang_up().filter(|_| !self.goodbyes.is_denied)?;
+        let since_ms = self.unheard_hang_up()?;
         let record =
             self.store.recorder.stored.as_ref().filter(|it| !self.succession.lineage.contains(&it.mark))?;
         if self.goodbyes.is_own_hang_up && self.succession.has_gone(record) {
@@ -252,7 +258,7 @@ impl Control {
             self.goodbyes.cause = Some(Cause::Refused(denial));
             self.wrote(now, events);
         }
-        self.goodbyes.is_denied = true;
+        self.goodbyes.denial = Some(denial);
     }
 
     pub fn peer_has_hung_up(&self) -> bool {

@@ -253,6 +253,39 @@ fn nor_if_it_had_ended_while_still_offline() {
     }
 }
 
+#[test]
+fn nor_if_its_party_has_been_denied_since() {
+    for case in 0..4 {
+        let [has_joined, is_unseen] = [1, 2].map(|bit| case & bit > 0);
+        let mut world = World::new(2, true, 1);
+        if is_unseen {
+            world.ignore_introductions();
+        }
+        (world.apps[A].durable, world.apps[A].offline, world.options.linger) = (true, !has_joined, ms(3_000));
+        let mut world = world.joined();
+        let state = hang_up_offline(&mut world);
+        world.join(A);
+        world.run(ms(3_000));
+        world.apps[A].pause();
+        world.send(B, b"hello");
+        world.run(ms(3_000));
+        assert_eq!(world.apps[B].acked(), 1);
+        world.apps[B].pause();
+        world.deny(A);
+        (world.apps[A].durable, world.apps[A].disk) = (true, state);
+        for party in [A, B] {
+            world.join(party);
+            world.run(ms(5_000));
+        }
+        assert_eq!(reasons(&world), [Some(EndReason::Refused); 2], "case {case}");
+        assert_eq!(world.apps[A].messages(), [b"hello"], "case {case}");
+        for app in &world.apps {
+            let refusals = app.pick(|it| if let Event::Refused(it) = it { Some(it.reason) } else { None });
+            assert_eq!((refusals, app.ended().map(|it| it.settled)), (vec![Reason::Denied], Some(true)));
+        }
+    }
+}
+
 /// In some cases it is killed and run again, and its clock may have been put right in between.
 #[test]
 fn nor_if_its_clock_is_ahead() {
