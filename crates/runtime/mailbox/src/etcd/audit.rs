@@ -33,6 +33,9 @@ const ANY: u8 = 0;
 pub trait Database {
     /// All that is in `ranges`, with every write that was committed before.
     fn read(&self, ranges: Vec<Range>) -> impl Future<Output = Result<Vec<KeyValue>, Status>> + Send;
+
+    /// The highest revision that a sound node can have given to what this one has read, as far as this one can tell.
+    fn highest_revision(&self) -> impl Future<Output = Result<i64, Status>> + Send;
 }
 
 impl Database for Client {
@@ -45,6 +48,26 @@ impl Database for Client {
         }
         Ok(found)
     }
+
+    async fn highest_revision(&self) -> Result<i64, Status> {
+        let status = self.with_timeout(LONGEST_READ).status().await?;
+        Ok(highest_revision(status.header.revision, status.committed))
+    }
+}
+
+/// Revisions begin at 1, and an entry of the log makes one at most. A node whose own `revision` is beyond that can't tell.
+fn highest_revision(revision: i64, committed: u64) -> i64 {
+    i64::try_from(committed + 1).ok().filter(|&highest| revision <= highest).unwrap_or(i64::MAX)
+}
+
+/// What shows that a database has lost something which another has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Evidence {
+    None,
+    /// It seems to have missed a write. Revisions have no checksums, so the damage may be the other's.
+    Revisions,
+    /// It is at odds with itself.
+    OwnKeys,
 }
 
 /// The index of the one of two `nodes` that has lost something which the other has, if the other has lost nothing.
@@ -55,29 +78,40 @@ pub async fn worse<D: Database>(nodes: [&D; 2]) -> Result<Option<usize>, Status>
 
 /// Whether each of two `nodes` has lost something which the other has.
 pub async fn losses<D: Database>(nodes: [&D; 2]) -> Result<[bool; 2], Status> {
-    let (mut has_lost, mut cursor) = ([false; 2], Cursor { from: vec![ANY], width: u128::MAX });
+    Ok(evidence(nodes).await?.map(|it| it != Evidence::None))
+}
+
+/// The same, with the best evidence that was met.
+pub async fn evidence<D: Database>(nodes: [&D; 2]) -> Result<[Evidence; 2], Status> {
+    let (mut shown, mut cursor) = ([Evidence::None; 2], Cursor { from: vec![ANY], width: u128::MAX });
     loop {
         let first = nodes[0].read(vec![cursor.range()]).await?;
         let next = cursor.after(&first);
         let end = next.as_ref().map_or(vec![ANY], |next| next.from.clone());
         let pages = [first, nodes[1].read(vec![Range { end, ..Range::of(cursor.from) }]).await?]
             .map(|page| page.into_iter().map(|it| (it.key.clone(), it)).collect::<BTreeMap<_, _>>());
-        for key in pages.iter().flat_map(BTreeMap::keys).collect::<BTreeSet<_>>() {
-            let entries = pages.each_ref().map(|page| page.get(key));
+        let entries_at = |key| pages.each_ref().map(|page| page.get(key));
+        let odd_keys: BTreeSet<_> =
+            pages.iter().flat_map(BTreeMap::keys).filter(|&key| differ(entries_at(key))).collect();
+        let highest = if odd_keys.is_empty() { [i64::MAX; 2] } else { highest_revisions(nodes).await? };
+        for key in odd_keys {
+            let entries = entries_at(key);
             // A node that takes no writes lacks any number of keys, and one is enough.
-            let is_known =
-                |node: usize| has_lost[node] && revision(entries[node]) < revision(entries[1 - node]);
-            if differ(entries) && !is_known(0) && !is_known(1) {
+            let is_known = |node: usize| {
+                let [own, other] = [node, 1 - node].map(|node| revision(entries[node]));
+                shown[node] != Evidence::None && own < other && other <= highest[node]
+            };
+            if !is_known(0) && !is_known(1) {
                 let losses = losses_at(nodes, key).await?;
-                has_lost = [0, 1].map(|node| has_lost[node] || losses[node]);
+                shown = [0, 1].map(|node| shown[node].max(losses[node]));
             }
-            if has_lost == [true; 2] {
-                return Ok(has_lost);
+            if !shown.contains(&Evidence::None) {
+                return Ok(shown);
             }
         }
         match next {
             Some(next) => cursor = next,
-            None => return Ok(has_lost),
+            None => return Ok(shown),
         }
     }
 }
@@ -123,6 +157,10 @@ impl Cursor {
     }
 }
 
+async fn highest_revisions<D: Database>(nodes: [&D; 2]) -> Result<[i64; 2], Status> {
+    Ok([nodes[0].highest_revision().await?, nodes[1].highest_revision().await?])
+}
+
 fn revision(entry: Option<&KeyValue>) -> i64 {
     entry.map_or(0, |it| it.mod_revision)
 }
@@ -133,12 +171,12 @@ fn differ(entries: [Option<&KeyValue>; 2]) -> bool {
 }
 
 /// Whether each node has lost what belongs at `key`. One that is written meanwhile shows nothing.
-async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[bool; 2], Status> {
+async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[Evidence; 2], Status> {
     let both = async || Ok::<_, Status>([get(nodes[0], key).await?, get(nodes[1], key).await?]);
     let before = both().await?;
     let entries = before.each_ref().map(Option::as_ref);
     if !differ(entries) {
-        return Ok([false; 2]);
+        return Ok([Evidence::None; 2]);
     }
     let are_intact = [is_intact(nodes[0], key).await?, is_intact(nodes[1], key).await?];
     let written =
@@ -149,13 +187,18 @@ async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[bool; 2],
         _ => false,
     };
     if both().await? != before {
-        return Ok([false; 2]);
+        return Ok([Evidence::None; 2]);
     }
+    // A revision that no log has reached is damaged, and does not make its entry the later one.
+    let highest = highest_revisions(nodes).await?;
+    let written = [0, 1].map(|node| if written[node] <= highest[1 - node] { written[node] } else { 0 });
     let matters = [keys::DATE, keys::EPOCH].contains(&key)
         || matches!(keys::kind(key), keys::Kind::Mail | keys::Kind::Shelf);
-    Ok([0, 1].map(|node| match are_intact {
-        [true, true] => matters && written[node] <= written[1 - node] && !(has_expired && written[node] == 0),
-        _ => !are_intact[node] && are_intact[1 - node],
+    let is_behind = |node: usize| written[node] <= written[1 - node] && !(has_expired && written[node] == 0);
+    Ok([0, 1].map(|node| match [are_intact[node], are_intact[1 - node]] {
+        [true, true] if matters && is_behind(node) => Evidence::Revisions,
+        [false, true] => Evidence::OwnKeys,
+        _ => Evidence::None,
     }))
 }
 
@@ -286,6 +329,10 @@ mod tests {
             });
             Ok(found.collect())
         }
+
+        async fn highest_revision(&self) -> Result<i64, Status> {
+            Ok(highest_revision(self.0.values().map(|it| it.mod_revision).max().unwrap_or(1), 1_000))
+        }
     }
 
     impl Keys {
@@ -379,19 +426,53 @@ mod tests {
         assert_eq!(verdicts(&behind, &ahead.flipped(keys::DATE, 0)).await, [None; 2]);
     }
 
-    #[tokio::test]
-    #[should_panic(expected = "the sound database is not the worse")]
-    async fn known_issue_a_database_whose_revisions_have_jumped_outranks_a_sound_one() {
+    /// A sound database, and one that has missed a write since the revision of a ledger went up by `jump`.
+    fn sound_and_jumped(jump: i64) -> [Keys; 2] {
         let mut sound = sound();
         let mut jumped = sound.clone();
         let sender = Leg { call: CallId(1), party: Party::A };
         let key = keys::ledger(sender);
-        jumped.0.get_mut(&key).unwrap().mod_revision += 1 << 59;
+        jumped.0.get_mut(&key).unwrap().mod_revision += jump;
         // The next write's condition on that revision holds only on the sound node.
         let mut kept = Kept::decode(sender, &sound.0[&key].value).unwrap();
         kept.lifetimes.as_mut().unwrap().ledger_s += 1;
         sound.apply(5, [Operation::Put(Put { key, value: kept.encode(sender) })]);
+        [sound, jumped]
+    }
+
+    #[tokio::test]
+    async fn a_database_whose_revisions_have_jumped_does_not_outrank_a_sound_one() {
+        let [sound, mut jumped] = sound_and_jumped(1 << 59);
+        assert_eq!(verdicts(&sound, &jumped).await, [Some(1), Some(0)]);
+        // It has also kept what the sound one has deleted, and that is met first.
+        jumped.store(4, 0, 1);
+        assert_eq!(verdicts(&sound, &jumped).await, [None; 2]);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "the sound database is not the worse")]
+    async fn known_issue_a_database_whose_revisions_have_jumped_a_little_outranks_a_sound_one() {
+        let [sound, jumped] = sound_and_jumped(64);
         assert_ne!(worse([&sound, &jumped]).await.unwrap(), Some(0), "the sound database is not the worse");
+    }
+
+    #[tokio::test]
+    async fn no_revision_shows_a_sound_database_to_be_at_odds_with_itself() {
+        for bit in 0..63 {
+            let [sound, jumped] = sound_and_jumped(1 << bit);
+            assert_ne!(evidence([&sound, &jumped]).await.unwrap()[0], Evidence::OwnKeys, "{bit}");
+        }
+        let damaged = sound().flipped(&keys::ledger(Leg { call: CallId(1), party: Party::A }), 40);
+        assert_eq!(evidence([&sound(), &damaged]).await.unwrap(), [Evidence::None, Evidence::OwnKeys]);
+    }
+
+    #[tokio::test]
+    async fn revisions_that_have_jumped_on_both_nodes_are_still_compared() {
+        let mut behind = sound();
+        behind.store(1 << 59, 2, 1);
+        let mut ahead = behind.clone();
+        ahead.store((1 << 59) + 1, 3, 1);
+        assert_eq!(verdicts(&behind, &ahead).await, [Some(0), Some(1)]);
     }
 
     #[tokio::test]

@@ -21,6 +21,7 @@ use super::rejoin::step;
 use super::report::Report;
 use super::wal::Wal;
 use super::{Config, copy, hashes, janitor, port};
+use crate::etcd::audit::Evidence;
 use crate::etcd::history::Recorded;
 use crate::etcd::proto::{Operation, Range, Txn};
 use crate::etcd::{Client, audit, history};
@@ -173,17 +174,24 @@ impl Scrubber {
         if [one, other].contains(&own) {
             return Ok(true);
         }
-        let mut is_better = true;
+        let (mut is_better, mut is_proven) = (true, true);
         for node in &self.others[..if one == other { 1 } else { 2 }] {
-            match audit::losses([&self.own, node]).await? {
-                [_, false] => return Ok(true),
-                [has_lost, true] => is_better &= !has_lost,
+            let [own, other] = audit::evidence([&self.own, node]).await?;
+            if other == Evidence::None {
+                return Ok(true);
             }
+            is_better &= own == Evidence::None;
+            is_proven &= other == Evidence::OwnKeys;
         }
-        if is_better {
+        if is_better && is_proven {
             warn!(
                 "the other two databases lack what this one has, so it stays: \
                  start the cell from this disk alone"
+            );
+        } else if is_better {
+            warn!(
+                "this database may be damaged, or have what the other two lack, so it stays: \
+                 stop this store, move its data_dir away and keep that, and start it"
             );
         }
         Ok(!is_better && fs::File::create(self.config.sole_copy_mark()).is_ok())
