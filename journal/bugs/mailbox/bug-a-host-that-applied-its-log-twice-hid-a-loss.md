@@ -1,6 +1,6 @@
 # A host that applied its log twice lost mail, and nobody was told
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -23,8 +23,13 @@ A padded log vouches for no other disk, so those stay aside. No format changes.
 A gate that finds its index wrong now also reports a note that is ahead of any log. A host of 0.2.0 takes that for a loss and records it, and a later one skips it.
 The cost is a needless doubt if one index is damaged at a cold start amid an upgrade. The tests are `a_wrong_index_is_a_loss_only_to_a_host_that_does_not_check_its_own` (mailbox) and the case `databases/replayed.py mixed`.
 
-**What is left.** A host of 0.2.0 still loses that mail. If only its own copy is torn, no upgraded gate has a sign of that, and nobody may be told. That has no test. So upgrade all three before a restore.
+**What is left.** A host of 0.2.0 still loses that mail. If only its own copy is torn, no upgraded gate has a sign of that.
+Where the other two have its log or can copy it, they outvote it, and all 14 messages come. Where their backups are older than all of its log, they take its database: 11 came, with no error. So upgrade all three before a restore.
 Nothing is found if the last ledger is older than the log or than 32,768 revisions, or if etcd's own alarm was raised. An index whose name is damaged is not written anew: that host replays its log, and the loss is told.
+
+**Tried.** Each upgraded gate whose disk may be a backup reported that note, torn or not. The loss was then told. But three sound disks also gave "may have lost messages", though every proxy had outlived them.
+A gate reports before it knows who hosts, or whether its log can be continued. So any reboot of the stores amid an upgrade could have put the cell in doubt, and that was not kept.
 
 **Tests.** `a_host_whose_index_is_behind_loses_no_mail_and_the_other_disks_are_kept`, `a_transaction_that_the_last_leaf_has_half_of_is_applied_whole` and
 `a_host_that_applies_entries_twice_vouches_for_no_earlier_call` (store), and the case `databases/replayed.py all`, which now demands all of the mail.
+The cases `databases/replayed.py earlier` and `earlier-alone` have the tear only in a copy of 0.2.0. The second is expected to fail with `PURGED=1`.

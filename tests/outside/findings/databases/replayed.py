@@ -2,7 +2,9 @@
 
 all: the three are restored from live copies (database first, log last), each with an index that is BACK (6) entries behind its last leaf.
 mixed: the same, and the first OLD (1) stores then run $V0_2_0. Mail may be lost, but not untold.
-one: only the first is. The other two disks are old backups; with EMPTY=1 the third is empty.
+earlier: all three are copied so, but only the first copy is torn, and that store runs $V0_2_0. Mail may be lost, but not untold.
+earlier-alone: the same store and copy, beside two old backups. With PURGED=1 those are older than all of its log.
+one: only the first is restored from such a copy. The other two disks are old backups; with EMPTY=1 the third is empty.
 FILL (12,000) other entries come first, so that the log no longer goes back to its first entry.
 --control: the same copies, with their indexes as they were.
 """
@@ -36,12 +38,23 @@ def restore(f, name):
     subprocess.run(["cp", "-a", "--sparse=always", f.folder / f"{name}.backup", f.data(name)], check=True)
 
 
-def story(count, earlier=0):
+def purge_log(f, name):
+    """Stands in for days of traffic: etcd keeps five files of 64 MB, and deletes older ones once it has a snapshot."""
+    for _ in range(420):
+        f.etcd(name, "kv/put", key="cQ==", value="AAAA" * 333_333)
+        time.sleep(0.03)
+    fill(f, name, 5100)
+    need(until(lambda: not list(f.data(name).glob("member/wal/0000000000000000-*.wal")), 90), "the log was not purged")
+
+
+def story(count, earlier=0, tears=3):
     with Fleet() as f:
         f.start_all()
         torn, old, copies = f.stores[:count], f.stores[count:], {}
         for name in old:
             back_up(f, name)
+        if os.environ.get("PURGED"):
+            purge_log(f, f.stores[0])
         if entries := int(os.environ.get("FILL", 12000)):
             fill(f, f.stores[0], entries)
         a, b = f.mint()
@@ -65,8 +78,10 @@ def story(count, earlier=0):
         before = len(f.keys(f.stores[0]))
         f.kill(*f.stores)
         for name, copy in copies.items():
-            def set_back(found):
-                return found[1] + max(0, int.from_bytes(found[2], "big") - BACK * (not CONTROL)).to_bytes(8, "big")
+            back = BACK * (name in torn[:tears] and not CONTROL)
+
+            def set_back(found, back=back):
+                return found[1] + max(0, int.from_bytes(found[2], "big") - back).to_bytes(8, "big")
             (f.data(name) / "member/snap/db").write_bytes(re.sub(rb"(?s)(consistent_index)(.{8})", set_back, copy))
         for name in old:
             restore(f, name)
@@ -84,4 +99,5 @@ def story(count, earlier=0):
         return got < len(bodies) and not is_told, f"{sender.told()} acknowledged, {got} delivered, errors {errors}, settled {settled}"
 
 
-main({"all": lambda: story(3), "one": lambda: story(1), "mixed": lambda: story(3, int(os.environ.get("OLD", 1)))})
+main({"all": lambda: story(3), "one": lambda: story(1), "mixed": lambda: story(3, int(os.environ.get("OLD", 1))),
+      "earlier": lambda: story(3, 1, 1), "earlier-alone": lambda: story(1, 1)})
