@@ -6,10 +6,19 @@ Status: partly mended
 
 **How it showed.** `a_store_that_was_paused_amid_a_comparison_judges_its_snapshot_at_once` failed once. With six runs at once on two cores, each took under 90 s and passed. With ten, beside a build, each took about four or five minutes, and three gave up waiting for the verdict.
 
-**Cause.** The other two stores first compare the databases 100 s after their start. In one failure the damaged store did so first, and rightly replaced itself, so the paused one had nothing left to judge.
+**Cause.** The test was run 48 times, five or seven to a core, with each step of every comparison logged. In half of the runs the damaged store's gate was frozen. Nine failed, eight of them with seven to a core.
 
-**Fix.** The test freezes the damaged store's gate, and leaves its etcd running. Its load, its limit and what it asserts are the same. Ten runs at once then passed, in 132 to 169 s each, so under less load than the failures had.
+| failures | what the stores did |
+|---|---|
+| 4 | The damaged store compared first, and rightly replaced itself. That left the paused one nothing to judge |
+| 2 | Two stores compared at once. etcd keeps no hash of a compaction that is ordered while another runs, so the paused one had to rest for three times as long, up to 41 s |
+| 3 | Each step worked, but slowly: up to 17 s for the snapshot, 3 to 9 s for a comparison, and 37 s for the audit |
 
-**What is left.** In the other two failures no store logged a verdict within 60 s. That was not traced, and the fix may not cover it. Comparisons that run at once may spoil each other's hashes, or the running etcd may have moved the page before its bit was flipped.
+In none did the paused store sleep on its snapshot, hang, or give up its database, and the flipped bit was always in place. The rest after a spoilt comparison bounds a large cell's load, and keeps the stores from spoiling the next, so it stays.
+
+**Fix.** The test was wrong to demand that the paused store be the first. It now also takes that store's own note that it has compared its snapshot, if the damaged one has given way. Its load and its limit are the same.
+Freezing the damaged store's gate, which was the first fix, is undone. Where a snapshot does not end the rest, the test fails in 4 runs of 4.
+
+**What is left.** The other five failures need more than the test's 60 s, at a seventh of a core. With a fifth, 20 runs of 20 passed.
 
 **Tests.** That one.

@@ -97,12 +97,23 @@ fn a_store_that_was_paused_amid_a_comparison_judges_its_snapshot_at_once() {
     *trap.lock().unwrap() = None;
     outrun(&rig, away);
     let damaged = damage_the_follower(&rig, away);
-    // Its own first comparison is due 100 s after its start. It would replace itself, and leave nothing to judge.
-    rig.cell.pause_gate(damaged);
     // A rest of three times the pause would outlast the test's patience.
     std::thread::sleep((AGES / 3 + Duration::from_secs(2)).saturating_sub(paused.elapsed()));
     rig.cell.resume(away);
-    keeps_its_database_and_says(&rig, away, "so this copy stays");
+    let says = |place, what| log(&rig, place).contains(what);
+    // The damaged store compares too. If it is the first to give way, the paused one finds all three alike, and logs nothing.
+    let finds_them_alike = || says(damaged, "so it is replaced") && has_vouched_for_a_snapshot(&rig, away);
+    wait_until("its verdict", || {
+        says(away, "so it is replaced") || says(away, "so this copy stays") || finds_them_alike()
+    });
+    assert!(!says(away, "so it is replaced"), "a sound database stays");
+}
+
+/// Whether the store at `place` has noted that its own comparison, after a snapshot, found all three alike.
+fn has_vouched_for_a_snapshot(rig: &Rig, place: usize) -> bool {
+    let note = std::fs::read_to_string(file(rig, place, "member/copied")).unwrap_or_default();
+    let numbers: Vec<u64> = note.split_whitespace().map_while(|it| it.parse().ok()).collect();
+    matches!(numbers[..], [received, compared, ..] if received > 0 && received == compared)
 }
 
 /// How often the etcd at `place` has stopped its writes to make a hash.

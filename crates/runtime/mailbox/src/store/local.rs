@@ -100,13 +100,6 @@ impl LocalCell {
         self.signal(place, Signal::SIGSTOP);
     }
 
-    /// Freezes only the gate of the store at `place`. Its etcd goes on.
-    pub fn pause_gate(&self, place: usize) {
-        if let Some(store) = &self.stores[place] {
-            _ = kill(Pid::from_raw(store.id() as i32), Signal::SIGSTOP);
-        }
-    }
-
     /// Undoes [`LocalCell::pause`].
     pub fn resume(&self, place: usize) {
         self.signal(place, Signal::SIGCONT);
