@@ -55,6 +55,37 @@ test("nor does it if a new tab of the other party hears it first", async () => {
   assert.deepEqual([later.ending, other.ending, other.bodies], [undefined, undefined, ["still here"]]);
 });
 
+test("nor if that tab is reloaded, and reaches only the new one", async () => {
+  const [world, a, b] = empty();
+  const old = new Tab(a, ADMITTED);
+  await world.run(1000);
+  confine(old, NOTHING);
+  confine(beside(world, a, ADMITTED), MAILBOX);
+  await world.run(1000);
+  old.call.hangUp();
+  await world.run(1000);
+  confine(new Tab(a, ADMITTED, old.storage), NOTES);
+  const other = new Tab(b, ADMITTED);
+  await world.run(4000);
+  assert.equal(other.ending, undefined);
+});
+
+test("but such a reload tells of a hang-up that no tab has replaced, whether or not the mailbox is down", async () => {
+  for (const isStoreDown of [false, true]) {
+    const [world, a, b] = empty();
+    const old = new Tab(a, ADMITTED);
+    await world.run(1000);
+    confine(old, NOTHING);
+    world.isStoreDown = isStoreDown;
+    old.call.hangUp();
+    await world.run(1000);
+    confine(new Tab(a, ADMITTED, old.storage), NOTES);
+    const other = new Tab(b, ADMITTED);
+    await world.run(4000);
+    assert.equal(other.ending, "peer-hung-up");
+  }
+});
+
 test("a tab that hears only how far its party had read is not told of a refusal as a hang-up", async () => {
   const [world, a, b] = empty();
   const first = new Tab(b);

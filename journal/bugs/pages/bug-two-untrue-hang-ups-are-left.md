@@ -9,6 +9,7 @@ Status: partly mended
 | A new tab of a refused call got `peer-hung-up` (seed 101186) | A note told it only that its party had read a closing record. It then answered with a plain goodbye, which misled the next tab | Every note of a party that has hung up has its refusal |
 | A replaced tab hung up offline, and one file went back (101571) | The file took that tab's closing record, and both live pages believed it | A page ignores the hang-up of a load that it knows to be replaced, of either party. Its storage knows that too (503960) |
 | The same hang-up reached a new tab of the other party directly (301230) | That tab had met no later load | It goes by the mailbox's records too, and gives those 0.8 s to come |
+| That tab was reloaded, and reached only the new one (910590, found later) | The reload's name was the latest, so its hang-up seemed to be | Until a load knows that it may keep a goodbye, its notes name the load that wrote it. To withhold the goodbye instead hid true hang-ups while the mailbox was down |
 
 **Cost.** While the mailbox is down, a page hears of a hang-up no sooner than 0.8 s after its first socket.
 
@@ -16,4 +17,4 @@ Status: partly mended
 One of 27,250 fresh histories showed it: seed 804482, in which one file goes back without a word.
 There the file takes the closing record of a replaced tab that hung up offline. Both live pages ignore it, but a new tab without storage believes it, and hangs up in its own name.
 
-**Tests.** The first three of `clients/js/test/truth.test.mjs`. Expected to fail, in `tabs.test.mjs`: `known_issue_a_new_tab_believes_a_replaced_tabs_hang_up_…`.
+**Tests.** The first six of `clients/js/test/truth.test.mjs`. Expected to fail, in `tabs.test.mjs`: `known_issue_a_new_tab_believes_a_replaced_tabs_hang_up_…`.
