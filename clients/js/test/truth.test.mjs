@@ -304,3 +304,14 @@ test("known_issue_a_new_tab_that_is_reloaded_with_a_message_before_it_has_heard_
   const [ending] = await reloadInOutage({}, 1, 0);
   assert.throws(() => assert.equal(ending, undefined, "its call goes on"), /its call goes on/);
 });
+
+test("new tabs of both parties that open a finished call together end settled, with one file", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const first = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(1000);
+  first[0].call.hangUp();
+  await world.runUntil(() => first.every(({ ended }) => ended));
+  const again = [new Tab(a), new Tab(b)];
+  await world.run(3000);
+  assert.deepEqual(again.map(({ ended }) => [ended?.reason, ended?.isSettled]), [["hung-up", true], ["peer-hung-up", true]]);
+});

@@ -6,11 +6,14 @@ reason:  a call is denied. A new tab of one party hangs up as it joins, and ends
          With --control it does not hang up.
 after:   A rings, hangs up and ends settled. Its page is opened in a new tab, and says hello, just as B joins.
          B gets that too. With --control B joins once that tab has ended. Without the word `pages`, `connect` plays both.
+both:    with one file, a call ends settled. Both parties open it again at once, in new tabs. Both end unsettled, after 25 s.
+         With --control they open it in turn.
 """
 
 import time
 
-from rig.clocks import CONTROL, WORDS, Fleet, Party, main, need, until
+from rig.base import CONTROL, WORDS, need, until
+from rig.clocks import Fleet, Party, main
 
 HOSTS = [site + " tcp=8443 web=ws://{ip}:8443" for site in ("london", "london", "paris", "paris")]
 
@@ -79,4 +82,20 @@ def after():
     return came, f"a message from after the hang-up came in {came} calls of 8, and was acknowledged in {acked}"
 
 
-main({"counts": counts, "reason": reason, "after": after}[WORDS[0]])
+def both():
+    fleet = Fleet(HOSTS)
+    files = fleet.mint(*["--pages"] * ("pages" in WORDS))
+    a, b = (Party(file) for file in files)
+    a.say("hello")
+    until(lambda: a.last("acked"), 30, "a message")
+    need(a.hang_up()["settled"] and b.ended(40)["settled"], "the call did not settle")
+    time.sleep(3)
+    began, a = time.time(), Party(files[0])
+    if CONTROL:
+        a.ended(60)
+    b = Party(files[1])
+    ends = [need(it.ended(60), "a new tab did not end") for it in (a, b)]
+    return not all(it["settled"] for it in ends), f"the new tabs ended {ends}, after {time.time() - began:.0f} s"
+
+
+main({"counts": counts, "reason": reason, "after": after, "both": both}[WORDS[0]])
