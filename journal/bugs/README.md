@@ -5,15 +5,15 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 2 | 12 | 1 | 39 |
-| [Call control](call-control/README.md) | 6 | 6 | 3 | 111 |
+| [Call control](call-control/README.md) | 5 | 7 | 3 | 112 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 1 | 0 | 0 | 24 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 116 |
 | [Failover](failover/README.md) | 2 | 13 | 0 | 29 |
-| [Mailbox](mailbox/README.md) | 2 | 4 | 2 | 118 |
-| [Packet age](packet-age/README.md) | 6 | 5 | 5 | 33 |
-| [Pages](pages/README.md) | 3 | 8 | 0 | 121 |
-| [Records](records/README.md) | 2 | 1 | 0 | 62 |
+| [Mailbox](mailbox/README.md) | 1 | 6 | 2 | 117 |
+| [Packet age](packet-age/README.md) | 5 | 6 | 5 | 33 |
+| [Pages](pages/README.md) | 3 | 9 | 0 | 128 |
+| [Records](records/README.md) | 1 | 1 | 0 | 63 |
 | [Security](security/README.md) | 1 | 6 | 3 | 33 |
 | [Tests](tests/README.md) | 5 | 3 | 1 | 24 |
 | [TURN](turn/README.md) | 2 | 7 | 0 | 35 |
@@ -26,7 +26,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](call-control/bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [A hang-up waits for a mailbox that is cut off](call-control/bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
-- [A party that is away when its issuer is removed gets no mail](call-control/bug-a-removed-issuers-party-gets-no-mail.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](call-control/bug-a-ringing-party-that-restarts-is-refused.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
@@ -39,17 +38,14 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [At the peak, nearly all callers of a site that goes dark hear a gap](failover/bug-a-full-sites-outage-is-heard.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A cell that is founded again from its first files can hide its loss](mailbox/bug-a-cell-that-is-founded-again-hides-its-loss.md)
-- [A database with a flipped revision takes itself for the best](mailbox/bug-a-flipped-revision-outranks-two-sound-stores.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [An unusual clock rate hides an uplink's queue](packet-age/bug-an-unusual-clock-rate-hides-a-queue.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](packet-age/bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
-- [Slow video with long runs of B-frames is dropped as late, by TURN without ICE](packet-age/bug-slow-video-with-long-groups-is-dropped.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](packet-age/bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
 - [A TURN call between Chromium and Firefox can stay silent after a failover](pages/bug-crossed-restarts-leave-a-turn-call-silent.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
-- [A denied party was recorded as having hung up](records/bug-a-denied-party-was-recorded-as-hanging-up.md)
 - [Some stock clients' records disagree with the judge](records/bug-stock-clients-records-disagree-with-the-judge.md)
 - [A call's secret that leaks later opens a recording of the call](security/bug-a-leaked-secret-opens-recordings.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)

@@ -5,7 +5,6 @@
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [A hang-up waits for a mailbox that is cut off](bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
-- [A party that is away when its issuer is removed gets no mail](bug-a-removed-issuers-party-gets-no-mail.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](bug-a-ringing-party-that-restarts-is-refused.md)
 
@@ -13,6 +12,7 @@
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [A message came after `peer_hung_up`](bug-a-message-after-a-hang-up.md)
+- [While the cell is down, no message is handed over on a path that is slower than the media's deadline](bug-late-notes-give-no-lease.md)
 - [While the cell is down, messages stop after a cut or one slow receipt](bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
 - [A message can come again without its mark](bug-repeats-without-a-mark.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
@@ -36,6 +36,7 @@
 - [A flipped bit in a state file's key held up a join for 100 s](bug-a-damaged-key-held-up-a-join.md)
 - [A denial just after a hang-up was told to neither party](bug-a-denial-after-a-hang-up-was-not-told.md)
 - [The library reported the other party's denial as its hang-up](bug-a-denial-was-reported-as-a-hang-up.md)
+- [A denial was told as an old device's hang-up](bug-a-denial-was-told-as-an-old-hang-up.md)
 - [A denied party's next run ends `superseded`, and leaves mail uncollected](bug-a-denied-partys-run-was-superseded.md)
 - [A device with a fast clock that hung up offline ends the live call](bug-a-fast-clock-lets-an-old-device-hang-up.md)
 - [A party that had joined without a record was taken for one that never had](bug-a-first-join-was-taken-for-no-join.md)
@@ -69,6 +70,7 @@
 - [A refused party that joins again is told `admitted`, and then `refused`](bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A refused rejoin ended an admitted call, and passed for a hang-up](bug-a-refused-rejoin-passed-for-a-hang-up.md)
 - [A party that rejoins without state can be refused, even for its own call's capacity](bug-a-rejoin-is-refused-for-its-own-capacity.md)
+- [A party that is away when its issuer is removed gets no mail](bug-a-removed-issuers-party-gets-no-mail.md)
 - [A message came again after its receiver had ended settled](bug-a-repeat-after-a-settled-end.md)
 - [A device that had never joined hung up its successor's call](bug-a-replaced-device-hung-up-the-call.md)
 - [After a restart, the wrong party was said to have hung up](bug-a-restart-forgot-who-hung-up.md)
@@ -116,7 +118,6 @@
 - [Jitter on a last mile made long messages slow](bug-jitter-slowed-long-messages.md)
 - [`meshline_last_error` aborted the process in an exit handler](bug-last-error-aborted-in-an-exit-handler.md)
 - [The messages before a hang-up were given up after a short silence](bug-last-words-were-given-up.md)
-- [While the cell is down, no message is handed over on a path that is slower than the media's deadline](bug-late-notes-give-no-lease.md)
 - [Messages that a cell had lost were called delivered](bug-lost-messages-were-called-delivered.md)
 - [Acknowledged mail expired while its token was good](bug-mail-expired-before-its-token.md)
 - [A state file filled its own disk, and messages stopped for good](bug-messages-stop-after-a-full-disk.md)

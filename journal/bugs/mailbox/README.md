@@ -3,10 +3,11 @@
 ## Open
 
 - [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
-- [A database with a flipped revision takes itself for the best](bug-a-flipped-revision-outranks-two-sound-stores.md)
 
 ## Partly mended
 
+- [A database with a flipped revision takes itself for the best](bug-a-flipped-revision-outranks-two-sound-stores.md)
+- [A host that applied its log twice lost mail, and nobody was told](bug-a-host-that-applied-its-log-twice-hid-a-loss.md)
 - [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)
 - [One file that had gone back handed out old messages, and said nothing](bug-a-restored-file-said-nothing.md)
 - [One proxy with a slow clock called a new cell in doubt](bug-a-slow-proxy-had-a-new-cell-renewed.md)
@@ -61,7 +62,6 @@
 - [A guest without a vote was tried after each second failure](bug-a-guest-without-a-vote-was-tried.md)
 - [A gate went on hiding its log, and acknowledged mail was lost with only one disk gone](bug-a-hidden-log-passed-for-an-empty-disk.md)
 - [A host stood down though its sound disk had the only copy](bug-a-host-stood-down-with-the-only-copy.md)
-- [A host that applied its log twice lost mail, and nobody was told](bug-a-host-that-applied-its-log-twice-hid-a-loss.md)
 - [A cold start under load can take two minutes](bug-a-host-without-a-quorum-does-not-answer.md)
 - [One follower's hung disk stopped the whole cell](bug-a-hung-follower-stopped-its-cell.md)
 - [A hung read of its certificate stopped a proxy's mail](bug-a-hung-read-of-certificates-stopped-mail.md)

@@ -9,6 +9,7 @@
 ## Partly mended
 
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
+- [A party's only tab ended as `superseded` when the mailbox returned](bug-a-partys-only-tab-was-superseded.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
 - [With wrong clocks, the latest tab can end `superseded`](bug-clocks-still-order-some-tabs.md)
 - [While the cell was down, a page was not handed messages that it held](bug-held-messages-waited-while-the-cell-was-down.md)
@@ -40,8 +41,10 @@
 - [Another call removed the storage of a page that had been open for a month](bug-a-month-long-calls-storage-was-removed.md)
 - [While the other party was muted, a page missed failures](bug-a-mute-hid-a-failed-edge.md)
 - [A new module of the pages' package blanked the dashboard](bug-a-new-module-blanked-the-dashboard.md)
+- [A new tab ended as `refused` without the event that says why](bug-a-new-tab-ended-refused-without-the-reason.md)
 - [A new tab can name the wrong party as having hung up](bug-a-new-tab-names-the-wrong-party.md)
 - [An app that dropped repeats by their `seq` lost acknowledged messages](bug-a-new-tab-numbered-messages-from-one.md)
+- [A new tab's message came after its party's goodbye](bug-a-new-tab-sent-after-its-partys-goodbye.md)
 - [A new tab stuck at a record that had expired](bug-a-new-tab-stuck-at-an-expired-record.md)
 - [A new tab's `ending` named the wrong party](bug-a-new-tabs-ending-named-the-wrong-party.md)
 - [A new tab's hang-up was dropped at its reload](bug-a-new-tabs-hang-up-was-dropped.md)
@@ -70,12 +73,14 @@
 - [A page with an expired token sends, and can end a page that rings](bug-a-page-with-an-expired-token-sends.md)
 - [A party that moved to a device whose clock was behind was not heard for 8 s](bug-a-page-with-another-clock-was-not-heard.md)
 - [A page's socket was read at 800 Mbit/s](bug-a-pages-socket-was-not-paced.md)
+- [While the cell was down, a replaced tab repeated a message without its mark](bug-a-probe-let-a-replaced-tab-repeat-unmarked.md)
 - [A page was told `peer-hung-up`, though the other party had not hung up](bug-a-refusal-or-an-answer-was-told-as-a-hang-up.md)
 - [No `ending` came for a token that was expired or forged](bug-a-refused-page-had-no-ending.md)
 - [The other page's reload ended Chromium's simulcast and data channels](bug-a-reload-ended-simulcast-and-data.md)
 - [A reload forgot that mail had expired, and ended settled](bug-a-reload-forgot-that-mail-had-expired.md)
 - [The other page's reload half undid a hold, and every later one](bug-a-reload-half-undid-a-hold.md)
 - [A reload of a refused call was not told why](bug-a-reload-was-not-told-its-refusal.md)
+- [A replaced tab forgot its counts, and numbered from 1 again](bug-a-replaced-tab-counted-from-one-again.md)
 - [A replaced tab that joined again ended both itself and the live tab](bug-a-replaced-tab-ended-both-tabs.md)
 - [A replaced tab was handed a repeat without its mark](bug-a-replaced-tab-repeated-without-a-mark.md)
 - [A replaced tab's hang-up ended the live call when that tab joined again](bug-a-replaced-tabs-hang-up-ended-a-live-call.md)
@@ -96,6 +101,7 @@
 - [A voucher lets a call that has hung up be admitted again](bug-a-voucher-outlives-a-hang-up.md)
 - [After an issuer's removal, callers were slow to reach a relay of an earlier version](bug-a-voucher-shuts-out-an-earlier-relay.md)
 - [Firefox never showed a camera whose first offer was withdrawn](bug-a-withdrawn-offer-hid-a-camera.md)
+- [After the spare, the app was told to play a track that has no media](bug-after-the-spare-a-dead-track-was-played.md)
 - [One expired record held back all of a page's later mail](bug-an-expired-record-held-back-a-pages-mail.md)
 - [A second tab with an expired token ended the tab that was ringing](bug-an-expired-tab-ended-the-ringing-one.md)
 - [A tab with an expired token ended `superseded` at every load](bug-an-expired-tab-never-collected.md)
@@ -136,9 +142,11 @@
 - [Replacing hosts, or changing their addresses, ends the calls that are under way](bug-replacing-hosts-ends-their-calls.md)
 - [The calling example ended answered calls](bug-the-calling-example-ended-answered-calls.md)
 - [The other party could fill a page's storage, and crash its tab](bug-the-other-party-filled-a-pages-storage.md)
+- [The spare connection sent a microphone that was switched off by `setParameters`](bug-the-spare-sent-a-microphone-that-was-switched-off.md)
 - [The spare connection went on sending a microphone that was muted](bug-the-spare-sent-a-muted-microphone.md)
 - [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
 - [Two tabs that were opened together after expiry were handed the same message](bug-two-late-tabs-had-the-same-message.md)
+- [Two new tabs of a finished call kept each other from settling](bug-two-new-tabs-of-a-finished-call-did-not-settle.md)
 - [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)
 
 <!-- Written by scripts/journal_index.py. -->

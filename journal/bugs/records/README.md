@@ -2,7 +2,6 @@
 
 ## Open
 
-- [A denied party was recorded as having hung up](bug-a-denied-party-was-recorded-as-hanging-up.md)
 - [Some stock clients' records disagree with the judge](bug-stock-clients-records-disagree-with-the-judge.md)
 
 ## Partly mended
@@ -19,6 +18,7 @@
 - [`route` and the dashboard show a dead link as up, if the relay that they ask is cut off](bug-a-cut-off-relay-shows-dead-links-as-up.md)
 - [A TURN call that outlived a long cut was logged as short and usable](bug-a-cut-turn-call-was-logged-as-usable.md)
 - [A denial is blamed on its user's last mile](bug-a-denial-was-blamed-on-a-last-mile.md)
+- [A denied party was recorded as having hung up](bug-a-denied-party-was-recorded-as-hanging-up.md)
 - [A denied TURN user is recorded as having hung up](bug-a-denied-turn-user-is-recorded-as-hung-up.md)
 - [A drain logs a WebRTC call whose parties are both away for a moment](bug-a-drain-logs-calls-that-go-on.md)
 - [A drain was recorded as a failure, and a hang-up as a denial](bug-a-drain-was-recorded-as-a-failure.md)

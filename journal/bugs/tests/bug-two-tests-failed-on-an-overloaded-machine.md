@@ -11,4 +11,7 @@ The test now counts those repeats in the leader's log, and leaves out 1,024 byte
 **`the_calling_app_rings_two_devices_…`** waited 45 s for the lab to show new processes after an outage of every site. Three more runs passed, and so did 100 such outages alone. The lab's files were gone, so it was not traced.
 A build had just written gigabytes, and may have stalled the lab's disk.
 
-**What is left.** The second test, which is unchanged.
+**`route_shows_a_path_only_while_a_new_call_is_admitted`** failed once later, on five cores that it shared with browsers and builds. `route` found London full, and the call was admitted all the same: the log shows that London's party had joined at Paris, its fallback.
+`route` does not know which edge a call will come to. Why the party went there was not traced. 96 more runs passed, three to a core.
+
+**What is left.** The last two tests, which are unchanged.
