@@ -1,6 +1,6 @@
 # `failOverTurn` can put its spare on the call's own server
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester.
 
@@ -10,4 +10,7 @@ Status: mended
 
 **Fix.** URLs are compared with their default ports filled in.
 
-**Tests.** `a server is known by a URL that has no port` (`clients/js/test/spare.test.mjs`). Among [the findings' cases](../../../tests/outside/findings/README.md): `pages/turn-pages.mjs no-port`.
+**What is left.** Firefox's statistics have no URL, so there the first server is still taken to be in use. A tester measured gaps of 0.9 to 1.5 s, against 0.5 s.
+They do have the relayed address, but a page can't tell which of its servers gave that, if they have names or are behind a NAT. The spare would have to be made again on each server until its address differs. That was not tried.
+
+**Tests.** `a server is known by a URL that has no port` (`clients/js/test/spare.test.mjs`). Among [the findings' cases](../../../tests/outside/findings/README.md): `pages/turn-pages.mjs no-port`. Expected to fail: `pages/spare-server.mjs firefox`.
