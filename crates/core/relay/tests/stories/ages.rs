@@ -194,6 +194,12 @@ fn known_issue_a_frame_is_lost_long_after_a_downlink_was_cut() {
     play(Story::random(254));
 }
 
+#[test]
+#[should_panic(expected = "ms old at")]
+fn known_issue_a_frame_that_a_burst_puts_behind_its_echoes_comes_late() {
+    play(Story { keeps_order: false, ..Story::random(7_298) });
+}
+
 /// Each party's RTT is up to 150 ms, and each sends one packet a second.
 #[test]
 #[should_panic(expected = "packets that were in time were dropped")]

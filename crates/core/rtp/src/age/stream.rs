@@ -339,9 +339,10 @@ impl Stream {
         self.arrived - time - self.rate.likeliest().time_of(self.ticks - ticks)
     }
 
-    /// Whether its timestamps date its packets.
+    /// Whether its timestamps date its packets. Any clock will do if echoes can refute the wait that a wrong rate makes up.
     pub fn is_timed(&self, evidence: Evidence) -> bool {
-        self.rate.has_clock() || (evidence.has_echoes && self.rate.is_video() && self.numbers > 0)
+        let may_have_clock = self.rate.is_measured() || (self.rate.is_video() && self.numbers > 0);
+        self.rate.has_clock() || (evidence.has_echoes && may_have_clock)
     }
 
     /// Takes proof that the uplink has no longer a `queue` than this.

@@ -695,6 +695,21 @@ fn an_answer_at_the_end_of_one_burst_does_not_make_the_next_seem_younger() {
 }
 
 #[test]
+fn a_clock_of_1_khz_hides_no_queue_of_a_client_of_ice() {
+    for agent in [Agent::Pion, Agent::Browser] {
+        let story = Story::new(agent, &[Track { hertz: 1_000, ..OPUS }]);
+        story.play().assert_sound(0..15_000, &story);
+        for up in [
+            Fault::Queue(4_000..12_000),
+            Fault::SlowQueue(4_000..12_000, 300),
+            Fault::Stall(4_000..5_500, 140),
+        ] {
+            Story { up, ..story.clone() }.assert_sound();
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "packets were delivered late")]
 fn known_issue_an_unusual_clock_rate_hides_a_queue() {
     for (hertz, agent) in [1_000, 192_000].into_iter().flat_map(|it| AGENTS.map(|agent| (it, agent))) {
