@@ -412,12 +412,15 @@ fn a_disk_of_the_abandoned_history_does_not_win_even_before_the_third_node_serve
     rig.back_up(1);
     (0..3).for_each(|place| rig.crash(place, if place == 0 { Disk::Old } else { Disk::Empty }));
     std::fs::create_dir(&rig.cell.config(2).data_dir).unwrap();
-    let freeze = rig.cell.config(2).data_dir.with_extension("freeze");
-    std::fs::write(&freeze, "").unwrap();
+    // If the first election takes too long, the host invites the other store. So either may be the third.
+    let freezes = [1, 2].map(|place| rig.cell.config(place).data_dir.with_extension("freeze"));
+    freezes.iter().for_each(|freeze| std::fs::write(freeze, "").unwrap());
     (0..3).for_each(|place| rig.start(place));
-    wait_until("the third gate to be frozen before it has a vote", || !freeze.exists());
+    wait_until("the third gate to be frozen before it has a vote", || freezes.iter().any(|it| !it.exists()));
+    let third = if freezes[0].exists() { 2 } else { 1 };
+    freezes.iter().for_each(|freeze| _ = std::fs::remove_file(freeze));
     let fragments = [(1, 1)].into();
-    store(&rig.proxy(0, 2), &fragments);
+    store(&rig.proxy((third + 1) % 3, 2), &fragments);
     rig.restart_all([Disk::Kept, Disk::Old, Disk::Empty]);
     assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
 }
