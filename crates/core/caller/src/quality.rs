@@ -156,11 +156,14 @@ impl Caller {
             return;
         }
         let is_cut_off = self.offline_since.is_some_and(|since| now >= since + LIFETIME);
+        let is_silent = now >= self.heard + PEER_SILENCE;
         let interruption = match self.interruption {
             _ if is_cut_off => Some(Interruption::Network),
             // Back online, but the other party's packets have yet to find us.
-            Some(Interruption::Network) if now >= self.heard + PEER_SILENCE => Some(Interruption::Network),
-            _ if now >= self.heard + PEER_SILENCE => Some(Interruption::Peer),
+            Some(Interruption::Network) if is_silent && now < self.came_online + PEER_SILENCE => {
+                Some(Interruption::Network)
+            }
+            _ if is_silent => Some(Interruption::Peer),
             _ => self.arrivals.late_since(now).map(|_| Interruption::Late),
         };
         if std::mem::replace(&mut self.interruption, interruption) != interruption {

@@ -24,6 +24,19 @@ fn each_party_is_told_whose_network_is_at_fault_and_when_it_is_back() {
 }
 
 #[test]
+fn a_party_whose_network_is_back_is_told_that_the_other_is_still_silent() {
+    let mut world = World::talking(2);
+    world.apps[B].offline = true;
+    world.run(ms(3_000));
+    world.apps[A].offline = true;
+    world.run(ms(1_500));
+    world.apps[A].offline = false;
+    world.run(ms(5_000));
+    let told = [Interruption::Peer, Interruption::Network, Interruption::Peer];
+    assert_eq!(interruptions(&world, A), told.map(Event::Interrupted));
+}
+
+#[test]
 fn neither_a_change_of_edge_nor_a_muted_party_is_an_interruption() {
     let mut world = World::talking(2);
     world.apps[B].talks = false;
