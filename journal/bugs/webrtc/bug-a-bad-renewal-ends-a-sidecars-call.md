@@ -8,7 +8,7 @@ The answer is 200, with `admitted`. Within seconds the party is `seeking_edge` a
 **Cause.** The sidecar has no key to verify a credential with, and forgets the old one at once. Relays do not answer its checks, so consent runs out.
 
 **Fix** (`sidecar/src/renewal.rs`). A party whose credential works goes on with it, and sends its edge a check with the new one every 250 ms. A signed answer carries the request out, and only then does it get 200.
-After 2 s without one it gets 422, and nothing has changed. If no relay answers the old credential, the new one's candidates are asked. A party that has no working credential takes the new one at once.
+After 2 s without one it gets 422, and nothing has changed. If no relay answers the old credential, the new one's candidates are asked. A party whose call was refused takes the new one at once.
 
 A denied user gains nothing: relays answer neither of her credentials, and one that replaces another's never takes effect.
 

@@ -89,13 +89,13 @@ impl Party {
         SavedParty { learned, ..(*self.given).clone() }
     }
 
-    /// Takes a `request` that has been checked. A credential that works is not given up for one that may not.
+    /// Takes a `request` that has been checked. Unless its call was refused, a credential is not given up for one that may not work.
     pub fn update(&mut self, cx: &mut Context, request: Request) -> Result<(), Error> {
-        let (old, has_edge) = (&self.given.credential, self.edges.answering(cx.now).next().is_some());
-        let is_working = self.edges.is_admitted || (has_edge && self.edges.refusal().is_none());
+        let old = &self.given.credential;
+        let may_work = self.edges.is_admitted || self.edges.refusal().is_none();
         match &request.credential {
             Some(_) if self.renewal.is_some() => return Err(Error::Renewing),
-            Some(new) if is_working && (&new.ufrag, &new.pwd) != (&old.ufrag, &old.pwd) => {
+            Some(new) if may_work && (&new.ufrag, &new.pwd) != (&old.ufrag, &old.pwd) => {
                 let (_, signer, candidates) = read_credential(new, &self.given.ufrag, self.ips[1]);
                 self.renewal = Some(Renewal::new(cx, request, signer, candidates).into());
             }

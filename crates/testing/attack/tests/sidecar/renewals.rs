@@ -2,9 +2,9 @@
 
 use emulation::ServerKind::Lite;
 use sidecar::{Error, Request};
-use wire::{IceCredential, VideoRate};
+use wire::{Credential, IceCredential, VideoRate};
 
-use crate::{HOMES, Stage, ms};
+use crate::{Call, HOMES, Stage, ms};
 
 fn fresh(stage: &mut Stage, name: &str) -> IceCredential {
     let [credential, _] = stage.world.mint_named(name.into(), VideoRate::NONE, HOMES);
@@ -73,4 +73,38 @@ fn so_it_is_while_the_server_is_away() {
     stage.world.kill(edge);
     stage.put(&name, renewal(&ice)).unwrap();
     assert_eq!(verdict(&mut stage, &name, &ice), Ok(()));
+}
+
+#[test]
+fn a_bad_one_does_not_replace_a_credential_that_has_yet_to_be_tried() {
+    let mut stage = Stage::new();
+    let [credential, _] = stage.world.mint_ice(VideoRate::NONE, HOMES);
+    let name = &credential.call;
+    stage.put(name, renewal(credential.ice.as_ref().unwrap())).unwrap();
+    let bad = IceCredential { pwd: "x".repeat(24), ..fresh(&mut stage, name) };
+    stage.put(name, renewal(&bad)).unwrap();
+    assert_eq!(verdict(&mut stage, name, &bad), Err(Error::NotTaken));
+}
+
+#[test]
+fn a_good_one_starts_no_call_until_its_party_has_a_server() {
+    for wait_ms in [0, 3_000, 8_000] {
+        let mut stage = Stage::new();
+        let [first, other] = stage.world.mint_ice(VideoRate::NONE, HOMES);
+        let browser = stage.world.browse(&other);
+        stage.renew(&first);
+        stage.world.run(ms(2_000));
+        let good = fresh(&mut stage, &first.call);
+        assert_ne!(first.ice.as_ref(), Some(&good));
+        stage.put(&first.call, renewal(&good)).unwrap();
+        assert_eq!(verdict(&mut stage, &first.call, &good), Ok(()));
+        stage.world.run(ms(wait_ms));
+        assert_eq!(stage.world.total(|it| it.counters.admitted), 0);
+
+        let credential = Credential { ice: Some(good), ..first };
+        let server = stage.world.serve(stage.sidecar, &credential, Lite);
+        stage.world.run(ms(2_000));
+        stage.assert_heard(&Call { credential, server, browser });
+        assert!(stage.world.total(|it| it.counters.admitted) > 0);
+    }
 }
