@@ -161,7 +161,7 @@ fn write_whole(config: &Config, signed: &Signed) -> Result<(), Problem> {
 
 /// Keeps an `overruled` directory for the next command to merge.
 pub fn set_aside(config: &Config, overruled: &Signed) -> Result<(), Problem> {
-    let (folder, version) = (overruled_folder(config), overruled.version());
+    let (folder, version) = (overruled_folder(&config.directory), overruled.version());
     fs::create_dir_all(&folder)
         .and_then(|()| document::sync_name(&folder))
         .map_err(|error| Problem::io("create", &folder, &error))?;
@@ -171,14 +171,26 @@ pub fn set_aside(config: &Config, overruled: &Signed) -> Result<(), Problem> {
 
 /// The directories that were set aside, and that the `present` one has yet to merge.
 pub fn read_overruled(config: &Config, present: &Published) -> Vec<Signed> {
-    let entries = fs::read_dir(overruled_folder(config)).into_iter().flatten();
+    read_overruled_beside(&config.directory, config, present)
+}
+
+/// Sets those aside again, if the relay's copy has moved from its `former` path.
+pub fn move_overruled(former: &Path, config: &Config, present: &Published) -> Result<(), Problem> {
+    if former == config.directory {
+        return Ok(());
+    }
+    read_overruled_beside(former, config, present).iter().try_for_each(|it| set_aside(config, it))
+}
+
+fn read_overruled_beside(path: &Path, config: &Config, present: &Published) -> Vec<Signed> {
+    let entries = fs::read_dir(overruled_folder(path)).into_iter().flatten();
     let files = entries.flatten().filter_map(|it| fs::read_to_string(it.path()).ok());
     let lacking = files.filter(|it| eras::lacks(present.top(), it));
     lacking.filter_map(|it| Signed::open(&it, &config.publishers).ok()).collect()
 }
 
-fn overruled_folder(config: &Config) -> PathBuf {
-    config.directory.with_added_extension("overruled")
+fn overruled_folder(path: &Path) -> PathBuf {
+    path.with_added_extension("overruled")
 }
 
 /// Whether the `stored` directory has been deleted, damaged, or replaced by an older one. A copy that another publisher

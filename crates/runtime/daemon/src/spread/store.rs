@@ -28,6 +28,7 @@ const SCRUB_EVERY: Duration = Duration::from_secs(600);
 pub(crate) async fn run(node: Arc<Node>) {
     let spread = &node.spread;
     let mut place = node.settings().config.directory.clone();
+    let mut last_written = place.clone();
     let (mut known, mut scrubbed) = (Known::unchecked(node.settings().signed.tree.clone()), Instant::now());
     loop {
         if scrubbed.elapsed() >= SCRUB_EVERY {
@@ -46,13 +47,15 @@ pub(crate) async fn run(node: Arc<Node>) {
         };
         let outcome = if valid.version() != stored {
             let _turn = spread.setting_aside.lock().await;
-            let (version, before) = (valid.version(), known.clone());
+            let (version, before, former) = (valid.version(), known.clone(), last_written.clone());
             let write = move |config: &Config| {
-                Ok((disk::write(config, &valid, before)?, disk::read_overruled(config, &valid)))
+                disk::move_overruled(&former, config, &valid)?;
+                let written = disk::write(config, &valid, before)?;
+                Ok((written, config.directory.clone(), disk::read_overruled(config, &valid)))
             };
-            on_disk(&node, write).await.map(|(written, overruled)| {
+            on_disk(&node, write).await.map(|(written, path, overruled)| {
                 let mut state = spread.state();
-                (state.stored, known) = (version, written);
+                (state.stored, known, last_written) = (version, written, path);
                 state.set_overruled(&overruled);
                 state.note_kept();
             })
