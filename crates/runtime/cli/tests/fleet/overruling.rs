@@ -111,6 +111,22 @@ fn a_new_publishers_key_drops_denials_only_after_a_theft() {
 }
 
 #[test]
+fn what_a_thief_has_published_is_not_merged_though_the_stolen_key_is_still_listed() {
+    let fleet = start(&["london"]);
+    let issuers = held(&fleet).issuers;
+    let good = file(&fleet);
+    replace_the_issuer(&fleet);
+    fleet.run("deny --user ada");
+    fs::write(fleet.shared("directory.toml"), good).unwrap();
+    for command in ["publish --serial 1 --after-theft", "deny --user eve", "publish --serial 1", "publish"] {
+        fleet.run(command);
+        assert_eq!(held(&fleet).issuers, issuers, "{command}");
+        assert!(!denies(in_force(&fleet, "london/0"), "ada"), "{command}");
+    }
+    assert!(denies(in_force(&fleet, "london/0"), "eve"));
+}
+
+#[test]
 fn a_removed_key_is_listed_again_only_by_name() {
     let fleet = start(&["london", "paris", "rome"]);
     let old = file(&fleet);
@@ -173,6 +189,25 @@ fn overruled_voters_that_return_erase_nothing_and_the_next_command_takes_what_on
     fleet.run("deny --undo --user eve --directory other/directory.toml");
     fleet.run("deny --user trudy");
     assert!(fleet.admits("london/0", "eve"));
+}
+
+#[test]
+fn what_was_set_aside_follows_a_directory_that_a_reload_moves() {
+    let (fleet, issuer) = overrule_unseen_changes();
+    for relay in RUNNING {
+        // It must have replaced the overruled copy at its first place.
+        let stored = || fs::read_to_string(fleet.file(relay, "directory.toml")).unwrap();
+        eventually("it is on disk", || denies(stored(), "mallory"));
+        let moved = fleet.file(relay, "new-disk/directory.toml");
+        fs::create_dir(moved.parent().unwrap()).unwrap();
+        fleet.configure(relay, |config| config.directory = moved.clone());
+        eventually("it is written there", || moved.exists());
+    }
+    eventually("it says so", || {
+        fleet.report("london/0").directory.problem.is_some_and(|it| it.contains("overruled"))
+    });
+    fleet.run("publish --directory other/directory.toml");
+    assert_merged(&fleet, issuer);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use super::preamble;
 /// What the record's keys begin with. They are in a table that earlier commands carry over.
 const ERA: &str = "voters.era.";
 const MERGED: &str = "voters.merged.";
+const THEFT: &str = "voters.theft.";
 
 /// The first serial of a new era, which must outrank all that silent relays hold. It is the time in microseconds, so that it
 /// also outranks an earlier overruling that is not known here. A clock that is behind still leaps over the `known` serial.
@@ -37,9 +38,10 @@ fn unix_micros() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
 }
 
-/// The record's entry for an era that begins with this `serial`.
-pub(super) fn begun(serial: u64) -> (String, String) {
-    (format!("{ERA}{serial}"), "true".into())
+/// The record's entries for an era that begins with this `serial`. After a theft, no earlier directory is ever merged.
+pub(super) fn begun(serial: u64, is_after_theft: bool) -> impl Iterator<Item = (String, String)> {
+    let kinds = [ERA].into_iter().chain(is_after_theft.then_some(THEFT));
+    kinds.map(move |kind| (format!("{kind}{serial}"), "true".into()))
 }
 
 /// The record's entry for having merged this `file`.
@@ -51,15 +53,25 @@ pub(super) fn merged(file: &str) -> (String, String) {
 
 /// The era of `file`.
 pub(crate) fn of(file: &str) -> u64 {
+    latest(ERA, file)
+}
+
+/// The least serial that `file` may merge. One before a theft may be the thief's, and a draft has none.
+fn first_to_merge(file: &str) -> u64 {
+    latest(THEFT, file).max(1)
+}
+
+/// The highest serial of this `kind` in the record of `file`, or 0.
+fn latest(kind: &str, file: &str) -> u64 {
     let (keys, serial) = (preamble::record(preamble::split(file).0).into_keys(), version_of(file).serial);
-    keys.filter_map(|key| key.strip_prefix(ERA)?.parse().ok()).filter(|&it| it <= serial).max().unwrap_or(0)
+    keys.filter_map(|key| key.strip_prefix(kind)?.parse().ok()).filter(|&it| it <= serial).max().unwrap_or(0)
 }
 
 /// Whether `file` has overruled the `other`, and has yet to merge it. To have merged a later serial is not enough, since disks
 /// that go back use serials again.
 pub(crate) fn lacks(file: &str, other: &str) -> bool {
     of(other) < of(file)
-        && version_of(other).serial > 0
+        && version_of(other).serial >= first_to_merge(file)
         && !preamble::record(preamble::split(file).0).contains_key(&merged(other).0)
 }
 
@@ -68,8 +80,9 @@ pub(crate) fn lacked_versions(file: &str) -> Option<impl Fn(Version) -> bool + u
     let (era, keys) = (of(file), preamble::record(preamble::split(file).0).into_keys());
     let digest = |key: String| Some(key.strip_prefix(MERGED)?.rsplit_once('.')?.1.to_owned());
     let merged = BTreeSet::from_iter(keys.filter_map(digest));
+    let first = first_to_merge(file);
     (era > 0).then_some(move |it: Version| {
-        (1..era).contains(&it.serial) && !merged.contains(&preamble::short_hash(&it.in_full()))
+        (first..era).contains(&it.serial) && !merged.contains(&preamble::short_hash(&it.in_full()))
     })
 }
 

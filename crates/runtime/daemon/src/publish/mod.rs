@@ -222,7 +222,7 @@ pub fn sign_to_overrule(path: &Path, change: &Change) -> Result<(Version, Vec<St
     cells::check(&office.draft, &survey.newest)?;
     let serial = eras::first_serial(change.serial.unwrap_or(0), 0);
     let next = exclusions.kept_in(&office.draft).succeeding(&survey.newest);
-    let next = next.with_record(exclusions.merged().chain([eras::begun(serial)]));
+    let next = next.with_record(exclusions.merged().chain(eras::begun(serial, change.is_after_theft)));
     let voters = Voters { former: Default::default(), ..next.voters() };
     let issuers = next.former_issuers_after(&survey.newest);
     let text = preamble::rewrite(&next.file, None, &next.listing.directory, &voters, &issuers);

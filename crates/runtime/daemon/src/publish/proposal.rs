@@ -337,7 +337,8 @@ impl<'a> Proposal<'a> {
             return signed;
         }
         let replaces = Some(known).filter(|_| serial.is_none());
-        let file = preamble::with_record(&next.file, serial.map(eras::begun));
+        let begun = serial.into_iter().flat_map(|it| eras::begun(it, self.change.is_after_theft));
+        let file = preamble::with_record(&next.file, begun);
         let text = preamble::rewrite(&file, replaces, &next.listing.directory, voters, &former_issuers);
         Signed::new(
             &text,
