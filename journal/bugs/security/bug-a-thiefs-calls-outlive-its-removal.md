@@ -26,7 +26,7 @@ A directory can have one more comment, `# former-issuers`. A call can't move to 
 `meshline deny --issuer KEY` now denies all that a removed issuer has signed: tokens, pages, ufrags and TURN names. The runbook has the operator replace the issuer and then deny it. That also ends calls that were forged with a stolen issuer's key.
 The denial is kept among those of users, as the first eight bytes of the key. So no format has changed, and it is confirmed, awaited and undone like any other.
 
-**What that costs.** Honest calls that still have the old issuer's credentials end as `denied`, in the whole fleet. A party can collect its mail if it is connected, or [returns with its ticket](../call-control/bug-a-removed-issuers-party-gets-no-mail.md). The operator chooses how long to wait for them. Relays of 0.2.0 ignore this denial, though `--wait` counts them.
+**What that costs.** Honest calls that still have the old issuer's credentials end as `denied`, in the whole fleet. A party that is connected can collect its mail, but a tester's party that was away got none when it returned. To take any token of that issuer would let a thief of its key overwrite any call's records. The operator chooses how long to wait for them. Relays of 0.2.0 ignore this denial, though `--wait` counts them.
 
 **What is left.** Where signatures are not demanded, calls that a thief minted are the same bytes as those of a backend that does not sign. They go on until they are denied by name.
 

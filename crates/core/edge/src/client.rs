@@ -45,8 +45,6 @@ pub(super) struct ClientSession {
     pub predates_start: bool,
     /// The present or former issuer that signed its token.
     pub issuer: Option<wire::PublicKey>,
-    /// That issuer is denied, and nothing has shown that a thief of its key did not make the token. It is only refused.
-    is_unproven: bool,
     /// Its token is void, and its session is about to be closed.
     is_evicted: bool,
     pub pass: Pass,
@@ -88,11 +86,6 @@ impl ClientSession {
             }
             edge_state.vouched.claims(now, parts, token, measured)
         });
-        let is_unproven = claims.is_none();
-        let directory = &parts.view.directory;
-        let mut denied = directory.former_issuers.iter().filter(|&&key| directory.denies_issuer(Some(key)));
-        let verified = |&key| Claims::verify(token, &[key], directory.audience.as_deref()).ok();
-        let claims = claims.or_else(|| denied.find_map(verified));
         let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
         parts.out.counters.bad_tokens += u64::from(claims.is_none());
         let Claims { video_kbps, home, peer_home, cell, exp: expires, deadline, .. } = *claims.as_ref()?;
@@ -120,7 +113,6 @@ impl ClientSession {
             named,
             predates_start,
             issuer,
-            is_unproven,
             ..Self::new(id, pass)
         })
     }
@@ -166,7 +158,6 @@ impl ClientSession {
             named: None,
             predates_start: false,
             issuer: None,
-            is_unproven: false,
             is_evicted: false,
             pass,
             token: None,
@@ -255,7 +246,7 @@ impl ClientSession {
             Access::Trunk => cx.out.messages.push_back(Message::Close(self.id)),
             Access::Ice | Access::Turn => cx.neighbours.endpoint.release(self.id),
         }
-        if policer.is_in_debt(cx.now) && !self.is_unproven {
+        if policer.is_in_debt(cx.now) {
             cx.edge_state.debts.insert(leg, policer);
         }
     }
@@ -283,14 +274,7 @@ impl ClientSession {
     }
 
     pub fn on_message(&mut self, cx: &mut Context, message: Up) -> Stay {
-        self.is_unproven = self.is_unproven && !self.was_in_call(cx, &message);
         match message {
-            Up::Attach { epoch, .. } if self.call_leg.is_none() && self.has_denied_issuer(cx) => {
-                if self.advance_to(epoch) {
-                    self.refuse(cx, Reason::Denied);
-                }
-            }
-            _ if self.is_unproven => {}
             // It must greet again, which is where such a token is judged.
             Up::Attach { ref ticket, hung_up: false, .. } if self.lacks_standing(cx, ticket.as_ref()) => {
                 cx.out.counters.bad_tokens += 1;
@@ -594,14 +578,11 @@ impl ClientSession {
         self.objection(cx, true).is_some()
     }
 
-    /// One that is unproven stays so, even if the denial is undone during its short session.
-    fn has_denied_issuer(&self, cx: &Context) -> bool {
-        self.is_unproven || cx.view.directory.denies_issuer(self.issuer)
-    }
-
     /// Why its token is not honoured, which for a call that was admitted is long after it expires.
     fn objection(&self, cx: &Context, is_admitted: bool) -> Option<Reason> {
-        if cx.view.directory.denied.lists(self.pass.leg.call, self.pass.user) || self.has_denied_issuer(cx) {
+        let directory = &cx.view.directory;
+        if directory.denied.lists(self.pass.leg.call, self.pass.user) || directory.denies_issuer(self.issuer)
+        {
             return Some(Reason::Denied);
         }
         let has_expired = match is_admitted {

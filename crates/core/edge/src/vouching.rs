@@ -9,14 +9,11 @@
 //! expired one.
 //!
 //! A stolen relay can vouch for anything, so the token must also bear the signature of a former issuer.
-//!
-//! Once that issuer is denied, its calls end and soon nobody vouches. Any holder of its tokens is told so. Only one that shows
-//! a ticket may then collect its mail and record its goodbye, since a thief of the key can sign a token for any call.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wire::access::{Down, Ticket, Up, Voucher};
+use wire::access::{Down, Ticket, Voucher};
 use wire::{Claims, Directory, Instant, Leg, RelayId, SiteId, Span};
 
 use super::phase::Phase;
@@ -177,14 +174,6 @@ impl ClientSession {
         self.call_leg.is_none()
             && self.orphaned_token(cx).is_some_and(is_unvouched)
             && admission().is_none_or(|it| it.is_stale(cx.unix_time_at(it.edge)))
-    }
-
-    /// Whether an edge has vouched for its token, or a ticket in its `message` shows that it was admitted within a day.
-    pub(super) fn was_in_call(&self, cx: &Context, message: &Up) -> bool {
-        let ticket = if let Up::Attach { ticket, .. } = message { ticket.as_ref() } else { None };
-        let admission = ticket.and_then(|it| cx.edge_state.seal.open(it, self.pass.leg));
-        admission.is_some_and(|it| !cx.edge_state.wall_clock.has_outlived_any_call(cx.now, it.written))
-            || self.token.is_some_and(|token| cx.edge_state.vouched.knows(cx.now, self.pass.leg, token))
     }
 
     /// Gives the caller a voucher, if its call is admitted and its token's issuer has been removed.
