@@ -15,9 +15,15 @@ const KINDS = ["audio", "video"];
 
 const fingerprint = (/** @type {RTCSessionDescription | null} */ it) => it?.sdp.match(/^a=fingerprint:.*/m)?.[0] ?? "";
 
-/** Whether the app has stopped a sender by `setParameters`. @param {RTCRtpSender} sender */
-function isSwitchedOff(sender) {
-  const { encodings = [] } = sender.getParameters();
+/**
+ * Whether the app has stopped a sender by `setParameters`. The statistics come first, since in Chromium `getParameters` makes
+ * those that the app holds stale.
+ * @param {RTCRtpTransceiver} transceiver
+ * @param {any[]} stats
+ */
+function isSwitchedOff({ mid, sender }, stats) {
+  const streams = stats.filter((it) => it.type === "outbound-rtp" && it.mid === mid && it.active !== undefined);
+  const encodings = streams.length > 0 ? streams : (sender.getParameters().encodings ?? []);
   return encodings.length > 0 && encodings.every(({ active }) => active === false);
 }
 
@@ -55,8 +61,8 @@ export class Spare {
     this.#channel.onmessage = ({ data }) => this.#queue(() => this.#handle(JSON.parse(data)));
   }
 
-  /** @param {boolean} hasStopped Whether the first connection's audio has. @param {RTCIceServer[]} servers */
-  review(hasStopped, servers) {
+  /** @param {boolean} hasStopped Whether the first connection's audio has. @param {RTCIceServer[]} servers @param {any[]} stats Its own. */
+  review(hasStopped, servers, stats = []) {
     const [now, spare] = [performance.now(), this.#spare];
     const isConnected = spare?.connectionState === "connected";
     this.#servers = servers;
@@ -66,7 +72,7 @@ export class Spare {
     const isNeeded = hasStopped && (!this.#hasStopped || isPlayed || this.#peer.connectionState !== "connected");
     if (isNeeded) this.#neededAt = now;
     [this.#hasStopped, this.#isPlayed] = [hasStopped, isPlayed];
-    this.#send(now - this.#neededAt < SEND_MS);
+    this.#send(now - this.#neededAt < SEND_MS, stats);
     const isFit = isConnected && this.#madeFor === JSON.stringify(servers);
     if (isFit || this.#isSending || now - this.#madeAt < RETRY_MS || this.#channel.readyState !== "open") return;
     this.#madeAt = now;
@@ -86,10 +92,10 @@ export class Spare {
     this.#play(kinds.flatMap((kind) => tracks.filter((track) => track.kind === kind)));
   }
 
-  /** The app may mute or replace a track at any time, so the spare follows at each review. @param {boolean} isSending */
-  #send(isSending) {
+  /** The app may mute or replace a track at any time, so the spare follows at each review. @param {boolean} isSending @param {any[]} stats */
+  #send(isSending, stats = []) {
     this.#isSending = isSending;
-    const sent = this.#peer.getTransceivers().filter((it) => isSending && it.currentDirection?.includes("send") && !isSwitchedOff(it.sender));
+    const sent = this.#peer.getTransceivers().filter((it) => isSending && it.currentDirection?.includes("send") && !isSwitchedOff(it, stats));
     for (const { sender, receiver } of this.#spare?.getTransceivers() ?? []) {
       const track = sent.find((it) => it.sender.track?.kind === receiver.track.kind)?.sender.track ?? null;
       if (track === (this.#tracks.get(sender) ?? null)) continue;

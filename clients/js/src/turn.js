@@ -102,7 +102,7 @@ export function failOverTurn(peer, { signal, play, late } = {}) {
       const servers = configuration.iceServers ?? [];
       const inUse = serverOf(servers, selectedCandidate(stats, "localCandidateId")?.url);
       const others = servers.filter((server) => server !== inUse);
-      spare?.review(hasStopped, others);
+      spare?.review(hasStopped, others, stats);
 
       // Firefox stays `connected` after a restart that has reached no server.
       const isStranded = hasStopped && peer.iceGatheringState === "complete" && !stats.some((it) => it.type === "local-candidate");

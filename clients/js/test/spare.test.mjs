@@ -52,6 +52,23 @@ test("nor does it send a track whose encodings the app has all switched off", as
   assert.deepEqual([[false], [true], [false, false], [false, true], []].map(isSent), [false, true, false, true, true]);
 });
 
+test("it reads that from the statistics if they say, and leaves the app's parameters valid", async () => {
+  globalThis.RTCPeerConnection = Connection;
+  const peer = new Connection();
+  const spare = new Spare(peer, () => {});
+  peer.channel.onmessage({ data: JSON.stringify({ description: { type: "offer" } }) });
+  await turn();
+  const [transceiver] = peer.getTransceivers();
+  peer.getTransceivers = () => [{ ...transceiver, mid: "0" }];
+  Object.assign(peer.sender, { track: { kind: "audio" }, getParameters: () => assert.fail("the app's parameters are now stale") });
+  const isSent = (actives) => {
+    const stats = actives.map((active) => ({ type: "outbound-rtp", mid: "0", active }));
+    spare.review(true, [], [...stats, { type: "outbound-rtp", mid: "1", active: true }]);
+    return Connection.last.sender.track !== null;
+  };
+  assert.deepEqual([[false], [true], [false, false], [false, true]].map(isSent), [false, true, false, true]);
+});
+
 /** Has the other page offer a spare, whose one reading shows audio. */
 async function hearSpare(peer) {
   globalThis.RTCPeerConnection = class extends Connection {

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** It leaves out a sender, of audio or video, whose encodings are all inactive.
 
-**Cost.** While the spare sends, it calls `getParameters` at each review. So an app must call `setParameters` in the task in which it got them, as the standard says.
+**Cost.** At first, [the app's own `setParameters` could fail](bug-the-spare-made-the-apps-parameters-stale.md).
 
 **Tests.** "nor does it send a track whose encodings…" in `clients/js/test/spare.test.mjs`, and `pages/inactive-mic.mjs` among [the findings' cases](../../../tests/outside/findings/README.md).
