@@ -53,7 +53,7 @@ impl Args {
         let what = format!("no proxy that answers has seen cell {} serve", cell.0);
         Err(Problem::new(
             what,
-            "start its stores and proxies, or name a tunnel to a proxy with --to, and run this again",
+            "start its stores, start and upgrade its proxies, or name a tunnel to a proxy with --to, and run this again",
         )
         .into())
     }
@@ -158,7 +158,7 @@ fn reports_of_proxies(console: &Console) -> impl Iterator<Item = Result<Report, 
 
 /// The latest epoch that a proxy has seen of each cell since this began, and one that takes new calls and that none has seen.
 ///
-/// An earlier reading may be from before a restore.
+/// An earlier reading may be from before a restore. So may one without an age, which can only show that there is doubt.
 fn wait_for_epochs(
     directory: &Directory,
     ask: impl Fn() -> Vec<CellEpoch>,
@@ -167,7 +167,8 @@ fn wait_for_epochs(
     let is_wanted = |id: &CellId| !directory.one_file.contains(id) && !directory.retiring.contains(id);
     loop {
         let waited_ms = began.elapsed().as_millis() as u64;
-        let (seen, earlier): (Vec<_>, Vec<_>) = ask().into_iter().partition(|it| it.age_ms <= waited_ms);
+        let is_fresh = |it: &CellEpoch| it.age_ms.map_or(it.is_in_doubt, |age_ms| age_ms <= waited_ms);
+        let (seen, earlier): (Vec<_>, Vec<_>) = ask().into_iter().partition(is_fresh);
         let latest = latest(seen);
         let unseen = directory.cells.keys().copied().find(|id| is_wanted(id) && !latest.contains_key(id));
         let is_whole = unseen.is_none() && earlier.iter().all(|it| latest.contains_key(&it.cell));
@@ -205,7 +206,9 @@ mod tests {
     fn a_reading_from_before_the_command_began_is_not_believed() {
         let (mut fleet, cell) = (Directory::new(BTreeMap::new(), Rate::ZERO), CellId(3));
         fleet.cells.insert(cell, Cell { proxies: Vec::new() });
-        for retiring in [None, Some(cell)] {
+        for (retiring, old_ms) in
+            [None, Some(cell)].into_iter().flat_map(|it| [(it, Some(9_000)), (it, None)])
+        {
             fleet.retiring.extend(retiring);
             let is_back = std::cell::Cell::new(false);
             let ask = || {
@@ -214,7 +217,7 @@ mod tests {
                     cell,
                     epoch: String::new(),
                     is_in_doubt,
-                    age_ms: if is_in_doubt { 0 } else { 9_000 },
+                    age_ms: if is_in_doubt { old_ms.and(Some(0)) } else { old_ms },
                 }]
             };
             assert!(wait_for_epochs(&fleet, ask).0[0].is_in_doubt);
@@ -225,8 +228,12 @@ mod tests {
     fn one_proxy_with_a_slow_clock_has_no_new_cell_renewed() {
         let is_renewed = |losses: u64, doubts: &[bool]| {
             let epoch = format!("{:016x}", losses << 48 | 7);
-            let reading =
-                |&is_in_doubt| CellEpoch { cell: CellId(3), epoch: epoch.clone(), is_in_doubt, age_ms: 0 };
+            let reading = |&is_in_doubt| CellEpoch {
+                cell: CellId(3),
+                epoch: epoch.clone(),
+                is_in_doubt,
+                age_ms: Some(0),
+            };
             !in_doubt(doubts.iter().map(reading).collect()).is_empty()
         };
         assert!(!is_renewed(0, &[true, false]));

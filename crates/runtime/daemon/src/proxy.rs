@@ -21,8 +21,7 @@ pub struct CellEpoch {
     /// Whether it tells even new calls that it may have lost mail, until `meshline renew` is run.
     pub is_in_doubt: bool,
     /// How long ago the proxy saw that. A relay of 0.2.0 does not say.
-    #[serde(default)]
-    pub age_ms: u64,
+    pub age_ms: Option<u64>,
 }
 
 pub(crate) fn open_mailboxes(settings: &Settings) -> Result<BTreeMap<CellId, Mailbox>, Problem> {
@@ -58,7 +57,7 @@ pub(crate) fn epochs(settings: &Settings, mailboxes: &BTreeMap<CellId, Mailbox>)
     let epoch = |(cell, mailbox): (CellId, &Mailbox)| {
         let (history, age) = mailbox.history_and_age()?;
         let is_in_doubt = history.is_in_doubt(directory.cell_named(directory.present_number(cell)).1);
-        let (epoch, age_ms) = (format!("{:016x}", history.epoch.0), age.as_millis() as u64);
+        let (epoch, age_ms) = (format!("{:016x}", history.epoch.0), Some(age.as_millis() as u64));
         Some(CellEpoch { cell, epoch, is_in_doubt, age_ms })
     };
     listed(settings, mailboxes).filter_map(epoch).collect()
