@@ -5,19 +5,19 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 2 | 12 | 1 | 39 |
-| [Call control](call-control/README.md) | 5 | 7 | 3 | 112 |
+| [Call control](call-control/README.md) | 6 | 8 | 3 | 111 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
-| [`meshline connect`](connect/README.md) | 1 | 0 | 0 | 24 |
-| [Directory](directory/README.md) | 0 | 0 | 0 | 116 |
+| [`meshline connect`](connect/README.md) | 1 | 0 | 0 | 25 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
 | [Failover](failover/README.md) | 2 | 13 | 0 | 29 |
-| [Mailbox](mailbox/README.md) | 1 | 6 | 2 | 117 |
-| [Packet age](packet-age/README.md) | 5 | 6 | 5 | 33 |
-| [Pages](pages/README.md) | 3 | 9 | 0 | 128 |
+| [Mailbox](mailbox/README.md) | 1 | 6 | 2 | 118 |
+| [Packet age](packet-age/README.md) | 5 | 7 | 5 | 33 |
+| [Pages](pages/README.md) | 3 | 10 | 0 | 128 |
 | [Records](records/README.md) | 1 | 1 | 0 | 63 |
 | [Security](security/README.md) | 1 | 6 | 3 | 33 |
-| [Tests](tests/README.md) | 5 | 3 | 1 | 24 |
-| [TURN](turn/README.md) | 2 | 7 | 0 | 35 |
-| [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 47 |
+| [Tests](tests/README.md) | 6 | 3 | 1 | 25 |
+| [TURN](turn/README.md) | 1 | 8 | 0 | 35 |
+| [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 48 |
 
 ## Open
 
@@ -26,6 +26,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](call-control/bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [A hang-up waits for a mailbox that is cut off](call-control/bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
+- [A party that is away when its issuer is removed gets no mail](call-control/bug-a-removed-issuers-party-gets-no-mail.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](call-control/bug-a-ringing-party-that-restarts-is-refused.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
@@ -39,7 +40,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A cell that is founded again from its first files can hide its loss](mailbox/bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
-- [An unusual clock rate hides an uplink's queue](packet-age/bug-an-unusual-clock-rate-hides-a-queue.md)
+- [A frame that a reordered backlog puts behind its echoes comes late](packet-age/bug-a-frame-behind-its-echoes-came-late.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](packet-age/bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](packet-age/bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)
@@ -48,13 +49,13 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
 - [Some stock clients' records disagree with the judge](records/bug-stock-clients-records-disagree-with-the-judge.md)
 - [A call's secret that leaks later opens a recording of the call](security/bug-a-leaked-secret-opens-recordings.md)
+- [A test's count of copied bytes grows with the machine's load](tests/bug-a-count-of-copied-bytes-grows-with-load.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)
 - [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
-- [An unusual RTP clock rate hides a TURN client's uplink queue](turn/bug-an-unusual-clock-rate-hides-a-queue.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)
 - [A browser whose site goes dark in its first seconds is silent for up to 2 s](webrtc/bug-a-young-browser-has-no-other-site.md)

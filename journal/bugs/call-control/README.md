@@ -5,12 +5,14 @@
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [A hang-up waits for a mailbox that is cut off](bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
+- [A party that is away when its issuer is removed gets no mail](bug-a-removed-issuers-party-gets-no-mail.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](bug-a-ringing-party-that-restarts-is-refused.md)
 
 ## Partly mended
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
+- [The event of a hang-up came though the cell had lost earlier messages](bug-a-hang-up-hid-mail-that-the-cell-had-lost.md)
 - [A message came after `peer_hung_up`](bug-a-message-after-a-hang-up.md)
 - [While the cell is down, no message is handed over on a path that is slower than the media's deadline](bug-late-notes-give-no-lease.md)
 - [While the cell is down, messages stop after a cut or one slow receipt](bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
@@ -70,7 +72,6 @@
 - [A refused party that joins again is told `admitted`, and then `refused`](bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A refused rejoin ended an admitted call, and passed for a hang-up](bug-a-refused-rejoin-passed-for-a-hang-up.md)
 - [A party that rejoins without state can be refused, even for its own call's capacity](bug-a-rejoin-is-refused-for-its-own-capacity.md)
-- [A party that is away when its issuer is removed gets no mail](bug-a-removed-issuers-party-gets-no-mail.md)
 - [A message came again after its receiver had ended settled](bug-a-repeat-after-a-settled-end.md)
 - [A device that had never joined hung up its successor's call](bug-a-replaced-device-hung-up-the-call.md)
 - [After a restart, the wrong party was said to have hung up](bug-a-restart-forgot-who-hung-up.md)

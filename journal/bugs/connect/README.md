@@ -14,6 +14,7 @@
 - [A kill repeated the first message in a file that had been emptied](bug-a-line-behind-a-hole-was-not-found.md)
 - [A long line is taken for another writer, and comes again](bug-a-long-line-is-taken-for-another-writer.md)
 - [A named pipe repeated a message after its reader's death](bug-a-named-pipe-repeated-a-message.md)
+- [A party went on blaming a network that was back](bug-a-party-blamed-a-network-that-was-back.md)
 - [A shared output, or a named pipe, could repeat the last message](bug-a-shared-output-repeats-a-message.md)
 - [On a Unix socket that is also an input, `connect` can repeat a message](bug-a-shared-socket-hides-its-readers-death.md)
 - [`connect` printed a message twice into a file that was opened for appending](bug-an-appended-message-was-printed-twice.md)

@@ -39,6 +39,7 @@
 - [A promise that was left over stopped every denial in a slow fleet](bug-a-leftover-promise-stopped-every-denial.md)
 - [A line that was put back after a join removed its relay](bug-a-line-put-back-after-a-join.md)
 - [A line that was put back was told to delete its key](bug-a-line-that-was-put-back-was-told-to-delete-its-key.md)
+- [A reload that moved the directory left the overruled ones behind](bug-a-moved-directory-left-overruled-ones-behind.md)
 - [Adding a site makes relays that have just started unready](bug-a-new-site-makes-young-relays-unready.md)
 - [A stored promise and patch outlived a serial that was too high](bug-a-promise-and-a-patch-outlived-a-high-serial.md)
 - [A proxy got the limits of an old folder, and mail expired early](bug-a-proxy-got-an-old-folders-limits.md)
@@ -61,6 +62,7 @@
 - [A minter or a store whose log could not be written hung or crashed](bug-a-stalled-log-stopped-the-minter.md)
 - [A relay behind a starved link kept its lease without a denial](bug-a-starved-link-hides-a-denial.md)
 - [A denial that was confirmed on disk could not be read at a restart](bug-a-stored-patch-could-not-be-read.md)
+- [`--after-theft` was undone by the next command](bug-a-thiefs-directory-was-merged-back.md)
 - [A TURN secret of any text stopped every join](bug-a-turn-secret-of-any-text-stopped-joins.md)
 - [A typo in the operator's file stopped a running registrar's upkeep](bug-a-typo-stopped-the-registrars-upkeep.md)
 - [`publish --wait --to TUNNEL` fails in a fleet with `--open-admin`](bug-a-wait-through-a-tunnel-has-no-token.md)

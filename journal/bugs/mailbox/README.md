@@ -128,6 +128,7 @@
 - [A relay with an old disk never caught up while a lower-numbered one was silent](bug-only-the-first-silent-neighbour-was-offered.md)
 - [Proxies were certified by an authority that was not their cell's](bug-proxies-got-another-authoritys-certificates.md)
 - [Raising `memory_s` hid a loss](bug-raising-the-memory-hid-a-loss.md)
+- [After a restore, `renew` believed an old reading from a proxy of 0.2.0](bug-renew-believed-a-proxy-of-0-2-0.md)
 - [Through a tunnel, `renew` went by an old folder](bug-renew-went-by-an-old-folder.md)
 - [A cell's renewed certificates were not read](bug-renewed-certificates-were-not-read.md)
 - [Setting two stores' clocks right invented a loss](bug-setting-clocks-right-invented-a-loss.md)

@@ -3,7 +3,7 @@
 ## Open
 
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
-- [An unusual clock rate hides an uplink's queue](bug-an-unusual-clock-rate-hides-a-queue.md)
+- [A frame that a reordered backlog puts behind its echoes comes late](bug-a-frame-behind-its-echoes-came-late.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](bug-timely-packets-are-lost-after-two-faults.md)
@@ -12,6 +12,7 @@
 
 - [A lost echo cost a data channel timely packets](bug-a-lost-echo-cost-timely-data.md)
 - [A stream whose timestamps stepped far back was silent for a second](bug-a-step-back-silenced-a-stream.md)
+- [An unusual clock rate hides an uplink's queue](bug-an-unusual-clock-rate-hides-a-queue.md)
 - [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
 - [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
 - [Slow video with long runs of B-frames is dropped as late, by TURN without ICE](bug-slow-video-with-long-groups-is-dropped.md)

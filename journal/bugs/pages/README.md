@@ -16,6 +16,7 @@
 - [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
+- [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
 - [A page could still be told `peer-hung-up` untruly](bug-two-untrue-hang-ups-are-left.md)
 
 ## Mended
@@ -142,9 +143,9 @@
 - [Replacing hosts, or changing their addresses, ends the calls that are under way](bug-replacing-hosts-ends-their-calls.md)
 - [The calling example ended answered calls](bug-the-calling-example-ended-answered-calls.md)
 - [The other party could fill a page's storage, and crash its tab](bug-the-other-party-filled-a-pages-storage.md)
+- [The spare made the app's `setParameters` fail](bug-the-spare-made-the-apps-parameters-stale.md)
 - [The spare connection sent a microphone that was switched off by `setParameters`](bug-the-spare-sent-a-microphone-that-was-switched-off.md)
 - [The spare connection went on sending a microphone that was muted](bug-the-spare-sent-a-muted-microphone.md)
-- [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
 - [Two tabs that were opened together after expiry were handed the same message](bug-two-late-tabs-had-the-same-message.md)
 - [Two new tabs of a finished call kept each other from settling](bug-two-new-tabs-of-a-finished-call-did-not-settle.md)
 - [Two pages whose listeners answer can stop each other's messages](bug-two-pages-that-answer-stop-each-other.md)

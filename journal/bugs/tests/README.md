@@ -2,6 +2,7 @@
 
 ## Open
 
+- [A test's count of copied bytes grows with the machine's load](bug-a-count-of-copied-bytes-grows-with-load.md)
 - [Two tests failed on an overloaded machine](bug-two-tests-failed-on-an-overloaded-machine.md)
 - [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](bug-worlds-that-fewer-signals-flipped.md)
@@ -44,5 +45,6 @@
 - [A comma shifted `relays.csv`, and a second row overruled the first in `rtt.csv`](bug-two-tables-were-misread.md)
 - [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
 - [Two tests hardly meet the refusal of writes that they are about](bug-two-tests-hardly-meet-a-refusal-of-writes.md)
+- [Two tests of stores counted on a cold start's first election](bug-two-tests-of-stores-counted-on-the-first-election.md)
 
 <!-- Written by scripts/journal_index.py. -->

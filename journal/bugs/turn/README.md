@@ -3,7 +3,6 @@
 ## Open
 
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
-- [An unusual RTP clock rate hides a TURN client's uplink queue](bug-an-unusual-clock-rate-hides-a-queue.md)
 
 ## Partly mended
 
@@ -11,6 +10,7 @@
 - [RTCP that was first in a TURN client's stalled uplink came late](bug-a-report-first-in-a-stall-came-late.md)
 - [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
+- [An unusual RTP clock rate hides a TURN client's uplink queue](bug-an-unusual-clock-rate-hides-a-queue.md)
 - [TURN passed on an uplink's copies of RTCP, and of a client's own format](bug-copies-of-other-data-passed.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 - [Through TURN, timestamps that run ahead hide a queue that the client's answers show](bug-timestamps-that-gain-hide-a-queue.md)

@@ -63,6 +63,7 @@
 - [A WebRTC party with a good credential is refused for its first one's expiry](bug-a-webrtc-party-keeps-its-first-expiry.md)
 - [A WebRTC party swung between two sites after the directory had changed](bug-a-webrtc-party-swings-after-a-removal.md)
 - [A stream that a WebRTC party added was taken for a newcomer's](bug-an-added-stream-was-taken-for-a-newcomers.md)
+- [A bad renewal replaced a credential that had yet to be tried](bug-an-early-bad-renewal-replaced-a-good-credential.md)
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
 - [After `drain --undo`, a relay never stood by again for a WebRTC party](bug-an-undrained-relay-never-stood-by-again.md)
 - [After a pause, a party's next edge took its audio for repeats](bug-audio-after-a-pause-was-taken-for-repeats.md)
