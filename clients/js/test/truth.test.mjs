@@ -315,3 +315,14 @@ test("new tabs of both parties that open a finished call together end settled, w
   await world.run(3000);
   assert.deepEqual(again.map(({ ended }) => [ended?.reason, ended?.isSettled]), [["hung-up", true], ["peer-hung-up", true]]);
 });
+
+test("reloads of both pages of a settled call end settled, with one file", async () => {
+  const [world, a, b] = empty({ one_file: true });
+  const first = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(1000);
+  first[0].call.hangUp();
+  await world.runUntil(() => first.every(({ ended }) => ended?.isSettled));
+  const again = first.map(({ page, storage }) => new Tab(page, undefined, storage));
+  await world.run(3000);
+  assert.deepEqual(again.map(({ ended }) => [ended?.reason, ended?.isSettled]), [["hung-up", true], ["peer-hung-up", true]]);
+});

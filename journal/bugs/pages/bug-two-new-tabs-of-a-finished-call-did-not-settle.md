@@ -11,6 +11,8 @@ Status: mended
 **Fix.** If both hang-ups are on record, such a load has no message left, and it has had the other's goodbye, it is enough that its own has arrived.
 A receipt for the goodbye would not do: it would acknowledge the messages before it, which such a load drops.
 
-**Cost.** None. Such a tab that is alone still waits 20 s for the other page.
+**The second fix.** A tester found the same with two reloads, which have no goodbye left to send. A storage that had settled now does so again as soon as both hang-ups are on record, if it has nothing pending.
 
-**Tests.** "new tabs of both parties that open a finished call…" in `clients/js/test/truth.test.mjs`, and `endings/page_reloads.py both pages` among [the findings' cases](../../../tests/outside/findings/README.md).
+**Cost.** None. A new tab that is alone still waits 20 s for the other page.
+
+**Tests.** "new tabs of both parties that open a finished call…" and "reloads of both pages of a settled call…" in `clients/js/test/truth.test.mjs`, and `endings/page_reloads.py both pages` and `endings/both_reload.py pages` among [the findings' cases](../../../tests/outside/findings/README.md).
