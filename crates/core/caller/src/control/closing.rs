@@ -220,7 +220,10 @@ impl Control {
 
     /// How an incarnation with an unheard hang-up ends, unless the record's writer is shown to be bound by that.
     fn reason_to_give_way(&self) -> Option<EndReason> {
-        let since_ms = self.unheard_hang_up()?;
+        // A goodbye that only tells of the same denial does not show that the other party has heard the hang-up.
+        let are_both_denied = self.goodbyes.denial.is_some()
+            && self.peer_refusal().is_some_and(|it| it.reason == Reason::Denied);
+        let since_ms = if are_both_denied { self.goodbyes.unheard_hang_up } else { self.unheard_hang_up() }?;
         let record =
             self.store.recorder.stored.as_ref().filter(|it| !self.succession.lineage.contains(&it.mark))?;
         if self.goodbyes.is_own_hang_up && self.succession.has_gone(record) {

@@ -255,6 +255,16 @@ fn nor_if_it_had_ended_while_still_offline() {
 
 #[test]
 fn nor_if_its_party_has_been_denied_since() {
+    deny_after_a_void_hang_up([A, B]);
+}
+
+#[test]
+fn nor_if_the_other_party_has_already_ended_for_that_denial() {
+    deny_after_a_void_hang_up([B, A]);
+}
+
+/// The parties return in this `order`, A with the state of its hang-up. The first is told of the denial by its edge.
+fn deny_after_a_void_hang_up(order: [usize; 2]) {
     for case in 0..4 {
         let [has_joined, is_unseen] = [1, 2].map(|bit| case & bit > 0);
         let mut world = World::new(2, true, 1);
@@ -272,8 +282,9 @@ fn nor_if_its_party_has_been_denied_since() {
         assert_eq!(world.apps[B].acked(), 1);
         world.apps[B].pause();
         world.deny(A);
+        world.deny(order[0]);
         (world.apps[A].durable, world.apps[A].disk) = (true, state);
-        for party in [A, B] {
+        for party in order {
             world.join(party);
             world.run(ms(5_000));
         }
