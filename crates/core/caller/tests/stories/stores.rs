@@ -514,42 +514,39 @@ fn an_old_copy_sends_no_lost_message_behind_those_of_a_state_that_began_after_th
     }
 }
 
-/// A's first message is acknowledged, and it is killed with a second unsent. The cell then is in doubt, and may have lost the first.
-fn resume_and_hang_up(is_lost: bool, does_receiver_restart: bool) -> World {
-    let mut world = World::new(2, true, 1);
-    (world.apps[A].durable, world.apps[B].durable) = (true, true);
-    world.join(A);
-    world.send(A, b"one");
-    world.run(ms(2_000));
-    assert_eq!(world.apps[A].acked(), 1);
-    world.store.down = true;
-    world.send(A, b"two");
-    world.run(ms(500));
-    let kept = if is_lost { Store::default() } else { world.store.clone() };
-    world.store = Store { assurance: Assurance::Unknown, down: false, ..kept };
-    world.join(A);
-    world.join(B);
-    world.run(ms(10_000));
-    if does_receiver_restart {
-        world.join(B);
-        world.run(ms(5_000));
-    }
-    world.hang_up(A);
-    world.run(ms(70_000));
-    assert_eq!(world.apps[B].messages().len(), if is_lost { 1 } else { 2 });
-    assert_eq!(world.apps[B].ended().map(|it| it.reason), Some(EndReason::PeerHungUp));
-    world
-}
-
+/// A's first message is acknowledged, and it is killed. Its next run sends a second, and hangs up.
 #[test]
 fn no_event_says_that_all_messages_have_come_if_the_cell_has_lost_one() {
-    for is_lost in [false, true] {
-        assert_eq!(resume_and_hang_up(is_lost, false).apps[B].saw(&Event::PeerHungUp), !is_lost);
+    for (is_lost, has_state, does_receiver_restart) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0)) {
+        let mut world = World::new(2, true, 1);
+        (world.apps[A].durable, world.apps[B].durable) = (has_state, true);
+        world.join(A);
+        world.send(A, b"one");
+        world.run(ms(2_000));
+        assert_eq!(world.apps[A].acked(), 1);
+        world.store.down = true;
+        if has_state {
+            world.send(A, b"two");
+        }
+        world.run(ms(500));
+        world.store.down = false;
+        if is_lost {
+            world.store = Store { assurance: Assurance::Unknown, ..Store::default() };
+        }
+        world.join(A);
+        if !has_state {
+            world.send(A, b"two");
+        }
+        world.join(B);
+        world.run(ms(10_000));
+        if does_receiver_restart {
+            world.join(B);
+            world.run(ms(5_000));
+        }
+        world.hang_up(A);
+        world.run(ms(3_000));
+        assert_eq!(world.apps[B].messages().len(), if is_lost { 1 } else { 2 });
+        assert_eq!(world.apps[B].ended().map(|it| it.reason), Some(EndReason::PeerHungUp));
+        assert_eq!(world.apps[B].saw(&Event::PeerHungUp), !is_lost);
     }
-}
-
-#[test]
-#[should_panic(expected = "all have come")]
-fn known_issue_one_does_if_the_receiver_has_restarted_since() {
-    assert!(!resume_and_hang_up(true, true).apps[B].saw(&Event::PeerHungUp), "all have come");
 }

@@ -152,9 +152,7 @@ pub struct Incoming {
     pub acknowledged_through: u64,
     /// Up to this stream, the sender's record has shown that it never lost its state.
     pub counted_through: Slot,
-    /// A message's number has passed over one that is not known to have been handed over.
-    has_jumped: bool,
-    /// The mailbox may have lost what it had acknowledged, which a sender no longer has.
+    /// The mailbox may have lost what it had acknowledged, which leaves no gap to see.
     pub may_have_lost: bool,
 }
 
@@ -180,7 +178,6 @@ impl Incoming {
             has_read_goodbye: false,
             acknowledged_through: 0,
             counted_through: 0,
-            has_jumped: false,
             may_have_lost: false,
         }
     }
@@ -306,7 +303,7 @@ impl Incoming {
         let is_whole = self.stream() == self.latest
             && self.has_had(self.expected)
             && self.open_gap().is_none()
-            && !(self.has_jumped && self.may_have_lost);
+            && !self.may_have_lost;
         (is_whole && !std::mem::replace(&mut self.read.cursor.closed, true)).then_some(Event::PeerHungUp)
     }
 
@@ -414,7 +411,6 @@ impl Incoming {
             };
             if is_new {
                 self.read.fill_gap(id, self.counted_through);
-                self.has_jumped |= id.1 > self.next_seq() && !self.has_had(MessageId(id.0, id.1 - 1));
             }
             let body: Vec<_> = self.held.range(..=end).flat_map(|(_, it)| &it.text).copied().collect();
             let fragments = (end - std::mem::replace(&mut self.read.cursor.slot, end)) as u64;
