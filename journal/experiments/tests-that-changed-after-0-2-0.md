@@ -47,3 +47,16 @@ These were read in the same way. The large directory checks P225 again, the two 
 | a caller finds a relay that has moved | it asserts that the call lives, not that an address is known | as strict |
 | a proxy's access deletes mail | it uses a token, and waits for the stores | **looser** in timing: a receiver that comes at once has no test |
 | the case `stolen-publisher` | with `STOPPED=1` it needs `--sign-only` again | not read by another |
+
+## With the undoing of two leases
+
+A tester who wrote none of these read them, and ran no unit test.
+
+| test | why it changed | verdict |
+|---|---|---|
+| `and_if_the_sender_has_gone`, and the cases `sender_gone.py alone` and `runs.py resumed` | [their fix let repeats through unmarked](../bugs/call-control/bug-a-cut-passed-for-an-outage.md), and was undone | **looser:** they are expected failures, and both cases pass on 0.2.0 |
+| a page's messages while the mailbox is down | the marks were undone and then restored | as strict as in the table above. "…if the sender has gone" stays an expected failure, since [its fix reordered messages](../bugs/pages/bug-held-messages-waited-while-the-cell-was-down.md) |
+| a tab that was held up with an old message | it knows of no later tab, so it ends `lost` | as strict |
+| a store that was paused amid a comparison | the damaged store may rightly give way first | **looser** by that second way to pass, which the reader found sound |
+| a disk of the abandoned history | either empty store may be the third | as strict |
+| a host that waits for a copy | an election can fail under load | looser, so it is as it was again |

@@ -1,6 +1,6 @@
 # Two tests of stores counted on a cold start's first election
 
-Status: mended
+Status: partly mended
 
 **Found by** running all tests of the stores, five to a core.
 
@@ -11,7 +11,8 @@ Status: mended
 - The first test meant to judge only the copy. But a gate copies before the election, so the election was judged too.
 - The second froze the third store's gate as soon as its etcd started. That store was now the guest, so the cell could not start.
 
-**Fix.** The first judges the host until a gate's copy has ended, and then still demands that it serves with all mail. With a host that does not wait for a copy, it fails in 4 runs of 4.
-The second freezes whichever store comes as a learner. With eight runs to a core, 28 of 28 passed, and in 13 the host had changed its guest. Loads and limits are the same.
+**Fix.** The second freezes whichever store comes as a learner. With eight runs to a core, 28 of 28 passed, and in 13 the host had changed its guest. Loads and limits are the same.
+
+**What is left.** The first is unchanged. To judge the host only until a gate's copy has ended made it pass, but a second reader found that looser, so it was undone.
 
 **Tests.** Those two.

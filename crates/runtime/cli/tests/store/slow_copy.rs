@@ -95,16 +95,13 @@ fn wait_for_a_guest(copier: Copier) {
     paths.are_slow.store(true, Relaxed);
     (0..3).for_each(|place| rig.start(place));
 
-    // A busy machine may need several tries for the election, so only the copy is judged.
+    // A busy machine may need several tries for the election, so only what follows it is judged.
     wait_until("the copy to begin", || paths.crossed.load(Relaxed) > 100_000);
-    let before = [0, 1, 2].map(|place| sound_disks::log(&rig, place).len());
-    let log = |place: usize| sound_disks::log(&rig, place).split_off(before[place]);
-    // etcd copies after the election, and a gate before it.
-    let has_copied = |place| matches!(copier, Copier::StartupGate) && log(place).contains(r#"role="guest""#);
-    wait_until("the copy to end", || log(host).contains("serving") || (0..3).any(has_copied));
-    let meanwhile = log(host).split("serving").next().unwrap().to_owned();
-    assert!(!meanwhile.contains("the gate"), "the host gave up:\n{meanwhile}");
-    wait_until("the host to serve", || log(host).contains("serving"));
+    let log = || std::fs::read_to_string(rig.cell.config(host).data_dir.with_extension("log")).unwrap();
+    let before = log().len();
+    wait_until("the host to serve", || log()[before..].contains("serving"));
+    let meanwhile = log()[before..].split("serving").next().unwrap().to_owned();
+    assert!(!meanwhile.contains("at the gate"), "the host gave up:\n{meanwhile}");
     paths.are_slow.store(false, Relaxed);
     assert_eq!(count_lost(&rig.proxy(host, 3), &fragments), 0);
 }
