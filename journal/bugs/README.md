@@ -5,7 +5,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 2 | 12 | 1 | 39 |
-| [Call control](call-control/README.md) | 6 | 8 | 3 | 111 |
+| [Call control](call-control/README.md) | 6 | 7 | 3 | 112 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
 | [`meshline connect`](connect/README.md) | 1 | 0 | 0 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
@@ -15,7 +15,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Pages](pages/README.md) | 3 | 10 | 0 | 128 |
 | [Records](records/README.md) | 1 | 1 | 0 | 63 |
 | [Security](security/README.md) | 1 | 6 | 3 | 33 |
-| [Tests](tests/README.md) | 6 | 3 | 1 | 25 |
+| [Tests](tests/README.md) | 6 | 4 | 1 | 24 |
 | [TURN](turn/README.md) | 1 | 8 | 0 | 35 |
 | [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 48 |
 

@@ -12,7 +12,6 @@
 ## Partly mended
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
-- [The event of a hang-up came though the cell had lost earlier messages](bug-a-hang-up-hid-mail-that-the-cell-had-lost.md)
 - [A message came after `peer_hung_up`](bug-a-message-after-a-hang-up.md)
 - [While the cell is down, no message is handed over on a path that is slower than the media's deadline](bug-late-notes-give-no-lease.md)
 - [While the cell is down, messages stop after a cut or one slow receipt](bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
@@ -49,6 +48,7 @@
 - [A denied party's goodbye waited behind another write](bug-a-goodbye-waited-behind-a-write.md)
 - [`peer_hung_up` came without the party's last message](bug-a-hang-up-came-without-the-last-message.md)
 - [A call that was hung up ended as `lost`, and settled](bug-a-hang-up-ended-as-lost.md)
+- [The event of a hang-up came though the cell had lost earlier messages](bug-a-hang-up-hid-mail-that-the-cell-had-lost.md)
 - [A page had a message acknowledged after the other had hung up and settled](bug-a-hang-up-on-a-piece-was-missed.md)
 - [A hang-up waited for a mailbox that was down](bug-a-hang-up-waited-for-the-mailbox.md)
 - [A call that had been hung up was reported as denied](bug-a-hang-up-was-reported-as-a-denial.md)

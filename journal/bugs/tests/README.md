@@ -14,6 +14,7 @@
 - [A test of a paused store raced another store's verdict](bug-a-test-of-a-paused-store-raced-another-verdict.md)
 - [Pinned worlds broke promises while their tests passed](bug-pinned-worlds-break-promises.md)
 - [The long run of real stacks has not passed](bug-the-long-run-of-stacks-fails.md)
+- [Two tests of stores counted on a cold start's first election](bug-two-tests-of-stores-counted-on-the-first-election.md)
 
 ## No fix is possible
 
@@ -45,6 +46,5 @@
 - [A comma shifted `relays.csv`, and a second row overruled the first in `rtt.csv`](bug-two-tables-were-misread.md)
 - [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
 - [Two tests hardly meet the refusal of writes that they are about](bug-two-tests-hardly-meet-a-refusal-of-writes.md)
-- [Two tests of stores counted on a cold start's first election](bug-two-tests-of-stores-counted-on-the-first-election.md)
 
 <!-- Written by scripts/journal_index.py. -->
