@@ -8,7 +8,7 @@ use wire::Span;
 
 use super::clock_rate::Hertz;
 use super::history::OLDEST_RESENT;
-use super::stream::RESTART;
+use super::stream::{RESTART, STOPPED};
 
 /// The frames that a stream's newest has been sent ahead of.
 #[derive(Clone, Copy, Default)]
@@ -16,6 +16,8 @@ pub struct BFrames {
     /// The ticks that the newest has left for them, and how far they have filled those in.
     room: u64,
     filled: u64,
+    /// The most ticks by which one of them has been behind it.
+    depth: u64,
     /// The frame before it had such a run. So this one is slow too, though it may come in a rush.
     follows_run: bool,
 }
@@ -24,7 +26,7 @@ impl BFrames {
     /// Notes a packet that is so many `ticks` ahead of the newest.
     pub fn on_step(&mut self, ticks: u64) {
         if ticks > 0 {
-            *self = Self { room: ticks, filled: 0, follows_run: self.filled > 0 };
+            *self = Self { room: ticks, filled: 0, depth: 0, follows_run: self.filled > 0 };
         }
     }
 
@@ -34,6 +36,7 @@ impl BFrames {
         let is_one = is_long && (1..self.room).contains(&ticks) && (stop > Span::ZERO || self.follows_run);
         if is_one {
             self.filled = self.filled.max(self.room - ticks);
+            self.depth = self.depth.max(ticks);
         }
         is_one
     }
@@ -43,8 +46,9 @@ impl BFrames {
         time - rate.time_of(self.filled)
     }
 
-    /// How many ticks the furthest of them is behind the newest, if any has come.
-    pub fn rest(&self) -> Option<u64> {
-        (self.filled > 0).then(|| self.room - self.filled)
+    /// How many ticks the furthest of them is behind the newest, if that may be a stray one. It is not if all were close
+    /// behind it: they are then a short run, and the room was left by a mute or a step.
+    pub fn rest(&self, rate: Hertz) -> Option<u64> {
+        (rate.time_of(self.depth) >= STOPPED).then(|| self.room - self.filled)
     }
 }

@@ -215,9 +215,9 @@ impl Stream {
     /// If the stream goes straight on from what seemed to be B-frames, the frame ahead of them had a stray timestamp. It is then
     /// timed from the last of them.
     pub fn forget_stray_frame(&mut self, header: Header) {
-        let Some(rest) = self.b_frames.rest() else { return };
-        let Ok(ticks) = u64::try_from(self.lead_of(header).1) else { return };
         let ((sequence, arrived), rate) = (self.highest, self.rate.likeliest());
+        let Some(rest) = self.b_frames.rest(rate) else { return };
+        let Ok(ticks) = u64::try_from(self.lead_of(header).1) else { return };
         if ahead(header.sequence, sequence) == 1 && rate.time_of(ticks) < self.stop.clamp(PAUSE, STOPPED) {
             // The stray frame has had the turn of one of them.
             let slip = self.b_frames.slip(arrived - self.arrived + rate.time_of(rest + ticks), rate);

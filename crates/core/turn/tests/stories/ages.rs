@@ -402,6 +402,31 @@ fn nor_does_it_come_late_from_a_stall_or_a_queue() {
     }
 }
 
+/// The first frame after either is seconds ahead of the one before it, like a stray one. The stall begins at each place
+/// in its group, and in the next.
+#[test]
+fn ordinary_video_does_not_come_late_from_a_stall_just_after_a_mute_or_a_step() {
+    for every_ms in [33, 50, 100] {
+        let (video, back) =
+            (Track { every_ms, groups: &[4], ..VIDEO }, 6_600_u64.next_multiple_of(every_ms * 4));
+        let muted =
+            |ms: u64| Track { muted: back - ms.next_multiple_of(every_ms * 4)..back, ..video.clone() };
+        for track in [muted(1_000), muted(3_000), Track { step: (back, 3_000), ..video.clone() }] {
+            for start in (1..8).map(|frame| back + frame * every_ms) {
+                let story = Story::new(Agent::None, std::slice::from_ref(&track));
+                let story = Story { up: Fault::Stall(start..start + 1_500, 0), length_ms: 14_000, ..story };
+                story.play().assert_sound(start + 2_000..14_000, &story);
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "packets that were in time were dropped")]
+fn known_issue_b_frames_are_lost_at_two_frames_a_second() {
+    Story::new(Agent::None, &[Track { every_ms: 500, groups: &[3], ..VIDEO }]).assert_sound();
+}
+
 #[test]
 #[should_panic(expected = "packets that were in time were dropped")]
 fn known_issue_a_short_run_of_b_frames_is_lost_after_a_long_one() {
