@@ -11,10 +11,10 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
 | [Failover](failover/README.md) | 2 | 13 | 0 | 29 |
 | [Mailbox](mailbox/README.md) | 1 | 6 | 2 | 118 |
-| [Packet age](packet-age/README.md) | 5 | 7 | 5 | 33 |
+| [Packet age](packet-age/README.md) | 7 | 7 | 5 | 34 |
 | [Pages](pages/README.md) | 3 | 10 | 0 | 128 |
 | [Records](records/README.md) | 1 | 1 | 0 | 63 |
-| [Security](security/README.md) | 1 | 6 | 3 | 33 |
+| [Security](security/README.md) | 2 | 6 | 3 | 33 |
 | [Tests](tests/README.md) | 6 | 4 | 1 | 24 |
 | [TURN](turn/README.md) | 1 | 8 | 0 | 35 |
 | [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 48 |
@@ -41,13 +41,16 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A cell that is founded again from its first files can hide its loss](mailbox/bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [A frame that a reordered backlog puts behind its echoes comes late](packet-age/bug-a-frame-behind-its-echoes-came-late.md)
+- [A lone stream with a clock of 1 kHz loses timely packets](packet-age/bug-a-slow-clock-loses-timely-packets.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](packet-age/bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](packet-age/bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)
+- [Video at 1 or 2 frames a second loses its B-frames, by TURN without ICE](packet-age/bug-very-slow-video-loses-its-b-frames.md)
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
 - [A TURN call between Chromium and Firefox can stay silent after a failover](pages/bug-crossed-restarts-leave-a-turn-call-silent.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
 - [Some stock clients' records disagree with the judge](records/bug-stock-clients-records-disagree-with-the-judge.md)
+- [A denied user ends a call that was handed over to another](security/bug-a-denied-user-ends-a-call-that-was-handed-over.md)
 - [A call's secret that leaks later opens a recording of the call](security/bug-a-leaked-secret-opens-recordings.md)
 - [A test's count of copied bytes grows with the machine's load](tests/bug-a-count-of-copied-bytes-grows-with-load.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)

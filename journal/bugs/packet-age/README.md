@@ -4,9 +4,11 @@
 
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [A frame that a reordered backlog puts behind its echoes comes late](bug-a-frame-behind-its-echoes-came-late.md)
+- [A lone stream with a clock of 1 kHz loses timely packets](bug-a-slow-clock-loses-timely-packets.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](bug-timely-packets-are-lost-after-two-faults.md)
+- [Video at 1 or 2 frames a second loses its B-frames, by TURN without ICE](bug-very-slow-video-loses-its-b-frames.md)
 
 ## Partly mended
 
@@ -36,6 +38,7 @@
 - [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [Once its stream had stopped, a resent packet came again and again](bug-a-resent-packet-came-again-and-again.md)
 - [A stall in its first moments costs a TURN client without ICE up to 0.9 s more](bug-a-stall-before-a-rate-is-known.md)
+- [Video that stalled just after a mute came late, by TURN without ICE](bug-a-stall-just-after-a-mute-came-late.md)
 - [After a step of a clock, a failover on a full link cuts admitted video](bug-a-stepped-clock-makes-tickets-lapse.md)
 - [A stream that begins again a few seconds back may be dropped for up to 10 s](bug-a-stream-that-begins-again-soon-waits.md)
 - [A stream whose numbers or timestamps seemed to have gone back was no longer timed](bug-a-stream-that-seemed-to-go-back-was-no-longer-timed.md)

@@ -2,6 +2,7 @@
 
 ## Open
 
+- [A denied user ends a call that was handed over to another](bug-a-denied-user-ends-a-call-that-was-handed-over.md)
 - [A call's secret that leaks later opens a recording of the call](bug-a-leaked-secret-opens-recordings.md)
 
 ## Partly mended

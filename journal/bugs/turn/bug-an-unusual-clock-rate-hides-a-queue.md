@@ -18,7 +18,7 @@ It showed at 96 kHz too, without ICE. None was late at 8, 16, 22.05, 32, 44.1, 4
 
 **Fix** (`rtp/src/age/stream.rs`), for slow clocks of clients of ICE. Such a client's stream is timed once it has kept any rate. That is taken for 48 kHz or more, so it always seems to wait, and echoes date it.
 
-**Cost.** That client is asked 12 times a second. With an RTT of 130 ms, a story of pion lost one packet in 750.
+**Cost.** That client is asked 12 times a second. With an RTT of 130 ms, a story of pion lost one packet in 750. [At 300 ms a real one loses up to 61%](../packet-age/bug-a-slow-clock-loses-timely-packets.md).
 
 **What is left.** Fast clocks, and any unusual one without ICE.
 
