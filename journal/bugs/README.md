@@ -15,7 +15,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Pages](pages/README.md) | 3 | 10 | 0 | 128 |
 | [Records](records/README.md) | 1 | 1 | 0 | 63 |
 | [Security](security/README.md) | 2 | 6 | 3 | 33 |
-| [Tests](tests/README.md) | 6 | 4 | 1 | 24 |
+| [Tests](tests/README.md) | 6 | 4 | 1 | 25 |
 | [TURN](turn/README.md) | 1 | 8 | 0 | 35 |
 | [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 48 |
 

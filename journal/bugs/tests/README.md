@@ -28,6 +28,7 @@
 - [A test of a full disk failed by chance](bug-a-test-of-a-full-disk-failed-by-chance.md)
 - [A test of a paused party failed by chance](bug-a-test-of-a-paused-party-failed-by-chance.md)
 - [A test of the directory's spread failed by chance](bug-a-test-of-spreading-failed-by-chance.md)
+- [A test's flipped bit hit a page that etcd had reused](bug-a-tests-flip-hit-a-reused-page.md)
 - [`check` passed a run that lacked a machine's folder](bug-check-passed-half-of-a-run.md)
 - [The random histories seldom lost a call](bug-histories-seldom-lost-a-call.md)
 - [The simulator's judge excuses more than the promises allow](bug-judge-excuses-too-much.md)

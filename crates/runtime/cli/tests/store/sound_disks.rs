@@ -212,11 +212,15 @@ fn a_store_with_no_room_waits_and_deletes_only_what_the_cell_has() {
 /// Flips a bit of the first fragment of `call` in the database of a running node.
 fn flip(rig: &Rig, place: usize, call: u64) {
     let (path, body) = (file(rig, place, "member/snap/db"), fragment(call, 1).body);
-    let database = File::options().write(true).open(&path).unwrap();
+    let database = File::options().read(true).write(true).open(&path).unwrap();
     wait_until("the node to have the damage", || {
         let bytes = fs::read(&path).unwrap();
         for (at, _) in bytes.windows(body.len()).enumerate().filter(|(_, bytes)| *bytes == body) {
-            database.write_all_at(&[body[0] ^ 1], at as u64).unwrap();
+            // During the search etcd may have reused a free page that had an old copy.
+            let mut present = vec![0; body.len()];
+            if database.read_exact_at(&mut present, at as u64).is_ok() && present == body {
+                database.write_all_at(&[body[0] ^ 1], at as u64).unwrap();
+            }
         }
         count_lost(&rig.proxy(place, 1), &[(call, 1)].into()) == 1
     });
