@@ -59,4 +59,5 @@ A tester who wrote none of these read them, and ran no unit test.
 | a tab that was held up with an old message | it knows of no later tab, so it ends `lost` | as strict |
 | a store that was paused amid a comparison | the damaged store may rightly give way first | **looser** by that second way to pass, which the reader found sound |
 | a disk of the abandoned history | either empty store may be the third | as strict |
+| four tests that flip a bit in a running store | they skip a place that etcd has reused | as strict, by another reader |
 | a host that waits for a copy | an election can fail under load | looser, so it is as it was again |

@@ -20,7 +20,7 @@ These failed again when each was run once on two cores of its own:
 
 | case | what happened | with 0.2.0 | cause |
 |---|---|---|---|
-| `mixed_counts.py slow GROUP=8` | 76% of a TURN client's video was lost | passes | [a regression](../bugs/packet-age/bug-slow-video-with-long-groups-is-dropped.md), which is open |
+| `mixed_counts.py slow GROUP=8` | 76% of a TURN client's video was lost | passes | [a regression](../bugs/packet-age/bug-slow-video-with-long-groups-is-dropped.md). This case has since been mended |
 | `procedures.py moved-state` | a confirmed denial was gone after a reload and a power cut | shows | [a relay noticed the new path up to a second late](../bugs/directory/bug-a-reload-moved-the-directory-and-wrote-nothing.md). It has since been mended |
 | `redial.py full RETRY=1.0` | one or two calls of eight did not outlive a crash | shows | [a party that dials as a refusal ends lacks standbys](../bugs/webrtc/bug-a-webrtc-refusal-renewed-itself.md) |
 | `split_site.py split low both` | gaps of up to 5.5 s, where the case allows 5 | shows, with 6.0 s | **not traced.** [Its bug](../bugs/failover/bug-an-edge-and-its-standby-are-cut-off-together.md) is only partly mended |

@@ -517,7 +517,9 @@ fn an_old_copy_sends_no_lost_message_behind_those_of_a_state_that_began_after_th
 /// A's first message is acknowledged, and it is killed. Its next run sends a second, and hangs up.
 #[test]
 fn no_event_says_that_all_messages_have_come_if_the_cell_has_lost_one() {
-    for (is_lost, has_state, does_receiver_restart) in (0..8).map(|it| (it & 1 > 0, it & 2 > 0, it & 4 > 0)) {
+    for case in 0..12 {
+        let (has_state, does_receiver_restart) = (case & 1 > 0, case & 2 > 0);
+        let (is_in_doubt, is_lost) = (case >= 4, case >= 8);
         let mut world = World::new(2, true, 1);
         (world.apps[A].durable, world.apps[B].durable) = (has_state, true);
         world.join(A);
@@ -531,7 +533,10 @@ fn no_event_says_that_all_messages_have_come_if_the_cell_has_lost_one() {
         world.run(ms(500));
         world.store.down = false;
         if is_lost {
-            world.store = Store { assurance: Assurance::Unknown, ..Store::default() };
+            world.store = Store::default();
+        }
+        if is_in_doubt {
+            world.store.assurance = Assurance::Unknown;
         }
         world.join(A);
         if !has_state {
@@ -547,6 +552,6 @@ fn no_event_says_that_all_messages_have_come_if_the_cell_has_lost_one() {
         world.run(ms(3_000));
         assert_eq!(world.apps[B].messages().len(), if is_lost { 1 } else { 2 });
         assert_eq!(world.apps[B].ended().map(|it| it.reason), Some(EndReason::PeerHungUp));
-        assert_eq!(world.apps[B].saw(&Event::PeerHungUp), !is_lost);
+        assert_eq!(world.apps[B].saw(&Event::PeerHungUp), !is_in_doubt);
     }
 }
