@@ -1,6 +1,6 @@
 # The whole suites on real processes, after the fixes to 0.2.0
 
-All runs are of `6112b41e`. Later fixes have had no whole run, and the cases were not run with `--control`.
+The runs are of `6112b41e`, except in the last section. The cases were not run with `--control`.
 
 ## The findings' cases
 
@@ -54,3 +54,21 @@ Of the 149 that showed bugs in 0.2.0, 140 passed, on the same shared cores.
 
 Two runs of `42313ddb`, on seeds 310797 and 929444, had 11 and 10 failures. Of those, `way_round`, `hostile_party`, `deep_queues`, `full_links`, `tcp_floods`, `whole_upgrade`, `strangers` and `damaged_disks` held this time.
 So three failures of those runs did not come again, and remain **not traced**: 3% lost in a flood (`strangers`), 26% lost after a crash in a full fleet (`full_relays`), and a story that failed as it spoilt a disk (`damaged_disks`).
+
+## At `26a57a15`
+
+Of the 149 scripts that showed bugs in 0.2.0, 145 passed, each on two cores. `cell_down.py slow`, `still.mjs frozen` and `gaps.mjs twice` showed as above, and `mute-still` did not run.
+
+A tester's random load ran six times for two minutes, with 956 calls of `connect`, C and pages under Node. It restarts, doubles, pauses and denies parties while relays and stores fail. Its checker is not in the repository.
+Every one of the 25,287 acknowledged messages that it judged arrived. It left out 154 behind an expired token that may never have joined. These were flagged:
+
+| flag | how many | what was seen |
+|---|---|---|
+| a run ended `lost` | 16 | nearly all pages. **Not read** |
+| a denied call's later run was not refused | 4 | **not read** |
+| a join had no answer in 5 s | 4 | each as a relay was cut off or emptied. **Not traced** |
+| a reloaded page's count of sent messages was below what had arrived | 5 | **not read.** It may be the numbers that a page gives up |
+| messages were acknowledged after `settled` | 2 | one call was read. Its cell was in doubt, so that is [known](../bugs/call-control/bug-settled-is-not-final.md) |
+| two runs' messages were out of order | 2 | one after a loss of disks. In the other a page was paused before it had joined |
+| a message came again after `settled` | 1 | with its mark. A replaced run had been handed it |
+| the latest state was called old, and a replaced run did not end | 1 each | **not read** |
