@@ -3,19 +3,18 @@
 //! Hops repair their loss, but any signal may still be lost, duplicated or reordered. So each states a whole fact, and
 //! is repeated until it is answered or for as long as it is true.
 
+mod delivery;
 pub mod leg_state;
 mod token_digest;
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use routing::{
-    Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Requester, Reservation, ReservationRequest,
-    Resource, Shortage,
+    Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Reservation, ReservationRequest, Resource, Shortage,
 };
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, SiteId, Span, TrafficClass, VideoRate, mail};
+use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, SiteId, Span, VideoRate, mail};
 
 pub use self::leg_state::LegState;
 pub use self::token_digest::TokenDigest;
@@ -206,48 +205,6 @@ impl Envelope {
         LaneId { relay: self.from, lane: self.lane }
     }
 
-    /// Which of the recipient's lanes it is for: those that have any of these keys. It may arrive at any lane.
-    pub fn audience(&self) -> RangeInclusive<u16> {
-        let only = |key| key..=key;
-        match &self.signal {
-            Signal::Answer { request: ReservationRequest { leg, .. }, .. }
-            | Signal::LegState(LegState { leg, .. })
-            | Signal::Seek(LegState { leg, .. })
-            | Signal::Introduce(LegState { leg, .. })
-            | Signal::Mail { leg, .. }
-            | Signal::MailReply { leg, .. }
-            | Signal::Note { leg, .. }
-            | Signal::UnknownToken { leg, .. }
-            | Signal::Vouch { leg, .. }
-            | Signal::Ice(ice::Message::UnknownPassword { leg, .. } | ice::Message::Password { leg, .. })
-            | Signal::Ice(ice::Message::Absent { leg, .. } | ice::Message::Floor { leg, .. })
-            | Signal::Ice(ice::Message::AudioClock { leg, .. })
-            | Signal::Ice(ice::Message::Moved { leg, .. })
-            | Signal::Audit(Audit::WantsRoom(leg, _) | Audit::HasRoom(leg) | Audit::Kept { leg, .. })
-            | Signal::Audit(Audit::EndNoted { leg, .. } | Audit::Twins(leg, _))
-            | Signal::Audit(Audit::Revoke(_, leg) | Audit::Missing(leg) | Audit::Found(leg))
-            | Signal::Audit(Audit::Resumed { leg, .. } | Audit::Released(leg, _) | Audit::Restarted(leg))
-            | Signal::Audit(
-                Audit::Lowered { leg, .. } | Audit::Forgotten { leg, .. } | Audit::Ended { leg, .. },
-            )
-            | Signal::Ice(ice::Message::Offer { leg, .. } | ice::Message::Lead { leg, .. }) => {
-                only(leg.call.lane_key())
-            }
-            // These are for the lanes that share calls with the author.
-            Signal::Leaving | Signal::Load(_) | Signal::StruckOff | Signal::Ice(ice::Message::Pong(_)) => {
-                self.lane.keys()
-            }
-            Signal::Ice(ice::Message::Missed { .. } | ice::Message::Unheard { .. }) => self.lane.keys(),
-            Signal::Ice(ice::Message::Waive { .. } | ice::Message::Waived { .. }) => self.lane.keys(),
-            Signal::Ice(ice::Message::Ping(_)) => only(*self.lane.keys().start()),
-            Signal::Local(Local::Look(_) | Local::Bandwidth(..) | Local::Crowded)
-            | Signal::Local(Local::Incumbent | Local::Unfit)
-            | Signal::Audit(Audit::Overbooked(_) | Audit::Clock(_)) => 0..=u16::MAX,
-            // Link state and reservation tables are kept by the first lane.
-            _ => only(0),
-        }
-    }
-
     /// Whether `body` is a signal that must come straight from its author, and `via` is another relay. Every hop checks
     /// this, not only the last: otherwise a forgery could be routed through the relay that it names as its author.
     pub fn is_hearsay(body: &[u8], via: RelayId) -> bool {
@@ -278,35 +235,6 @@ impl Signal {
     /// The number that stands for its kind on the wire.
     fn variant(&self) -> u32 {
         wire::decode(&wire::encode(self)).expect("a signal begins with that number")
-    }
-
-    /// Its traffic class. Mailbox traffic, pages' notes, the directory and call records have no reservation, so they are
-    /// best effort. So is all that a call causes before it is admitted, since any number of calls may be placed.
-    pub fn class(&self) -> TrafficClass {
-        let is_assured = match self {
-            Self::Mail { .. }
-            | Self::MailReply { .. }
-            | Self::Note { .. }
-            | Self::Directory(_)
-            | Self::UnknownToken { .. }
-            | Self::Vouch { .. }
-            | Self::Ice(ice::Message::UnknownPassword { .. })
-            | Self::Audit(
-                Audit::Missing(_) | Audit::Found(_) | Audit::Resumed { .. } | Audit::Released(..),
-            )
-            | Self::Audit(
-                Audit::Lowered { .. } | Audit::Forgotten { .. } | Audit::Clock(_) | Audit::Restarted(_),
-            )
-            | Self::Audit(Audit::Ended { .. } | Audit::EndNoted { .. } | Audit::Kept { .. })
-            | Self::Audit(Audit::Twins(..))
-            | Self::LegEnded(_) => false,
-            Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
-            Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {
-                request.requester != Requester::New
-            }
-            _ => true,
-        };
-        if is_assured { TrafficClass::Control } else { TrafficClass::BestEffort }
     }
 
     /// Whether it is about reservations, and for a site's leader.
