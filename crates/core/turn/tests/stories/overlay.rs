@@ -1540,7 +1540,7 @@ fn such_a_client_is_heard_again_after_its_call_has_ended() {
 
 #[test]
 fn a_sudden_queue_counts_for_a_data_channel() {
-    heard_from_ice_as(23, 960, [(50, 0, false), (50, 500, false)]);
+    assert_eq!(heard_from_ice_as(23, 960, [(50, 0, false), (50, 500, false)]), [50, 0]);
 }
 
 /// The queue grows to 400 ms. A pacer that falls behind its encoder would send the very same.
