@@ -1,6 +1,6 @@
 # A lone stream with a clock of 1 kHz loses timely packets
 
-Status: open
+Status: mended
 
 **Found by** a tester, on real processes, who attacked [the dating of such streams](../turn/bug-an-unusual-clock-rate-hides-a-queue.md).
 
@@ -17,6 +17,6 @@ With audio beside the text, or with a clock of 48 kHz, nothing is lost.
 
 **Cause,** by reading. Such a stream always seems to wait, so each packet counts as old as the last echo and the time since.
 
-**Why that fix stays.** Without it the same client's packets came late, which is a wrong answer. No fix was tried for this loss.
+**Fix.** A clock of 1 kHz is believed after three periods of 300 ms, and then dates its packets as any other does. [The entry for TURN](../turn/bug-an-unusual-clock-rate-hides-a-queue.md) has the rule and its figures. Until then, for about a second, the stream is dated as before.
 
-**Tests.** The open cases of `ages/slow_clock_is_dropped.py`.
+**Tests.** `a_clock_of_1_khz_loses_nothing_on_a_long_last_mile` (TURN stories), and the cases of `ages/slow_clock_is_dropped.py`.

@@ -1,6 +1,6 @@
 # An unusual clock rate hides an uplink's queue
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester, on real processes. 0.2.0 has it too, and worse.
 
@@ -8,6 +8,6 @@ Status: partly mended
 
 **Cause,** by reading. `rtp/src/age/clock_rate.rs` confirms only the usual rates from 8 to 90 kHz. At 1 kHz the steps are too short to count as a clock.
 
-**Fix.** [The entry for TURN](../turn/bug-an-unusual-clock-rate-hides-a-queue.md) has what was mended, and the attempts at the rest.
+**Fix.** Those rates, and 96 kHz, are believed once they have been kept closely. [The entry for TURN](../turn/bug-an-unusual-clock-rate-hides-a-queue.md) has the rule, and the attempts before it.
 
-**Tests.** Expected to fail: `known_issue_an_unusual_clock_rate_hides_a_queue` (TURN stories).
+**Tests.** `a_rare_clock_rate_hides_no_queue` (TURN stories).

@@ -1,6 +1,6 @@
 """A TURN client's only stream has an exact RTP clock of an unusual rate. Its uplink then has a queue of 1 s, for 7 s.
 
-1000 (as RFC 4103 has) or 192000 (as L24 may have).     Control: 48,000.
+1000 (as RFC 4103 has), or 96000 or 192000 (as L24 may have).     Control: 48,000.
 """
 
 from rig.base import CONTROL, need
@@ -24,4 +24,4 @@ def story(hertz):
         return any(count for count, _ in seen.values()), f"packets that came late, and the greatest age: {seen}"
 
 
-main({str(it): lambda it=it: story(it) for it in (1000, 192000)})
+main({str(it): lambda it=it: story(it) for it in (1000, 96000, 192000)})

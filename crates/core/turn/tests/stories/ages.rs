@@ -735,10 +735,22 @@ fn a_clock_of_1_khz_hides_no_queue_of_a_client_of_ice() {
 }
 
 #[test]
-#[should_panic(expected = "packets were delivered late")]
-fn known_issue_an_unusual_clock_rate_hides_a_queue() {
-    for (hertz, agent) in [1_000, 192_000].into_iter().flat_map(|it| AGENTS.map(|agent| (it, agent))) {
+fn a_rare_clock_rate_hides_no_queue() {
+    for (hertz, agent) in [1_000, 96_000, 192_000].into_iter().flat_map(|it| AGENTS.map(|agent| (it, agent)))
+    {
         let story = Story::new(agent, &[Track { hertz, ..OPUS }]);
         Story { up: Fault::Queue(4_000..12_000), ..story }.assert_sound();
+    }
+}
+
+/// The second stream is real-time text.
+#[test]
+fn a_clock_of_1_khz_loses_nothing_on_a_long_last_mile() {
+    for (every_ms, one_way_ms) in [(20, 140), (300, 60)] {
+        for agent in AGENTS {
+            let story =
+                Story { one_way_ms, ..Story::new(agent, &[Track { hertz: 1_000, every_ms, ..OPUS }]) };
+            story.play().assert_sound(5_000..15_000, &story);
+        }
     }
 }
