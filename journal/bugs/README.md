@@ -11,12 +11,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
 | [Failover](failover/README.md) | 2 | 13 | 0 | 29 |
 | [Mailbox](mailbox/README.md) | 1 | 6 | 2 | 118 |
-| [Packet age](packet-age/README.md) | 7 | 7 | 5 | 34 |
+| [Packet age](packet-age/README.md) | 6 | 6 | 5 | 37 |
 | [Pages](pages/README.md) | 3 | 10 | 0 | 128 |
 | [Records](records/README.md) | 1 | 1 | 0 | 63 |
 | [Security](security/README.md) | 2 | 6 | 3 | 33 |
 | [Tests](tests/README.md) | 6 | 4 | 1 | 25 |
-| [TURN](turn/README.md) | 1 | 8 | 0 | 35 |
+| [TURN](turn/README.md) | 1 | 7 | 0 | 36 |
 | [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 48 |
 
 ## Open
@@ -41,7 +41,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A cell that is founded again from its first files can hide its loss](mailbox/bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [A frame that a reordered backlog puts behind its echoes comes late](packet-age/bug-a-frame-behind-its-echoes-came-late.md)
-- [A lone stream with a clock of 1 kHz loses timely packets](packet-age/bug-a-slow-clock-loses-timely-packets.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](packet-age/bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](packet-age/bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)

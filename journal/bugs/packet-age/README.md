@@ -4,7 +4,6 @@
 
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
 - [A frame that a reordered backlog puts behind its echoes comes late](bug-a-frame-behind-its-echoes-came-late.md)
-- [A lone stream with a clock of 1 kHz loses timely packets](bug-a-slow-clock-loses-timely-packets.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](bug-timely-packets-are-lost-after-two-faults.md)
@@ -14,7 +13,6 @@
 
 - [A lost echo cost a data channel timely packets](bug-a-lost-echo-cost-timely-data.md)
 - [A stream whose timestamps stepped far back was silent for a second](bug-a-step-back-silenced-a-stream.md)
-- [An unusual clock rate hides an uplink's queue](bug-an-unusual-clock-rate-hides-a-queue.md)
 - [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
 - [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
 - [Slow video with long runs of B-frames is dropped as late, by TURN without ICE](bug-slow-video-with-long-groups-is-dropped.md)
@@ -32,11 +30,13 @@
 
 - [A backlog that came in bursts was delivered seconds late](bug-a-backlog-in-bursts-was-forgiven.md)
 - [A clock that was put right was not believed](bug-a-clock-that-was-put-right-was-not-believed.md)
+- [A held telephone key was taken for a queue](bug-a-held-key-was-taken-for-a-queue.md)
 - [A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A pause within a turn sent expired packets](bug-a-pause-within-a-turn-sent-expired-packets.md)
 - [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [Once its stream had stopped, a resent packet came again and again](bug-a-resent-packet-came-again-and-again.md)
+- [A lone stream with a clock of 1 kHz loses timely packets](bug-a-slow-clock-loses-timely-packets.md)
 - [A stall in its first moments costs a TURN client without ICE up to 0.9 s more](bug-a-stall-before-a-rate-is-known.md)
 - [Video that stalled just after a mute came late, by TURN without ICE](bug-a-stall-just-after-a-mute-came-late.md)
 - [After a step of a clock, a failover on a full link cuts admitted video](bug-a-stepped-clock-makes-tickets-lapse.md)
@@ -45,6 +45,7 @@
 - [On AF_XDP in a time namespace, WebRTC calls were silent](bug-af-xdp-dated-frames-by-the-hosts-clock.md)
 - [The first packets on an idle trunk were dropped as late](bug-an-idle-trunk-lost-its-clock.md)
 - [A packet that was overtaken on a stock client's uplink was taken for new](bug-an-overtaken-packet-was-taken-for-new.md)
+- [An unusual clock rate hides an uplink's queue](bug-an-unusual-clock-rate-hides-a-queue.md)
 - [Audio that was once taken for Opus fell silent](bug-audio-taken-for-opus-fell-silent.md)
 - [With BBR, a stock client on TCP got late media with no fault](bug-bbr-held-media-in-the-kernel.md)
 - [Packets that grew late while they waited for a client's TCP were not counted](bug-drops-before-tcp-were-not-counted.md)

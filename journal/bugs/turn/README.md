@@ -10,7 +10,6 @@
 - [RTCP that was first in a TURN client's stalled uplink came late](bug-a-report-first-in-a-stall-came-late.md)
 - [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
-- [An unusual RTP clock rate hides a TURN client's uplink queue](bug-an-unusual-clock-rate-hides-a-queue.md)
 - [TURN passed on an uplink's copies of RTCP, and of a client's own format](bug-copies-of-other-data-passed.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 - [Through TURN, timestamps that run ahead hide a queue that the client's answers show](bug-timestamps-that-gain-hide-a-queue.md)
@@ -36,6 +35,7 @@
 - [A TURN client stays silent after its downlink's queue has drained](bug-a-turn-client-stays-silent-after-a-queue.md)
 - [Packets are late on a TURN client's second pair, if that has carried any data](bug-a-used-turn-pair-takes-a-queue-for-fresh.md)
 - [An admitted TURN call was refused as a new one](bug-an-admitted-turn-call-was-refused-as-new.md)
+- [An unusual RTP clock rate hides a TURN client's uplink queue](bug-an-unusual-clock-rate-hides-a-queue.md)
 - [TURN passed on the copies of a data channel in DTLS 1.3](bug-copies-of-dtls-1-3-passed-turn.md)
 - [TURN passed copies of a datagram with two DTLS records, and of a sparse stream](bug-copies-of-two-dtls-records-passed-turn.md)
 - [Dead pieces of video kept out a TURN call's large datagrams](bug-dead-pieces-kept-out-large-datagrams.md)
