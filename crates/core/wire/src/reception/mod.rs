@@ -2,10 +2,12 @@
 //!
 //! Loss is found from sequence numbers, as in RTCP's receiver reports (RFC 3550). Nothing needs decrypting.
 
+mod echoes;
 mod series;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::echoes::Echoes;
 use self::series::Series;
 use crate::{Instant, Kind, LIFETIME, Span};
 
