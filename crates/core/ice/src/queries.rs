@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use wire::reception::Echoes;
 use wire::{Instant, Leg, Span};
 
 use crate::Agent;
@@ -15,6 +16,11 @@ impl Agent {
     /// For how long nothing at all has come from the party of `leg`.
     pub fn silence(&self, now: Instant, leg: Leg) -> Option<Span> {
         Some(now - self.sessions[self.sessions.of(leg)?].paths.last_heard()?)
+    }
+
+    /// How the party of `leg` has answered its challenges since this was last called.
+    pub fn take_echoes(&mut self, leg: Leg) -> Echoes {
+        self.sessions.of(leg).map(|slot| std::mem::take(&mut self.sessions[slot].echoes)).unwrap_or_default()
     }
 
     /// Whether a relay at its home site hears the party of `leg`, whose edge this relay is.

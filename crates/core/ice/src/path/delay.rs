@@ -1,6 +1,8 @@
 //! How long a packet takes on a path, as far as its echoes show.
 
 use rtp::age::NOTABLE;
+use stun_types::message::TransactionId;
+use wire::reception::Echoes;
 use wire::{Instant, Span};
 
 use super::{AWAY_INTERVAL, Path};
@@ -75,6 +77,13 @@ impl Path {
     fn delay(&self, now: Instant, link: Option<Span>, growth: u64) -> Span {
         let Some((shortest, link)) = self.shortest.zip(link) else { return self.round_trip() };
         shortest - link.min(shortest) / 2 + self.queue(now) * growth
+    }
+
+    /// What an echo with this `id` shows of the open challenges. A path's first shows nothing, since the party may not have been ready.
+    pub fn echoes_with(&self, now: Instant, id: TransactionId) -> Option<Echoes> {
+        let index = self.challenges.iter().position(|&(open, _)| open == id)?;
+        let (first, sent) = (self.challenges[0].1, self.challenges[index].1);
+        Some(Echoes::of_one(index as u32, sent - first, now - sent - self.shortest?))
     }
 
     pub fn has_echoed_since(&self, time: Instant) -> bool {

@@ -17,6 +17,7 @@ use rtp::{Classifier, Handshake, Protocol, RecentPackets};
 use stun_types::message::TransactionId;
 use wire::access::Reason;
 use wire::prefetch::Pass;
+use wire::reception::Echoes;
 use wire::{
     Address, Directory, IceClaims, Instant, Kind, Leg, Outbox, PublicKey, RelayId, SiteId, Span, Trouble,
     VideoRate,
@@ -212,6 +213,8 @@ pub struct Session {
     /// The first and the last of the latest packets for the party, if all of those were too late to send.
     pub late: Option<(Instant, Instant)>,
     pub floor: Floor,
+    /// How the party has answered this edge on its best path, since the call's record last took that.
+    pub echoes: Echoes,
     /// Only the edge has one, and a relay that still gets packets for the party.
     downlink: Option<Box<Downlink>>,
     /// The deadline of its resequencer. It is kept here so that a packet from the party need not read the downlink.
@@ -263,6 +266,7 @@ impl Session {
             took_over: Instant(0),
             late: None,
             floor: Floor::default(),
+            echoes: Echoes::default(),
             downlink: None,
             reordered_until: Instant::NEVER,
         }
@@ -393,9 +397,13 @@ impl Session {
         id: TransactionId,
     ) -> bool {
         let least = self.paths.source(from).map(|path| path.latest_and_least().1);
+        let is_counted = self.election.is_edge() && shared.backlog.is_none();
+        let best = self.paths.best(now).filter(|path| is_counted && path.address == from);
+        let echoes = best.and_then(|path| path.echoes_with(now, id));
         if self.election.is_refused() || !self.paths.on_echo(now, from, id) {
             return false;
         }
+        self.echoes = self.echoes.then(echoes.unwrap_or_default());
         if let Some((path, least)) = self.paths.source(from).zip(least) {
             self.uplink.on_echo(path.latest_and_least().0, least, path.overtaken_queue(now));
             path.note_uplink_wait(self.uplink.wait_of_echo(now));

@@ -12,11 +12,13 @@
 //! echo's challenge. So such a client is challenged all the time. So is any other while it sends no RTP, since only a
 //! missing echo can then show that its reports, or its data channel, have met a stall.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use rtp::age::{NOTABLE, PAUSE, STOPPED, Uplink};
 use rtp::{Challenge, Protocol};
 use wire::prefetch::Pass;
+use wire::reception::Echoes;
 use wire::{Instant, Kind, Span};
 
 use super::peer_checks::{PeerChecks, is_check};
@@ -29,6 +31,9 @@ const MOST_UNANSWERED: u8 = 12;
 
 /// A client is silenced once all its packets have been late for this long, with no answer and no sign of catching up.
 const LONGEST_UNHEARD: Span = Span::from_secs(10);
+
+/// The most challenges that are remembered as open: 10 s of them at the shorter interval.
+const MOST_OPEN: usize = 128;
 
 pub struct LastMile {
     /// The RTT that its allocation's nonce has shown.
@@ -44,6 +49,9 @@ pub struct LastMile {
     last_rtp: Instant,
     /// How many challenges it has been sent, and when the last was.
     challenges: (u8, Instant),
+    /// When each open one was sent, once the client has echoed any; and how it has answered since the record last took that.
+    open: VecDeque<Instant>,
+    echoes: Echoes,
     measured: Measured,
     /// The latest RTTs without their waits on the uplink.
     ways_down: [Option<Span>; 3],
@@ -97,6 +105,8 @@ impl LastMile {
             has_sent_data: false,
             last_rtp: Instant(0),
             challenges: Default::default(),
+            open: VecDeque::new(),
+            echoes: Echoes::default(),
             measured: Measured::default(),
             ways_down: Default::default(),
             has_own_format: false,
@@ -143,6 +153,11 @@ impl LastMile {
         }
         let ms = millis(now).wrapping_sub(u32::from_be_bytes([a, b, c, d]));
         let sent = now - Span::from_millis(ms.cast_signed().try_into().unwrap_or(0));
+        if let Some(index) = self.open.iter().position(|&it| millis(it) == millis(sent)) {
+            let echo = Echoes::of_one(index as u32, sent - self.open[0], now - sent - self.least());
+            self.echoes = self.echoes.then(echo);
+            self.open.drain(..=index);
+        }
         (self.measured.echoes, self.peer_checks, self.polled_until) =
             (true, PeerChecks::default(), Instant(0));
         self.stop_query = None;
@@ -373,13 +388,22 @@ impl LastMile {
 
     fn challenge(&mut self, now: Instant) -> Challenge {
         self.challenges = (self.challenges.0.saturating_add(1), now);
+        if self.open.len() == MOST_OPEN {
+            self.open.pop_front();
+        }
+        self.open.extend(self.measured.echoes.then_some(now));
         rtp::challenge((u128::from(u64::from_be_bytes(self.prefix)) << 32 | u128::from(millis(now))).into())
+    }
+
+    /// How the client has answered its challenges since this was last called.
+    pub fn take_echoes(&mut self) -> Echoes {
+        std::mem::take(&mut self.echoes)
     }
 
     /// The call has ended, and with it the challenges that need no packet.
     pub fn end_call(&mut self) {
         (self.has_own_format, self.answered, self.polled_until) = (false, None, Instant(0));
-        (self.data_since, self.stop_query) = (None, None);
+        (self.data_since, self.stop_query, self.open, self.echoes) = Default::default();
     }
 
     pub fn prefetch(&self, pass: Pass) {

@@ -23,17 +23,17 @@ pub struct Echoes {
 }
 
 impl Echoes {
-    /// Notes an echo with this `delay` beyond the least RTT. The challenges before it that were `skipped` began to be sent
+    /// Of one echo, with this `delay` beyond the least RTT. The challenges that it has `skipped` began to be sent
     /// `since_first` before its own.
-    pub fn note(&mut self, skipped: u32, since_first: Span, delay: Span) {
+    pub fn of_one(skipped: u32, since_first: Span, delay: Span) -> Self {
         let apart = since_first / u64::from(skipped.max(1));
         let is_outage = skipped >= OUTAGE.0 && apart <= OUTAGE.1;
-        *self = self.then(Self {
+        Self {
             answered: 1,
             missed: skipped,
             worst_outage_ms: if is_outage { millis(since_first - apart) } else { 0 },
             worst_delay_ms: millis(delay),
-        });
+        }
     }
 
     /// Whether no challenge has been answered.
@@ -55,8 +55,7 @@ impl Echoes {
 #[test]
 fn only_close_challenges_that_are_missed_in_a_row_show_an_outage() {
     let outage = |skipped, since_first_ms| {
-        let mut echoes = Echoes::default();
-        echoes.note(skipped, Span::from_millis(since_first_ms), Span::ZERO);
+        let echoes = Echoes::of_one(skipped, Span::from_millis(since_first_ms), Span::ZERO);
         assert_eq!((echoes.answered, echoes.missed), (1, skipped));
         echoes.worst_outage_ms
     };
