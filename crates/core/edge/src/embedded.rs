@@ -28,6 +28,11 @@ impl Edge {
                 self.on_proof(now, parts, id);
             }
             (ToEdge::Refused(user, trouble), _) => parts.out.note_trouble(now, leg, user, trouble),
+            (ToEdge::Echoes(echoes), Some(id)) => {
+                self.with(now, parts, id, |client, _| {
+                    client.call_leg.iter_mut().for_each(|it| it.recorder.note_echoes(echoes));
+                });
+            }
             (ToEdge::Denied, Some(id)) => self.on_closed(now, parts, id, Ending::Denied),
             (ToEdge::Signal(signal), Some(id)) => {
                 if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {

@@ -3,7 +3,7 @@
 //! It travels in the ticket, so it outlives any edge, less what happened after that edge's last ticket. `stretch_end`
 //! logs it when the edge ceases to carry the leg.
 
-use wire::reception::{PACKET_MS, Packed, Reception, Tally};
+use wire::reception::{Echoes, PACKET_MS, Packed, Reception, Tally};
 use wire::{Instant, Path, RelayId, STALL, Span};
 
 use super::route_state::RouteState;
@@ -47,6 +47,8 @@ pub(super) struct Recorder {
     lost_since: Option<Instant>,
     /// The leg has just come from a drained edge.
     has_left_drain: bool,
+    /// How a stock party has answered this edge's challenges.
+    pub echoes: Echoes,
     pub signs: Signs,
     pub round_trips: RoundTripMeter,
 }
@@ -64,6 +66,10 @@ impl Recorder {
         if is_failover {
             self.note_failover();
         }
+    }
+
+    pub fn note_echoes(&mut self, echoes: Echoes) {
+        self.echoes = self.echoes.then(echoes);
     }
 
     /// Notes that the last change of edge was for a failure.

@@ -2,6 +2,7 @@
 //! its TURN server do. They trust each other and share a clock, and no signal is lost, so they need no trunk.
 
 use crate::access::Up;
+use crate::reception::Echoes;
 use crate::{Deadline, Instant, Kind, Leg, SiteId, Span, Trouble, UserId, VideoRate};
 
 /// A message to or from one embedded party.
@@ -33,6 +34,8 @@ pub enum ToEdge {
     },
     /// As from the caller library.
     Signal(Up),
+    /// How its client has answered challenges since the last such message, for the call's record.
+    Echoes(Echoes),
     /// Its user has been denied, which ends its session.
     Denied,
     /// The TURN server has refused this user by itself. The edge only records that.

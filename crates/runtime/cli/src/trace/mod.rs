@@ -139,9 +139,7 @@ impl Args {
         in_words: bool,
     ) -> serde_json::Result<bool> {
         let (mut legs, mut troubles) = (Vec::new(), Vec::new());
-        // A relay of `61ee3f41` does not know the second question.
-        let answers = console
-            .ask_all(sites, |it| Ok::<_, Problem>((it.call(call)?, it.troubles(call).unwrap_or_default())));
+        let answers = console.ask_all(sites, |it| Ok::<_, Problem>((it.call(call)?, it.troubles(call)?)));
         for (relay, answer) in answers {
             match answer {
                 Ok(found) => {
