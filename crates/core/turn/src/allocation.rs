@@ -154,7 +154,7 @@ impl Allocation {
             incarnation: self.incarnation,
             made_at: self.made_at,
             round_trip: self.round_trip,
-            deadline: self.login.deadline,
+            deadline: self.login.terms.deadline,
             user: self.login.user_id,
         }
     }

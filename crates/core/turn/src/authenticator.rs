@@ -2,8 +2,7 @@
 //!
 //! Credentials are coturn's time-limited ones: the user name is `EXPIRY` or `EXPIRY:NAME`, with the expiry
 //! in seconds since 1970, and the password is made from it by [`password`]. Any relay could make one, so
-//! a dot and an issuer's signature may follow the expiry. Before that, a plus sign and a number of ms ask for a
-//! longer deadline.
+//! a dot and an issuer's signature may follow the expiry. Before that may come further [`Terms`].
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -13,10 +12,10 @@ use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
 use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
 use wire::access::Reason;
-use wire::{Bucket, Deadline, Directory, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
+use wire::{Bucket, Directory, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
-use crate::Settings;
 use crate::message::{Answer, Code, Question, required};
+use crate::{Settings, Terms};
 
 /// A nonce is valid for between one and two of these periods. RFC 8656 asks for a new one at least every hour.
 const NONCE_PERIOD: Span = Span::from_secs(1_800);
@@ -48,7 +47,7 @@ pub struct Login {
     pub realm: String,
     /// The issuer that had signed its name when it made an allocation.
     pub signer: Option<PublicKey>,
-    pub deadline: Deadline,
+    pub terms: Terms,
     /// The hash of its user, if it names one.
     pub user_id: Option<UserId>,
 }
@@ -138,7 +137,7 @@ impl Authenticator {
         if let Some(held) = held.filter(|held| held.username == username && is_signed_by(&held.key)) {
             return Ok(held.clone());
         }
-        let (expiry, deadline) = terms_of(username).ok_or(Denial::BadCredential)?;
+        let terms = Terms::of(username).ok_or(Denial::BadCredential)?;
         let realm = realm.realm();
         if ![self.realm.as_str(), self.realm_of(held)].contains(&realm) {
             return Err(Denial::BadCredential);
@@ -150,8 +149,8 @@ impl Authenticator {
         let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
         let user_id = username.split_once(':').map(|(_, name)| UserId::named(name));
         let login =
-            Login { username: username.into(), key, realm: realm.into(), signer: None, deadline, user_id };
-        if expiry < unix_time {
+            Login { username: username.into(), key, realm: realm.into(), signer: None, terms, user_id };
+        if terms.expires < unix_time {
             Err(Denial::Void(user_id, Reason::Expired))
         } else if self.is_denied(&login) {
             Err(Denial::Void(user_id, Reason::Denied))
@@ -187,15 +186,6 @@ impl Authenticator {
     /// The nonce for `from`. Only a client that receives there can know it, so it proves the source address.
     fn nonce(&self, period: u64, from: SocketAddr) -> String {
         BASE64_URL_SAFE_NO_PAD.encode(&self.nonce_secret.derive(&wire::encode(&(period, from))).0[..12])
-    }
-}
-
-/// The expiry and the deadline with which a user name begins.
-fn terms_of(username: &str) -> Option<(u64, Deadline)> {
-    let head = username.split([':', '.']).next()?;
-    match head.split_once('+') {
-        Some((expiry, deadline)) => expiry.parse().ok().zip(deadline.parse().ok()),
-        None => Some((head.parse().ok()?, Deadline::USUAL)),
     }
 }
 

@@ -5,7 +5,7 @@
 //!
 //! A relay runs one for each core. Each has its own clients, and they share their [`Commons`].
 //!
-//! - `authenticator` checks credentials, and rate-limits replies to clients that have none.
+//! - `authenticator` checks credentials and their `terms`, and rate-limits replies to clients that have none.
 //! - `requests` creates and refreshes each `allocation`, on a port from `ports`.
 //! - `relaying` forwards data, directly or over the overlay as `peers` decides.
 //! - `presence` finds that a client has left its address.
@@ -26,6 +26,7 @@ mod presence;
 mod relaying;
 mod requests;
 mod settings;
+mod terms;
 mod users;
 
 use std::collections::BTreeMap;
@@ -51,6 +52,7 @@ pub use crate::message::{MAX_PAYLOAD, framed_length};
 use crate::overlay::{News, Overlay};
 use crate::peers::Peers;
 pub use crate::settings::{Rules, Settings};
+pub use crate::terms::Terms;
 
 /// The most requests that wait while a server catches up, and the longest. Each connection has one at a time.
 const MOST_WAITING: (usize, usize) = (4_096, 1_024);

@@ -8,7 +8,7 @@ use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use rustc_hash::{FxHashMap, FxHashSet};
 use wire::{Shared, Site, SiteId};
 
-use crate::Settings;
+use crate::{Settings, Terms};
 
 /// What is not on the public Internet, by IANA's registry of special-purpose addresses, and the address at
 /// which Azure's virtual machines reach their host.
@@ -102,8 +102,10 @@ impl Peers {
     }
 
     /// Whether a permission is allowed. It is for an IP address, so a client need not give a real port.
-    pub fn may_permit(&self, peer: SocketAddr) -> bool {
-        self.is_open(peer.ip()) || self.way_to(peer) != Way::Forbidden
+    pub fn may_permit(&self, peer: SocketAddr, terms: Terms) -> bool {
+        let is_in_reach =
+            !terms.is_fleet_only || self.fleet.contains_key(&peer.ip()) || self.is_allowed(peer.ip());
+        is_in_reach && (self.is_open(peer.ip()) || self.way_to(peer) != Way::Forbidden)
     }
 
     fn is_open(&self, ip: IpAddr) -> bool {

@@ -163,7 +163,7 @@ impl Server {
         };
         let is_due = allocation
             .presence
-            .is_challenge_due(now, allocation.round_trip.min(allocation.login.deadline.max_age()));
+            .is_challenge_due(now, allocation.round_trip.min(allocation.login.terms.deadline.max_age()));
         let is_absent = allocation.presence.is_absent();
         if let Some(payload) = &is_due.then(|| last_mile.probe(now)).flatten() {
             self.deliver(now, port, peer, Packet { sent_at: now, payload }, sockets);
@@ -187,7 +187,7 @@ impl Server {
             self.counters.unpermitted += 1;
             return;
         };
-        let (client, expires) = (allocation.client, sent_at + allocation.login.deadline.max_age());
+        let (client, expires) = (allocation.client, sent_at + allocation.login.terms.deadline.max_age());
         self.counters.delivered += 1;
         if let Some(channel) = allocation.channel_of(now, peer) {
             let (head, padding) =

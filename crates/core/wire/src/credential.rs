@@ -157,13 +157,8 @@ impl Issuer {
         Credential { call: claims.call, party: claims.party, token, secret, edges, spares, ice: None }
     }
 
-    /// The signed TURN user name of `user`, which `expires` so many seconds after 1970.
-    pub fn turn_name(&self, user: &str, expires: u64, deadline: Deadline) -> String {
-        let terms = if deadline.is_usual() {
-            expires.to_string()
-        } else {
-            format!("{expires}+{}", deadline.millis())
-        };
+    /// The signed TURN user name of `user`, on these `terms`.
+    pub fn turn_name(&self, user: &str, terms: impl std::fmt::Display) -> String {
         let signature = self.key.sign(format!("meshline turn {terms}:{user}").as_bytes());
         format!("{terms}.{}:{user}", BASE64_URL_SAFE_NO_PAD.encode(signature))
     }

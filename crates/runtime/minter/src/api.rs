@@ -99,7 +99,8 @@ async fn turn(Authorized(snapshot, request): Authorized<TurnClient>) -> Answer<V
     };
     check_user(mint, &request.user.0)?;
     let expires = request.valid_s.end(unix_time());
-    let username = mint.issuer.turn_name(&request.user.0, expires, request.deadline_ms);
+    let terms = turn::Terms { expires, deadline: request.deadline_ms, is_fleet_only: request.fleet_only };
+    let username = mint.issuer.turn_name(&request.user.0, terms);
     let server = |relay: RelayId| {
         let site = &mint.listing.directory.sites[&relay.site];
         let ip = match site.relays[&relay.index].address.ip() {
@@ -120,7 +121,9 @@ async fn turn(Authorized(snapshot, request): Authorized<TurnClient>) -> Answer<V
         return Err(Refusal(StatusCode::NOT_IMPLEMENTED, why.into()));
     }
     let servers = Vec::from_iter(relays.into_iter().map(server));
-    Ok(Json(json!({ "expires": expires, "iceServers": servers, "iceTransportPolicy": "relay" })))
+    // Without either, ICE would choose a pair with one relayed end, and no call would ride the overlay.
+    let policy = if request.fleet_only { "all" } else { "relay" };
+    Ok(Json(json!({ "expires": expires, "iceServers": servers, "iceTransportPolicy": policy })))
 }
 
 async fn readiness(State(latest): State<Latest>) -> Answer<Value> {

@@ -65,6 +65,8 @@ pub struct TurnClient {
     pub deadline_ms: Deadline,
     #[serde(default)]
     pub valid_s: Lifetime,
+    #[serde(default)]
+    pub fleet_only: bool,
 }
 
 #[derive(Clone, Copy, Deserialize)]

@@ -118,6 +118,23 @@ fn private_peers_are_forbidden_however_they_are_written() {
 }
 
 #[test]
+fn a_name_for_the_fleet_only_reaches_its_allocations_and_allowed_peers_alone() {
+    let allow_peers = vec!["203.0.114.0/24".parse().unwrap()];
+    let mut world = World::lone(Rules { allow_peers, ..Rules::default() });
+    let user = User::new(LONDON, 1);
+    let mut user = user.clone().named(user.username.replace(':', "f:"));
+    user.allocate(&mut world, &[]).unwrap();
+    assert_eq!([user.permit(&mut world, peer()), user.bind(&mut world, CHANNEL, peer())], [Err(403); 2]);
+    user.send(&mut world, peer(), b"hello");
+    world.arrive(peer(), user.relayed, b"hello".into());
+    assert_eq!((user.collect(&mut world).len(), world.outside.len()), (0, 0));
+
+    let others = [SocketAddr::new(ip(PARIS), 0), address("203.0.114.1:6000")];
+    assert_eq!(others.map(|it| user.permit(&mut world, it)), [Ok(()); 2]);
+    assert_eq!(User::allocated(&mut world, LONDON, 2).permit(&mut world, peer()), Ok(()));
+}
+
+#[test]
 fn a_relays_private_address_is_not_reached_though_it_is_in_a_public_range() {
     let (mut world, lane) = (World::lone(Rules::default()), address("93.184.0.9:7400"));
     let host = world.host(LONDON);

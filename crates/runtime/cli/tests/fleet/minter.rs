@@ -231,12 +231,14 @@ fn coturns_client_allocates_with_its_signed_name() {
     }
     fleet.start();
     let minter = Minter::start(&fleet, "");
-    for (server, deadline_ms) in [400, 800].into_iter().enumerate() {
-        let (_, answer) = minter
-            .post("/v1/turn", &json!({ "user": "a:d.a", "site": "london", "deadline_ms": deadline_ms }));
+    for (server, deadline_ms, fleet_only) in [(0, 400, false), (1, 800, false), (0, 800, true)] {
+        let request = json!({ "user": "a:d.a", "site": "london", "deadline_ms": deadline_ms, "fleet_only": fleet_only });
+        let (_, answer) = minter.post("/v1/turn", &request);
+        assert_eq!(answer["iceTransportPolicy"], if fleet_only { "all" } else { "relay" });
         let server = &answer["iceServers"][server];
         let [url, name, password] =
             [&server["urls"][0], &server["username"], &server["credential"]].map(|it| it.as_str().unwrap());
+        assert_eq!(name.contains("+800f."), fleet_only, "{name}");
         let (ip, port) = url.strip_prefix("turn:").unwrap().split_once(':').unwrap();
         let mut client = Command::new("timeout");
         client.args([
