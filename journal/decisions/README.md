@@ -52,6 +52,7 @@
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
 - [One reader of RTP, for ICE and TURN](clients/one-reader-of-rtp.md)
 - [Pages and sidecars sign their echoes](clients/pages-and-sidecars-sign-their-echoes.md)
+- [Peers in the fleet only](clients/peers-in-the-fleet-only.md)
 - [Reaching a relay: two families, TCP, and the nearest site](clients/reaching-a-relay.md)
 - [Receipts from the app, in place of guesses about its reader](clients/receipts-from-the-app.md)
 - [Ringing several devices](clients/ringing-several-devices.md)
