@@ -9,6 +9,7 @@ mod fluid_model;
 mod layout;
 mod loadgen;
 mod machine;
+mod nudge;
 mod operator;
 pub mod publication;
 mod sample;
@@ -21,6 +22,7 @@ mod world;
 
 use check::{Recording, Run};
 use machine::Costs;
+pub use nudge::nudged;
 use relay::Policy;
 pub use sample::Sample;
 use scenario::Scenario;

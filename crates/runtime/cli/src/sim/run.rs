@@ -22,6 +22,9 @@ pub struct Args {
     /// Use this instead of the scenario's seed
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
+    /// Keep the calls and faults, but change their luck: begin them the Nth of 999 fractions of 100 ms later
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..1_000))]
+    nudge: u64,
     /// Have only about N calls send every packet [default: all, or 10,200 if over 50,000 are up at once]
     #[arg(long, value_name = "N")]
     sample: Option<u32>,
@@ -43,7 +46,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let mut scenario = Scenario::load(&self.scenario, self.common.world.as_deref())?;
+        let scenario = Scenario::load(&self.scenario, self.common.world.as_deref())?;
+        let mut scenario = sim::nudged(&scenario, self.nudge);
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.plain = self.plain;
         let policy = self.common.policy(&mut scenario.policy)?;

@@ -19,11 +19,37 @@ pub fn parse(folder: &str, text: &str) -> Scenario {
 
 /// Runs a world, and judges it.
 pub fn run(scenario: &Scenario) -> Report {
-    let (run, recordings) = meshline_sim::run(scenario, Policy::default(), 2, &mut ());
+    let (run, recordings) = meshline_sim::run(scenario, Policy::default(), 1, &mut ());
     check::judge(&run, &recordings)
 }
 
 /// The broken promises and wrong ledgers of a world.
 pub fn failures(scenario: &Scenario) -> Vec<String> {
     meshline_sim::sweep::trial(scenario, Policy::default()).failures
+}
+
+/// A world as it is written, and then each of its nudges: the same calls and faults, with other luck.
+pub fn nudges(scenario: Scenario) -> impl Iterator<Item = Scenario> {
+    (0..).map(move |nth| meshline_sim::nudged(&scenario, nth))
+}
+
+/// What became of one run. An error is bad luck, of which a test allows some. What must never happen is asserted.
+pub type Outcome = Result<(), String>;
+
+/// The outcome of a run that `is_good` or not.
+pub fn outcome(is_good: bool, evidence: impl ToString) -> Outcome {
+    if is_good { Ok(()) } else { Err(evidence.to_string()) }
+}
+
+/// Checks that at `most` so many go wrong, `of` the first so many `runs`. It stops as soon as that is certain.
+#[track_caller]
+pub fn fails_at_most(most: usize, of: usize, mut runs: impl Iterator<Item = Outcome>) {
+    let (mut passed, mut failed) = (0, Vec::new());
+    while passed + most < of {
+        match runs.next().expect("there are enough runs") {
+            Ok(()) => passed += 1,
+            Err(evidence) => failed.push(format!("run {}: {evidence}", passed + failed.len())),
+        }
+        assert!(failed.len() <= most, "over {most} of {of} runs went wrong:\n{}", failed.join("\n"));
+    }
 }

@@ -15,6 +15,8 @@ mod webrtc;
 mod webrtc_recovery;
 
 use check::{Report, Verdict};
+use pinned::{fails_at_most, outcome};
+use scenario::Scenario;
 
 fn run(text: &str) -> Report {
     pinned::run(&pinned::parse("found", text))
@@ -34,6 +36,10 @@ fn on_more_seeds(text: &str, seeds: u64) -> impl Iterator<Item = Report> {
     let own = text.lines().find(|line| line.starts_with("seed =")).unwrap();
     let others = (1..=seeds).map(move |seed| text.replace(own, &format!("seed = {seed}")));
     [text.to_owned()].into_iter().chain(others).map(|text| run(&text))
+}
+
+fn nudges(text: &str) -> impl Iterator<Item = Scenario> + use<> {
+    pinned::nudges(pinned::parse("found", text))
 }
 
 fn failures(text: &str) -> Vec<String> {

@@ -1,6 +1,7 @@
 //! Every pinned world is valid and keeps all four promises, whatever its own test looks at.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use check::Verdict;
@@ -8,48 +9,108 @@ use rayon::prelude::*;
 use relay::Policy;
 use scenario::{Atlas, Scenario};
 
-/// The worlds that are expected to fail, each with the one check that it fails.
+/// The worlds that are expected to fail, each with the check that it fails, and how often.
 const KNOWN_ISSUES: &str = include_str!("known-issues.txt");
 
 /// The folders whose worlds run as they are written. The other tests set up their own.
 const FOLDERS: [&str; 2] = ["found", "crowded"];
 
-/// A line for each world and check that it fails.
-fn all_broken() -> BTreeSet<String> {
+const CHECKS: [&str; 5] = ["valid", "recovery", "at_most_once", "control", "admission"];
+
+/// In how many runs a check may fail, `of` a world's first so many nudges.
+struct Rate {
+    fails: RangeInclusive<u64>,
+    of: u64,
+}
+
+impl Rate {
+    /// Whether the rate is as expected, once that is certain.
+    fn verdict(&self, failed: u64, runs: u64) -> Option<bool> {
+        let (least, most) = (failed, failed + self.of - runs);
+        if most < *self.fails.start() || least > *self.fails.end() {
+            return Some(false);
+        }
+        (self.fails.contains(&least) && self.fails.contains(&most)).then_some(true)
+    }
+}
+
+fn known() -> BTreeMap<[&'static str; 2], Rate> {
+    let entry = |line: &'static str| match line.split(' ').collect::<Vec<_>>()[..] {
+        [world, check] => Some(([world, check], Rate { fails: 1..=1, of: 1 })),
+        [world, check, range, "of", runs] => {
+            let (least, most) = range.split_once("..=")?;
+            Some((
+                [world, check],
+                Rate { fails: least.parse().ok()?..=most.parse().ok()?, of: runs.parse().ok()? },
+            ))
+        }
+        _ => None,
+    };
+    let lines = KNOWN_ISSUES.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
+    lines.map(|line| entry(line).unwrap_or_else(|| panic!("can't read `{line}`"))).collect()
+}
+
+fn worlds() -> BTreeMap<String, PathBuf> {
     let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
     let files = FOLDERS.iter().flat_map(|folder| tests.join(folder).read_dir().unwrap());
-    let worlds: Vec<PathBuf> = files.map(|file| file.unwrap().path()).collect();
-    let is_world = |path: &&PathBuf| path.extension().is_some_and(|it| it == "toml");
-    worlds.par_iter().filter(is_world).flat_map_iter(|path| broken(path)).collect()
+    let paths =
+        files.map(|file| file.unwrap().path()).filter(|it| it.extension().is_some_and(|it| it == "toml"));
+    paths.map(|path| (path.file_stem().unwrap().to_string_lossy().into(), path)).collect()
 }
 
-fn broken(path: &Path) -> Vec<String> {
-    let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap(), path, Atlas::built_in()).unwrap();
-    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+fn failed_checks(scenario: &Scenario) -> Vec<&'static str> {
+    let (run, recordings) = meshline_sim::run(scenario, Policy::default(), 1, &mut ());
     let report = check::judge(&run, &recordings);
-    let is_broken = |verdict| verdict == Verdict::Broken;
-    let checks = [
-        ("valid", !report.valid),
-        ("recovery", is_broken(report.promises.recovery)),
-        ("at_most_once", is_broken(report.promises.at_most_once)),
-        ("control", is_broken(report.promises.control)),
-        ("admission", is_broken(report.promises.admission)),
-    ];
-    let name = path.file_stem().unwrap().to_string_lossy();
-    checks.iter().filter(|(_, has_failed)| *has_failed).map(|(check, _)| format!("{name} {check}")).collect()
+    let broken = report.promises.each().into_iter().filter(|&(_, verdict)| verdict == Verdict::Broken);
+    broken.map(|(check, _)| check).chain((!report.valid).then_some("valid")).collect()
 }
 
-fn known() -> BTreeSet<String> {
-    KNOWN_ISSUES.lines().filter(|line| !line.is_empty() && !line.starts_with('#')).map(String::from).collect()
+/// Runs a world until each of its rates is settled. A check that is not listed must hold in all of those runs.
+fn surprises(name: &str, path: &Path, known: &BTreeMap<[&str; 2], Rate>) -> Vec<String> {
+    let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap(), path, Atlas::built_in()).unwrap();
+    let listed = |check| known.get(&[name, check]);
+    let mut open: Vec<_> = CHECKS.into_iter().filter_map(|it| Some((it, listed(it)?, 0))).collect();
+    let mut surprises = Vec::new();
+    for nudge in 0.. {
+        let failed = failed_checks(&meshline_sim::nudged(&scenario, nudge));
+        let new = failed.iter().filter(|it| listed(it).is_none());
+        surprises.extend(new.map(|check| format!("{name} now fails {check}, with --nudge {nudge}")));
+        open.retain_mut(|(check, rate, count)| {
+            *count += u64::from(failed.contains(check));
+            let (verdict, Rate { fails, of }) = (rate.verdict(*count, nudge + 1), rate);
+            if verdict == Some(false) {
+                let runs = nudge + 1;
+                surprises.push(format!(
+                    "{name} fails {check} in {count} of {runs}, but is listed with {fails:?} of {of}"
+                ));
+            }
+            verdict.is_none()
+        });
+        if open.is_empty() {
+            break;
+        }
+    }
+    surprises
 }
 
 /// One test asks both questions, so that the worlds run once.
 #[test]
 fn every_pinned_world_is_valid_and_keeps_all_four_promises_except_for_just_the_known_issues() {
-    let (broken, known) = (all_broken(), known());
-    let (new, mended) = (&broken - &known, &known - &broken);
-    assert!(
-        new.is_empty() && mended.is_empty(),
-        "these now fail: {new:#?}\nthese now pass, so take them off the list: {mended:#?}"
-    );
+    let (worlds, known) = (worlds(), known());
+    for [world, check] in known.keys() {
+        assert!(worlds.contains_key(*world) && CHECKS.contains(check), "there is no `{world} {check}`");
+    }
+    let surprises: Vec<_> =
+        worlds.par_iter().flat_map_iter(|(name, path)| surprises(name, path, &known)).collect();
+    assert!(surprises.is_empty(), "{surprises:#?}");
+}
+
+#[test]
+fn a_rate_is_judged_as_soon_as_no_further_run_could_change_the_verdict() {
+    let verdicts = |fails, of, tallies: [(u64, u64); 3]| {
+        let rate = Rate { fails, of };
+        tallies.map(|(failed, runs)| rate.verdict(failed, runs))
+    };
+    assert_eq!(verdicts(0..=2, 7, [(2, 6), (0, 5), (3, 3)]), [None, Some(true), Some(false)]);
+    assert_eq!(verdicts(1..=9, 9, [(0, 8), (1, 2), (0, 9)]), [None, Some(true), Some(false)]);
 }
