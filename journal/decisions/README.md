@@ -165,6 +165,7 @@
 - [A stricter judge, and the baseline](testing/a-stricter-judge.md)
 - [Emulating real queues and last miles](testing/emulating-real-queues-and-last-miles.md)
 - [Emulating the network outside the relays](testing/emulating-the-network.md)
+- [Judging a change by rates, and not by pinned seeds](testing/judging-a-change-by-rates.md)
 - [Leaving out the packets that a last mile lost or held](testing/leaving-out-a-last-miles-packets.md)
 - [Load from hosts that do not confer](testing/load-from-hosts-that-do-not-confer.md)
 - [Measuring at peak load](testing/measuring-at-peak-load.md)
