@@ -6,6 +6,7 @@
 
 pub mod expiry;
 mod files;
+mod host;
 mod lane_io;
 mod socket;
 mod wait;
@@ -23,4 +24,9 @@ pub use xdp::DeviceError;
 /// Reads `CLOCK_BOOTTIME`. Unlike the standard library's clock it counts time in suspend, during which packets age too.
 pub fn since_boot() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("Linux has had this clock since 2011").into()
+}
+
+/// Turns the result of a system call into an error, if it is negative.
+fn checked<T: Default + PartialOrd>(result: T) -> std::io::Result<T> {
+    if result < T::default() { Err(std::io::Error::last_os_error()) } else { Ok(result) }
 }

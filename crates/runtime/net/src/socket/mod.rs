@@ -3,6 +3,7 @@
 mod address;
 mod arrival;
 mod inbox;
+mod offload;
 mod sender;
 mod source;
 #[cfg(test)]
@@ -20,6 +21,7 @@ pub use sender::Sender;
 use socket2::{Domain, Type};
 
 use self::arrival::Readings;
+use self::offload::WithoutOffload;
 use self::source::Sources;
 
 /// Requested size of each socket buffer: 64 ms at 1 Gbit/s, which outlasts a short scheduling delay.
@@ -61,6 +63,7 @@ impl Socket {
         socket.bind(&address.into())?;
         // A kernel without GRO delivers one datagram at a time, which is only slower.
         setsockopt(&socket, sockopt::UdpGroSegment, &true).ok();
+        WithoutOffload::follow();
         let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok().into();
         Ok(Self { socket: socket.into(), segments, emptied, sources: OnceLock::new() })
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 
 use super::address::RawAddress;
-use super::{Controls, Plain, Socket, source};
+use super::{Controls, Plain, Socket, WithoutOffload, source};
 use crate::{expiry, since_boot};
 
 /// Datagrams handed over by one call. Their list lives on the stack, at 16 bytes each.
@@ -70,10 +70,9 @@ impl Run {
         Self { source: self.source, ..Self::starting(at, self.to, batch[at].len(), self.expires) }
     }
 
-    /// Adds the next datagram, if it can be part of this run.
-    fn extend(&mut self, to: SocketAddr, size: usize, expires: Duration) -> bool {
-        let fits = to == self.to
-            && (1..=self.size).contains(&size)
+    /// Adds the peer's next datagram, if it can be part of this run.
+    fn extend(&mut self, size: usize, expires: Duration) -> bool {
+        let fits = (1..=self.size).contains(&size)
             && self.bytes == self.size * self.datagrams.len()
             && self.bytes + size <= RUN_BYTES
             && self.datagrams.len() < RUN_DATAGRAMS;
@@ -138,13 +137,15 @@ impl Sender {
         let mut datagrams = datagrams.peekable();
         let mut refused = 0;
         while datagrams.peek().is_some() {
+            let (can_segment, without_offload) = (socket.segments.load(Relaxed), WithoutOffload::latest());
+            let takes_runs = |to| can_segment && !without_offload.as_ref().is_some_and(|it| it.contains(to));
             let mut given = [IoSlice::new(&[]); BATCH];
             self.peers.clear();
             for (place, (to, datagram, expires)) in given.iter_mut().zip(&mut datagrams) {
                 *place = IoSlice::new(datagram);
                 self.peers.push((to, expires));
             }
-            let batch = self.form_runs(&given, socket.segments.load(Relaxed));
+            let batch = self.form_runs(&given, takes_runs);
             if let Some(sources) = socket.sources.get().map(|it| it.lock()) {
                 self.runs.iter_mut().for_each(|run| run.source = sources.get(run.to));
             }
@@ -154,7 +155,11 @@ impl Sender {
     }
 
     /// Groups the datagrams by peer, into runs. Many callers may share one peer address, as those of a TURN server do.
-    fn form_runs<'a>(&mut self, given: &[IoSlice<'a>; BATCH], segments: bool) -> [IoSlice<'a>; BATCH] {
+    fn form_runs<'a>(
+        &mut self,
+        given: &[IoSlice<'a>; BATCH],
+        takes_runs: impl Fn(IpAddr) -> bool,
+    ) -> [IoSlice<'a>; BATCH] {
         let key = |(to, place)| FxBuildHasher.hash_one(to) as u32 / BATCH as u32 * BATCH as u32 + place;
         self.order.clear();
         self.order.extend(self.peers.iter().map(|(to, _)| to).zip(0..).map(key));
@@ -165,7 +170,11 @@ impl Sender {
         for (at, place) in self.order.iter().map(|&key| key as usize % BATCH).enumerate() {
             let ((to, expires), size) = (self.peers[place], given[place].len());
             batch[at] = given[place];
-            if !(segments && self.runs.last_mut().is_some_and(|run| run.extend(to, size, expires))) {
+            if !self
+                .runs
+                .last_mut()
+                .is_some_and(|run| run.to == to && takes_runs(to.ip()) && run.extend(size, expires))
+            {
                 self.runs.push(Run::starting(at, to, size, expires));
             }
         }

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::ops::Range;
 use std::time::Duration;
 
-use super::routes::NextHop;
+use crate::host::routes::NextHop;
 
 /// The length of an Ethernet header, and the place of its type.
 pub const ETHERNET: usize = 14;

@@ -13,22 +13,20 @@
 
 mod bpf;
 mod clock;
-mod device;
 mod frame;
 mod input;
-mod netlink;
 mod output;
 mod program;
 mod queue;
 mod ring;
-mod routes;
 mod watcher;
 
 use std::io;
 
 pub(crate) use self::input::Input;
-use self::{device::Device, output::Output, program::Program, queue::Queue, watcher::Watcher};
-use crate::Socket;
+use self::{output::Output, program::Program, queue::Queue, watcher::Watcher};
+use crate::host::device::Device;
+use crate::{Socket, checked};
 
 /// One lane's share of a device.
 pub(crate) struct Lane {
@@ -109,9 +107,4 @@ pub(crate) fn open(name: &str, sockets: &[Socket], spares: &[Socket]) -> Result<
     let all = inputs.into_iter().zip(sockets).enumerate().map(lane).collect::<Result<_, _>>()?;
     tracing::info!(device = name, queues = queues.len(), "using AF_XDP");
     Ok(all)
-}
-
-/// Turns the result of a system call into an error, if it is negative.
-fn checked<T: Default + PartialOrd>(result: T) -> io::Result<T> {
-    if result < T::default() { Err(io::Error::last_os_error()) } else { Ok(result) }
 }

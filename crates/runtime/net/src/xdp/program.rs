@@ -5,8 +5,8 @@ use std::net::IpAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use super::bpf::{self, Assembler, Label, Operation::*, Register, Test::*, Width::*};
-use super::device::Device;
 use super::frame::{ETHERNET, ETHERTYPE, IPV4, IPV6, LONGEST_FRAME, UDP, Version};
+use crate::host::device::Device;
 
 // From `linux/bpf.h`: verdicts, helpers, and the fields of `xdp_md`.
 const XDP_PASS: i32 = 2;

@@ -11,8 +11,8 @@ use memmap2::{MmapMut, MmapRaw};
 use parking_lot::Mutex;
 use socket2::Socket;
 
-use super::device::Device;
 use super::ring::{self, Kind, Ring, RingSocket};
+use crate::host::device::Device;
 
 /// The space for one frame, which is the least that the kernel allows.
 const FRAME_BYTES: usize = 2_048;

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::device::Device;
-use super::netlink;
 use super::program::Program;
-use super::routes::{Facts, Routes};
 use crate::Waiter;
+use crate::host::device::Device;
+use crate::host::netlink;
+use crate::host::routes::{Facts, Routes};
 
 /// The least and the most time between two readings of the kernel's tables.
 const INTERVAL: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(5));
@@ -34,7 +34,15 @@ struct Shared {
 impl Watcher {
     pub fn start(device: Device, listen: IpAddr, program: Program) -> io::Result<Self> {
         let shared = Arc::new(Shared { device, listen, program: program.into(), latest: Mutex::default() });
-        let (changes, weak) = (netlink::subscribe()?, Arc::downgrade(&shared));
+        let (changes, weak) = (
+            netlink::subscribe(&[
+                netlink::DEVICES,
+                netlink::ADDRESSES,
+                netlink::ROUTES,
+                netlink::NEIGHBOURS,
+            ])?,
+            Arc::downgrade(&shared),
+        );
         std::thread::Builder::new().name("routes".into()).spawn(move || follow(&changes, &weak))?;
         Ok(Self { shared, routes: Arc::default() })
     }

@@ -7,9 +7,10 @@ use std::os::fd::AsRawFd;
 use libc::__c_anonymous_ifr_ifru as Request;
 use socket2::{Domain, Type};
 
-use super::checked;
+use crate::checked;
 
-/// The request for a device's numbers of queues, from `linux/ethtool.h`.
+/// The requests for whether a device computes checksums, and for its numbers of queues, from `linux/ethtool.h`.
+const ETHTOOL_GTXCSUM: u32 = 0x16;
 const ETHTOOL_GCHANNELS: u32 = 0x3c;
 
 pub type Mac = [u8; 6];
@@ -32,7 +33,7 @@ impl Device {
         device.mac()?;
         // A driver that does not answer has one queue.
         let mut channels = [ETHTOOL_GCHANNELS, 0, 0, 0, 0, 0, 0, 0, 0];
-        device.ask(libc::SIOCETHTOOL, Request { ifru_data: channels.as_mut_ptr().cast() }).ok();
+        ask(&device.name, libc::SIOCETHTOOL, Request { ifru_data: channels.as_mut_ptr().cast() }).ok();
         let [.., receive, send, _, both] = channels.map(|count| count as usize);
         Ok(Self {
             receive_queues: (receive + both).max(1),
@@ -48,7 +49,7 @@ impl Device {
 
     pub fn mac(&self) -> io::Result<Mac> {
         // SAFETY: this request fills that field.
-        let address = unsafe { self.ask(libc::SIOCGIFHWADDR, Request { ifru_mtu: 0 })?.ifru_hwaddr };
+        let address = unsafe { ask(&self.name, libc::SIOCGIFHWADDR, Request { ifru_mtu: 0 })?.ifru_hwaddr };
         match address.sa_family {
             libc::ARPHRD_ETHER => Ok(std::array::from_fn(|at| address.sa_data[at] as u8)),
             _ => Err(io::Error::other("it is not an Ethernet device")),
@@ -57,7 +58,7 @@ impl Device {
 
     pub fn mtu(&self) -> io::Result<usize> {
         // SAFETY: this request fills that field.
-        Ok(unsafe { self.ask(libc::SIOCGIFMTU, Request { ifru_mtu: 0 })?.ifru_mtu } as usize)
+        Ok(unsafe { ask(&self.name, libc::SIOCGIFMTU, Request { ifru_mtu: 0 })?.ifru_mtu } as usize)
     }
 
     /// The addresses at which a socket that is bound to `listen` receives on this device, but for link-local IPv6 ones.
@@ -72,13 +73,25 @@ impl Device {
         all.retain(|ip| !ip.is_loopback() && !matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local()));
         Ok(all)
     }
+}
 
-    fn ask(&self, command: libc::c_ulong, data: Request) -> io::Result<Request> {
-        let socket = socket2::Socket::new(Domain::IPV4, Type::DGRAM, None)?;
-        let mut request = libc::ifreq { ifr_name: [0; _], ifr_ifru: data };
-        request.ifr_name.iter_mut().zip(self.name.bytes()).for_each(|(to, byte)| *to = byte as _);
-        // SAFETY: the kernel writes to the request, or to the array that `find` has pointed it at.
-        checked(unsafe { libc::ioctl(socket.as_raw_fd(), command as _, &raw mut request) })?;
-        Ok(request.ifr_ifru)
-    }
+/// The indexes of the devices that leave the checksums of what they send to the kernel.
+pub fn without_checksum_offload() -> io::Result<Vec<u32>> {
+    let lacks_it = |name: &str| {
+        let mut value = [ETHTOOL_GTXCSUM, 0];
+        // Only a device that has just gone gives no answer.
+        ask(name, libc::SIOCETHTOOL, Request { ifru_data: value.as_mut_ptr().cast() }).is_ok()
+            && value[1] == 0
+    };
+    let all = nix::net::if_::if_nameindex()?;
+    Ok(all.iter().filter(|it| lacks_it(&it.name().to_string_lossy())).map(|it| it.index()).collect())
+}
+
+fn ask(device: &str, command: libc::c_ulong, data: Request) -> io::Result<Request> {
+    let socket = socket2::Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    let mut request = libc::ifreq { ifr_name: [0; _], ifr_ifru: data };
+    request.ifr_name.iter_mut().zip(device.bytes()).for_each(|(to, byte)| *to = byte as _);
+    // SAFETY: the kernel writes to the request, or to the array that our caller has pointed it at.
+    checked(unsafe { libc::ioctl(socket.as_raw_fd(), command as _, &raw mut request) })?;
+    Ok(request.ifr_ifru)
 }

@@ -111,7 +111,8 @@ impl Facts {
     }
 }
 
-fn range((address, length): (IpAddr, u8)) -> RangeInclusive<IpAddr> {
+/// The addresses of a prefix.
+pub fn range((address, length): (IpAddr, u8)) -> RangeInclusive<IpAddr> {
     match address {
         IpAddr::V4(ip) => {
             let hosts = Ipv4Addr::from_bits(u32::MAX.unbounded_shr(length.into()));

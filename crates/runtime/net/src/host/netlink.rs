@@ -20,17 +20,17 @@ use super::routes::{Route, Way};
 /// A host with more routes or neighbours than this is a router, and its tables are not copied.
 const MOST_ENTRIES: usize = 4_096;
 
-/// A socket that becomes readable when a device, an address, a route or a neighbour changes.
-pub fn subscribe() -> io::Result<Socket> {
+/// Kinds of change, as the groups to which the kernel announces them.
+pub const DEVICES: &[u32] = &[libc::RTNLGRP_LINK];
+pub const ADDRESSES: &[u32] = &[libc::RTNLGRP_IPV4_IFADDR, libc::RTNLGRP_IPV6_IFADDR];
+pub const ROUTES: &[u32] = &[libc::RTNLGRP_IPV4_ROUTE, libc::RTNLGRP_IPV6_ROUTE];
+pub const NEIGHBOURS: &[u32] = &[libc::RTNLGRP_NEIGH];
+
+/// A socket that becomes readable at any of these `changes`.
+pub fn subscribe(changes: &[&[u32]]) -> io::Result<Socket> {
     let socket = Socket::new(libc::NETLINK_ROUTE)?;
     socket.bind_auto()?;
-    let addresses = [libc::RTNLGRP_IPV4_IFADDR, libc::RTNLGRP_IPV6_IFADDR];
-    let groups = [
-        [libc::RTNLGRP_LINK, libc::RTNLGRP_NEIGH],
-        addresses,
-        [libc::RTNLGRP_IPV4_ROUTE, libc::RTNLGRP_IPV6_ROUTE],
-    ];
-    groups.into_iter().flatten().try_for_each(|group| socket.add_membership(group))?;
+    changes.concat().into_iter().try_for_each(|group| socket.add_membership(group))?;
     socket.set_no_enobufs(true).and(socket.set_nonblocking(true)).map(|()| socket)
 }
 
@@ -38,6 +38,22 @@ pub fn subscribe() -> io::Result<Socket> {
 pub fn routes(device: u32) -> io::Result<Vec<Route>> {
     let read =
         |message| if let Message::NewRoute(route) = message { read_route(&route, device) } else { None };
+    Ok(dump(Message::GetRoute(RouteMessage::default()))?.into_iter().filter_map(read).collect())
+}
+
+/// The prefixes of the routes that may leave by one of these `devices`.
+pub fn prefixes_by(devices: &[u32]) -> io::Result<Vec<(IpAddr, u8)>> {
+    let leaves_by = |attribute: &RouteAttribute| match attribute {
+        RouteAttribute::Oif(index) => devices.contains(index),
+        RouteAttribute::MultiPath(hops) => hops.iter().any(|hop| devices.contains(&hop.interface_index)),
+        _ => false,
+    };
+    let read = |message| match message {
+        Message::NewRoute(route) if route.attributes.iter().any(leaves_by) => {
+            Some(read_route(&route, 0)?.prefix)
+        }
+        _ => None,
+    };
     Ok(dump(Message::GetRoute(RouteMessage::default()))?.into_iter().filter_map(read).collect())
 }
 
