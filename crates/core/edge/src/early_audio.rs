@@ -1,7 +1,7 @@
 //! Forwarding audio for a caller that has not moved here, but suspects that its home site is dark.
 //!
 //! It takes the caller an RTT to this relay to tell that from a stall of its own network, which would be heard. So it sends
-//! copies meanwhile. They go as best effort to where its ticket says the other party is, and nobody else is told.
+//! copies meanwhile. They go as best effort to where the other party should be by its ticket, and nobody else is told.
 
 use forward::flow::{Copies, Entitlement, MediaPlan, Plan};
 use wire::access::Ticket;
@@ -28,6 +28,7 @@ impl ClientSession {
             && !self.lacks_standing(cx, Some(ticket))
             && !self.has_ended_for_good(cx, Some(admission.written));
         let Some(peer) = admission.peer.filter(|_| is_current).map(|peer| peer.location) else { return };
+        let peer = self.pass.meeting(cx.view.me, peer).unwrap_or(peer);
         let media = MediaPlan {
             route: Route { primary: cx.view.path_to(peer.edge.site), backup: None },
             video: VideoRate::NONE,

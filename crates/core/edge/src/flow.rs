@@ -1,8 +1,9 @@
 //! What the edge writes in a leg's [flow](forward::flow), and reads back from it.
 
 use forward::flow::{Copies, Entitlement, Flows, MediaPlan, Plan, Uplink};
-use wire::VideoRate;
+use wire::{Location, Path, RelayId, Route, VideoRate};
 
+use super::pass::Pass;
 use super::phase::Tenure;
 use super::route_state::RouteState;
 use super::{CallLeg, ClientSession};
@@ -31,6 +32,17 @@ impl ClientSession {
     }
 }
 
+impl Pass {
+    /// Where to send for the other party, if it was `last` at the home of both, which this one has left for relay `me`.
+    ///
+    /// That home may be dark. Both parties have the same fallback relay, so the packet is delivered here. If the other party
+    /// has no session here, it goes on to the edge at home.
+    pub(super) fn meeting(&self, me: RelayId, last: Location) -> Option<Location> {
+        let has_left_both = self.homes == [last.edge.site; 2] && me.site != last.edge.site;
+        has_left_both.then_some(Location { edge: me, standby: Some(last.edge) })
+    }
+}
+
 impl CallLeg {
     /// What the party has sent since it attached.
     pub fn uplink<'a>(&self, flows: &'a Flows) -> Option<&'a Uplink> {
@@ -46,8 +58,15 @@ impl CallLeg {
 
     fn flow_plan(&self) -> Option<Plan> {
         let peer = self.contact.peer.as_ref()?.location;
-        let route_state = self.route_state.as_ref().filter(|it| it.leads_to(peer.edge.site));
         let is_assured = !self.pass.is_stray && self.was_admitted();
+        if let Some(peer) = self.pass.meeting(self.location.edge, peer).filter(|_| self.contact.is_hearsay())
+        {
+            let route = Route { primary: Path::at(peer.edge.site), backup: None };
+            let media =
+                self.route_state.as_ref().map(|it| MediaPlan { route, hedge: None, ..self.media_plan(it) });
+            return Some(Plan { peer, is_assured, media });
+        }
+        let route_state = self.route_state.as_ref().filter(|it| it.leads_to(peer.edge.site));
         Some(Plan { peer, is_assured, media: route_state.map(|it| self.media_plan(it)) })
     }
 

@@ -154,8 +154,7 @@ fn calls_leave_a_site_that_has_no_time_to_pass_them_on() {
 }
 
 #[test]
-#[should_panic(expected = "the calls that were hit stay usable")]
-fn known_issue_the_callers_of_a_full_site_hear_its_outage() {
+fn the_callers_of_a_full_site_do_not_hear_its_outage() {
     let text = "duration_s = 10\n\
         calls = [{ name = 'london', count = 110, from = 'london', to = 'london', ramp_s = 6 },\n\
           { name = 'paris', count = 110, from = 'paris', to = 'paris', ramp_s = 6 }]\n\
