@@ -1,6 +1,6 @@
 # Who held the late packets
 
-[The whole fleet](the-whole-fleet-on-separate-machines.md) delivered thousands of packets late to WebRTC parties, on hosts that stalled. [A tester's checker](../bugs/tests/bug-what-the-outside-check-still-breaks.md) saw a few more. We tried to show both again on one machine.
+[The whole fleet](the-whole-fleet-on-separate-machines.md) delivered thousands of packets late to WebRTC parties, on hosts that stalled. [A tester's checker](../history/what-the-outside-check-broke.md) saw a few more. We tried to show both again on one machine.
 
 **Stalls.** The lab ran the world of `webrtc-failures` at `cc437d93`, with 80 calls, none of its faults, and 18 relays on three cores. Processes were stopped 11 times, for 0.3 to 1.8 s.
 

@@ -46,14 +46,14 @@ Each run is of a release build, on four cores (six from `d2e2235`, and ten from 
 | `4d73c35` | 177062 | 13 cores, 58% busy; stalls of up to 0.5 s | 14 of 135 | 13: P1, P5, P7, P13, P15, P25, P50, P54, P55, P60, P61, P95, P119 |
 | `2cbbbe1`: `late_or_twice`, `mayhem`, `parties` and `stuck_and_orphaned`, to compare | 177062 | the same | all four | P25 |
 | `starved` alone, twice at `2cbbbe1` and once at `4d73c35` | 177062 | four cores of its own | none | none |
-| `a5fed30` | 131837 | 19 cores, 52% busy; stalls of up to 0.5 s | 13 of 135 ([which](../bugs/tests/bug-what-the-outside-check-still-breaks.md#the-runs-at-4d73c35-and-a5fed30)) | 12: P1, P5, P13, P15, P25, P49, P54, P55, P60, P61, P95, P119 |
+| `a5fed30` | 131837 | 19 cores, 52% busy; stalls of up to 0.5 s | 13 of 135 ([which](what-the-outside-check-broke.md#the-runs-at-4d73c35-and-a5fed30)) | 12: P1, P5, P13, P15, P25, P49, P54, P55, P60, P61, P95, P119 |
 | `bfdc235`, 22 stories, most of them about messages | 660341 | quiet; stalls of up to 0.14 s | `mixed_libraries`, `stopped_while_writing` | P5, P95, P103 |
-| `8b2e0c2` | 509704 | load 50 to 80; 9 cores, 70% busy; stalls of up to 0.9 s | 17 of 135 ([which](../bugs/tests/bug-what-the-outside-check-still-breaks.md#the-run-at-8b2e0c2)) | 19: P1, P3, P5 to P7, P10, P13, P15, P25, P32, P42, P47, P54, P55, P60, P61, P95, P103, P119 |
+| `8b2e0c2` | 509704 | load 50 to 80; 9 cores, 70% busy; stalls of up to 0.9 s | 17 of 135 ([which](what-the-outside-check-broke.md#the-run-at-8b2e0c2)) | 19: P1, P3, P5 to P7, P10, P13, P15, P25, P32, P42, P47, P54, P55, P60, P61, P95, P103, P119 |
 | `8b2e0c2`, `endure.py` for 30 minutes | 726684 | busy; four cores of its own, of which it used 1.7; stalls of up to 0.1 s | none, in 431 faults and 2,288 calls. The longest gap was 471 ms | none |
 | `951f363`, `endure.py` for its hour | 698659 | busy; three cores of its own; stalls of up to 0.2 s | none, in 857 faults and 4,792 calls, of which one was refused as `unreachable`. The longest gap was 589 ms | none |
-| `7e7cf48` | 173707 | 9 cores, 69% busy; stalls of up to 0.6 s | 15 of 136 ([which](../bugs/tests/bug-what-the-outside-check-still-breaks.md#the-runs-at-7e7cf48-and-7e13c72)) | 19: P1, P3, P5, P6, P13 to P15, P25, P42, P44, P49, P54, P55, P60, P61, P86, P95, P104, P119 |
+| `7e7cf48` | 173707 | 9 cores, 69% busy; stalls of up to 0.6 s | 15 of 136 ([which](what-the-outside-check-broke.md#the-runs-at-7e7cf48-and-7e13c72)) | 19: P1, P3, P5, P6, P13 to P15, P25, P42, P44, P49, P54, P55, P60, P61, P86, P95, P104, P119 |
 | `only_just` alone, three times each at `7e7cf48` and with an earlier build | 173707 | the same | each, at 385 ms only | P1, P15 |
-| `7e13c72` | 319612 | load 40 to 75; 9 cores, 64% busy, and about 90% at times; stalls of up to 0.9 s | 18 of 136 ([which](../bugs/tests/bug-what-the-outside-check-still-breaks.md#the-runs-at-7e7cf48-and-7e13c72)) | 21: P1, P3, P5, P13, P15, P16, P25, P32, P39, P42, P54 to P56, P58, P60, P61, P76, P90, P95, P103, P119 |
+| `7e13c72` | 319612 | load 40 to 75; 9 cores, 64% busy, and about 90% at times; stalls of up to 0.9 s | 18 of 136 ([which](what-the-outside-check-broke.md#the-runs-at-7e7cf48-and-7e13c72)) | 21: P1, P3, P5, P13, P15, P16, P25, P32, P39, P42, P54 to P56, P58, P60, P61, P76, P90, P95, P103, P119 |
 | `paused_edges`, `bad_last_miles`, `roaming` and `state_files`, once each at `7e13c72` and with an earlier build, to compare | 319612 | time to spare | none | none |
 | `50f3df8` | 845816 | load 40 to 75; 5 cores, 65% busy; stalls of up to 1.1 s | 14 of 136: `details`, `histories`, `late_or_twice`, `link_state_storm`, `mayhem`, `mixed_libraries`, `only_just`, `own_turn_server`, `parties`, `slow_readers`, `state_files`, `stores`, `stores_out_of_reach` and `stuck_and_orphaned` | 14: P1, P5, P7, P11, P13, P15, P25, P51, P55, P58, P60, P61, P94, P95 |
 | `link_state_storm` twice and `stuck_and_orphaned` once, each alone, at `50f3df8` and at `857a11e`, to compare | 845816 | very busy (load 65 to 150) | each time at `50f3df8`, and never at `857a11e` | P11, P25, P94 |
@@ -71,11 +71,11 @@ The run at `377f02b` found that the mending had brought two new repeats of a mes
 | `all_goes_back` | all | P54, P119 | every disk went back by a few seconds, and a receiver ended `settled` without later mail |
 | `hostile_party` | the first three, and the last | P3, P15 | a relay that lies about a packet's age has it delivered up to 1.5 s old. Since [a fix for part of that](../bugs/security/bug-a-stolen-relay-hides-a-packets-age.md), one packet has been late in four runs |
 | `own_turn_server` | all | P1, P13 | a TURN call is silent while its own server is paused |
-| `only_just` | all | P1, P15 | a path of 385 ms carried nothing. One of 370 ms carried 97% or more, but once 91% and [once 64%](../bugs/tests/bug-what-the-outside-check-still-breaks.md). Each time, three more runs of that story gave 99% or more |
+| `only_just` | all | P1, P15 | a path of 385 ms carried nothing. One of 370 ms carried 97% or more, but once 91% and [once 64%](what-the-outside-check-broke.md). Each time, three more runs of that story gave 99% or more |
 | `deep_queues` | one | P1, P10, P47 | four calls' media did not flow for up to 2 s when their link fell to a seventh of its load |
-| `stores`, `slow_readers`; `parties`; `late_or_twice`; `mayhem` | all; the first four; three of those; one | P5, P25, P55 | [messages were delivered too slowly](../bugs/tests/bug-what-the-outside-check-still-breaks.md) to be done 75 s after a hang-up |
-| `stores_out_of_reach`, `details`; `way_round` | all; three | P60, P61; P49 | [three lesser things](../bugs/tests/bug-what-the-outside-check-still-breaks.md) |
-| `starved` | one | P11, P50 | [a relay admitted a call between two spells of overload](../bugs/tests/bug-what-the-outside-check-still-breaks.md) |
+| `stores`, `slow_readers`; `parties`; `late_or_twice`; `mayhem` | all; the first four; three of those; one | P5, P25, P55 | [messages were delivered too slowly](what-the-outside-check-broke.md) to be done 75 s after a hang-up |
+| `stores_out_of_reach`, `details`; `way_round` | all; three | P60, P61; P49 | [three lesser things](what-the-outside-check-broke.md) |
+| `starved` | one | P11, P50 | [a relay admitted a call between two spells of overload](what-the-outside-check-broke.md) |
 | `full_links` | one | P6, P42 | two calls had a gap of just over 200 ms, and the checker itself stalled for 140 ms of it |
 | `state_files` | the first three | P56 | [a state file that was cut short](../bugs/call-control/bug-a-state-file-that-was-cut-short.md) stopped its party's messages. That is mended, and it has held since `46dccfb` |
 

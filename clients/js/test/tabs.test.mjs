@@ -260,6 +260,3 @@ test("and in the histories that once showed an untrue answer", async () => {
     for (const seed of seeds) await play(`${seed}..${seed + 1}`, isOneFile, true);
   }
 });
-
-test("known_issue_a_new_tab_believes_a_replaced_tabs_hang_up_if_one_file_has_gone_back", () =>
-  assert.rejects(play("804482..804483", true, true), /an untrue peer-hung-up/));

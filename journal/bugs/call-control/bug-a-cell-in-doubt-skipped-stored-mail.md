@@ -21,4 +21,6 @@ Only the sender's state tells them apart. To pass the gap in the second would lo
 
 A backup can also bring a message back after a later one was delivered. An old incarnation that knows nothing of the later one is then handed it.
 
-**Test.** `nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt`, `a_cell_that_is_in_doubt_delivers_…` and `a_sender_stores_again_…` (the caller's stories). Expected to fail: `known_issue_mail_behind_a_lost_fragment_…`.
+**Test.** `nor_is_it_if_a_copy_is_left_in_a_cell_that_is_in_doubt`, `a_cell_that_is_in_doubt_delivers_…` and `a_sender_stores_again_…` (the caller's stories). Tests of the limit: `mail_stops_at_a_lost_fragment_once_its_sender_is_gone_and_the_receiver_is_told`.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone).

@@ -20,3 +20,5 @@ If the later run is gone too, it takes one more run to collect the mail.
 At first it always counted. But the end of input hangs `connect` up, so a command that was run again only to collect ended the live call, as a tester showed (`endings/runs.py collect`).
 
 **Tests.** `a_hang_up_while_offline_holds_for_the_next_run` and `nor_does_a_replaced_devices_hang_up_count_…` with the two after it (the caller's stories), and `restarts/saved_hang_up.py`, `restarts/hang_ups.py offline` and `ringing` among [the findings' cases](../../../tests/outside/findings/README.md).
+
+**Closed** as a true limit: [two runs with no witness](../../decisions/testing/twelve-limits.md#two-runs-with-no-witness).

@@ -1,6 +1,6 @@
 # A message came after `peer_hung_up`
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester.
 
@@ -20,4 +20,6 @@ That run sees just what it would after a plain kill with B offline, where the ce
 **A tester found one more way,** in 16 calls of 16. If the later run hung up too, its edge took its requests for the first run's, and put no goodbye ahead of them. With a B of 0.2.0 that happened by itself, in about half of the calls.
 The edge now notes which run had the leg when the call ended, and puts the goodbye ahead of any other's requests (`and_though_the_next_run_hangs_up_too`, and `endings/goodbye.py away leaves`).
 
-**Tests.** `no_message_follows_a_goodbye_…` (the caller's stories), and `restarts/hang_ups.py after` among [the findings' cases](../../../tests/outside/findings/README.md). Expected to fail: `known_issue_one_does_if_a_cell_has_acknowledged_it_while_its_receiver_was_away`.
+**Tests.** `no_message_follows_a_goodbye_…` (the caller's stories), and `restarts/hang_ups.py after` among [the findings' cases](../../../tests/outside/findings/README.md). Tests of the limit: `an_app_that_reads_until_the_end_gets_a_message_that_a_cell_acknowledged_after_an_unrecorded_goodbye`.
+
+**Closed** as a true limit: [two runs with no witness](../../decisions/testing/twelve-limits.md#two-runs-with-no-witness).

@@ -11,3 +11,5 @@ Status: mended, but for [one message](bug-one-message-comes-again.md)
 **Cost.** One more write when a sender turns to the mailbox, and one for each batch that a receiver collects. A sender with a state file syncs it once more for each receipt.
 
 **Test.** `a_receiver_without_state_…` and `a_receiver_with_old_state_…` in `crates/core/caller/tests/stories/promise.rs`, and `histories.rs`.
+
+**Closed** as a true limit: [repeats](../../decisions/testing/twelve-limits.md#repeats).

@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it showed.** In [the check from outside](../tests/bug-what-the-outside-check-still-breaks.md#the-run-at-8b2e0c2) at `8b2e0c2`, three parties of two separate worlds restarted at about the same moment.
+**How it showed.** In [the check from outside](../../history/what-the-outside-check-broke.md#the-run-at-8b2e0c2) at `8b2e0c2`, three parties of two separate worlds restarted at about the same moment.
 None printed `resumed` for over a second, and their calls were silent for 1.3 to 1.5 s. Their relays stalled for under 50 ms.
 The disk was not measured then, so its part in those three is inferred. The same may have caused two earlier gaps of 1.1 s.
 

@@ -12,4 +12,4 @@ The header is written only after the sync, so it can lag but never lead. A cut w
 **Cost.** 16 bytes, and one more page for each sync to write.
 
 **Test.** `a_file_that_is_cut_short_of_what_was_synced_is_refused` in `crates/runtime/sdk/src/state_file.rs`, and `a_state_file_that_was_cut_short_…` in `crates/runtime/sdk/tests/calls.rs`.
-That part of `state_files` then held in four runs of four, and broke in three of three without the fix. Its part with a full disk missed its 5 s in two of the four, and in one of the three. In the run that was examined, a backlog of 85 messages took 5.9 s on busy cores, [one for each round trip](../tests/bug-what-the-outside-check-still-breaks.md).
+That part of `state_files` then held in four runs of four, and broke in three of three without the fix. Its part with a full disk missed its 5 s in two of the four, and in one of the three. In the run that was examined, a backlog of 85 messages took 5.9 s on busy cores, [one for each round trip](../../history/what-the-outside-check-broke.md).

@@ -23,3 +23,5 @@ To yield to any unknown record after a long wait would end every process that re
 To go by the store's order alone would give the call to whichever process retries first, so the earlier would win half of these races even with right clocks. The clocks only decide which of two unrecorded runs yields. All that is acknowledged is in the store's order.
 
 **Tests.** `one_that_stays_awake_through_an_outage_…` and `a_predecessors_fast_clock_…` in the caller's `takeovers.rs`, with the two tests of wrong clocks and the expected failure between them, and `endings/earlier_wins.py`.
+
+**Closed** as a true limit: [two runs with no witness](../../decisions/testing/twelve-limits.md#two-runs-with-no-witness).

@@ -19,4 +19,6 @@ A relay's [memory of the earlier run](../../decisions/call-control/relays-order-
 The proof of joining is not saved: a run that began after `exp` could then [send](bug-an-expired-token-sends-in-its-second-run.md). It collects without it.
 
 **Test.** `a_run_with_an_expired_token_…`, `a_party_that_is_refused_as_expired_…`, `a_party_that_has_a_record_collects_…`, `a_party_that_was_let_in_collects_…`, `an_expired_token_writes_nothing_…` and the random histories (the caller's stories). `a_party_that_joined_in_time_…` (the relay's).
-Expected to fail: `known_issue_it_can_not_without_its_state` (the caller's stories).
+Tests of the limit: `without_its_state_it_collects_with_a_valid_token` (the caller's stories).
+
+**Closed** as a true limit: [nobody to deliver to](../../decisions/testing/twelve-limits.md#nobody-to-deliver-to).

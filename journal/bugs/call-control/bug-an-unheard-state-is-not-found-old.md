@@ -18,5 +18,7 @@ Swap steps 1 and 2, and every disk is the same, so only a clock could tell the t
 
 [Relays](../../decisions/call-control/relays-order-a-partys-runs.md) can't tell either, since the state's writer never reached one. Its age would have to come from its device's wall clock. A step back would then turn this refusal into messages out of order, so that was not built.
 
-**Tests.** In `crates/core/caller/tests/stories/promise.rs`: `an_old_state_that_never_took_over_…` and `the_latest_state_goes_on_though_…`. The cost is expected to fail, as `known_issue_a_new_state_that_had_heard_nothing_…`.
+**Tests.** In `crates/core/caller/tests/stories/promise.rs`: `an_old_state_that_never_took_over_…` and `the_latest_state_goes_on_though_…`. The cost shows in `a_new_state_that_had_heard_nothing_is_refused_and_its_party_joins_without_it`.
 The history test had no rule for this order. With `judge_carried`, history 1393 failed before the fix. `unheard_state` in [the check from outside](../../../tests/outside/README.md) now holds.
+
+**Closed** as a true limit: [two runs with no witness](../../decisions/testing/twelve-limits.md#two-runs-with-no-witness).

@@ -1,6 +1,6 @@
 # While the cell is down, no message is handed over on a path that is slower than the media's deadline
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester, who attacked the lease on handing over. It is that fix's bug: `cc437d93` delivers them.
 
@@ -21,4 +21,6 @@ A late note does not count sooner, since it may have waited in the socket of a r
 To mark such messages would not do either: a replaced run could then hand over one that has expired, after its successor has had later ones.
 
 **Tests.** `and_on_a_path_that_is_too_slow_for_media` in the caller's `leases.rs`, and `endings/late_notes.py`.
-Expected to fail: `known_issue_it_does_not_if_the_sender_has_gone`, `endings/sender_gone.py alone` and `endings/runs.py resumed`.
+Tests of the limit: `if_the_sender_has_gone_it_waits_for_the_mailbox`, `endings/sender_gone.py alone` and `endings/runs.py resumed`.
+
+**Closed** as a true limit: [wait or mark](../../decisions/testing/twelve-limits.md#wait-or-mark).

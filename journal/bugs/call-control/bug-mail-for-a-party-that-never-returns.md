@@ -10,4 +10,6 @@ Status: no fix is possible
 
 **Cost.** A call that ends while the store is down takes that much longer to end.
 
-**Test.** `known_issue_mail_for_a_party_that_never_returns_is_not_delivered` and `a_party_that_left_unsettled_gets_the_rest_by_joining_again` in `crates/core/caller/tests/stories/promise.rs`.
+**Test.** `a_party_that_left_unsettled_gets_the_rest_by_joining_again` and `a_party_that_left_unsettled_gets_the_rest_by_joining_again` in `crates/core/caller/tests/stories/promise.rs`.
+
+**Closed** as a true limit: [nobody to deliver to](../../decisions/testing/twelve-limits.md#nobody-to-deliver-to).

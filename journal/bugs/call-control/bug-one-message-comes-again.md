@@ -12,4 +12,6 @@ Without a cell, more can come again if [the sender loses receipts that no record
 
 **Cost.** One message for each round trip to the sender or the store. Each that comes from the mailbox costs a write. An app can trade that for more repeats, with [a window](../../decisions/call-control/a-window-of-messages.md).
 
-**Test.** `known_issue_a_receiver_without_state_is_given_one_message_again`, and the two `…at_most_one…` stories, in `crates/core/caller/tests/stories/promise.rs`.
+**Test.** `a_receiver_without_state_is_given_the_message_in_hand_again`, and the two `…at_most_one…` stories, in `crates/core/caller/tests/stories/promise.rs`.
+
+**Closed** as a true limit: [repeats](../../decisions/testing/twelve-limits.md#repeats).

@@ -63,4 +63,6 @@ The former library's mail can also be passed over, as any other can, if its send
 **Tests.** `crates/core/caller/tests/stories/former.rs`.
 `a_receiver_that_can_not_read_an_earlier_versions_mail_does_not_end_settled` in the caller's `stores.rs`, `the_first_record_after_the_former_librarys_mail_must_know_of_it` in the mailbox's `rules.rs`, and `a_state_file_of_the_librarys_former_version_is_read` in the SDK.
 The stories `upgraded_parties` and `mixed_libraries` of [the check from outside](../../../tests/outside/README.md) need the earlier program, so they are not part of `scripts/test`. The first holds, and lost 12 of 24 acknowledged messages before the second fix. The second's tokens have `since`, so it still fails where a former receiver comes later.
-What is left is expected to fail, in `former.rs`: `known_issue_a_former_sender_that_resumes_…` and two named `known_issue_a_receiver_that_is_upgraded_without_its_state_…`.
+What is left is tested in `former.rs`: `former_mail_is_collected_up_to_a_fragment_that_may_be_a_tail_and_ends_unsettled`, `a_receiver_that_is_upgraded_without_its_state_is_handed_all_the_former_mail_and_ends_unsettled` and `former_mail_is_collected_up_to_a_gap_and_ends_unsettled`.
+
+**Closed** as a true limit: [old programs](../../decisions/testing/twelve-limits.md#old-programs).

@@ -35,3 +35,5 @@ Pages had the whole bug, since none of the fourth fix had been made there. They 
 
 **Tests.** `a_party_that_joins_again_after_a_settled_end_…`, `a_copy_of_the_state_from_before_…`, `last_words_are_acknowledged_…` and `and_though_it_has_hung_up_too_…` (the caller's stories), and `recovery/ending.py after-settled` among [the findings' cases](../../../tests/outside/findings/README.md).
 The random histories no longer excuse such an acknowledgement where there is a sound cell. `a_replaced_receiver_acknowledges_no_message_…` and `nor_one_that_was_checked_…` are among them, and `a_successor_ends_settled_no_sooner_…` tests the wait. For pages: "a replaced tab has no message acknowledged…" in `window.test.mjs`.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone).

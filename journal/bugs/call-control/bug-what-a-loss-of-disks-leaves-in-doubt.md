@@ -1,6 +1,6 @@
 # After a loss of disks, two incarnations can't be put in order
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** the random histories, once a tester had noted what their judges left out.
 
@@ -19,4 +19,6 @@ The second showed again with `MESHLINE_WINDOW=8`, on seed 72828129.
 **Fix.** None is possible for the first, which is a refusal and no wrong answer. A stream that really came later, and whose record was lost, looks just the same as the first, and to go on after that would repeat or reorder messages.
 The second no longer happens, since a run takes a message only under [a lease](bug-repeats-without-a-mark.md).
 
-**Tests.** Expected to fail, in the caller's `histories.rs`: `known_issue_a_stream_from_before_a_loss_…`. `a_replaced_receiver_hands_over_no_lost_mail_…` holds.
+**Tests.** Tests of the limit, in the caller's `histories.rs`: `a_stream_from_before_a_loss_can_make_the_latest_state_look_old_but_takes_nothing_back`. `a_replaced_receiver_hands_over_no_lost_mail_…` holds.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone).

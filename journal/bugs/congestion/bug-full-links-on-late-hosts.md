@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it showed.** In the story `full_links` of [the check from outside](../tests/bug-what-the-outside-check-still-breaks.md), ten video calls fill their links, and a site's leader crashes as callers surge.
+**How it showed.** In the story `full_links` of [the check from outside](../../history/what-the-outside-check-broke.md), ten video calls fill their links, and a site's leader crashes as callers surge.
 Over a second later, admitted calls still had slow or lost video. In the run whose logs were read, relays were stalling for 20 to 42 ms.
 
 **Cause.** Not traced. A simulated likeness breaks promise 4 too, if its hosts stall, and the judge then blames an overfilled link. Probably replays and what each stall releases need more room than a full link of 20 Mbit/s has.

@@ -24,3 +24,5 @@ If the call is admitted, that copy has a ticket, so the run carries the call on.
 A party learns of a hang-up within a fetch or a note, and a run that comes before that does not wait either. Both are the [one repeat](../call-control/bug-one-message-comes-again.md) that a second run with a good token causes too.
 
 **Tests.** `a_run_with_an_expired_token_does_not_replace_a_party_whose_app_is_busy`, `nor_does_it_after_a_hang_up`, `nor_does_it_with_an_old_copy_…` and the expected failure beside them (the caller's stories), and `endings/expired_again.py busy` among [the findings' cases](../../../tests/outside/findings/README.md).
+
+**Closed** as a true limit: [repeats](../../decisions/testing/twelve-limits.md#repeats).

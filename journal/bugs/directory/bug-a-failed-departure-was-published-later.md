@@ -13,4 +13,6 @@ Status: mended, but for one that fails after the votes
 **What is left.** One that fails after the votes may have reached a relay, so it stays in the file, as an unconfirmed denial does, and the next `publish` completes it.
 A tester showed that. In the one run in which the relay had joined again meanwhile, that `publish` was refused.
 
-**Test.** `a_departure_that_fails_leaves_nothing_to_be_published_later` (fleet). Expected to fail: `known_issue_a_departure_that_fails_after_the_votes_stays_in_the_file`.
+**Test.** `a_departure_that_fails_leaves_nothing_to_be_published_later` (fleet). Tests of the limit: `a_departure_that_fails_after_the_votes_is_completed_by_the_next_publish`.
+
+**Closed** as a true limit: [commands](../../decisions/testing/twelve-limits.md#commands).

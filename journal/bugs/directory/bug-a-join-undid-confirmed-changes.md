@@ -22,3 +22,5 @@ Refusing every list that was applied before was tried. It stops this case, but a
 **Since `61ee3f41`.** [`hosts` names its serial](../../decisions/operations/an-old-folder-is-not-trusted.md#the-list-of-hosts) (`an_old_list_of_hosts_undoes_no_confirmed_change`). One with no serial and a new date is an edit, whose changes are printed.
 
 **Since 0.2.0.** No old file [lists a removed key again](bug-publish-listed-a-removed-key-again.md). A list with no serial is still an edit: a program that writes the list afresh gives none, and would need an option at every run, which would then guard nothing.
+
+**Closed** as a true limit: [commands](../../decisions/testing/twelve-limits.md#commands).

@@ -22,7 +22,9 @@ For the same reason a web page there can still open a socket, which a page in an
 
 **Tests.** `a_relay_that_wakes_from_a_pause_starts_no_call_until_it_is_answered`, `a_running_site_that_is_cut_off_from_most_relays_starts_no_call`,
 `a_relay_that_starts_beside_siblings_that_are_cut_off_does_not_take_their_word`, `a_denial_that_is_edited_into_the_file_holds_at_a_site_that_is_cut_off`,
-`a_relay_counts_only_the_voters_that_a_far_site_still_has`, `a_running_relay_that_can_not_check_a_denial_starts_no_call`, `a_denial_ends_a_call_at_a_site_that_only_the_operator_reaches` and `known_issue_a_denial_ends_no_call_at_a_site_that_is_cut_off`, in `cli/tests/fleet/returning.rs`.
+`a_relay_counts_only_the_voters_that_a_far_site_still_has`, `a_running_relay_that_can_not_check_a_denial_starts_no_call`, `a_denial_ends_a_call_at_a_site_that_only_the_operator_reaches` and `a_call_goes_on_at_a_site_that_is_cut_off_and_a_wait_for_its_denial_fails`, in `cli/tests/fleet/returning.rs`.
 
 **Since 0.2.0.** `deny --wait` names each relay that did not answer, and exits with 1 unless their admin ports refuse connections, as a stopped relay's does. A firewall that rejects looks the same, so those are named too.
 Through a tunnel it fails if the tunnel's relay can't ask all the others. The test is `a_wait_for_a_denial_names_the_relays_that_may_lack_it_and_fails_unless_they_have_stopped`.
+
+**Closed** as a true limit: [commands](../../decisions/testing/twelve-limits.md#commands).

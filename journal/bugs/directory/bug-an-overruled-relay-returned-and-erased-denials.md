@@ -33,3 +33,5 @@ If two histories have each removed the other's only issuer, one stays, and the m
 `an_overruling_outranks_…`, `a_denial_under_a_serial_…` and `a_merge_shuts_out_…` show those faults, as do `directory/overruled_twice.py twice` and `directory/merges.py`.
 For 0.2.0: `an_overruled_relay_that_sets_nothing_aside_gets_the_directory_only_once_its_own_is_kept` (fleet), `a_relay_that_would_erase_an_overruled_directory_gets_no_piece_until_that_is_kept` (relay),
 and with its real program `directory/overruled_twice.py old-relays` and `closed-ports`.
+
+**Closed** as a true limit: [old programs](../../decisions/testing/twelve-limits.md#old-programs).

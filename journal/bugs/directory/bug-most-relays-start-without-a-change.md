@@ -20,4 +20,6 @@ A relay offers its directory over HTTP to its first silent neighbour, and one wi
 
 **Tests.** `most_relays_that_start_together_do_not_serve_without_a_confirmed_directory`, `a_relay_that_returns_with_an_old_disk_is_not_content_with_one_that_missed_the_change` and
 `a_large_fleet_that_restarts_with_old_disks_waits_for_its_last_voter`, in the relay's stories; `the_first_relay_returns_with_a_directory_that_lists_nobody_else`, in `cli/tests/fleet/returning.rs`.
-What is left: `known_issue_a_fleet_whose_disks_all_go_back_serves_without_a_confirmed_directory`.
+What is left: `a_fleet_whose_disks_all_go_back_serves_and_takes_the_change_when_it_is_published_again`.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone).

@@ -1,6 +1,6 @@
 # At the peak, nearly all callers of a site that goes dark hear a gap
 
-Status: open
+Status: mended for the library. WebRTC parties still hear a dark site, for other reasons
 
 **Found by** the benchmark at peak load.
 
@@ -22,4 +22,32 @@ Quicker failure detection once kept 28 to 43% of the guests usable, and is still
 A debug build of `2ac93eef` was run three times on nine cores that other work shared. `sites-dark` kept 2.3, 2.6 and 5.8% of the calls hit, with gaps of up to 404 ms.
 `sites-restart` kept 0.2 and 21.8%, with gaps of 1,092 and 426 ms, and the first broke the fourth promise. Its third run was invalid. The relays of `61ee3f41` refuse the benchmark's `[[mailbox]]` table, so they were not run beside it.
 
-**Test.** Expected to fail: `known_issue_the_callers_of_a_full_site_hear_its_outage` (simulator).
+**Cause.** It was no overload, as we had guessed, but routing. Every call hit in `sites-dark` has both parties at the dark site. Both turn to the same fallback relay,
+which sent their audio back to the dead edge, since each ticket places the other party there. With the other party elsewhere, the same program kept 100% in the simulator.
+The fault table had almost no calls within one site, so it never showed this. These are median ms after the death, simulated at the peak, with last miles and a next site of 10 ms:
+
+| the edge is silent | the first copy leaves for the fallback | it arrives, and goes to the dead edge | the caller moves | it is attached | the gap |
+|---|---|---|---|---|---|
+| 63 | 70 | 88 | 97 | 147, and the last at 272 | 252 |
+
+**Fix** (`Pass::meeting`). If both parties have the home that this one has left, the relay delivers to the other party's session at itself, until an edge answers. With no such session the packet goes home as before. No message changes.
+
+| a trial of it: usable of those hit, % (longest gap, ms) | before | after |
+|---|---|---|
+| `sites-dark`, real processes, 2,300 to 3,000 calls | 4, 4 (292, 388) | 100, 100, 100 (191, 181, 176) |
+| `sites-restart`, real | 2 (302) | 100, 100 (195, 175) |
+| `neighbour-dark`, real, just under the peak | 51 (257) | 100, 79 (193, 239) |
+| `neighbour-dark`; `sites-dark-video`, simulated | 23; 59 | 86; 81 |
+| light load, radio last miles, simulated | 0 (316) | 98 (223) |
+| 600 seeds of the two sweeps: usable; seeds that failed | 82.0; 9 | 83.3; 5 |
+
+It costs no admitted calls or bytes in the simulator. On another machine the trial kept 99 to 100% in five runs of six, and 49% in the other.
+
+| also tried, in the simulator | gains | costs |
+|---|---|---|
+| always copy audio to the fallback | gap 110 → 30 ms | admits 226 calls for 438; bytes 3.9 → 8.4 |
+| keep the standby at the next site | gap at the peak 252 → 163 | an edge's crash leaves 92% of the library's calls usable, and 2% of WebRTC's |
+| copy first, and attach later | needless moves 13 → 0 | no shorter gap |
+| the far gateway replays to the fallback | 20 to 40 ms, between two sites | repeated packets in 1 run of 14 |
+
+**Test.** `the_callers_of_a_full_site_do_not_hear_its_outage` (simulator).

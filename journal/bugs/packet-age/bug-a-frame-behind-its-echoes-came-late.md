@@ -1,6 +1,6 @@
 # A frame that a reordered backlog puts behind its echoes comes late
 
-Status: open
+Status: no fix is possible
 
 **Found by** the random stories of a last mile by ICE, in one seed of 500 in which a burst is reordered. It has not been seen on real processes.
 
@@ -11,4 +11,6 @@ No later frame had come to that relay, so nothing showed that this one had been 
 
 **Fix.** None was tried. By what that relay sees, the frame might as well have waited for its encoder, as with [a last frame that straggles](bug-a-last-frame-straggles-beside-audio.md).
 
-**Tests.** Expected to fail: `known_issue_a_frame_that_a_burst_puts_behind_its_echoes_comes_late` (relay stories).
+**Tests.** `a_burst_that_puts_frames_behind_their_echoes_makes_only_video_late` (relay stories).
+
+**Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).

@@ -15,3 +15,5 @@ To wait for the stream's next packet would make each such frame late. It takes a
 **Tests.** `of_the_frames_that_straggle_beside_audio_only_the_last_of_a_stream_can_come_late` bounds it (TURN stories).
 
 Expected to fail, for what is left: `known_issue_the_last_frame_of_a_stream_straggles_beside_audio`.
+
+**Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).

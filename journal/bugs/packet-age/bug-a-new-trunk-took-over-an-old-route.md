@@ -21,3 +21,5 @@ One idea was not built, and is untested. A relay's timestamps begin as its wall 
 It can't be sound across a restart. A clock that was set meanwhile shifts the bounds in just the same way, and that is how an operator ends [a wrong clock's silence](bug-a-wrong-clock-silences-a-long-link.md). And a clock that was set by as much as the route changed shifts nothing.
 
 **Tests** (trunk stories). `a_new_session_takes_over_no_rise_of_a_route_that_has_ended`, `a_new_session_takes_over_a_rise_that_was_measured_late`, `a_new_session_takes_over_the_rise_of_a_live_trunk_and_not_of_a_dead_one`, and `a_route_that_changes_between_two_sessions_and_keeps_its_rtt_flatters_nothing`.
+
+**Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).

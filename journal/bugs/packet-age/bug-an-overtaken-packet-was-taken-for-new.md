@@ -20,3 +20,5 @@ Status: mended for RTP and DTLS. Other data may be repeated on purpose, so [only
 - For the same reason an overtaken copy is passed on to a client that sends no RTCP, and so is a copy of anything else, which its sender may repeat on purpose. That includes a stream with no two numbers in a row in the second before, which does not show that it is RTP.
 
 **Tests.** `a_packet_that_was_overtaken_on_the_senders_last_mile_is_dated_by_those_that_overtook_it` (relay stories). In the TURN stories: `a_packet_that_was_overtaken_in_a_clients_uplink_is_not_delivered_late`, `a_packet_that_thousands_have_overtaken_is_not_taken_for_new`, `a_copy_from_a_clients_uplink_is_dropped`, `a_copy_of_a_data_channels_packet_is_dropped` and `so_is_a_copy_that_others_have_overtaken`. `so_is_a_copy_that_follows_its_receivers_rtcp` is the last. `a_packet_that_was_lost_before_the_server_may_be_sent_again` and `what_is_not_rtp_may_be_repeated` show what still gets through.
+
+**Closed** as a true limit: [what is not media](../../decisions/testing/twelve-limits.md#what-is-not-media).

@@ -25,3 +25,5 @@ That might mend the case of a clock that was right only before the trunk began. 
 **Tests** (`crates/core/trunk/tests/stories/clocks.rs`). `a_clock_that_is_set_a_little_wrong_does_not_flatter_an_uneven_link`, `wrong_positions_do_not_flatter_a_link_that_is_much_slower_one_way`,
 `wall_clocks_that_agree_before_or_after_a_step_show_which_way_a_link_is_slower`, `no_series_of_steps_outlasts_the_last_or_makes_an_age_too_low` and `a_disproved_clock_that_was_right_only_before_this_session_flatters_nothing`, since [such a clock now counts for the worst](bug-late-on-an-uneven-last-mile.md#a-clock-that-is-far-out).
 `it_measures_a_step_of_the_wall_clock` is in `daemon/src/clock.rs`.
+
+**Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).

@@ -1,6 +1,6 @@
 # What waited in a stock client's uplink was delivered late
 
-Status: partly mended. It is mended for the media of every client that answers challenges. For the others [a wait is now forgiven only on evidence](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md), which mends the first and last of the four cases that are left below.
+Status: no fix is possible for what is left. It is mended for the media of every client that answers challenges. For the others [a wait is now forgiven only on evidence](../../decisions/clients/a-wait-is-forgiven-only-on-evidence.md), which mends the first and last of the four cases that are left below.
 
 **How it showed.** A stock client's packets were dated by their arrival, less a round trip that was measured every few seconds, or for TURN only once. A queue on its uplink was not counted, however deep.
 
@@ -45,3 +45,5 @@ Two more bound what is left: `a_packet_that_is_not_rtp_is_dated_by_its_clients_f
 and `a_queue_that_grows_from_the_start_of_a_rare_codec_is_hidden_only_while_it_keeps_the_pace_of_another_rate`.
 
 Expected to fail, for what is left: `known_issue_a_client_without_ice_has_a_rare_codec_and_a_queue_from_the_start`, `known_issue_a_packet_that_is_not_rtp_is_held_up`, `known_issue_thin_video_whose_timestamps_stood_still_loses_packets`.
+
+**Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).

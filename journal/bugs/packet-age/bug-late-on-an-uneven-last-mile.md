@@ -1,6 +1,6 @@
 # Packets were delivered late over a last mile or a link that is slower one way
 
-Status: partly mended. Last miles are, and links between hosts whose wall clocks are right or far out. For a clock that is only a little wrong, no fix is possible that keeps the first promise.
+Status: no fix is possible for what is left. Last miles are, and links between hosts whose wall clocks are right or far out. For a clock that is only a little wrong, no fix is possible that keeps the first promise.
 
 **How it showed.** With 40 ms more on the sender's uplink and on the receiver's downlink, and a slow link between, library parties got packets of 433 ms.
 WebRTC parties had the same flaw, and for TURN clients no last mile was counted at all.
@@ -48,4 +48,6 @@ The simulator's timestamps are not wall clocks, so its worlds keep the even spli
 **What is left.** A clock that is wrong by less than the link's delay passes for right, and makes ages on an uneven link too low by its error at most. Positions that are too far apart do the same by theirs.
 The tests are `a_clock_that_is_far_out_costs_what_light_leaves_open_until_it_is_set_right` and `one_that_is_only_a_little_wrong_flatters_an_uneven_link_by_its_error_at_most`.
 
-Expected to fail, for what is left: `known_issue_a_new_session_does_not_know_that_a_clock_was_once_right`.
+Tests of the limit: `a_clock_that_was_right_only_before_this_session_flatters_by_its_error_at_most`.
+
+**Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).

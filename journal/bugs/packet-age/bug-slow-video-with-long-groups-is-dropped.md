@@ -24,3 +24,5 @@ At 6 frames a second, groups that vary from 1 to 8 frames lose 11% with no fault
 
 **Tests.** `slow_video_with_long_runs_of_b_frames_is_not_lost` and `nor_does_it_come_late_from_a_stall_or_a_queue` (TURN stories), and the case `stock/mixed_counts.py slow GROUP=8`.
 Expected to fail: `known_issue_a_short_run_of_b_frames_is_lost_after_a_long_one` and `known_issue_long_runs_of_b_frames_hide_a_queue_in_faster_video`.
+
+**Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).

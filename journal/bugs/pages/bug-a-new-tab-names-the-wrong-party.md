@@ -13,3 +13,5 @@ Status: mended for pages; open where the reason was never recorded
 **What is left.** Earlier versions recorded no reason. The fuzzer's two cases were not run again, and no fix was tried.
 
 **Tests.** "new tabs know who hung up…" and "a new tab knows that its party hung up…" in `clients/js/test/joining.test.mjs`, and `endings/reasons.py new-tab pages` among [the findings' cases](../../../tests/outside/findings/README.md).
+
+**Closed** as a true limit: [two runs with no witness](../../decisions/testing/twelve-limits.md#two-runs-with-no-witness).

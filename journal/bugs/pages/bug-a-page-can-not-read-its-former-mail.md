@@ -15,4 +15,6 @@ No log can follow its numbers, so such a call goes on as if it had no mailbox, a
 Pages of the two packages can't talk to each other, and an earlier one that hears a later one ends as `state-lost`. What the earlier one had not had acknowledged is not carried over.
 
 **Tests.** "a page collects the mail of the package of 84367a9…" and "upgraded pages talk on…" in `clients/js/test/joining.test.mjs`; `a_page_of_the_former_package…` in `crates/runtime/cli/tests/fleet/pages.rs`; `procedures/upgraded-pages.mjs` among [the findings' cases](../../../tests/outside/findings/README.md).
-Expected to fail: `known_issue_a_page_that_is_upgraded_without_its_storage_…` in `joining.test.mjs`.
+Tests of the limit: "a page that is upgraded without its storage is handed all the former mail, and ends unsettled" in `joining.test.mjs`.
+
+**Closed** as a true limit: [old programs](../../decisions/testing/twelve-limits.md#old-programs).

@@ -1,6 +1,6 @@
 # A party's only tab ended as `superseded` when the mailbox returned
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester.
 
@@ -17,4 +17,6 @@ A load that must still give up ends as `lost`, not `superseded`, if the writer's
 Its storage and the log look just as they would if the writer were a later tab with a slow clock, whose messages this one must not follow. To go on would [let clocks decide](../../decisions/call-control/only-a-fresh-start-takes-over.md) again.
 
 **Tests.** "a new tab that is reloaded with a message…" and "if it had heard nobody…" in `clients/js/test/truth.test.mjs`, and `pages/reload-in-outage.mjs` among [the findings' cases](../../../tests/outside/findings/README.md).
-Expected to fail: `known_issue_a_new_tab_that_is_reloaded_with_a_message_…`.
+Tests of the limit: "a new tab that is reloaded with a message before it has heard anyone ends lost, with nothing acknowledged".
+
+**Closed** as a true limit: [two runs with no witness](../../decisions/testing/twelve-limits.md#two-runs-with-no-witness).

@@ -14,4 +14,4 @@ The first tab then got the message without `mayBeRepeat`. So did one that a cut 
 **Cost.** A party with one tab gets such marks too. No rule can avoid both: the tab and its sender see the same in either case, so it must mark the message in both, in neither, or wait.
 A fresh message has no mark, nor has one that its sender has not tried to store, unless the line is slower than the lease.
 
-**Tests.** "if nobody knows of both tabs, the repeat has its mark" and the one after it, in `clients/js/test/lease.test.mjs`. Expected to fail: `known_issue_a_page_with_one_tab_gets_a_mark_…`.
+**Tests.** "if nobody knows of both tabs, the repeat has its mark" and the one after it, in `clients/js/test/lease.test.mjs`. Tests of the limit: "it comes with the mark if its sender is heard".

@@ -20,3 +20,5 @@ A tester found that this marked all messages of a sender that was reloaded as it
 
 **Tests.** "a new tab learns of the earlier one…" in `lease.test.mjs`, "a new tab is warned of each repeat…" in `doubt.test.mjs`, and "a page that has ended settled takes no message…" in `joining.test.mjs`, all in `clients/js/test`.
 For one file that says nothing, "a repeat has its mark though…" in `lease.test.mjs`.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone).

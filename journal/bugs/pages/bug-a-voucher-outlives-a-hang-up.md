@@ -21,3 +21,5 @@ That costs one answer for each signal, and up to 256 repeats a second from a lan
 
 An edge that restarts may have lost its disk. So the edge that told it, or that it told, tells it again (`nor_does_it_at_edges_that_have_lost_their_disks_while_another_remembers`). That needs a trunk between the two, and the other must not have restarted too.
 If every relay has lost its disk, no fix is possible: the caller then sends the same bytes as one whose call went on, and no relay holds anything else.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone).

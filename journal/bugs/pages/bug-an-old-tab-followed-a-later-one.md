@@ -19,6 +19,8 @@ A record passes on the last receipt of the record before, unless its writer has 
 Without a cell, the other page is the only witness, and it may lose its storage too. In both cases every disk is just as it would be if the waiting message were the latest, and then it must be delivered.
 
 **Tests.** In `clients/js/test/control.test.mjs`: "a message that nobody heard does not follow…", "but it is delivered if no later tab has run", "a replaced tab has no message acknowledged, though the other page has been loaded again", "old storage gives up its messages…" and the random "whatever storage a sender returns with…".
-Expected to fail: two named `known_issue_a_message_that_nobody_heard_follows_…`.
+Tests of the limit: "no order holds across a loss that takes the cell and both pages back, and both are told of it".
 
 **A cell that has lost its records** is no better than none here. Seeds 50214 and 8806566 of `histories.test.mjs` show that, with old storage at both pages, as does the last expected failure in `doubt.test.mjs`. Both pages have had the error by then. All three witnesses have gone back to before the later tab, so no fix is possible.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone).

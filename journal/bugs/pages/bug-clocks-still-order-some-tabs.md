@@ -1,6 +1,6 @@
 # With wrong clocks, the latest tab can end `superseded`
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester's fuzzer, and by a variant of `clients/js/test/tabs.test.mjs` whose tabs' clocks were up to a minute apart: in 5 of 300 histories.
 
@@ -15,3 +15,5 @@ A load that was refused for its token ends as `refused`, whatever it gives way t
 **What is left.** A clock that is ahead by less than the hold-up gives a name from the tab's own lifetime, as a later tab would have.
 
 **Tests.** "a new tab that is held up is not superseded…" in `clients/js/test/joining.test.mjs`, and "the later of two loads that come to collect…" in `truth.test.mjs`.
+
+**Closed** as a true limit: [two runs with no witness](../../decisions/testing/twelve-limits.md#two-runs-with-no-witness).

@@ -1,6 +1,6 @@
 # While the cell was down, a page was not handed messages that it held
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester, on real relays. [The lease](bug-a-replaced-tab-repeated-without-a-mark.md) caused it, and no release has it.
 
@@ -31,4 +31,6 @@ As before the lease, only one window comes until the mailbox is back.
 - If it has not, a party with one tab can get marks, though only a restart should bring any.
 
 **Tests.** In `clients/js/test/lease.test.mjs`: "and an acknowledged message that it holds", "a page whose line is slower than the lease…", "a replaced tab that hears nobody…", and "a tab that reaches only the other page…" with those after it.
-Expected to fail: `known_issue_a_held_message_waits_…` and `known_issue_a_page_with_one_tab_gets_a_mark_…`.
+Tests of the limit: "a held message waits for the mailbox if its sender has gone" and "it comes with the mark if its sender is heard".
+
+**Closed** as a true limit: [wait or mark](../../decisions/testing/twelve-limits.md#wait-or-mark).

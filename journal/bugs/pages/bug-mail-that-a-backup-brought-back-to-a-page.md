@@ -1,6 +1,6 @@
 # Mail that a backup brought back reached a page after later messages
 
-Status: partly mended. The order is mended; for the message itself no fix is possible
+Status: no fix is possible for what is left. The order is mended; for the message itself no fix is possible
 
 **Found by** a seeded random test.
 
@@ -16,3 +16,5 @@ The page has the error, and the message its mark. It sees just what it would if 
 **The judge** of those histories now excuses a message only if the cell has been without it, and a later one was delivered.
 
 **Tests.** "mail that a backup brings back…" and the two expected failures beside it, in `clients/js/test/doubt.test.mjs`.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone).

@@ -20,4 +20,6 @@ What is left is one message. For that no fix is possible, since a crash just bef
 **Cost.** One more request to the mailbox, for a page whose log is not empty, and a write before its first message. One message for each round trip, and one write for each that it collects from the mailbox.
 
 **Test.** In `clients/js/test/control.test.mjs`, "a receiver with no state…", "what a page stored before losing its state…", "a page that loses its state is handed at most one…", "a second tab is handed at most one…", and
-`known_issue_a_page_that_loses_its_state_is_handed_one_message_again`. In `clients/js/test/promise.test.mjs`, "a new tab gets…".
+"a page that loses its state is handed the message in hand again". In `clients/js/test/promise.test.mjs`, "a new tab gets…".
+
+**Closed** as a true limit: [repeats](../../decisions/testing/twelve-limits.md#repeats).

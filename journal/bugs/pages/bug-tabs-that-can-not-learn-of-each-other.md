@@ -1,6 +1,6 @@
 # A tab that can't learn of another may still end the call
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** reading the fixes for second tabs.
 
@@ -24,4 +24,6 @@ A new tab whose answers are only held up for 3 s is still refused so, in about o
 **The third** is mended. A storage of the app's own names the browser in which it was last used, by a random name under `meshline/browser` in `localStorage`. A late load in another browser does not take itself for a reload, and so watches the log for 63 s before it collects.
 A copy of the browser's whole profile looks just like a restart of that browser.
 
-**Tests.** "a refused tab that hears neither…", "old storage leaves a silent tab alone…", "old storage with a hang-up does not end…", "such a refusal reaches both pages…" and "a copy of the storage…" in `clients/js/test/joining.test.mjs`. Expected to fail there: `known_issue_new_tabs_of_an_admitted_call_…`.
+**Tests.** "a refused tab that hears neither…", "old storage leaves a silent tab alone…", "old storage with a hang-up does not end…", "such a refusal reaches both pages…" and "a copy of the storage…" in `clients/js/test/joining.test.mjs`. Tests of the limit: "new tabs of an admitted call that are refused while the mailbox is down can join again".
+
+**Closed** as a true limit: [two runs with no witness](../../decisions/testing/twelve-limits.md#two-runs-with-no-witness).

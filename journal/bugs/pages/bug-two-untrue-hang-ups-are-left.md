@@ -1,6 +1,6 @@
 # A page could still be told `peer-hung-up` untruly
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** the random histories of `clients/js/test/tabs.test.mjs`, in 3 of 11,200 after [the other causes](bug-a-refusal-or-an-answer-was-told-as-a-hang-up.md) were mended.
 
@@ -17,4 +17,6 @@ Status: partly mended
 One of 27,250 fresh histories showed it: seed 804482, in which one file goes back without a word.
 There the file takes the closing record of a replaced tab that hung up offline. Both live pages ignore it, but a new tab without storage believes it, and hangs up in its own name.
 
-**Tests.** The first six of `clients/js/test/truth.test.mjs`. Expected to fail, in `tabs.test.mjs`: `known_issue_a_new_tab_believes_a_replaced_tabs_hang_up_…`.
+**Tests.** The first six of `clients/js/test/truth.test.mjs`.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone).

@@ -1,6 +1,6 @@
 # The library dropped large packets that its edge would have carried
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester.
 
@@ -15,3 +15,5 @@ The edge counted the pieces of what it carried as best effort, so `over_rate` wa
 **What is left.** Pieces that expire on a narrow uplink are divided by the size of the latest packet, and a last piece that is lost or overtaken miscounts one packet. An earlier library's packets that exactly fill their pieces are counted as one. No test shows this.
 
 **Tests.** `a_key_frame_of_large_packets_is_sent_if_its_edge_would_carry_it` (caller), `a_large_packet_that_is_over_the_rate_is_counted_once` (relay), and `media/key_frames.py`.
+
+**Closed** as a true limit: [counters that are estimates](../../decisions/testing/twelve-limits.md#counters-that-are-estimates).

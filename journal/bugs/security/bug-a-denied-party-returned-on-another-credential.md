@@ -1,6 +1,6 @@
 # A denied WebRTC party returned on another credential of its leg
 
-Status: partly mended. A relay can't deny a party by a credential that it has not seen.
+Status: no fix is possible for what is left. A relay can't deny a party by a credential that it has not seen.
 
 **Found by** a tester.
 
@@ -18,4 +18,6 @@ There it looks just like the credential's rightful holder. A longer or a shared 
 A setting for that would guard only backends that name their users already. The minting service gives no nameless credential.
 
 **Tests** (relay stories). `a_denied_webrtc_user_does_not_return_with_another_credential_that_she_has_shown`.
-`known_issue_a_denied_webrtc_user_returns_with_another_credential_to_relays_that_have_forgotten_her` is expected to fail.
+`a_denied_webrtc_user_whose_credential_does_not_name_her_is_stopped_by_a_denial_of_her_call` shows what is left.
+
+**Closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers).

@@ -1,6 +1,6 @@
 # A fixed SSRC lets anyone guess a party's stream, and take its leg once it has left
 
-Status: partly mended. Three guesses have one chance in 220, and the leg is then hers for 13 s at most.
+Status: no fix is possible for what is left. Three guesses have one chance in 220, and the leg is then hers for 13 s at most.
 
 **Found by** a tester.
 
@@ -11,3 +11,5 @@ Status: partly mended. Three guesses have one chance in 220, and the leg is then
 **Fix.** [Wrong guesses are limited, and an address without a check lapses](../../decisions/clients/following-a-party-by-its-stream.md). Browsers draw their SSRCs at random.
 
 **Tests.** `rebinding.rs` in the relay's stories, and `stock/sweep.py leaves`.
+
+**Closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers).

@@ -17,4 +17,6 @@ Both answer 400 to all that are unsigned and 401 to all that are signed, in the 
 
 **Test.** `a_forged_check_takes_no_address_from_a_party_that_checks_slowly`, `a_forged_check_takes_no_address_from_a_party_that_has_lost_one_check`, `an_address_that_its_party_has_left_is_soon_free_for_another`, and for what is left `a_forger_that_comes_first_gets_nothing_of_its_victims_and_keeps_the_address_only_until_the_victims_next_check`, in `crates/core/relay/tests/stories/abuse.rs`.
 
-Expected to fail, for what is left: `known_issue_a_forger_that_comes_first_takes_an_address`.
+Tests of the limit: `a_forger_that_comes_first_gets_nothing_of_its_victims_…`.
+
+**Closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers).

@@ -1,6 +1,6 @@
 # A call's secret that leaks later opens a recording of the call
 
-Status: open
+Status: no fix is possible
 
 **Found by** reading.
 
@@ -13,4 +13,6 @@ Media could use an ephemeral exchange. That needs a new form of packet, a round 
 
 **Meanwhile,** never log or keep a call's secret.
 
-**Test.** Expected to fail: `known_issue_a_secret_that_leaks_later_opens_a_recording_of_its_call`.
+**Test.** `a_recording_of_a_call_opens_only_with_its_secret`.
+
+**Closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers).

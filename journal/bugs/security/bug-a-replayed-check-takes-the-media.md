@@ -1,6 +1,6 @@
 # One recorded check took a WebRTC party's media away, and let junk into its call
 
-Status: partly mended. No fix is possible for the junk that is left, nor for an observer that holds up a failover and forwards the party's media. A fix for one that only echoes was tried, and not kept.
+Status: no fix is possible for what is left. No fix is possible for the junk that is left, nor for an observer that holds up a failover and forwards the party's media. A fix for one that only echoes was tried, and not kept.
 
 **How it showed.** An observer replayed one check from its own address, echoed the challenges, and sent junk. The party heard 1 of 500 packets, or half if this was done at another of its candidates.
 The junk was also carried to the other party, whose SRTP rejected it.
@@ -44,4 +44,6 @@ and `an_observer_behind_the_partys_own_nat_holds_up_its_failover_only_while_it_a
 
 **Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), so an observer gets no address validated for them, unless it forwards challenges and echoes. What is left above holds for bare parties. The stories are in `signed_echoes.rs`.
 
-Expected to fail, for what is left: `known_issue_an_observer_behind_the_partys_own_nat_answers_for_it_when_its_edge_dies`.
+Tests of the limit: `an_observer_behind_the_partys_own_nat_holds_up_its_failover_only_while_it_answers`.
+
+**Closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers).

@@ -1,6 +1,6 @@
 # A stolen relay can pass an old packet off as new
 
-Status: partly mended. If the thief keeps a stream in order, no fix is possible.
+Status: no fix is possible for what is left. If the thief keeps a stream in order, no fix is possible.
 
 **How it shows.** A relay on a call's path keeps a packet for a second, and sends it on with a fresh timestamp. The receiver is given it late, though only once and unaltered.
 
@@ -29,4 +29,6 @@ So it caught only gross lies, and silenced an honest call. It was not kept.
   Both parties see the same bytes at the same readings of their clocks, and one of them is given packets of 650 ms. No check can refuse the second and pass the first.
 - A longer lie shows in the round trip. But so does a queue on the way back, which makes no packet on the way here late. Only an offset from earlier could tell them apart, and there is none if the thief was there from the start, or if a clock has stood still.
 
-**Tests.** `a_stolen_relay_can_not_hide_the_age_of_a_packet_that_was_overtaken`, in `crates/core/caller/tests/stories/media.rs`, and `known_issue_a_stolen_relay_passes_an_old_packet_off_as_new`, in `crates/core/relay/tests/stories/stolen.rs`.
+**Tests.** `a_stolen_relay_can_not_hide_the_age_of_a_packet_that_was_overtaken`, in `crates/core/caller/tests/stories/media.rs`, and `a_packet_whose_age_a_stolen_relay_hides_still_comes_once_and_whole`, in `crates/core/relay/tests/stories/stolen.rs`.
+
+**Closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers).

@@ -31,8 +31,10 @@ The denial is kept among those of users, as the first eight bytes of the key. So
 **What is left.** Where signatures are not demanded, calls that a thief minted are the same bytes as those of a backend that does not sign. They go on until they are denied by name.
 
 **Tests,** in `crates/core/relay/tests/stories/stolen.rs`: `a_call_whose_tokens_a_thief_forged_ends_with_its_removal`, `a_thief_can_not_vouch_for_the_forged_token_of_a_page`, `no_webrtc_call_that_a_thief_minted_outlives_its_removal`,
-`a_password_that_a_thief_tells_its_siblings_starts_no_call`, `unsigned_ufrags_are_good_until_the_directory_asks_for_signatures` and `known_issue_a_call_with_credentials_that_a_thief_was_shown_outlives_its_removal`.
+`a_password_that_a_thief_tells_its_siblings_starts_no_call`, `unsigned_ufrags_are_good_until_the_directory_asks_for_signatures` and `no_call_with_credentials_that_a_thief_was_shown_outlives_the_denial_of_their_issuer`.
 `a_webrtc_call_outlives_its_issuer_and_its_secret_and_a_restart_of_every_relay` and `a_webrtc_call_whose_issuer_was_removed_moves_when_its_edge_dies` are in `rotation.rs`. The browsers in `clients/js/test` have signed ufrags.
 `a_call_whose_issuer_was_removed_moves_to_relays_that_have_restarted`, in `crates/runtime/cli/tests/fleet/changes.rs`, runs a real publisher.
 The expected failure denies no issuer, so it shows what the removal alone can't do. `no_call_with_credentials_that_a_thief_was_shown_outlives_the_denial_of_their_issuer` does, as does `the_denial_of_a_former_issuer_ends_its_calls_and_its_pages` on real processes.
 `no_allocation_that_a_thief_minted_outlives_a_demand_for_signatures` is a TURN story.
+
+**Closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers).

@@ -1,6 +1,6 @@
 # A standby took any stream for proof of its party
 
-Status: partly mended. For a newcomer whose stream that relay has never had, no fix is possible that keeps the first promise.
+Status: no fix is possible for what is left. For a newcomer whose stream that relay has never had, no fix is possible that keeps the first promise.
 
 **How it showed.** In a story, a WebRTC party left. Two seconds later another call's media came from its address to its standby, with no check before it, as when a NAT gives a running call a new port.
 Then the edge died. In 2 s the standby passed 99 of those packets to the first call's other party, and 81 back. SRTP would reject them.
@@ -30,4 +30,6 @@ It is forgotten, with the proof that it gave, at another call's check from that 
 A forged check in such a trial silences the party until its next check. A party that sends no checks, as GStreamer, has no trials, so a new stream still holds its address. So does one that never checks, at any address but libwebrtc's.
 The tests are `such_a_stream_keeps_a_bare_partys_address_only_until_its_sender_checks_or_the_party_has_missed_two_checks` and the three after it.
 
-Expected to fail, for what is left: `known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own`.
+Tests of the limit: `such_a_stream_keeps_a_bare_partys_address_only_until_…`.
+
+**Closed** as a true limit: [an address changes hands](../../decisions/testing/twelve-limits.md#an-address-changes-hands).

@@ -1,6 +1,6 @@
 # RTCP that was first in a TURN client's stalled uplink came late
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester.
 
@@ -29,3 +29,5 @@ A slow answer to the question at a stop delayed the next by 80 ms, and two stori
 
 **Tests.** `a_browsers_reports_and_data_are_not_delivered_late_after_a_stall_however_short` and the three after it, `a_sudden_queue_counts_for_a_data_channel` and `a_report_that_is_first_in_a_stalled_uplink_is_not_delivered_late` (TURN stories).
 `reports_and_data_are_not_delivered_late_after_a_stall_however_short` and `a_party_that_checks_only_while_idle_loses_no_data_beside_a_still_screen_unless_that_is_late` (relay stories). Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/turn_late_rtcp.py`.
+
+**Closed** as a true limit: [what is not media](../../decisions/testing/twelve-limits.md#what-is-not-media).

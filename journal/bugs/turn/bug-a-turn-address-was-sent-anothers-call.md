@@ -1,6 +1,6 @@
 # A TURN client's address was sent its call after another client had it
 
-Status: partly mended. Until the newcomer shows a credential, no fix is possible for a client without ICE.
+Status: no fix is possible for what is left. Until the newcomer shows a credential, no fix is possible for a client without ICE.
 
 **Found by** a tester.
 
@@ -26,3 +26,5 @@ TURN lets a client be silent for five minutes and has no challenge, so the serve
 `a_client_that_ignores_challenges_is_sent_nothing_soon_after_it_has_missed_a_check_and_until_it_is_back`, and for what is left `the_address_of_a_client_without_ice_is_sent_its_call_only_until_its_channel_ends`.
 
 Expected to fail, for what is left: `known_issue_an_address_is_sent_its_call_until_a_newcomer_shows_a_credential`.
+
+**Closed** as a true limit: [an address changes hands](../../decisions/testing/twelve-limits.md#an-address-changes-hands).

@@ -1,6 +1,6 @@
 # Through TURN, timestamps that run ahead hide a queue that the client's answers show
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester, on real processes.
 
@@ -28,3 +28,5 @@ A gap before a leap also counted as a wait at first. A tester found that this cl
 - Without ICE, a step that is shorter than the queue, or is first in a stall, and a fast clock. Those look like a pause in speech, or a queue that drains.
 
 **Tests.** `timestamps_that_step_ahead_hide_neither_a_queue_nor_a_backlog` and the five after it (TURN stories), and `timestamps_that_step_ahead_hide_no_backlog` (relay stories). Among [the findings' cases](../../../tests/outside/findings/README.md): `turn/turn_cases.py step` and `fast`.
+
+**Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).

@@ -1,6 +1,6 @@
 # A data channel's packets came twice, and up to a second old
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester.
 
@@ -16,3 +16,5 @@ Status: partly mended
 Its edge drops a copy however late, once both ends have sent media or data (`rtp/src/handshake.rs`). Until then it [must pass](bug-a-retransmitted-handshake-never-passed.md): werift and a sidecar retransmit those very bytes, and no relay knows whether the first arrived.
 
 **Tests.** `a_data_channels_packet_has_the_lifetime_of_media_and_a_handshakes_a_longer_one` and `nor_one_of_a_data_channel` (relay stories). For handshakes: `a_late_copy_of_a_finished_handshakes_packet_is_dropped`. Among [the findings' cases](../../../tests/outside/findings/README.md): `ages/data_twice.py twice` and `late`.
+
+**Closed** as a true limit: [what is not media](../../decisions/testing/twelve-limits.md#what-is-not-media).

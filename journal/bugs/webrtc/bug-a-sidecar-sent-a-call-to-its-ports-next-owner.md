@@ -1,6 +1,6 @@
 # A sidecar sent a dead connection's call to its port's next owner
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester, on real processes, at `cc437d93`.
 
@@ -22,3 +22,5 @@ The party stays on the overlay for the 30 s, as before.
 **What is left.** The first 0.7 s, in which a closed port looks like a quiet server. The packets are encrypted for the old connection, and come from another port than the new one's. ICMP could shorten that on one host, and was not tried.
 
 **Tests.** `the_port_of_a_server_that_has_died_is_sent_its_call_for_under_a_second`, which bounds what is left, and `a_server_that_was_cut_off_hears_as_soon_as_it_is_back`, in `crates/testing/attack/tests/sidecar`. The case is `sidecar/sidecar_calls.py port_of_a_dead_connection`.
+
+**Closed** as a true limit: [an address changes hands](../../decisions/testing/twelve-limits.md#an-address-changes-hands).

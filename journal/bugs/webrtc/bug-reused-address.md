@@ -1,6 +1,6 @@
 # A reused address got another call's packets
 
-Status: partly mended. For the first 0.7 s no fix is possible.
+Status: no fix is possible for what is left. For the first 0.7 s no fix is possible.
 
 **How it showed.** A WebRTC party closed its tab, and a second later a party of another call had its address and port, as behind a busy NAT.
 The newcomer got 951 packets of the first call. SRTP rejected them.
@@ -29,4 +29,6 @@ and `echoes_alone_do_not_keep_media_going_to_an_address`.
 
 **Since then,** pages and sidecars [sign their echoes](../../decisions/clients/pages-and-sidecars-sign-their-echoes.md), so a newcomer that echoes gets their call for 0.3 s. For a bare party that is 8 s, and another call's check stops media at once. The stories are in `signed_echoes.rs`.
 
-Expected to fail, for what is left: `known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left`, `known_issue_media_goes_on_for_seconds_to_a_newcomer_that_only_echoes`.
+Tests of the limit: `media_goes_on_for_only_a_moment_to_an_address_that_its_party_has_left`, `media_goes_on_for_thirteen_seconds_at_most_…`.
+
+**Closed** as a true limit: [an address changes hands](../../decisions/testing/twelve-limits.md#an-address-changes-hands).

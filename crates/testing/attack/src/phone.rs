@@ -45,6 +45,8 @@ pub struct Phone {
     pub is_muted: bool,
     /// Which frames of the other party's audio a stolen relay passed off as new, and when.
     lies: Vec<(u32, Instant)>,
+    /// A relay on its path may hide the age of any packet.
+    pub is_behind_a_thief: bool,
     /// Its leg.
     pub leg: Leg,
     frames: u32,
@@ -67,6 +69,7 @@ impl Phone {
             said,
             heard,
             lies: Vec::new(),
+            is_behind_a_thief: false,
             leg,
             frames: 0,
             has_video,
@@ -141,6 +144,9 @@ impl Phone {
         let is_excused =
             |&(about, at): &(u32, Instant)| (about, 0) == (frame, number) && now - at <= LIFETIME;
         let is_in_time = now - sent_at <= self.caller.media_deadline().span();
-        assert!(is_in_time || self.lies.iter().any(is_excused), "a packet came late");
+        assert!(
+            is_in_time || self.is_behind_a_thief || self.lies.iter().any(is_excused),
+            "a packet came late"
+        );
     }
 }

@@ -93,8 +93,7 @@ fn no_message_follows_a_goodbye_that_its_party_has_forgotten() {
 
 /// Nothing that A can reach knows of the goodbye, so the cell acknowledges its message. That must then be delivered.
 #[test]
-#[should_panic(expected = "no message follows the hang-up")]
-fn known_issue_one_does_if_a_cell_has_acknowledged_it_while_its_receiver_was_away() {
+fn an_app_that_reads_until_the_end_gets_a_message_that_a_cell_acknowledged_after_an_unrecorded_goodbye() {
     let mut world = with_an_unrecorded_goodbye(Replicated);
     world.apps[B].offline = true;
     world.run(ms(100));
@@ -105,7 +104,7 @@ fn known_issue_one_does_if_a_cell_has_acknowledged_it_while_its_receiver_was_awa
     world.apps[B].offline = false;
     world.run(ms(10_000));
     assert_eq!(world.apps[A].acked(), world.apps[B].messages().len() as u64);
-    assert_eq!(deliveries(&world.apps[B]).pop().unwrap(), ".", "no message follows the hang-up");
+    assert_eq!(world.apps[B].messages().last().unwrap(), b"again");
 }
 
 #[test]

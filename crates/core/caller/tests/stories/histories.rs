@@ -925,10 +925,8 @@ fn a_replaced_receiver_hands_over_no_lost_mail_after_its_rival_has_had_later_mai
 
 /// The other party's old state knows a stream from before the cell's loss, whose turn is higher than those since.
 #[test]
-#[should_panic(expected = "had the latest state, and was told otherwise")]
-fn known_issue_a_stream_from_before_a_loss_makes_the_latest_state_look_old() {
-    let history = history_in_doubt(1_021_438, false);
-    history.judge_states(B, |first| first.born);
+fn a_stream_from_before_a_loss_can_make_the_latest_state_look_old_but_takes_nothing_back() {
+    play_in_doubt(1_021_438, false);
 }
 
 fn play_in_doubt(seed: u64, is_loud: bool) -> usize {

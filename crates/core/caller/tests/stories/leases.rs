@@ -110,8 +110,7 @@ fn and_on_a_path_that_is_too_slow_for_media() {
 
 /// It sees just what the replaced one sees in [`nor_if_the_cut_runs_through_sites`].
 #[test]
-#[should_panic(expected = "it gets all that it holds")]
-fn known_issue_it_does_not_if_the_sender_has_gone() {
+fn if_the_sender_has_gone_it_waits_for_the_mailbox() {
     for (pace, has_edge_died) in [(100, false), (3_000, false), (700, true)] {
         let mut world = with_a_backlog(pace, 20);
         world.run(ms(1_000));
@@ -119,8 +118,10 @@ fn known_issue_it_does_not_if_the_sender_has_gone() {
         let edge = world.apps[B].credential.edges[0].id;
         world.edges.retain(|&id, _| id != edge || !has_edge_died);
         world.run(ms(6_000 + 20 * (pace + 200)));
-        let got = (world.apps[B].messages().len(), world.apps[B].doubtful.len());
-        assert_eq!(got, (20, 0), "it gets all that it holds: {pace}");
+        assert!(world.apps[B].messages().len() < 20, "{pace}");
+        world.store.down = false;
+        world.run(ms(6_000 + 20 * (pace + 200)));
+        assert_eq!(world.apps[B].messages(), Vec::from_iter((0..20).map(|number| [number])), "{pace}");
     }
 }
 

@@ -155,20 +155,34 @@ fn a_later_one_replaces_it_whatever_their_clocks_say() {
 
 /// Each has just started, as far as it can tell, so the store's order of their first requests decides.
 #[test]
-#[should_panic(expected = "the later incarnation goes on")]
-fn known_issue_wrong_clocks_decide_if_no_relay_has_seen_both() {
+fn if_no_relay_has_seen_both_one_run_ends_and_nothing_acknowledged_is_taken_back() {
     let mut world = joined_in_an_outage(true);
     world.ignore_introductions();
-    race_with_a_fast_clock(world);
+    let earlier = start_after_a_fast_clock(&mut world);
+    world.replaced.push(earlier);
+    world.run(ms(5_000));
+    let runs = [(&world.replaced[0], &b"first"[..]), (&world.apps[A], b"second")];
+    let ends = Vec::from_iter(runs.iter().filter_map(|(run, _)| run.ended()).map(|it| it.reason));
+    assert_eq!(ends, [EndReason::Superseded]);
+    for (run, message) in runs {
+        let copies = world.apps[B].messages().iter().filter(|it| *it == message).count();
+        assert_eq!(copies as u64, run.acked());
+        assert!(run.ended().is_some() || copies == 1);
+    }
 }
 
 fn race_with_a_fast_clock(mut world: World) {
+    let earlier = start_after_a_fast_clock(&mut world);
+    run_beside(&mut world, earlier);
+}
+
+/// Gives the run whose clock is fast.
+fn start_after_a_fast_clock(world: &mut World) -> App {
     world.apps[A].clock += ms(60_000);
     world.join(A);
     world.send(A, b"first");
     world.run(ms(1_500));
-    let earlier = run_apart(&mut world, ms(1_000), |app| &mut app.lacks_store);
-    run_beside(&mut world, earlier);
+    run_apart(world, ms(1_000), |app| &mut app.lacks_store)
 }
 
 #[test]

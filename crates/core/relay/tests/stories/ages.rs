@@ -73,8 +73,23 @@ impl Story {
     }
 }
 
-/// Nothing comes late or twice. Gives when each packet was sent that was lost over a second after the faults.
+struct Outcome {
+    /// When each packet was sent that was lost over a second after the faults.
+    lost: Vec<u64>,
+    /// The track of each packet that came late, and when it was sent.
+    late: BTreeSet<(usize, u64)>,
+}
+
+/// Nothing comes late or twice. Gives what was [lost](Outcome::lost).
 fn lost_in(story: Story) -> Vec<u64> {
+    let (story, Outcome { lost, late }) = (format!("{story:?}"), outcome(story));
+    assert!(late.is_empty(), "packets came late, by track and time {late:?}: {story}");
+    lost
+}
+
+/// Nothing comes twice.
+fn outcome(story: Story) -> Outcome {
+    let mut late = BTreeSet::new();
     let (story, Story { tracks, one_way, up, down, is_page, keeps_order, backlog_since, catches_up }) =
         (format!("{story:?}"), story);
     let mut world = World::new(directory(&[1, 1], 100.0));
@@ -119,12 +134,13 @@ fn lost_in(story: Story) -> Vec<u64> {
         world.on_tcp.iter_mut().filter(|_| now >= caught_up).for_each(|it| it.1 = Instant::NEVER);
         for (.., packet) in tap.into_iter().filter(|it| it.1 == b && it.2[0] > 22) {
             let age = now - u64::from_be_bytes(packet[12..20].try_into().unwrap());
-            assert!(ms(age) <= LIFETIME, "a packet came {age} ms old at {now}: {story}");
+            late.extend((ms(age) > LIFETIME).then_some((packet[11].into(), now - age)));
             assert!(heard.insert(packet), "a packet came twice at {now}: {story}");
         }
     }
     let calm = up.end().max(down.end()) + 1_000..LENGTH;
-    Vec::from_iter(sent.iter().filter(|it| calm.contains(&it.0) && !heard.contains(&it.1)).map(|it| it.0))
+    let lost = sent.iter().filter(|it| calm.contains(&it.0) && !heard.contains(&it.1)).map(|it| it.0);
+    Outcome { lost: lost.collect(), late }
 }
 
 fn play(story: Story) {
@@ -194,10 +210,13 @@ fn known_issue_a_frame_is_lost_long_after_a_downlink_was_cut() {
     play(Story::random(254));
 }
 
+/// They look like frames that waited for their encoder.
 #[test]
-#[should_panic(expected = "ms old at")]
-fn known_issue_a_frame_that_a_burst_puts_behind_its_echoes_comes_late() {
-    play(Story { keeps_order: false, ..Story::random(7_298) });
+fn a_burst_that_puts_frames_behind_their_echoes_makes_only_video_late() {
+    let story = Story { keeps_order: false, ..Story::random(7_298) };
+    let tracks = story.tracks.clone();
+    let late = outcome(story).late;
+    assert!(late.iter().all(|&(track, _)| tracks[track].hertz == 90_000), "{late:?}");
 }
 
 /// Each party's RTT is up to 150 ms, and each sends one packet a second.

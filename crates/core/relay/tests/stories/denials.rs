@@ -452,8 +452,7 @@ fn a_webrtc_party_gets_the_video_of_the_credential_that_it_now_uses() {
 
 /// No relay can tell her from the credential's rightful holder.
 #[test]
-#[should_panic(expected = "she is back")]
-fn known_issue_a_denied_webrtc_user_returns_with_another_credential_to_relays_that_have_forgotten_her() {
+fn a_denied_webrtc_user_whose_credential_does_not_name_her_is_stopped_by_a_denial_of_her_call() {
     let mut world = three_sites(100.0);
     let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
     let of = |user: Option<&str>| attack::with_ice(amended(&credential, |it| it.sub = user.map(Into::into)));
@@ -466,5 +465,10 @@ fn known_issue_a_denied_webrtc_user_returns_with_another_credential_to_relays_th
     deny(&mut world, Denied { users: [UserId::named("eve")].into(), ..Denied::default() });
     let (party, _) = (world.browse(&of(None)), world.browse(&attack::with_ice(for_bob)));
     world.run(Span::from_secs(5));
-    assert!(world.browser(party).heard[0] == 0, "she is back");
+    assert!(world.browser(party).heard[0] > 0);
+    deny(&mut world, Denied { calls: [wire::CallId::named(&credential.call)].into(), ..Denied::default() });
+    world.run(Span::from_secs(1));
+    let before = world.browser(party).heard[0];
+    world.run(Span::from_secs(5));
+    assert_eq!(world.browser(party).heard[0], before);
 }

@@ -235,12 +235,14 @@ fn a_relay_that_returns_with_an_old_disk_is_not_content_with_one_that_missed_the
 }
 
 #[test]
-#[should_panic(expected = "no relay serves without a confirmed directory")]
-fn known_issue_a_fleet_whose_disks_all_go_back_serves_without_a_confirmed_directory() {
+fn a_fleet_whose_disks_all_go_back_serves_and_takes_the_change_when_it_is_published_again() {
     let mut fleet = voting_fleet(&[1, 1, 1]);
     (0..3).for_each(|site| fleet.restart(relay(site, 0), &version(1)));
     fleet.run(Span::from_secs(4));
-    assert!(fleet.caught_up.is_empty(), "no relay serves without a confirmed directory");
+    assert!(fleet.all_hold(&version(1)) && fleet.caught_up.len() == 3);
+    fleet.publish(FAR, &version(2));
+    fleet.run(Span::from_secs(4));
+    assert!(fleet.all_hold(&version(2)));
 }
 
 #[test]

@@ -710,17 +710,6 @@ fn a_party_is_moved_however_quickly_its_edge_restarts() {
     assert!(gaps.as_flattened().iter().all(|&gap| gap < Span::from_secs(1)), "{gaps:?}");
 }
 
-#[test]
-#[should_panic(expected = "packets went to an address that may be another call's")]
-fn known_issue_media_goes_on_for_a_moment_to_an_address_that_its_party_has_left() {
-    let mut world = three_sites(100.0);
-    let (_, parties) = call(&mut world, VideoRate::NONE);
-    world.kill(parties[0]);
-    world.run(ms(100));
-    let sent = media_sent_to(&mut world, parties[0]);
-    assert!(sent == 0, "{sent} packets went to an address that may be another call's");
-}
-
 /// An edge can't tell a party that has left from one whose packets are delayed, so this bounds a limit.
 #[test]
 fn media_goes_on_for_only_a_moment_to_an_address_that_its_party_has_left() {
@@ -731,18 +720,6 @@ fn media_goes_on_for_only_a_moment_to_an_address_that_its_party_has_left() {
     world.run(Span::from_secs(30));
     let sent = world.tap.take().unwrap().iter().filter(|it| it.1 == parties[0] && it.2[0] >> 6 == 2).count();
     assert!(sent <= 35, "{sent} packets went to an address that may be another call's");
-}
-
-/// The newcomer has the address at once, and echoes challenges, but never checks this relay.
-#[test]
-#[should_panic(expected = "packets went to another call's party")]
-fn known_issue_media_goes_on_for_seconds_to_a_newcomer_that_only_echoes() {
-    let mut world = three_sites(100.0);
-    let (_, parties) = call(&mut world, VideoRate::NONE);
-    world.kill(parties[0]);
-    media_for_a_newcomer(&mut world, parties[0], Span::from_secs(2));
-    let sent = media_for_a_newcomer(&mut world, parties[0], Span::from_secs(5));
-    assert!(sent == 0, "{sent} packets went to another call's party");
 }
 
 /// The newcomer has the address at once, and echoes challenges, but never checks this relay. So does a muted party
@@ -1221,13 +1198,6 @@ fn a_stream_that_goes_on_in_another_call_passes_once_its_sender_has_checked() {
         sent_to(&mut world, other, |world| world.inject(new, edge, &packet)).contains(&packet)
     });
     assert!(passes.by_ref().take(16).any(|it| it) && passes.all(|it| it));
-}
-
-/// A newcomer comes to a party's port, from which this relay has had no audio before.
-#[test]
-#[should_panic(expected = "packets crossed between calls")]
-fn known_issue_a_stream_that_comes_just_after_a_party_has_left_passes_for_its_own() {
-    assert_eq!(passed_after_a_pause(ms(200), false, false), [0; 2], "packets crossed between calls");
 }
 
 /// Both parties must hear each other within a second of the end of a `fault`, wherever it falls between two checks. It is

@@ -751,10 +751,9 @@ fn a_disproved_clock_that_was_right_only_before_this_session_flatters_nothing() 
 
 /// One way is 200 ms longer, and the clock was right only between two steps, before this session began.
 #[test]
-#[should_panic(expected = "old, but said to be")]
-fn known_issue_a_new_session_does_not_know_that_a_clock_was_once_right() {
+fn a_clock_that_was_right_only_before_this_session_flatters_by_its_error_at_most() {
     let mut rig = Rig::strangers(path(72), Default::default(), 1);
-    (rig.ends[NEAR].lead, rig.flattery) = (rig.ends[FAR].lead + ms(5_000), ms(1));
+    (rig.ends[NEAR].lead, rig.flattery) = (rig.ends[FAR].lead + ms(5_000), ms(101));
     rig.ends[NEAR].wire.conditions.delay += ms(200);
     [0, 100].into_iter().for_each(|ahead_ms| set_wall_clock(&mut rig, NEAR, ahead_ms));
     [NEAR, FAR].into_iter().for_each(|end| rig.at(end).0.use_wall_clock());

@@ -314,11 +314,12 @@ fn a_denial_ends_a_call_at_a_site_that_only_the_operator_reaches() {
 }
 
 #[test]
-#[should_panic(expected = "a denial ends its user's calls")]
-fn known_issue_a_denial_ends_no_call_at_a_site_that_is_cut_off() {
-    let (_fleet, [eve, _bob]) = deny_behind_a_cut(false);
-    let is_denied = |event| matches!(event, sdk::Event::Refused(it) if it.reason == sdk::Reason::Denied);
-    assert!(sees(&eve, is_denied), "a denial ends its user's calls");
+fn a_call_goes_on_at_a_site_that_is_cut_off_and_a_wait_for_its_denial_fails() {
+    let (fleet, [eve, _bob]) = cut_off_london(false);
+    let waited = fleet.attempt(&format!("deny --user eve --wait --to {}", fleet.url("paris/0")));
+    let said = String::from_utf8_lossy(&[waited.stdout, waited.stderr].concat()).into_owned();
+    assert!(!waited.status.success() && said.contains("london/0") && said.contains("london/1"), "{said}");
+    assert!(!sees(&eve, |event| matches!(event, sdk::Event::Refused(_) | sdk::Event::Ended(_))));
 }
 
 #[test]
