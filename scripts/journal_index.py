@@ -9,6 +9,7 @@ from pathlib import Path
 JOURNAL = Path(__file__).resolve().parents[1] / "journal"
 STATUSES = ("open", "partly mended", "no fix is possible", "mended")
 NOTICE = "<!-- Written by scripts/journal_index.py. -->"
+LIMIT = "**Closed** as a true limit"
 NAMES = {"webrtc": "WebRTC", "turn": "TURN", "connect": "`meshline connect`"}
 
 
@@ -71,10 +72,10 @@ def indexes() -> dict[Path, str]:
 
 
 def unlisted_bugs() -> list[Path]:
-    """The bugs that are not mended, and that the known issues do not link to."""
-    known = (JOURNAL.parent / "docs/known-issues.md").read_text("utf-8")
-    bugs = (bug for topic in topics(JOURNAL / "bugs") for bug in entries(topic))
-    return [bug for bug in bugs if status(bug) != "mended" and f"/{bug.name}" not in known]
+    """Bugs that the manual should name. A true limit has its sentence in docs/limits.md instead."""
+    listed = (JOURNAL.parent / "docs/known-issues.md").read_text("utf-8")
+    bugs = (bug for topic in topics(JOURNAL / "bugs") for bug in entries(topic) if status(bug) != "mended")
+    return [bug for bug in bugs if f"/{bug.name}" not in listed and LIMIT not in bug.read_text("utf-8")]
 
 
 def main() -> None:

@@ -19,3 +19,5 @@ So the package tries a worker as it is imported, and `failOverTurn` makes a filt
 A page's clock that stops, as in a computer's sleep, can silence it for up to 10 s more. The package wraps the connection's `addTrack` and `addTransceiver`.
 
 **Test.** `known_issue_a_packet_that_is_held_up_after_the_last_edge_is_delivered_late`, for a bare client. For pages, `clients/js/test/age.test.mjs`, and "a page drops and counts…" "a TURN call drops and counts…" and "a TURN call is heard though its worker does not load…" in `calls.test.mjs`.
+
+**Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).
