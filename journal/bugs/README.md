@@ -5,19 +5,19 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 2 | 12 | 1 | 39 |
-| [Call control](call-control/README.md) | 6 | 7 | 3 | 112 |
-| [Congestion](congestion/README.md) | 6 | 8 | 0 | 9 |
-| [`meshline connect`](connect/README.md) | 1 | 0 | 0 | 25 |
+| [Call control](call-control/README.md) | 6 | 4 | 6 | 112 |
+| [Congestion](congestion/README.md) | 6 | 8 | 0 | 10 |
+| [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
-| [Failover](failover/README.md) | 2 | 13 | 0 | 29 |
+| [Failover](failover/README.md) | 1 | 13 | 0 | 30 |
 | [Mailbox](mailbox/README.md) | 1 | 6 | 2 | 118 |
-| [Packet age](packet-age/README.md) | 6 | 6 | 5 | 37 |
-| [Pages](pages/README.md) | 3 | 10 | 0 | 128 |
-| [Records](records/README.md) | 1 | 1 | 0 | 63 |
-| [Security](security/README.md) | 2 | 6 | 3 | 33 |
-| [Tests](tests/README.md) | 6 | 4 | 1 | 25 |
-| [TURN](turn/README.md) | 1 | 7 | 0 | 36 |
-| [WebRTC](webrtc/README.md) | 5 | 16 | 3 | 48 |
+| [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
+| [Pages](pages/README.md) | 3 | 4 | 6 | 128 |
+| [Records](records/README.md) | 1 | 0 | 1 | 63 |
+| [Security](security/README.md) | 1 | 1 | 9 | 33 |
+| [Tests](tests/README.md) | 5 | 4 | 1 | 25 |
+| [TURN](turn/README.md) | 1 | 3 | 4 | 36 |
+| [WebRTC](webrtc/README.md) | 5 | 13 | 6 | 48 |
 
 ## Open
 
@@ -35,12 +35,9 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
-- [A line comes again if a Unix socket's reader closes as soon as it has read it](connect/bug-a-line-comes-again-if-its-socket-closes-at-once.md)
-- [At the peak, nearly all callers of a site that goes dark hear a gap](failover/bug-a-full-sites-outage-is-heard.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A cell that is founded again from its first files can hide its loss](mailbox/bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
-- [A frame that a reordered backlog puts behind its echoes comes late](packet-age/bug-a-frame-behind-its-echoes-came-late.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](packet-age/bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](packet-age/bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](packet-age/bug-timely-packets-are-lost-after-two-faults.md)
@@ -50,10 +47,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
 - [Some stock clients' records disagree with the judge](records/bug-stock-clients-records-disagree-with-the-judge.md)
 - [A denied user ends a call that was handed over to another](security/bug-a-denied-user-ends-a-call-that-was-handed-over.md)
-- [A call's secret that leaks later opens a recording of the call](security/bug-a-leaked-secret-opens-recordings.md)
 - [A test's count of copied bytes grows with the machine's load](tests/bug-a-count-of-copied-bytes-grows-with-load.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)
-- [What the check from outside still breaks, beyond the other known issues](tests/bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)

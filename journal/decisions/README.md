@@ -175,6 +175,7 @@
 - [Tests side by side](testing/tests-side-by-side.md)
 - [A table of the main number, by kind of fault and of call](testing/the-fault-table.md)
 - [The lab on AF_XDP](testing/the-lab-on-af-xdp.md)
+- [Twelve limits, and a finite list of wrong answers](testing/twelve-limits.md)
 - [What modelled calls pay](testing/what-modelled-calls-pay.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -16,5 +16,6 @@
 - [The outside check until `61ee3f41`](the-outside-check-until-61ee3f41.md)
 - [The README's results and limits, as they stood at `61ee3f41`](the-readmes-results-at-61ee3f41.md)
 - [The runbook's rare cases](the-runbooks-rare-cases.md)
+- [What the check from outside still breaks, beyond the other known issues](what-the-outside-check-broke.md)
 
 <!-- Written by scripts/journal_index.py. -->

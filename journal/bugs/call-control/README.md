@@ -12,18 +12,18 @@
 ## Partly mended
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
-- [A message came after `peer_hung_up`](bug-a-message-after-a-hang-up.md)
-- [While the cell is down, no message is handed over on a path that is slower than the media's deadline](bug-late-notes-give-no-lease.md)
 - [While the cell is down, messages stop after a cut or one slow receipt](bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
 - [A message can come again without its mark](bug-repeats-without-a-mark.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
-- [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 
 ## No fix is possible
 
+- [A message came after `peer_hung_up`](bug-a-message-after-a-hang-up.md)
+- [While the cell is down, no message is handed over on a path that is slower than the media's deadline](bug-late-notes-give-no-lease.md)
 - [Mail for a party that never returns is not delivered](bug-mail-for-a-party-that-never-returns.md)
 - [A receiver without state can get one message again](bug-one-message-comes-again.md)
 - [Messages between two versions of the library are acknowledged and lost](bug-parties-of-two-versions.md)
+- [After a loss of disks, two incarnations can't be put in order](bug-what-a-loss-of-disks-leaves-in-doubt.md)
 
 ## Mended
 

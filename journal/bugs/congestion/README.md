@@ -28,6 +28,7 @@
 - [A queue on the way in made a trunk spin, and send a probe at every turn](bug-a-trunk-spins-behind-a-queue.md)
 - [Calls were granted a link that was known to be too narrow](bug-granted-a-link-known-to-be-narrow.md)
 - [A fleet that started together on tight processors did not come up](bug-late-hosts-measured-each-other.md)
+- [On a host that does NAT with no checksum offload, every run of datagrams was lost](bug-runs-of-datagrams-had-bad-checksums.md)
 - [A starved relay took its own lateness for congestion](bug-starvation-taken-for-congestion.md)
 - [Two lanes set and lifted one limit without end](bug-two-lanes-argue-over-a-limit.md)
 - [Video stops for good after a short dip of a last mile, if there is little audio](bug-video-stays-off-after-a-dip.md)

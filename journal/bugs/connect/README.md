@@ -1,6 +1,6 @@
 # Bugs: `meshline connect`
 
-## Open
+## No fix is possible
 
 - [A line comes again if a Unix socket's reader closes as soon as it has read it](bug-a-line-comes-again-if-its-socket-closes-at-once.md)
 

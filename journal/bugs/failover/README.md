@@ -2,7 +2,6 @@
 
 ## Open
 
-- [At the peak, nearly all callers of a site that goes dark hear a gap](bug-a-full-sites-outage-is-heard.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 
 ## Partly mended
@@ -32,6 +31,7 @@
 - [A drained relay turned away a party of a call that it was keeping](bug-a-drain-turned-away-a-restarted-party.md)
 - [A caller falls back to a site that has no link to its measured home](bug-a-fallback-site-without-a-link-home.md)
 - [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
+- [At the peak, nearly all callers of a site that goes dark hear a gap](bug-a-full-sites-outage-is-heard.md)
 - [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)
 - [A link that loses all its gateways at both ends stays down](bug-a-link-loses-all-gateways-at-both-ends.md)
 - [Media stops more often at a busy relay that loses half](bug-a-lossy-relay-stops-media-more-often.md)

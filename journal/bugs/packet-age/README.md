@@ -3,7 +3,6 @@
 ## Open
 
 - [A clock that was kept right by steps overstated ages again and again](bug-a-clock-kept-by-steps-overstated-ages.md)
-- [A frame that a reordered backlog puts behind its echoes comes late](bug-a-frame-behind-its-echoes-came-late.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](bug-sparse-senders-are-silent-on-long-last-miles.md)
 - [A few timely packets are lost after faults on both ways of a last mile](bug-timely-packets-are-lost-after-two-faults.md)
@@ -13,16 +12,17 @@
 
 - [A lost echo cost a data channel timely packets](bug-a-lost-echo-cost-timely-data.md)
 - [A stream whose timestamps stepped far back was silent for a second](bug-a-step-back-silenced-a-stream.md)
-- [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
-- [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
 - [Slow video with long runs of B-frames is dropped as late, by TURN without ICE](bug-slow-video-with-long-groups-is-dropped.md)
 - [Video whose timestamps lagged was dropped for good](bug-video-that-lagged-fell-silent.md)
 
 ## No fix is possible
 
+- [A frame that a reordered backlog puts behind its echoes comes late](bug-a-frame-behind-its-echoes-came-late.md)
 - [The last frame of a stream can straggle past its audio, and come late](bug-a-last-frame-straggles-beside-audio.md)
 - [A wall clock that is a little wrong can silence a long link](bug-a-wrong-clock-silences-a-long-link.md)
 - [A packet that is held up after the last edge reaches a stock client late](bug-held-up-after-the-last-edge.md)
+- [What waited in a stock client's uplink was delivered late](bug-late-from-a-queued-uplink.md)
+- [Packets were delivered late over a last mile or a link that is slower one way](bug-late-on-an-uneven-last-mile.md)
 - [A path that is only just in time carries nothing](bug-silent-on-a-path-just-in-time.md)
 - [A TURN client fell silent when its ICE agent stopped answering](bug-silent-once-ice-stopped-answering.md)
 

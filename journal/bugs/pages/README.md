@@ -9,14 +9,17 @@
 ## Partly mended
 
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
-- [A party's only tab ended as `superseded` when the mailbox returned](bug-a-partys-only-tab-was-superseded.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
+- [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
+- [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
+
+## No fix is possible
+
+- [A party's only tab ended as `superseded` when the mailbox returned](bug-a-partys-only-tab-was-superseded.md)
 - [With wrong clocks, the latest tab can end `superseded`](bug-clocks-still-order-some-tabs.md)
 - [While the cell was down, a page was not handed messages that it held](bug-held-messages-waited-while-the-cell-was-down.md)
 - [Mail that a backup brought back reached a page after later messages](bug-mail-that-a-backup-brought-back-to-a-page.md)
-- [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
 - [A tab that can't learn of another may still end the call](bug-tabs-that-can-not-learn-of-each-other.md)
-- [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
 - [A page could still be told `peer-hung-up` untruly](bug-two-untrue-hang-ups-are-left.md)
 
 ## Mended

@@ -4,7 +4,7 @@
 
 - [Some stock clients' records disagree with the judge](bug-stock-clients-records-disagree-with-the-judge.md)
 
-## Partly mended
+## No fix is possible
 
 - [The library dropped large packets that its edge would have carried](bug-key-frames-of-large-packets-were-dropped.md)
 

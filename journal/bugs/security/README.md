@@ -3,22 +3,22 @@
 ## Open
 
 - [A denied user ends a call that was handed over to another](bug-a-denied-user-ends-a-call-that-was-handed-over.md)
-- [A call's secret that leaks later opens a recording of the call](bug-a-leaked-secret-opens-recordings.md)
 
 ## Partly mended
 
-- [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
-- [A fixed SSRC lets anyone guess a party's stream, and take its leg once it has left](bug-a-fixed-ssrc-lets-a-stranger-guess-a-stream.md)
 - [A proxy's certificate can delete acknowledged mail, and nobody is told](bug-a-proxys-certificate-deletes-mail-unseen.md)
-- [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
-- [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
-- [A standby took any stream for proof of its party](bug-any-stream-proves-a-party.md)
 
 ## No fix is possible
 
+- [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
+- [A fixed SSRC lets anyone guess a party's stream, and take its leg once it has left](bug-a-fixed-ssrc-lets-a-stranger-guess-a-stream.md)
 - [A stranger's flood degrades admitted calls](bug-a-flood-fills-a-link.md)
 - [A forged check sent a WebRTC party's packets into another call](bug-a-forged-check-takes-an-address.md)
+- [A call's secret that leaks later opens a recording of the call](bug-a-leaked-secret-opens-recordings.md)
+- [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [A stolen relay denies service for as long as it is listed](bug-a-stolen-relay-denies-service.md)
+- [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
+- [A standby took any stream for proof of its party](bug-any-stream-proves-a-party.md)
 
 ## Mended
 

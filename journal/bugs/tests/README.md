@@ -4,7 +4,6 @@
 
 - [A test's count of copied bytes grows with the machine's load](bug-a-count-of-copied-bytes-grows-with-load.md)
 - [Two tests failed on an overloaded machine](bug-two-tests-failed-on-an-overloaded-machine.md)
-- [What the check from outside still breaks, beyond the other known issues](bug-what-the-outside-check-still-breaks.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](bug-worlds-that-more-signals-flipped.md)

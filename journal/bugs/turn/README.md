@@ -7,11 +7,14 @@
 ## Partly mended
 
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
-- [RTCP that was first in a TURN client's stalled uplink came late](bug-a-report-first-in-a-stall-came-late.md)
 - [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
+- [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
+
+## No fix is possible
+
+- [RTCP that was first in a TURN client's stalled uplink came late](bug-a-report-first-in-a-stall-came-late.md)
 - [A TURN client's address was sent its call after another client had it](bug-a-turn-address-was-sent-anothers-call.md)
 - [TURN passed on an uplink's copies of RTCP, and of a client's own format](bug-copies-of-other-data-passed.md)
-- [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 - [Through TURN, timestamps that run ahead hide a queue that the client's answers show](bug-timestamps-that-gain-hide-a-queue.md)
 
 ## Mended
