@@ -37,7 +37,7 @@ impl Agent {
             session.previous.take_if(|it| is_barred(it.0.user));
             let gone = session.paths.keep_to(|user| !is_barred(Some(user)));
             // She must not come back as the successor at a new address, by her audio or by another relay's word.
-            let audio = session.position.take();
+            let audio = session.media.position.take();
             session.has_expelled = true;
             self.sessions.change_ssrc(slot, audio.map(|(ssrc, _)| ssrc), None);
             gone.into_iter().for_each(|address| self.sessions.unbind(slot, address));

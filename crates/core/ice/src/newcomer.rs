@@ -35,6 +35,12 @@ fn distance(one: Option<Position>, other: Option<Position>) -> Option<u16> {
     Some(one.1.wrapping_sub(other.1).cast_signed().unsigned_abs())
 }
 
+/// Whether a `packet` is not of the stream at this `position`, or has about its numbers.
+#[inline]
+pub fn is_in_step(packet: &[u8], position: Option<Position>) -> bool {
+    distance(rtp::position(packet), position).is_none_or(|step| step <= MOST_MISSING)
+}
+
 impl Agent {
     /// Whether a `packet` from an address of the session in `slot` is another session's. The address is then in doubt.
     pub(crate) fn is_newcomers(
@@ -47,40 +53,41 @@ impl Agent {
         let (owner, position) = (&self.sessions[slot], rtp::position(packet));
         let known = owner.newcomer.filter(|it| it.address == from);
         let (step, its_step) =
-            (distance(position, owner.position), distance(position, known.map(|it| it.latest)));
+            (distance(position, owner.media.position), distance(position, known.map(|it| it.latest)));
         let is_near = |step: Option<u16>| step.is_some_and(|step| step <= MOST_MISSING);
         let newcomer = match (known, position) {
             // With one SSRC for both, the newcomer's numbers may come to where the party's had stopped.
             _ if is_near(step) && (!is_near(its_step) || now < owner.paths.last_media() + STOPPED) => None,
             // Two apps may use the same numbers. Then the other's audio goes on at its own address too.
             (Some(known), _) => {
-                Some(Newcomer { latest: its_step.and(position).unwrap_or(known.latest), ..known })
-                    .filter(|it| self.sessions.get(it.slot).is_some_and(|other| other.position == it.left_at))
+                Some(Newcomer { latest: its_step.and(position).unwrap_or(known.latest), ..known }).filter(
+                    |it| self.sessions.get(it.slot).is_some_and(|other| other.media.position == it.left_at),
+                )
             }
             (None, Some(latest)) => {
                 let has_just_sent =
                     |&other: &usize| now < self.sessions[other].paths.last_media() + JUST_SENT;
                 let other = match step {
                     Some(_) => self.continued_by(latest).find(has_just_sent),
-                    None if owner.classifier.knows(packet) => None,
+                    None if owner.media.classifier.knows(packet) => None,
                     None => self.continued_by(latest).next().or_else(|| self.named_for(slot, latest.0)),
                 };
                 other.map(|slot| Newcomer {
                     slot,
-                    left_at: self.sessions[slot].position,
+                    left_at: self.sessions[slot].media.position,
                     latest,
                     address: from,
                 })
             }
             (None, None) => None,
         };
-        let is_newcomers = newcomer.is_some_and(|it| self.sessions[it.slot].classifier.knows(packet));
+        let is_newcomers = newcomer.is_some_and(|it| self.sessions[it.slot].media.classifier.knows(packet));
         // If the party's own stream goes on from there, it has added the other one. A few packets may only be overtaken.
         if let Some((ssrc, _)) = known.map(|it| it.latest).filter(|_| is_near(step) && its_step.is_none()) {
             let owner = &mut self.sessions[slot];
             owner.adding.take_if(|it| it.0 != ssrc);
             if now >= owner.adding.get_or_insert((ssrc, now)).1 + STOPPED {
-                owner.classifier.learn(&[ssrc]);
+                owner.media.classifier.learn(&[ssrc]);
             }
         }
         if known.or(newcomer).is_some() {
@@ -98,23 +105,24 @@ impl Agent {
         self.sessions[slot].confirm_new_streams(from);
         let newcomer = self.sessions[slot].newcomer.take_if(|it| it.address == from);
         let streams =
-            newcomer.and_then(|it| self.sessions.get(it.slot)).map(|other| other.classifier.streams());
-        self.sessions[slot].classifier.learn(&streams.unwrap_or_default());
+            newcomer.and_then(|it| self.sessions.get(it.slot)).map(|other| other.media.classifier.streams());
+        self.sessions[slot].media.classifier.learn(&streams.unwrap_or_default());
     }
 
     /// The sessions whose stream had got to just before this position.
     fn continued_by(&self, (ssrc, sequence): Position) -> impl Iterator<Item = usize> {
         let is_next = move |last: Position| (1..=MOST_MISSING).contains(&sequence.wrapping_sub(last.1));
         let senders = self.sessions.sending(ssrc).take(MOST_SENDERS);
-        senders.filter(move |&other| self.sessions[other].position.is_some_and(is_next))
+        senders.filter(move |&other| self.sessions[other].media.position.is_some_and(is_next))
     }
 
     /// The session whose edge has named this `ssrc`. An app may use the same SSRCs in all its calls, so that in `slot`
     /// must have shown streams of its own, and share none.
     fn named_for(&self, slot: usize, ssrc: u32) -> Option<usize> {
-        let own = self.sessions[slot].classifier.streams();
+        let own = self.sessions[slot].media.classifier.streams();
         self.sessions.named(ssrc).take(MOST_SENDERS).find(|&other| {
-            !own.is_empty() && self.sessions[other].classifier.streams().iter().all(|it| !own.contains(it))
+            !own.is_empty()
+                && self.sessions[other].media.classifier.streams().iter().all(|it| !own.contains(it))
         })
     }
 }

@@ -1,8 +1,9 @@
 //! What the agent gives its relay: actions, verdicts on packets, and counters.
 
+use party::Media;
 use serde::{Deserialize, Serialize};
 use wire::access::Up;
-use wire::{Address, IceClaims, Instant, Kind, Leg, RelayId, SiteId, Trouble, UserId};
+use wire::{Address, IceClaims, Instant, Leg, RelayId, SiteId, Trouble, UserId};
 
 use crate::{Lead, Message, Watched};
 
@@ -57,23 +58,6 @@ pub enum Action {
         /// There is no need if something that was sent since then has been acknowledged.
         unless_since: Instant,
     },
-}
-
-/// A packet from a party, to be carried to the other as it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Media {
-    /// The party.
-    pub leg: Leg,
-    /// Its flow, as given to [`Agent::link_flow`](crate::Agent::link_flow).
-    pub flow: u32,
-    /// What it seems to be.
-    pub kind: Kind,
-    /// When the party sent it, estimated from the RTT.
-    pub sent: Instant,
-    /// It is video beyond the party's rate, to be carried only where there is capacity to spare.
-    pub is_excess: bool,
-    /// Its party has another edge, which holds the reservation. It may go only as best effort.
-    pub is_unreserved: bool,
 }
 
 /// A party, and where the agent finds it without a lookup.

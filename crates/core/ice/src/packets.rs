@@ -6,7 +6,7 @@ use wire::prefetch::Pass;
 use wire::{Instant, Leg, RelayId, Timestamp, Trouble};
 
 use crate::stun::Incoming;
-use crate::{Agent, Delivery, Handle, Media, Title};
+use crate::{Agent, Delivery, Handle, Media, Source, Title};
 
 impl Agent {
     /// Gives the slot of a party's `flow` in the relay's table, and returns its own here.
@@ -16,10 +16,16 @@ impl Agent {
         Some(slot as u32)
     }
 
-    /// The slot of the flow whose party has validated `address`, and its leg.
+    /// Looks up the `address` that a datagram has come from. Nothing after this has to do so again.
     #[inline]
-    pub fn flow_at(&self, address: SocketAddr) -> Option<(usize, Leg)> {
-        self.sessions.flow_at(address)
+    pub fn source(&self, address: SocketAddr) -> Source {
+        self.sessions.source(address)
+    }
+
+    /// The slot of the flow whose party has validated that address, and its leg.
+    #[inline]
+    pub fn flow_of(&self, from: Source) -> Option<(usize, Leg)> {
+        self.sessions.flow_of(from)
     }
 
     /// Prefetches the party of the `flow` in this slot, if it is here.
@@ -29,14 +35,15 @@ impl Agent {
     }
 
     /// Whether a datagram is for the agent, and not for the trunks that share its port.
-    pub fn accepts(&self, from: SocketAddr, datagram: &[u8]) -> bool {
-        rtp::is_stun(datagram) || self.sessions.at(from).is_some()
+    #[inline]
+    pub fn accepts(&self, from: Source, datagram: &[u8]) -> bool {
+        rtp::is_stun(datagram) || self.sessions.slot_of(from).is_some()
     }
 
     /// Whether `datagram` is video from the party at `from`, as far as can be told without changing anything.
-    pub fn is_video(&self, from: SocketAddr, datagram: &[u8]) -> bool {
+    pub fn is_video(&self, from: Source, datagram: &[u8]) -> bool {
         let may_send_video = |slot| self.sessions[slot].claims.video_limit != wire::VideoRate::NONE;
-        rtp::is_surely_video(datagram) && self.sessions.at(from).is_some_and(may_send_video)
+        rtp::is_surely_video(datagram) && self.sessions.slot_of(from).is_some_and(may_send_video)
     }
 
     /// Handles a datagram that it [accepts](Self::accepts). `arrived` is its earliest possible arrival time. The
@@ -45,33 +52,54 @@ impl Agent {
         &mut self,
         now: Instant,
         arrived: Instant,
-        from: SocketAddr,
+        from: Source,
         datagram: &[u8],
     ) -> Option<Media> {
-        if !rtp::is_stun(datagram) {
-            let slot = self.sessions.at(from)?;
-            if datagram.len() > rtp::pieces::MAX_PACKET {
-                self.shared.report(self.sessions[slot].leg(), Trouble::TooLarge);
-                return None;
-            } else if self.sessions[slot]
-                .rebinding
-                .as_mut()
-                .is_some_and(|it| it.takes(arrived, from, datagram))
-            {
-                return None;
-            } else if self.is_newcomers(now, slot, from, datagram) {
-                self.shared.counters.without_consent += 1;
-                return None;
-            }
-            let before = self.sessions[slot].ssrc();
-            let media =
-                self.with(Some(slot), |it, shared| it.on_media((now, arrived), shared, from, datagram));
-            let after = self.sessions[slot].ssrc();
-            if before != after {
-                self.sessions.change_ssrc(slot, before, after);
-            }
-            return media?;
+        if rtp::is_stun(datagram) {
+            self.handle_stun(now, arrived, from.address, datagram);
+            return None;
         }
+        let slot = self.sessions.slot_of(from)?;
+        if datagram.len() > rtp::pieces::MAX_PACKET {
+            self.shared.report(self.sessions[slot].leg(), Trouble::TooLarge);
+            return None;
+        }
+        let (times, before) = ((now, arrived), self.sessions[slot].media.ssrc());
+        let usual = self.sessions.carry(slot, |carrier| {
+            let place = carrier.recognise(arrived, from.address, datagram)?;
+            let dated = carrier.date(times, &mut self.shared, place, datagram);
+            Some(dated.map_or((None, None), |it| carrier.judge(times, &mut self.shared, it, datagram)))
+        });
+        let (media, news) =
+            usual.unwrap_or_else(|| (self.handle_unusual(times, slot, from.address, datagram), None));
+        if let Some(news) = news {
+            self.with(Some(slot), |session, shared| session.on_news(now, shared, news));
+        }
+        let after = self.sessions[slot].media.ssrc();
+        if before != after {
+            self.sessions.change_ssrc(slot, before, after);
+        }
+        media
+    }
+
+    /// Gives control a `packet` from an address of the session in `slot`.
+    fn handle_unusual(
+        &mut self,
+        (now, arrived): (Instant, Instant),
+        slot: usize,
+        from: SocketAddr,
+        packet: &[u8],
+    ) -> Option<Media> {
+        if self.sessions[slot].rebinding.as_mut().is_some_and(|it| it.takes(arrived, from, packet)) {
+            return None;
+        } else if self.is_newcomers(now, slot, from, packet) {
+            self.shared.counters.without_consent += 1;
+            return None;
+        }
+        self.with(Some(slot), |session, shared| session.on_media((now, arrived), shared, from, packet))?
+    }
+
+    fn handle_stun(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &[u8]) {
         match Incoming::parse(datagram) {
             Some(Incoming::Check(check)) => self.handle_check((now, arrived), from, &check, datagram.len()),
             // An echo that was queued here would give a false RTT, and is no proof that the party is still there.
@@ -80,12 +108,11 @@ impl Agent {
             Some(Incoming::Keepalive) => self.handle_keepalive(now, from),
             None => self.shared.counters.malformed += 1,
         }
-        None
     }
 
     /// Whether this standby may take a packet for the party of `leg`, which was `sent` then to its `edge`.
     pub fn may_take(&self, now: Instant, leg: Leg, edge: RelayId, sent: Timestamp) -> bool {
-        let floor = self.sessions.of(leg).map(|slot| self.sessions[slot].floor.of(edge));
+        let floor = self.sessions.of(leg).map(|slot| self.sessions[slot].media.floor.of(edge));
         floor.is_some_and(|floor| self.shared.custody.may_take(now, edge, sent, floor))
     }
 
@@ -102,15 +129,27 @@ impl Agent {
         if sent.earliest() < self.started {
             return Delivery::Repeat;
         }
-        let slot = self.sessions.find(party);
-        self.with(slot, |session, shared| session.route(now, shared, (title, sent), packet))
+        let Some(slot) = self.sessions.find(party) else { return Delivery::Unreachable };
+        let usual = self.sessions.carry(slot, |carrier| {
+            (!carrier.media.would_resume(now)).then(|| {
+                carrier.media.last_delivery = now;
+                carrier.route(now, &mut self.shared, (title, sent), packet, None)
+            })
+        });
+        usual
+            .or_else(|| {
+                self.with(Some(slot), |session, shared| session.route(now, shared, (title, sent), packet))
+            })
             .unwrap_or(Delivery::Unreachable)
     }
 
     /// Sends a `party` a packet, whose earliest send time is `sent`. It is dropped if it would arrive late,
     /// since the party has no way to tell. Returns whether it is in time.
     pub fn send(&mut self, now: Instant, party: Handle, sent: Instant, packet: &[u8]) -> bool {
-        self.with(self.sessions.find(party), |session, shared| session.send(now, shared, sent, packet))
+        let Some(slot) = self.sessions.find(party) else { return false };
+        let usual =
+            self.sessions.carry(slot, |carrier| Some(carrier.send(now, &mut self.shared, sent, packet)));
+        usual.or_else(|| self.with(Some(slot), |session, shared| session.send(now, shared, sent, packet)))
             == Some(true)
     }
 }

@@ -6,6 +6,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use party::MOST_HELD;
 use wire::{Instant, LIFETIME, Span};
 
 use crate::session::{Session, Shared};
@@ -23,9 +24,6 @@ const GRACE: Span = Span::from_millis(20);
 
 /// After that, the new address's echo is looked for at this interval.
 const POLL: Span = Span::from_millis(4);
-
-/// Bounds what waits for one party: a third of a second of video at 3 Mbit/s each way.
-pub const MOST_HELD: usize = 256;
 
 /// A change of address that is not yet proved.
 pub struct Rebinding {
@@ -92,7 +90,7 @@ impl Agent {
         for (held, packet) in rebinding.held {
             match held {
                 Held::FromParty { arrived } if self.sessions.at(rebinding.address) == Some(slot) => {
-                    let media = self.handle_datagram(now, arrived, rebinding.address, &packet);
+                    let media = self.handle_datagram(now, arrived, self.source(rebinding.address), &packet);
                     self.shared.actions.extend(media.map(|media| Action::Release(media, packet)));
                 }
                 Held::FromParty { .. } => self.shared.counters.without_consent += 1,
@@ -115,7 +113,7 @@ impl Session {
         from: SocketAddr,
         packet: &[u8],
     ) -> Option<SocketAddr> {
-        let missing = rtp::position(packet)?.1.wrapping_sub(self.position?.1);
+        let missing = rtp::position(packet)?.1.wrapping_sub(self.media.position?.1);
         if self.wrong_guesses >= MOST_WRONG_GUESSES {
             return None;
         }

@@ -25,7 +25,7 @@ impl Agent {
     pub fn handle_message(&mut self, now: Instant, from: RelayId, message: Message) {
         match message {
             Message::Offer { leg, is_able, heard_at, ports } => {
-                self.with(self.sessions.of(leg), |it, _| it.floor.repeat_to(from));
+                self.with(self.sessions.of(leg), |it, _| it.media.floor.repeat_to(from));
                 self.with(self.sessions.of(leg), |it, shared| {
                     it.on_offer(now, shared, from, is_able, (heard_at, &ports))
                 });
@@ -45,7 +45,7 @@ impl Agent {
             Message::AudioClock { leg, clock } => {
                 self.with(self.sessions.of(leg), |it, _| {
                     if it.election.lead().is_some_and(|lead| lead.edge == from) {
-                        it.audio_clock.on_message(now, clock);
+                        it.media.audio_clock.on_message(now, clock);
                     }
                 });
             }
@@ -66,10 +66,10 @@ impl Agent {
                 evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
             }
             Message::Floor { leg, floor, is_confirmed: true } => {
-                self.with(self.sessions.of(leg), |it, _| it.floor.confirm(from, floor));
+                self.with(self.sessions.of(leg), |it, _| it.media.floor.confirm(from, floor));
             }
             Message::Floor { leg, floor, is_confirmed: false } => {
-                self.with(self.sessions.of(leg), |it, _| it.floor.learn(from, floor));
+                self.with(self.sessions.of(leg), |it, _| it.media.floor.learn(from, floor));
                 self.shared.tell(from, Message::Floor { leg, floor, is_confirmed: true });
             }
             Message::Unheard { edge, asked, silence } => {

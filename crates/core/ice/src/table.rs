@@ -1,4 +1,6 @@
 //! The session table, indexed by slot, leg, address, audio SSRC and timer.
+//!
+//! To borrow a session for a change voids its record's terms, so no packet is carried on terms that are out of date.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -9,7 +11,18 @@ use rustc_hash::FxHashMap;
 use wire::{Instant, Leg};
 
 use crate::Handle;
+use crate::carrier::Carrier;
 use crate::session::Session;
+
+/// The address that a datagram has come from, and whose that was when it was looked up.
+#[derive(Clone, Copy, Debug)]
+pub struct Source {
+    /// The address.
+    pub address: SocketAddr,
+    slot: Option<u32>,
+    /// The table's count of changes of address then. After another, it is looked up again.
+    changes: u32,
+}
 
 #[derive(Default)]
 pub struct Table {
@@ -21,6 +34,8 @@ pub struct Table {
     free: Vec<usize>,
     by_leg: FxHashMap<Leg, usize>,
     by_address: FxHashMap<SocketAddr, usize>,
+    /// How often `by_address` has changed. It wraps.
+    changes: u32,
     /// Whose check last came from an address, which it may not have validated yet.
     by_check: FxHashMap<SocketAddr, usize>,
     /// Whose stream last seemed to go on from an address that was not validated.
@@ -47,8 +62,22 @@ impl Table {
     }
 
     #[inline]
-    pub fn flow_at(&self, address: SocketAddr) -> Option<(usize, Leg)> {
-        self.flows.get(self.at(address)?)?.map(|(flow, leg)| (flow as usize, leg))
+    pub fn source(&self, address: SocketAddr) -> Source {
+        Source { address, slot: self.at(address).map(|slot| slot as u32), changes: self.changes }
+    }
+
+    #[inline]
+    pub fn slot_of(&self, source: Source) -> Option<usize> {
+        if source.changes == self.changes {
+            source.slot.map(|it| it as usize)
+        } else {
+            self.at(source.address)
+        }
+    }
+
+    #[inline]
+    pub fn flow_of(&self, source: Source) -> Option<(usize, Leg)> {
+        self.flows.get(self.slot_of(source)?)?.map(|(flow, leg)| (flow as usize, leg))
     }
 
     #[inline]
@@ -86,7 +115,7 @@ impl Table {
     /// Indexes the streams of the session of `leg`, after its edge may have named some.
     pub fn note_names(&mut self, leg: Leg) {
         if let Some(slot) = self.of(leg) {
-            self.set_names(slot, self[slot].classifier.streams());
+            self.set_names(slot, self[slot].media.classifier.streams());
         }
     }
 
@@ -103,7 +132,19 @@ impl Table {
     }
 
     pub fn get_mut(&mut self, slot: usize) -> Option<&mut Session> {
-        self.slots.get_mut(slot)?.as_deref_mut()
+        let session = self.slots.get_mut(slot)?.as_deref_mut()?;
+        session.media.settled = None;
+        Some(session)
+    }
+
+    /// Runs `act` on the carrier of the party in `slot`, if that is settled. Its terms stay, since a carrier can't change them.
+    #[inline]
+    pub fn carry<T>(&mut self, slot: usize, act: impl FnOnce(&mut Carrier) -> Option<T>) -> Option<T> {
+        let Session { media, paths, .. } = self.slots.get_mut(slot)?.as_deref_mut()?;
+        let outcome = act(&mut Carrier { slot, terms: media.settled?, media, paths })?;
+        let next = media.deadline();
+        self.wake_by(slot, next);
+        Some(outcome)
     }
 
     /// Every slot that may be in use.
@@ -126,14 +167,15 @@ impl Table {
         let session = self.slots[slot].take().expect("the slot is in use");
         self.by_leg.remove(&session.leg());
         session.paths.addresses().for_each(|address| self.unbind(slot, address));
-        self.change_ssrc(slot, session.ssrc(), None);
+        self.change_ssrc(slot, session.media.ssrc(), None);
         self.free.push(slot);
         session
     }
 
     /// Gives the session in `slot` the media from an address that it has validated.
     pub fn bind(&mut self, slot: usize, address: SocketAddr) {
-        self.by_address.insert(address, slot);
+        let has_changed = self.by_address.insert(address, slot) != Some(slot);
+        self.changes = self.changes.wrapping_add(has_changed.into());
     }
 
     pub fn note_check(&mut self, slot: usize, address: SocketAddr) {
@@ -156,6 +198,7 @@ impl Table {
     }
 
     pub fn unbind(&mut self, slot: usize, address: SocketAddr) {
+        self.changes = self.changes.wrapping_add(1);
         for index in [&mut self.by_address, &mut self.by_check, &mut self.by_stray] {
             if index.get(&address) == Some(&slot) {
                 index.remove(&address);
@@ -165,8 +208,8 @@ impl Table {
 
     /// Makes the session due at `time`, unless it is due sooner.
     pub fn wake_by(&mut self, slot: usize, time: Instant) {
-        if time < self[slot].alarm {
-            self[slot].alarm = time;
+        if let Some(session) = self.slots[slot].as_deref_mut().filter(|it| time < it.alarm) {
+            session.alarm = time;
             self.alarms.push(Reverse((time, slot)));
         }
     }
@@ -179,7 +222,7 @@ impl Table {
     pub fn pop_due(&mut self, now: Instant) -> Option<usize> {
         while self.deadline() <= now {
             let Reverse((time, slot)) = self.alarms.pop()?;
-            if let Some(session) = self.get_mut(slot).filter(|session| session.alarm == time) {
+            if let Some(session) = self.slots[slot].as_deref_mut().filter(|session| session.alarm == time) {
                 session.alarm = Instant::NEVER;
                 return Some(slot);
             }

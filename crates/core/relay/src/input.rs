@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 use forward::parts::Parts;
+use ice::Source;
 use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::{Pipeline, Way};
 use wire::{Header, Instant};
@@ -43,7 +44,7 @@ impl Relay {
     /// Takes one that may have waited since it `arrived`. A trunk's datagrams carry their time of sending, but SRTP
     /// does not, and a packet that waited through a pause must not be taken for fresh.
     pub fn handle_waited(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &mut [u8]) {
-        self.read(now, arrived, from, datagram);
+        self.read(now, arrived, self.parts.webrtc.agent.source(from), datagram);
         self.switch_all(now);
     }
 
@@ -55,7 +56,9 @@ impl Relay {
     ) {
         let mut datagrams = datagrams.peekable();
         while datagrams.peek().is_some() {
-            let mut batch: ArrayVec<_, BATCH> = datagrams.by_ref().take(BATCH).collect();
+            let look_up =
+                |(arrived, from, datagram)| (arrived, self.parts.webrtc.agent.source(from), datagram);
+            let mut batch: ArrayVec<_, BATCH> = datagrams.by_ref().take(BATCH).map(look_up).collect();
             let [mut senders, mut receivers] = [const { ArrayVec::<_, BATCH>::new_const() }; 2];
             if !self.parts.flows.is_empty() {
                 let parties: ArrayVec<_, BATCH> =
@@ -74,9 +77,9 @@ impl Relay {
 
     /// The slot of the party that a datagram claims to be from, unless it will be dropped unread. A WebRTC party's
     /// packet is switched as it is read, so there is also the slot of the other party, if that is here.
-    fn parties_of(&self, from: SocketAddr, datagram: &[u8]) -> [Option<usize>; 2] {
+    fn parties_of(&self, from: Source, datagram: &[u8]) -> [Option<usize>; 2] {
         let Parts { webrtc, neighbours, flows, load, .. } = &self.parts;
-        let (slot, leg) = webrtc.agent.flow_at(from).unzip();
+        let (slot, leg) = webrtc.agent.flow_of(from).unzip();
         let sender = slot.or_else(|| neighbours.endpoint.slot_of(datagram));
         let sender = sender.filter(|&slot| !load.cpu_overload.suspension.has_caller(slot));
         [sender, sender.and(leg).and_then(|leg| flows.slot_of(&leg.other()))]
@@ -92,12 +95,13 @@ impl Relay {
         flows.slot_of(&leg).filter(|_| !self.parts.load.cpu_overload.suspension.has_call(leg.call))
     }
 
-    fn read(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &mut [u8]) {
+    fn read(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &mut [u8]) {
         for _ in 0..GUESTS_FOR_EACH {
             let Some((arrived, from, mut held)) = self.parts.load.cpu_overload.guest_queue.pop(now - arrived)
             else {
                 break;
             };
+            let from = self.parts.webrtc.agent.source(from);
             if !self.parts.turns_away(now, arrived, from, &held) {
                 self.take_in(now, arrived, from, &mut held);
             }
@@ -109,7 +113,7 @@ impl Relay {
         }
     }
 
-    fn take_in(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &mut [u8]) {
+    fn take_in(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &mut [u8]) {
         if self.parts.webrtc.agent.accepts(from, datagram) {
             if !self.parts.view.is_catching_up {
                 self.switch_all(now);
@@ -119,7 +123,7 @@ impl Relay {
         }
         let (endpoint, before) = (&mut self.parts.neighbours.endpoint, self.input.payloads.len());
         let was_isolated = now >= endpoint.last_heard() + ISOLATED_AFTER;
-        let peer = endpoint.handle_datagram(now, from, datagram, &mut self.input.payloads);
+        let peer = endpoint.handle_datagram(now, from.address, datagram, &mut self.input.payloads);
         let (is_back, count) =
             (was_isolated && endpoint.last_heard() >= now, self.input.payloads.len() - before);
         let is_usual = peer.is_some() && !is_back && !endpoint.has_events();
@@ -133,7 +137,7 @@ impl Relay {
         }
         match peer {
             Some(peer) => self.input.senders.extend((0..count).map(|nth| (peer, nth + 1 == count))),
-            None => self.parts.webrtc.agent.handle_stray(now, arrived, from, datagram),
+            None => self.parts.webrtc.agent.handle_stray(now, arrived, from.address, datagram),
         }
         if !is_usual {
             self.switch_all(now);

@@ -1,9 +1,7 @@
 //! Stock WebRTC parties. The [`ice::Agent`] speaks for each as the caller library would, and this connects it
 //! to the edge, to the trunks' liveness detection, and to the agents of other relays.
 
-use std::net::SocketAddr;
-
-use ice::{Action, Message, Watched};
+use ice::{Action, Message, Source, Watched};
 use trunk::{Health, Peer};
 use wire::{Address, Instant, RelayId, SiteId};
 
@@ -18,7 +16,7 @@ impl Relay {
         &mut self,
         now: Instant,
         arrived: Instant,
-        from: SocketAddr,
+        from: Source,
         datagram: &[u8],
     ) {
         let media = self.parts.webrtc.agent.handle_datagram(now, arrived, from, datagram);

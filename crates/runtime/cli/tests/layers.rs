@@ -8,7 +8,7 @@ use std::path::Path;
 const FLOORS: [&[&str]; 8] = [
     &["wire"],
     &["trunk", "routing", "directory"],
-    &["rtp", "ice", "record", "forward", "edge", "leader", "relay", "caller", "turn", "sidecar"],
+    &["rtp", "party", "ice", "record", "forward", "edge", "leader", "relay", "caller", "turn", "sidecar"],
     &["net", "mailbox", "sdk", "ffi", "connect", "daemon", "dashboard", "sidecar-daemon", "plan", "minter"],
     &["scenario", "check"],
     &["emulation", "attack"],
@@ -23,6 +23,7 @@ const PURE: &[&str] = &[
     "routing",
     "directory",
     "rtp",
+    "party",
     "ice",
     "record",
     "forward",

@@ -156,7 +156,7 @@ impl Session {
     pub fn on_absence(&mut self, now: Instant, from: RelayId, streams: &[u32]) {
         if self.election.lead.as_ref().is_some_and(|lead| lead.edge == from) {
             self.paths.note_absence(now);
-            self.classifier.learn(streams);
+            self.media.classifier.learn(streams);
         }
     }
 
@@ -301,7 +301,7 @@ impl Session {
         if now < until {
             self.election.timers.set(Timer::Detach, Some(until));
         } else if let Some(Lead { epoch, .. }) = self.election.lead {
-            self.heard_since = None;
+            self.media.heard_since = None;
             shared.actions.push_back(Action::Signal(self.leg(), Up::StandBy { epoch, wants_room: None }));
         }
     }

@@ -91,7 +91,7 @@ impl Session {
             *left -= 1;
             let Some(users) = self.shown.users_beside(self.claims.user) else { return };
             let firsts = self.election.lead.iter().flat_map(|lead| lead.first_successors());
-            let moved = Message::Moved { leg, address, streams: self.classifier.streams(), users };
+            let moved = Message::Moved { leg, address, streams: self.media.classifier.streams(), users };
             firsts.for_each(|to| shared.tell(to, moved.clone()));
         }
     }
@@ -115,7 +115,7 @@ impl Session {
         streams: &[u32],
     ) -> Option<SocketAddr> {
         self.election.lead.as_ref().filter(|lead| lead.edge == from && !self.election.is_edge())?;
-        self.classifier.learn(streams);
+        self.media.classifier.learn(streams);
         self.end_requested_bid(shared);
         if self.has_expelled {
             return None;
@@ -129,7 +129,7 @@ impl Session {
     pub(super) fn claim(&self) -> Option<Sighting> {
         let Whereabouts { vouched, is_present, .. } = &self.election.whereabouts;
         (self.election.is_edge() && *is_present)
-            .then(|| Sighting { streams: self.classifier.streams(), ..vouched.clone() })
+            .then(|| Sighting { streams: self.media.classifier.streams(), ..vouched.clone() })
     }
 
     /// Whether an `offer` may be for an observer, while another that `could_stand_in` is for the party.
@@ -167,7 +167,7 @@ impl Session {
             }
             return;
         };
-        self.classifier.learn(&party.streams);
+        self.media.classifier.learn(&party.streams);
         whereabouts.vouched = party;
         timers.run_until(Period::Absence, now);
         self.review_doubt(now);

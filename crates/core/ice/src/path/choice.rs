@@ -3,9 +3,10 @@
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
+use party::AWAY_INTERVAL;
 use wire::{Instant, Span};
 
-use super::{AWAY_INTERVAL, CHECK_INTERVAL, MOST_CHALLENGES, Path, Paths};
+use super::{CHECK_INTERVAL, Path, Paths};
 
 /// Beyond a round trip, the time for a party to get a packet of audio on a new path and to send its next there.
 const FOLLOWING: Span = Span::from_millis(100);
@@ -82,6 +83,12 @@ impl Paths {
         (0..index).filter(move |&older| self.all[older].origin == origin && self.all[older].has_consent(now))
     }
 
+    /// Whether any two paths are of one socket.
+    pub fn has_copies(&self) -> bool {
+        (1..self.all.len())
+            .any(|index| self.all[..index].iter().any(|it| it.origin == self.all[index].origin))
+    }
+
     /// Whether the party has moved to `address`, whose originals have this time of `grace` to answer. If so they are
     /// left. It is not known until one of them has answered, or `address` has and that time is over.
     pub fn settle_move(&mut self, now: Instant, address: SocketAddr, grace: &Range<Instant>) -> Option<bool> {
@@ -115,7 +122,7 @@ impl Paths {
 
     /// The paths of the party's other interfaces, while the best path owes an echo. It may have lost that network.
     pub fn alternatives(&mut self, now: Instant) -> impl Iterator<Item = &mut Path> {
-        let is_failing = |it: &&mut Path| it.silence(now).min(it.queue(now)) >= AWAY_INTERVAL;
+        let is_failing = |it: &&mut Path| it.silence(now).min(it.last_mile.queue(now)) >= AWAY_INTERVAL;
         let mut seen = Vec::from_iter(self.best(now).filter(is_failing).map(|best| best.origin));
         self.all.iter_mut().filter(move |path| {
             let is_current = seen.first().is_some_and(|best| best.generation == path.origin.generation);
@@ -153,7 +160,7 @@ impl Paths {
         let (index, origin) = (copy.unwrap_or(0), copy.map(|index| self.all[index].origin));
         self.all[..index].iter_mut().filter_map(move |path| {
             // One that has stopped answering is left alone.
-            let is_due = now >= path.next_challenge && path.challenges.len() < MOST_CHALLENGES;
+            let is_due = now >= path.next_challenge && !path.last_mile.is_full();
             (is_due && Some(path.origin) == origin && path.has_consent(now)).then(|| {
                 path.next_challenge = now + AWAY_INTERVAL;
                 path

@@ -7,16 +7,14 @@
 //! the party fall silent, so an older path that still works is kept (compare RFC 9000, section 9.3.3).
 
 mod choice;
-mod delay;
 mod set;
 mod signing;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 
-use stun_types::message::TransactionId;
+use party::{AWAY_INTERVAL, LastMile};
 use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
 
 pub use self::set::Paths;
@@ -42,15 +40,6 @@ const KEPT_ALIVE: Span = Span::from_secs(55);
 
 /// Any party that answers challenges has done so by then.
 const FIRST_ECHO: Span = Span::from_secs(2);
-
-/// The RTT is the least of this many samples, so that one stall does not make packets seem old.
-const SAMPLES: usize = 3;
-
-/// The interval between challenges to a party that is away from home. A queue can grow unseen for this long.
-pub const AWAY_INTERVAL: Span = Span::from_millis(40);
-
-/// Enough for an echo to count after 2.5 s, at 50 challenges a second. A queue whose echoes do not count stays unknown.
-const MOST_CHALLENGES: usize = 128;
 
 /// An address that is sent media is challenged once it has been silent for this long, and then at this interval.
 const QUIET: (Span, Span) = (Span::from_millis(200), Span::from_millis(50));
@@ -95,9 +84,7 @@ pub struct Path {
     heard: Instant,
     /// The anti-amplification budget: bytes that may still be sent to it before it is validated.
     credit: usize,
-    /// The open challenges, and when each was sent.
-    challenges: VecDeque<(TransactionId, Instant)>,
-    echoed: Option<Instant>,
+    pub last_mile: LastMile,
     /// When an echo or media last came. It is zero once the party has moved on, until either comes again.
     worked: Instant,
     /// When the party last showed that it, and no other, is here: by a check, or by a stream that it has sent before.
@@ -114,23 +101,13 @@ pub struct Path {
     kept_until: Instant,
     /// When media last came.
     sent: Instant,
-    /// Until when each challenge is sent twice.
-    doubled_until: Instant,
     /// When it may next be challenged because a copy of it has been heard.
     next_challenge: Instant,
-    round_trips: [Option<Span>; SAMPLES],
-    /// How much of each is known to have been a wait on the uplink.
-    uplink_waits: [Span; SAMPLES],
-    /// The RTT of a slow way that an echo has overtaken, and until when packets may still come by that way.
-    overtaken: (Span, Instant),
-    /// The last challenge that went that way, and how long before the quick one.
-    last_slow: Option<(TransactionId, Span)>,
-    shortest: Option<Span>,
 }
 
 impl Path {
     pub fn has_consent(&self, now: Instant) -> bool {
-        self.echoed.is_some_and(|echoed| now < echoed + CONSENT) && !self.has_lapsed(now)
+        self.last_mile.echoed().is_some_and(|echoed| now < echoed + CONSENT) && !self.has_lapsed(now)
     }
 
     fn has_lapsed(&self, now: Instant) -> bool {
@@ -143,18 +120,21 @@ impl Path {
 
     /// Whether a challenge is due, to complete the RTT samples or to renew consent.
     pub fn needs_challenge(&self, now: Instant) -> bool {
-        self.round_trips.contains(&None) || self.echoed.is_none_or(|echoed| now >= echoed + CONSENT / 3)
+        self.last_mile.lacks_samples()
+            || self.last_mile.echoed().is_none_or(|echoed| now >= echoed + CONSENT / 3)
     }
 
     /// Whether a challenge is due to renew the consent of a party that sends no checks, as GStreamer does.
     pub fn needs_consent(&self, now: Instant) -> bool {
-        self.echoed.is_some_and(|echoed| now >= echoed + CONSENT / 2)
-            && self.challenges.back().is_none_or(|&(_, sent)| now >= sent + PROOF)
+        self.last_mile.echoed().is_some_and(|echoed| now >= echoed + CONSENT / 2)
+            && self.last_mile.open().back().is_none_or(|&(_, sent)| now >= sent + PROOF)
     }
 
     /// Whether it has had time to answer a challenge, and never has.
     pub fn ignores_challenges(&self, now: Instant) -> bool {
-        self.echoed.is_none() && !self.challenges.is_empty() && now >= self.checks.0 + FIRST_ECHO
+        self.last_mile.echoed().is_none()
+            && !self.last_mile.open().is_empty()
+            && now >= self.checks.0 + FIRST_ECHO
     }
 
     /// Takes a check for what may be the party's last, unless its checks have gone on beyond connecting.
@@ -180,14 +160,19 @@ impl Path {
 
     /// Whether a challenge is due, to show that what is sent to the party still arrives.
     pub fn needs_heartbeat(&self, now: Instant) -> bool {
-        self.echoed.is_none_or(|echoed| now + self.round_trip() >= echoed + HEARTBEAT)
+        self.last_mile.echoed().is_none_or(|echoed| now + self.round_trip() >= echoed + HEARTBEAT)
     }
 
     /// Whether the party has stopped answering, though it may still send.
     pub fn is_deaf(&self, now: Instant) -> bool {
-        let last = self.challenges.get(MISSED_HEARTBEATS - 1).map(|&(_, sent)| sent).zip(self.echoed);
+        let last = self
+            .last_mile
+            .open()
+            .get(MISSED_HEARTBEATS - 1)
+            .map(|&(_, sent)| sent)
+            .zip(self.last_mile.echoed());
         // A queue on its uplink loses echoes as well, and no other edge would do better.
-        let patience = HEARTBEAT * 2 + self.uplink_waits[0];
+        let patience = HEARTBEAT * 2 + self.last_mile.uplink_wait();
         last.is_some_and(|(sent, echoed)| now > sent + self.round_trip() && now >= echoed + patience)
     }
 
@@ -197,7 +182,7 @@ impl Path {
             |&(_, sent): &(_, Instant)| now > sent.max(self.sent) + self.round_trip() + AWAY_INTERVAL;
         self.worked > Instant(0)
             && !self.may_be_anothers(now)
-            && !self.challenges.get(1).is_some_and(is_overdue)
+            && !self.last_mile.open().get(1).is_some_and(is_overdue)
     }
 
     fn is_sent_on(&self, now: Instant) -> bool {
@@ -241,6 +226,15 @@ impl Path {
         self.checks.1 - self.checks.0 >= OWNED_AT_FIRST
     }
 
+    /// Whether nothing is in question about it, so that a known stream from there is its party's.
+    fn is_settled(&self, now: Instant) -> bool {
+        self.disputed.is_none() && !self.is_in_doubt && !self.is_claimed() && self.has_consent(now)
+    }
+
+    fn note_proof(&mut self, time: Instant) {
+        (self.proved, self.is_in_doubt) = (time.max(self.proved), false);
+    }
+
     /// When its party last proved itself.
     pub fn proved(&self) -> Instant {
         self.proved
@@ -264,27 +258,9 @@ impl Path {
         left.is_some() || self.has_consent(now)
     }
 
-    pub fn note_challenge(&mut self, now: Instant, id: TransactionId) {
-        if self.challenges.len() == MOST_CHALLENGES {
-            self.challenges.pop_front();
-        }
-        self.challenges.push_back((id, now));
-    }
-
-    /// Notes data that only echoes can date. A lost one would pass for a stall, so challenges go twice for a while.
-    pub fn note_undated_data(&mut self, now: Instant) {
-        self.doubled_until = now + CHECK_INTERVAL;
-    }
-
     /// Whether a challenge is sent twice. Only its first echo counts.
     pub fn doubles_challenges(&self, now: Instant) -> bool {
-        now < self.doubled_until && self.has_consent(now)
-    }
-
-    /// Whether a queue that is being followed needs another challenge.
-    pub fn is_challenge_due(&self, now: Instant) -> bool {
-        let last = self.challenges.back().map(|&(_, sent)| sent).max(self.echoed);
-        last.is_none_or(|last| now >= last + AWAY_INTERVAL * 2)
+        self.last_mile.doubles_challenges(now) && self.has_consent(now)
     }
 
     /// For how long, beyond a round trip, neither an echo nor media has come.
@@ -293,6 +269,6 @@ impl Path {
     }
 
     pub fn round_trip(&self) -> Span {
-        self.round_trips.into_iter().flatten().min().unwrap_or_default()
+        self.last_mile.round_trip()
     }
 }

@@ -1,14 +1,13 @@
 //! All of one party's paths, and what its checks, echoes and media show of them.
 
-use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 
-use rtp::age::DRAINING;
+use party::LastMile;
 use stun_types::message::TransactionId;
 use wire::prefetch::Pass;
 use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
 
-use super::{CHECK_INTERVAL, KEPT_ALIVE, OWNED_AT_FIRST, Origin, PROOF, Path, SAMPLES};
+use super::{CHECK_INTERVAL, KEPT_ALIVE, OWNED_AT_FIRST, Origin, PROOF, Path};
 
 /// Two interfaces with two address families, and as many again during an ICE restart.
 const MOST_PATHS: usize = 8;
@@ -78,8 +77,7 @@ impl Paths {
                 lapses: Some(now),
                 heard: now,
                 credit: 0,
-                challenges: VecDeque::new(),
-                echoed: None,
+                last_mile: LastMile::default(),
                 worked: Instant(0),
                 proved: now,
                 is_in_doubt: false,
@@ -88,13 +86,7 @@ impl Paths {
                 checks: (now, now, Span::ZERO),
                 kept_until: Instant(0),
                 sent: Instant(0),
-                doubled_until: Instant(0),
                 next_challenge: Instant(0),
-                round_trips: [None; SAMPLES],
-                uplink_waits: [Span::ZERO; SAMPLES],
-                overtaken: (Span::ZERO, Instant(0)),
-                last_slow: None,
-                shortest: None,
             }),
         };
         path.lapses = path.lapses.map(|_| self.checked + UNCHECKED);
@@ -115,7 +107,7 @@ impl Paths {
         let best = &self.all[self.best_index(now)?];
         let known = self.all.iter().find(|path| path.address == address);
         // A validated address needs another challenge only if earlier hearsay has taken its place.
-        if known.is_some_and(|it| it.echoed.is_some())
+        if known.is_some_and(|it| it.last_mile.echoed().is_some())
             && (best.address == address || !best.may_be_anothers(now))
         {
             return None;
@@ -150,28 +142,13 @@ impl Paths {
         if (path.is_given_up(now) && !path.is_kept_alive(now) && !is_signed) || path.has_lapsed(now) {
             return false;
         }
-        if let Some((_, lead)) = path.last_slow.take_if(|&mut (slow, _)| slow == id) {
-            path.overtaken.1 = path.overtaken.1.min(now + lead + DRAINING);
+        if !path.last_mile.on_echo(now, id.into(), wire::framing::is_tunnelled(address)) {
+            return false;
         }
-        let Some(index) = path.challenges.iter().position(|&(open, _)| open == id) else { return false };
-        let round_trip = now - path.challenges[index].1;
-        // A queue keeps its order. A delay that ends at once does not: earlier echoes are missing, and this is much quicker.
-        // TCP keeps its order whatever the delay.
-        let may_overtake = index > 0 && !wire::framing::is_tunnelled(address);
-        if let Some(slow) = path.round_trips[0].filter(|&last| may_overtake && last > round_trip + DRAINING) {
-            path.overtaken = (slow, now + (slow - round_trip));
-            let (last, sent) = path.challenges[index - 1];
-            path.last_slow = Some((last, path.challenges[index].1 - sent));
-        }
-        path.challenges.drain(..=index);
-        (path.echoed, path.heard, path.worked) = (Some(now), now, now);
+        (path.heard, path.worked) = (now, now);
         if is_signed {
             (path.proved, path.is_in_doubt, path.has_signed, path.disputed) = (now, false, true, None);
         }
-        path.round_trips.rotate_right(1);
-        path.uplink_waits.rotate_right(1);
-        (path.round_trips[0], path.uplink_waits[0]) = (Some(round_trip), Span::ZERO);
-        path.shortest = Some(path.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
         let new = path.origin;
         let is_better = |old: Origin| old.generation != new.generation || old.priority < new.priority;
         if self.oldest_sending(now).is_some_and(|old| old < place && is_better(self.all[old].origin))
@@ -185,7 +162,7 @@ impl Paths {
     /// Notes that the party itself was at `address` at this `time`.
     pub fn note_proof(&mut self, time: Instant, address: SocketAddr) {
         if let Some(path) = self.all.iter_mut().find(|path| path.address == address) {
-            (path.proved, path.is_in_doubt) = (time.max(path.proved), false);
+            path.note_proof(time);
         }
     }
 
@@ -237,19 +214,36 @@ impl Paths {
             .map(|it| it.address.port())
     }
 
-    /// Notes media from `address`, and gives its path, unless that is not validated, or is an observer's.
+    /// Notes media from `address`, and gives its path's place, unless that is not validated, or is an observer's.
     ///
     /// A socket that has been given a new address stops answering at its old one. But some agents give all their sockets
     /// one priority. So unless the party `follows_media`, the older path must also be the one that it sends on.
-    pub fn on_media(&mut self, now: Instant, address: SocketAddr, follows_media: bool) -> Option<&Path> {
+    pub fn on_media(&mut self, now: Instant, address: SocketAddr, follows_media: bool) -> Option<usize> {
         let index = self.all.iter().position(|path| path.address == address && path.has_consent(now))?;
         let is_at_work = |it: &Path| it.answers(now) && (follows_media || it.is_sent_on(now));
         if self.originals(now, index).any(|original| is_at_work(&self.all[original])) {
             return None;
         }
+        self.note_media(now, index);
+        Some(index)
+    }
+
+    /// The same for a known stream, which is proof, if nothing is in question about `address`. No path may be [a copy](Self::has_copies).
+    pub fn on_settled_media(&mut self, now: Instant, address: SocketAddr) -> Option<usize> {
+        let index = self.all.iter().position(|path| path.address == address && path.is_settled(now))?;
+        self.note_media(now, index).note_proof(now);
+        Some(index)
+    }
+
+    fn note_media(&mut self, now: Instant, index: usize) -> &mut Path {
         let path = &mut self.all[index];
-        (self.source, path.worked, path.sent) = (Some((address, now)), now, now);
-        Some(path)
+        (self.source, path.worked, path.sent) = (Some((path.address, now)), now, now);
+        path
+    }
+
+    /// The path at a place that either has just given.
+    pub fn in_place(&mut self, index: usize) -> &mut Path {
+        &mut self.all[index]
     }
 
     /// Whether the party keeps to its best path. One that has only answered there may have chosen another candidate,
@@ -269,7 +263,7 @@ impl Paths {
     }
 
     pub fn unvalidated(&mut self) -> impl Iterator<Item = &mut Path> {
-        self.all.iter_mut().filter(|path| path.echoed.is_none())
+        self.all.iter_mut().filter(|path| path.last_mile.echoed().is_none())
     }
 
     pub fn take_owed_answer(&mut self, address: SocketAddr) -> Option<Vec<u8>> {
@@ -300,7 +294,7 @@ impl Paths {
 
     /// When the party was last heard at a validated address.
     pub fn last_heard(&self) -> Option<Instant> {
-        let validated = self.all.iter().filter(|path| path.echoed.is_some());
+        let validated = self.all.iter().filter(|path| path.last_mile.echoed().is_some());
         validated.map(|path| path.heard.max(self.last_media())).max()
     }
 
@@ -309,7 +303,7 @@ impl Paths {
     }
 
     pub fn age_error(&self, now: Instant, link: Option<Span>) -> Option<Span> {
-        Some(self.all[self.best_index(now)?].age_error(now, link))
+        Some(self.all[self.best_index(now)?].last_mile.age_error(now, link))
     }
 
     /// Whether `address` is a path at which the party may not be.

@@ -19,7 +19,7 @@ impl Path {
     /// A change voids the open challenges. Otherwise a STUN server's rejection of a signed one would pass for an echo.
     pub fn set_signer(&mut self, signer: Option<Box<ChallengeSigner>>) {
         if self.signer.is_some() != signer.is_some() {
-            self.challenges.clear();
+            self.last_mile.void_challenges();
         }
         self.signer = signer;
     }
@@ -60,16 +60,17 @@ impl Path {
 
     /// Notes that whoever is at the address has answered the signed challenge `id`, and could not sign.
     pub fn note_stranger(&mut self, now: Instant, id: TransactionId) {
-        if self.signer_of(id).is_some() && self.challenges.iter().any(|&(open, _)| open == id) {
+        if self.signer_of(id).is_some() && self.last_mile.open().iter().any(|&(open, _)| open == id.into()) {
             self.disputed = Some(now);
         }
     }
 
     /// Whether a challenge is due, to end a doubt or a dispute.
     pub fn needs_signature(&self, now: Instant) -> bool {
-        let is_asked = || self.challenges.back().is_some_and(|&(id, _)| self.signer_of(id).is_some());
+        let is_asked =
+            || self.last_mile.open().back().is_some_and(|&(id, _)| self.signer_of(id.into()).is_some());
         let is_needed = self.disputed.is_some() || (self.is_in_doubt && self.signer.is_some());
-        is_needed && (!is_asked() || self.is_challenge_due(now))
+        is_needed && (!is_asked() || self.last_mile.is_challenge_due(now))
     }
 
     /// Whether the party has failed to sign. Nothing passes either way until it does, by an echo or a check.

@@ -1,3 +1,5 @@
+use stun_types::message::TransactionId;
+
 use super::*;
 
 const UDP: u16 = 2;
@@ -15,7 +17,7 @@ fn address(port: u16) -> SocketAddr {
 /// A check at `ms`, and its challenge's echo 20 ms later.
 fn validate(paths: &mut Paths, ms: u64, port: u16) {
     let (id, origin) = (TransactionId::from(u128::from(ms)), Origin { generation: 0, priority: port.into() });
-    paths.note_check(at(ms), address(port), origin, 100, None).0.note_challenge(at(ms), id);
+    paths.note_check(at(ms), address(port), origin, 100, None).0.last_mile.note_challenge(at(ms), id.into());
     assert!(paths.on_echo(at(ms + 20), address(port), id));
 }
 
@@ -30,7 +32,8 @@ fn a_last_mile_counts_with_its_whole_round_trip() {
     let mut paths = Paths::default();
     validate(&mut paths, 0, UDP);
     let (path, ms) = (paths.best(at(20)).unwrap(), Span::from_millis);
-    let delays = |link| [path.uplink_delay(at(20), link), path.downlink_delay(at(20), link)];
+    let delays =
+        |link| [path.last_mile.uplink_delay(at(20), link), path.last_mile.downlink_delay(at(20), link)];
     assert_eq!([None, Some(ms(12))].map(delays), [[ms(20); 2], [ms(6 + 8); 2]]);
 }
 
@@ -40,9 +43,9 @@ fn a_queue_that_grows_between_two_echoes_counts_for_a_party_that_is_away() {
     let mut paths = Paths::default();
     validate(&mut paths, 0, UDP);
     let path = paths.best(at(20)).unwrap();
-    [100_u64, 140].into_iter().for_each(|ms| path.note_challenge(at(ms), u128::from(ms).into()));
+    [100_u64, 140].into_iter().for_each(|ms| path.last_mile.note_challenge(at(ms), ms.into()));
     assert!(paths.on_echo(at(320), address(UDP), 100_u128.into()));
-    let delay = paths.best(at(350)).unwrap().uplink_delay(at(350), Some(Span::from_millis(20)));
+    let delay = paths.best(at(350)).unwrap().last_mile.uplink_delay(at(350), Some(Span::from_millis(20)));
     assert!(delay >= at(350) - at(120), "a packet is older than it is taken to be");
 }
 
@@ -53,11 +56,15 @@ fn an_echo_overtakes_no_packet_on_tcp() {
     let queues = [address(UDP), connection].map(|address| {
         let (mut paths, origin) = (Paths::default(), Origin { generation: 0, priority: 1 });
         for (sent, echoed) in [(0_u64, Some(20)), (100, Some(3_120)), (3_150, None), (3_200, Some(3_220))] {
-            let id = u128::from(sent).into();
-            paths.note_check(at(sent), address, origin, 100, None).0.note_challenge(at(sent), id);
+            let id = TransactionId::from(u128::from(sent));
+            paths
+                .note_check(at(sent), address, origin, 100, None)
+                .0
+                .last_mile
+                .note_challenge(at(sent), id.into());
             assert!(echoed.is_none_or(|ms| paths.on_echo(at(ms), address, id)));
         }
-        paths.at(address).unwrap().overtaken_queue(at(3_300))
+        paths.at(address).unwrap().last_mile.overtaken_queue(at(3_300))
     });
     assert_eq!(queues, [Span::from_secs(3), Span::ZERO]);
 }
@@ -67,9 +74,9 @@ fn an_echo_overtakes_no_packet_on_tcp() {
 fn one_slow_echo_does_not_silence_a_path_that_is_seldom_challenged() {
     let mut paths = Paths::default();
     validate(&mut paths, 0, UDP);
-    paths.best(at(20)).unwrap().note_challenge(at(100), 100_u128.into());
+    paths.best(at(20)).unwrap().last_mile.note_challenge(at(100), 100);
     assert!(paths.on_echo(at(170), address(UDP), 100_u128.into()));
-    let delay = paths.best(at(2_000)).unwrap().uplink_delay(at(2_000), Some(Span::from_millis(20)));
+    let delay = paths.best(at(2_000)).unwrap().last_mile.uplink_delay(at(2_000), Some(Span::from_millis(20)));
     assert!(delay <= Span::from_millis(100), "{delay:?}");
 }
 
@@ -81,7 +88,11 @@ fn a_party_that_chooses_for_itself_is_heard_on_the_newer_of_two_like_paths() {
     for ms in (0..2_000).step_by(20) {
         for address in addresses {
             let id = TransactionId::from(u128::from(ms));
-            paths.note_check(at(ms), address, origin, 100, None).0.note_challenge(at(ms), id);
+            paths
+                .note_check(at(ms), address, origin, 100, None)
+                .0
+                .last_mile
+                .note_challenge(at(ms), id.into());
             paths.note_proof(at(ms), address);
             assert!(paths.on_echo(at(ms), address, id));
         }
@@ -108,11 +119,11 @@ fn another_interface_is_tried_while_the_one_in_use_owes_an_echo_and_is_used_once
     validate(&mut paths, 0, wifi);
     validate(&mut paths, 100, cellular);
     assert_eq!(after_media(&mut paths, 1_000, wifi), wifi);
-    paths.best(at(1_100)).unwrap().note_challenge(at(1_100), 1_u128.into());
+    paths.best(at(1_100)).unwrap().last_mile.note_challenge(at(1_100), 1);
     assert_eq!(paths.alternatives(at(1_130)).count(), 0);
 
-    paths.best(at(1_200)).unwrap().note_challenge(at(1_200), 2_u128.into());
-    paths.alternatives(at(1_200)).for_each(|path| path.note_challenge(at(1_200), 3_u128.into()));
+    paths.best(at(1_200)).unwrap().last_mile.note_challenge(at(1_200), 2);
+    paths.alternatives(at(1_200)).for_each(|path| path.last_mile.note_challenge(at(1_200), 3));
     assert_eq!(paths.best(at(1_270)).unwrap().address.port(), wifi);
     assert!(paths.on_echo(at(1_270), address(cellular), 3_u128.into()));
     assert_eq!(paths.best(at(1_270)).unwrap().address.port(), cellular);

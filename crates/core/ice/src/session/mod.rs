@@ -1,42 +1,38 @@
-//! One party's session at one candidate: its state, its checks and its timers. Its media is in `from_party` and
-//! `to_party`, and `election` has the rest.
+//! One party's session at one candidate. Its packets need only its media record and its paths ([`crate::carrier`]). All the
+//! rest is control: its checks and timers here, its unusual packets in `from_party` and `to_party`, and its `election`.
 
 mod audio_clock;
 mod from_party;
 mod new_streams;
+mod terms;
 mod to_party;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use party::{ClockReading, MediaRecord};
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
-use rtp::age::{Stalls, Uplink};
-use rtp::{Classifier, Handshake, Protocol, RecentPackets};
+use rtp::age::Stalls;
 use stun_types::message::TransactionId;
 use wire::access::Reason;
 use wire::prefetch::Pass;
 use wire::reception::Echoes;
 use wire::{
-    Address, Directory, IceClaims, Instant, Kind, Leg, Outbox, PublicKey, RelayId, SiteId, Span, Trouble,
-    VideoRate,
+    Address, Directory, IceClaims, Instant, Leg, Outbox, PublicKey, RelayId, SiteId, Span, Trouble, VideoRate,
 };
 
-use self::audio_clock::AudioClock;
 use self::new_streams::NewStreams;
-use crate::custody::{Custody, Floor};
+use crate::custody::Custody;
 use crate::denials::Shown;
-use crate::downlink::Downlink;
 use crate::dtls::RecordNumbers;
 use crate::election::Election;
 use crate::liveness::Liveness;
 use crate::message::OwnPassword;
 use crate::newcomer::Newcomer;
 use crate::path::{CHECK_INTERVAL, Path, Paths};
-use crate::rate::Follower;
 use crate::rebinding::Rebinding;
-use crate::shaper::Shaper;
 use crate::stun::{self, Check};
 use crate::{Action, Counters, Lead, Message};
 
@@ -45,9 +41,6 @@ pub const FORGOTTEN: Span = Span::from_secs(20);
 
 /// A party has given up waiting for the answer to a check that is this old.
 const STALE_CHECK: Span = Span::from_secs(1);
-
-/// A handshake is repeated if it is lost. A packet that is older may belong to an earlier one, and would end a new one.
-const DTLS_LIFETIME: Span = Span::from_secs(1);
 
 /// A stream that has been silent for this long has stopped. A muted Opus sender sends a packet every 400 ms.
 pub const STOPPED: Span = Span::from_millis(500);
@@ -104,7 +97,7 @@ impl Shared {
     }
 
     /// A function that sends packets `to` a party, and drops those that have expired.
-    fn sender(&mut self, now: Instant, to: SocketAddr) -> impl FnMut(&[u8], Instant) {
+    pub fn sender(&mut self, now: Instant, to: SocketAddr) -> impl FnMut(&[u8], Instant) {
         move |packet, expires| match now < expires {
             true => self.outbox.push_until(to, packet, expires),
             false => self.counters.late += 1,
@@ -120,7 +113,7 @@ impl Shared {
             None => &rtp::challenge(id)[..],
         };
         if path.permits(now, challenge) {
-            path.note_challenge(now, id);
+            path.last_mile.note_challenge(now, id.into());
             self.outbox.push(path.address, challenge);
             if path.doubles_challenges(now) {
                 self.outbox.push(path.address, challenge);
@@ -134,20 +127,9 @@ pub fn slot_of_challenge(id: TransactionId) -> usize {
     (u128::from(id) >> 64) as usize
 }
 
-/// The kind of a packet of WebRTC. DTLS goes as control, which the overlay repairs for longer.
-fn classify(classifier: &mut Classifier, now: Instant, packet: &[u8]) -> Option<Kind> {
-    match Protocol::of(packet) {
-        Protocol::Rtp(_) | Protocol::Rtcp => Some(classifier.classify(now, packet)),
-        Protocol::Dtls => Some(Kind::Control),
-        Protocol::Stun | Protocol::Other => None,
-    }
-}
-
-fn downlink_in<'a>(place: &'a mut Option<Box<Downlink>>, claims: &IceClaims) -> &'a mut Downlink {
-    place.get_or_insert_with(|| Downlink::new(claims.deadline).into())
-}
-
 pub struct Session {
+    pub media: MediaRecord,
+    pub paths: Paths,
     pub slot: usize,
     /// Its slot in the relay's flow table, once it is announced.
     pub flow: u32,
@@ -165,7 +147,6 @@ pub struct Session {
     pub signer: Option<PublicKey>,
     /// The party's own password, if its page has given that.
     pub own_password: Option<Box<OwnPassword>>,
-    pub paths: Paths,
     pub election: Election,
     /// When its next timer is due.
     pub alarm: Instant,
@@ -175,10 +156,6 @@ pub struct Session {
     pub is_expired: bool,
     /// The relay has been told of it.
     pub is_announced: bool,
-    pub last_delivery: Instant,
-    /// The SSRC and the sequence number of its latest audio, or of video while it sends none, and when that came.
-    pub position: Option<(u32, u16)>,
-    positioned: Instant,
     /// The false claims to its stream from unknown addresses, since its last check.
     pub wrong_guesses: u8,
     pub rebinding: Option<Box<Rebinding>>,
@@ -187,43 +164,27 @@ pub struct Session {
     pub adding: Option<(u32, Instant)>,
     /// The SSRCs by which the table finds it.
     pub named_streams: Vec<u32>,
-    pub follower: Follower,
-    pub shaper: Shaper,
     /// When it began, or its page last asked this candidate to stand by.
     pub wanted: Instant,
     /// Whether its page has asked this candidate to stand by.
     pub is_standing_by: bool,
     /// The RTT of the link to its home site, if it is away. Until that is known, all of its path is taken to be the link.
     pub link: Span,
-    pub classifier: Classifier,
     new_streams: Option<Box<NewStreams>>,
     records: RecordNumbers,
-    handshake: Handshake,
-    stalls: Stalls,
-    uplink: Uplink,
-    /// The party's own latest packets. The other party's edge drops copies too, but it may change between the two.
-    passed_on: RecentPackets,
-    /// When its media began to come here, since it last had another edge. This relay knows none of its earlier packets.
-    pub heard_since: Option<Instant>,
-    pub audio_clock: AudioClock,
+    /// Which standby was last told its audio's clock, and what.
+    told_clock: Option<(RelayId, ClockReading)>,
     /// Until when its first stream is expected, after a handshake. That is dated by the last echo before it.
     pub expects_media_until: Instant,
-    /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
-    pub took_over: Instant,
-    /// The first and the last of the latest packets for the party, if all of those were too late to send.
-    pub late: Option<(Instant, Instant)>,
-    pub floor: Floor,
     /// How the party has answered this edge on its best path, since the call's record last took that.
     pub echoes: Echoes,
-    /// Only the edge has one, and a relay that still gets packets for the party.
-    downlink: Option<Box<Downlink>>,
-    /// The deadline of its resequencer. It is kept here so that a packet from the party need not read the downlink.
-    reordered_until: Instant,
 }
 
 impl Session {
     pub fn new(now: Instant, slot: usize, claims: IceClaims, key: stun::Key) -> Self {
         Self {
+            media: MediaRecord::new(now, claims.deadline, claims.video_limit.min(VideoRate::MOST)),
+            paths: Paths::default(),
             slot,
             flow: u32::MAX,
             claims,
@@ -234,49 +195,31 @@ impl Session {
             has_expelled: false,
             signer: None,
             own_password: None,
-            paths: Paths::default(),
             election: Election::default(),
             alarm: Instant::NEVER,
             follows_media: false,
             is_expired: false,
             is_announced: false,
-            last_delivery: now,
-            position: None,
-            positioned: Instant(0),
             wrong_guesses: 0,
             rebinding: None,
             newcomer: None,
             adding: None,
             named_streams: Vec::new(),
-            follower: Follower::new(now, claims.video_limit.min(VideoRate::MOST)),
-            shaper: Shaper::default(),
             wanted: now,
             is_standing_by: false,
             link: Span(u64::MAX),
-            classifier: Classifier::of_webrtc(),
             new_streams: None,
             records: RecordNumbers::default(),
-            handshake: Handshake::default(),
-            stalls: Stalls::default(),
-            uplink: Uplink::default(),
-            passed_on: RecentPackets::new(claims.deadline.span()),
-            heard_since: None,
-            audio_clock: AudioClock::default(),
+            told_clock: None,
             expects_media_until: Instant(0),
-            took_over: Instant(0),
-            late: None,
-            floor: Floor::default(),
             echoes: Echoes::default(),
-            downlink: None,
-            reordered_until: Instant::NEVER,
         }
     }
 
-    /// Takes the claims of the latest check. A longer deadline needs a longer memory for copies.
+    /// Takes the claims of the latest check.
     pub fn set_claims(&mut self, claims: IceClaims) {
         self.claims = claims;
-        let of_downlink = self.downlink.iter_mut().flat_map(|it| [&mut it.recent, &mut it.lent]);
-        of_downlink.chain([&mut self.passed_on]).for_each(|it| it.lengthen(claims.deadline.span()));
+        self.media.allow_for(claims.deadline);
     }
 
     pub fn leg(&self) -> Leg {
@@ -286,12 +229,7 @@ impl Session {
     pub fn prefetch(&self, pass: Pass) -> Option<()> {
         let pass = pass.follow(self)?;
         self.paths.prefetch(pass);
-        if pass.receives() {
-            self.classifier.prefetch(pass);
-            self.uplink.prefetch(pass);
-            self.passed_on.prefetch(pass);
-        }
-        self.downlink.as_deref().filter(|_| pass.sends())?.prefetch(pass)
+        self.media.prefetch(pass)
     }
 
     pub fn video_limit(&self) -> VideoRate {
@@ -306,12 +244,8 @@ impl Session {
     pub fn age_errors(&self, now: Instant, shared: &Shared) -> Option<[Span; 2]> {
         let error = self.paths.age_error(now, self.is_away(shared).then_some(self.link))?;
         // A call is admitted before its media can show any stall, and must still be heard once it has.
-        let seen = self.election.ticket().map(|_| [self.stalls.usual_wait(), self.stalls.margin()]);
+        let seen = self.election.ticket().map(|_| self.media.stall_margins());
         Some(seen.unwrap_or(Stalls::WORST).map(|stall| error + stall))
-    }
-
-    pub fn ssrc(&self) -> Option<u32> {
-        self.position.map(|(ssrc, _)| ssrc)
     }
 
     /// Answers a verified check. Returns the address that was evicted to make space for this one, if any.
@@ -371,7 +305,7 @@ impl Session {
             }
         }
         self.challenge_originals(now, shared, None);
-        self.release_withheld(now, shared);
+        self.carrier(shared).release_withheld(now, shared);
         self.review(now, shared);
         evicted
     }
@@ -396,23 +330,22 @@ impl Session {
         from: SocketAddr,
         id: TransactionId,
     ) -> bool {
-        let least = self.paths.source(from).map(|path| path.latest_and_least().1);
+        let least = self.paths.source(from).map(|path| path.last_mile.latest_and_least().1);
         let is_counted = self.election.is_edge() && shared.backlog.is_none();
         let best = self.paths.best(now).filter(|path| is_counted && path.address == from);
-        let echoes = best.and_then(|path| path.echoes_with(now, id));
+        let echoes = best.and_then(|path| path.last_mile.echoes_with(now, id.into()));
         if self.election.is_refused() || !self.paths.on_echo(now, from, id) {
             return false;
         }
         self.echoes = self.echoes.then(echoes.unwrap_or_default());
         if let Some((path, least)) = self.paths.source(from).zip(least) {
-            self.uplink.on_echo(path.latest_and_least().0, least, path.overtaken_queue(now));
-            path.note_uplink_wait(self.uplink.wait_of_echo(now));
+            self.media.on_echo(now, &mut path.last_mile, least);
         }
         if !std::mem::replace(&mut self.is_announced, true) {
             shared.actions.push_back(Action::Arrived(self.claims));
             self.offer(now, shared);
         }
-        self.release_withheld(now, shared);
+        self.carrier(shared).release_withheld(now, shared);
         self.on_party_answers(now, shared);
         true
     }
@@ -428,15 +361,11 @@ impl Session {
         if now >= end {
             return None;
         }
-        if let Some(downlink) = &mut self.downlink {
-            match self.paths.best(now) {
-                Some(path) => downlink.resequencer.release(now, shared.sender(now, path.address)),
-                None => downlink.resequencer = Default::default(),
-            }
-            self.reordered_until = downlink.resequencer.deadline();
+        self.media.release_reordered(now, self.paths.best(now).map(|path| shared.sender(now, path.address)));
+        if !self.election.is_edge() {
+            self.media.drop_idle_downlink(now);
         }
-        self.downlink.take_if(|it| !self.election.is_edge() && it.is_idle(now));
-        while let Some((media, packet)) = self.shaper.release(now) {
+        while let Some((media, packet)) = self.media.release_shaped(now) {
             shared.actions.push_back(Action::Release(media, packet));
         }
         self.run_timers(now, shared)?;
@@ -458,6 +387,6 @@ impl Session {
 
     pub fn deadline(&self) -> Instant {
         let proved = self.rebinding.as_ref().map_or(Instant::NEVER, |it| it.due);
-        self.election.deadline().min(self.shaper.deadline()).min(self.reordered_until).min(proved)
+        self.election.deadline().min(self.media.deadline()).min(proved)
     }
 }

@@ -64,7 +64,7 @@ impl Session {
 
     fn revoke_new_streams(&mut self, address: SocketAddr) {
         if let Some(new) = self.new_streams.take_if(|it| it.address == address) {
-            self.classifier.forget(&new.ssrcs);
+            self.media.classifier.forget(&new.ssrcs);
             self.paths.revoke_proof(new.proved, address);
         }
     }

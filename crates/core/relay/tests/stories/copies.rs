@@ -388,11 +388,13 @@ fn lone_agent(world: &World, credential: &wire::Credential, address: Handle) -> 
     agent.handle_datagram(
         now,
         now,
-        address,
+        agent.source(address),
         &Signer::new(credential.ice.as_ref().unwrap(), 1).check(1, false),
     );
     let echo = [&[1, 0x11, 0, 0], &agent.outbox().iter().next().unwrap().1[4..20]].concat();
-    [&echo[..], &[22; 40]].into_iter().for_each(|it| _ = agent.handle_datagram(now, now, address, it));
+    [&echo[..], &[22; 40]]
+        .into_iter()
+        .for_each(|it| _ = agent.handle_datagram(now, now, agent.source(address), it));
     agent
 }
 
@@ -405,7 +407,7 @@ fn a_party_on_tcp_is_challenged_while_its_input_counts_as_a_backlog() {
     let challenges = [0, 500].map(|backlog| {
         let (mut agent, now) = (lone_agent(&world, &credential, party), world.now + ms(backlog));
         let before = agent.outbox().iter().count();
-        agent.handle_datagram(now, world.now, party, &[0x80; 40]);
+        agent.handle_datagram(now, world.now, agent.source(party), &[0x80; 40]);
         agent.outbox().iter().count() - before
     });
     assert_eq!(challenges, [0, 1]);

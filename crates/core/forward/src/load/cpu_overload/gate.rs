@@ -3,8 +3,7 @@
 //! Each sender's input stays in order of arrival, so no trunk sees reordering. It is dropped at the queue's head, where
 //! its age and its call are known.
 
-use std::net::SocketAddr;
-
+use ice::Source;
 use wire::{Instant, Purpose, Span};
 
 use super::CpuOverload;
@@ -14,7 +13,7 @@ use crate::parts::Parts;
 
 impl Parts {
     /// Measures a datagram's wait, and says whether this lane has no time to read it.
-    pub fn turns_away(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
+    pub fn turns_away(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &[u8]) -> bool {
         self.load.cpu_overload.backlog.note_read(now, arrived);
         let is_old = now - arrived >= TOO_OLD;
         let is_dropped = self.load.cpu_overload.is_overloaded(now)
@@ -29,19 +28,19 @@ impl Parts {
 
     /// Puts a guest's datagram in the guests' queue, if the lane's own callers must go first. Returns whether it did.
     #[inline]
-    pub fn puts_off(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &[u8]) -> bool {
+    pub fn puts_off(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &[u8]) -> bool {
         let is_overloaded = self.load.cpu_overload.is_overloaded(now);
         let CpuOverload { guest_queue, backlog, .. } = &mut self.load.cpu_overload;
         if !guest_queue.is_needed(if is_overloaded { now - arrived } else { Span::ZERO }) {
             return false;
         }
         backlog.note_wait(now - guest_queue.oldest().unwrap_or(now));
-        let stock_client = self.webrtc.agent.flow_at(from).map(|(slot, _)| slot);
+        let stock_client = self.webrtc.agent.flow_of(from).map(|(slot, _)| slot);
         let slot = stock_client.or_else(|| self.neighbours.endpoint.slot_of(datagram));
         let is_guest = slot.is_some_and(|slot| self.flows.is_guest(slot));
         if is_guest {
             self.out.counters.put_off += 1;
-            self.out.counters.unread += guest_queue.push(now, (arrived, from, datagram.to_vec()));
+            self.out.counters.unread += guest_queue.push(now, (arrived, from.address, datagram.to_vec()));
         }
         is_guest
     }
@@ -50,10 +49,10 @@ impl Parts {
     /// soon does. A WebRTC party can't be told.
     ///
     /// All else is shed too if it `is_old`, but for what a suspended caller sends beside probes. That holds its messages.
-    fn is_shed(&mut self, now: Instant, is_old: bool, from: SocketAddr, datagram: &[u8]) -> bool {
+    fn is_shed(&mut self, now: Instant, is_old: bool, from: Source, datagram: &[u8]) -> bool {
         let CpuOverload { video, suspension, .. } = &mut self.load.cpu_overload;
         let (agent, endpoint) = (&self.webrtc.agent, &mut self.neighbours.endpoint);
-        if let Some((slot, leg)) = agent.flow_at(from) {
+        if let Some((slot, leg)) = agent.flow_of(from) {
             return is_old
                 || video.drops(leg.call) && agent.is_video(from, datagram)
                 || suspension.has_caller(slot)

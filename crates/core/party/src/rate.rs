@@ -26,6 +26,7 @@ pub fn bytes_to_reserve(kind: Kind, packet: &[u8], last: Option<u32>) -> usize {
     }
 }
 
+/// Follows what one party sends with its reservation.
 pub struct Follower {
     reservation: Reservation,
     window_began: Instant,
@@ -52,16 +53,19 @@ impl Follower {
         *self = Self { reservation: std::mem::take(&mut self.reservation), ..Self::new(now, video) };
     }
 
+    /// What the edge is asked for.
     pub fn request(&self) -> VideoRequest {
         self.reservation.request()
     }
 
+    /// Takes the edge's answer.
     pub fn on_status(&mut self, now: Instant, status: VideoStatus) {
         if self.reservation.reserved().is_none() && self.reservation.on_status(now, status) {
             (self.hold_began, self.peak) = (now, Rate::ZERO);
         }
     }
 
+    /// Whether the last request was refused.
     pub fn is_refused(&self) -> bool {
         self.reservation.retry_at().is_some()
     }

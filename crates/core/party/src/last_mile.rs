@@ -1,0 +1,223 @@
+//! How long a packet takes to and from one of a party's addresses, as far as its echoes of challenges show.
+
+use std::collections::VecDeque;
+
+use rtp::age::{DRAINING, NOTABLE};
+use wire::reception::Echoes;
+use wire::{Instant, Span};
+
+/// The interval between challenges to a party that is away from home. A queue can grow unseen for this long.
+pub const AWAY_INTERVAL: Span = Span::from_millis(40);
+
+/// The RTT is the least of this many samples, so that one stall does not make packets seem old.
+const SAMPLES: usize = 3;
+
+/// Enough for an echo to count after 2.5 s, at 50 challenges a second. A queue whose echoes do not count stays unknown.
+const MOST_CHALLENGES: usize = 128;
+
+/// For how long challenges go twice, after data that only echoes can date.
+const DOUBLING: Span = Span::from_secs(8);
+
+/// The challenges to one address, and the RTTs that their echoes have shown.
+#[derive(Clone, Default)]
+pub struct LastMile {
+    /// The identifiers of the open challenges, and when each was sent.
+    challenges: VecDeque<(u128, Instant)>,
+    /// Until when each challenge is sent twice.
+    doubled_until: Instant,
+    echoed: Option<Instant>,
+    /// The latest RTTs, newest first.
+    round_trips: [Option<Span>; SAMPLES],
+    /// How much of each is known to have been a wait on the uplink.
+    uplink_waits: [Span; SAMPLES],
+    shortest: Option<Span>,
+    /// The RTT of a slow way that an echo has overtaken, and until when packets may still come by that way.
+    overtaken: (Span, Instant),
+    /// The last challenge that went that way, and how long before the quick one.
+    last_slow: Option<(u128, Span)>,
+}
+
+/// Challenges and their echoes.
+impl LastMile {
+    /// Notes a challenge that is sent now.
+    pub fn note_challenge(&mut self, now: Instant, id: u128) {
+        if self.is_full() {
+            self.challenges.pop_front();
+        }
+        self.challenges.push_back((id, now));
+    }
+
+    /// The identifiers of the open challenges, oldest first, and when each was sent.
+    pub fn open(&self) -> &VecDeque<(u128, Instant)> {
+        &self.challenges
+    }
+
+    /// Whether another would make it forget one.
+    pub fn is_full(&self) -> bool {
+        self.challenges.len() == MOST_CHALLENGES
+    }
+
+    /// Forgets them all.
+    pub fn void_challenges(&mut self) {
+        self.challenges.clear();
+    }
+
+    /// Whether a queue that is being followed needs another challenge.
+    pub fn is_challenge_due(&self, now: Instant) -> bool {
+        let last = self.challenges.back().map(|&(_, sent)| sent).max(self.echoed);
+        last.is_none_or(|last| now >= last + AWAY_INTERVAL * 2)
+    }
+
+    /// Notes data that only echoes can date. A lost one would pass for a stall, so challenges go twice for a while.
+    pub(crate) fn note_undated_data(&mut self, now: Instant) {
+        self.doubled_until = now + DOUBLING;
+    }
+
+    /// Whether a challenge is sent twice. Only its first echo counts.
+    pub fn doubles_challenges(&self, now: Instant) -> bool {
+        now < self.doubled_until
+    }
+
+    /// Takes an echo, and says whether `id` was that of an open challenge. A connection of TCP `keeps_order` whatever the delay.
+    pub fn on_echo(&mut self, now: Instant, id: u128, keeps_order: bool) -> bool {
+        if let Some((_, lead)) = self.last_slow.take_if(|&mut (slow, _)| slow == id) {
+            self.overtaken.1 = self.overtaken.1.min(now + lead + DRAINING);
+        }
+        let Some(index) = self.challenges.iter().position(|&(open, _)| open == id) else { return false };
+        let round_trip = now - self.challenges[index].1;
+        // A queue keeps its order. A delay that ends at once does not: earlier echoes are missing, and this is much quicker.
+        let may_overtake = index > 0 && !keeps_order;
+        if let Some(slow) = self.round_trips[0].filter(|&last| may_overtake && last > round_trip + DRAINING) {
+            self.overtaken = (slow, now + (slow - round_trip));
+            let (last, sent) = self.challenges[index - 1];
+            self.last_slow = Some((last, self.challenges[index].1 - sent));
+        }
+        self.challenges.drain(..=index);
+        self.note_round_trip(now, round_trip);
+        true
+    }
+
+    fn note_round_trip(&mut self, now: Instant, round_trip: Span) {
+        self.round_trips.rotate_right(1);
+        self.uplink_waits.rotate_right(1);
+        (self.round_trips[0], self.uplink_waits[0], self.echoed) = (Some(round_trip), Span::ZERO, Some(now));
+        self.shortest = Some(self.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
+    }
+
+    /// When the last echo came.
+    pub fn echoed(&self) -> Option<Instant> {
+        self.echoed
+    }
+
+    /// Whether it has had too few to be sure of the RTT.
+    pub fn lacks_samples(&self) -> bool {
+        self.round_trips.contains(&None)
+    }
+}
+
+/// The delays that follow from those.
+impl LastMile {
+    /// The present RTT.
+    pub fn round_trip(&self) -> Span {
+        self.round_trips.into_iter().flatten().min().unwrap_or_default()
+    }
+
+    /// The most that a packet which arrives now has taken. On a last mile that is the whole RTT, since one direction
+    /// may be much the slower. If the path also crosses a `link` with this RTT, each direction has half of that, and all
+    /// growth of the RTT is assumed to be a queue in this direction.
+    pub fn uplink_delay(&self, now: Instant, link: Option<Span>) -> Span {
+        // A packet may have left just after the last echo, and where there is a queue it may have waited ever since.
+        let behind_echo = self.echoed.filter(|_| link.is_some() && self.queue(now) >= NOTABLE);
+        // On a path that has not been challenged since, the time since that echo shows no queue.
+        let since =
+            |echoed| if self.challenges.is_empty() { AWAY_INTERVAL.min(now - echoed) } else { now - echoed };
+        let queue = behind_echo.map_or(Span::ZERO, |echoed| self.last_queue() + since(echoed));
+        self.delay(now, link, 1).max(self.uplink_delay_after(queue, link))
+    }
+
+    /// The same for a packet that is known to have had this `wait` in a queue.
+    pub fn uplink_delay_after(&self, wait: Span, link: Option<Span>) -> Span {
+        let shortest = self.shortest.unwrap_or_default();
+        shortest - link.unwrap_or_default().min(shortest) / 2 + wait
+    }
+
+    /// The longest wait in a queue for a packet that `arrived` then. It was sent after the last echo's challenge.
+    pub fn longest_wait(&self, arrived: Instant) -> Option<Span> {
+        self.echoed.map(|echoed| self.last_queue().max(self.overtaken_queue(arrived)) + (arrived - echoed))
+    }
+
+    /// The wait of packets that echoes have overtaken, while those may still come.
+    pub fn overtaken_queue(&self, now: Instant) -> Span {
+        let (round_trip, until) = self.overtaken;
+        if now < until { round_trip - self.shortest.unwrap_or_default() } else { Span::ZERO }
+    }
+
+    /// The RTT of the latest echo, and the least of all.
+    pub fn latest_and_least(&self) -> (Span, Span) {
+        (self.round_trips[0].unwrap_or_default(), self.shortest.unwrap_or_default())
+    }
+
+    /// By how much the latest echo was slower than the quickest.
+    fn last_queue(&self) -> Span {
+        self.round_trips[0].unwrap_or_default() - self.shortest.unwrap_or_default()
+    }
+
+    /// How long a packet that is sent now will take. A challenge shows the queue as it was when the challenge joined
+    /// it. If a link is offered three times its rate, as when a whole site's parties move to it, the queue has tripled
+    /// by the time that the challenge comes out.
+    pub fn downlink_delay(&self, now: Instant, link: Option<Span>) -> Span {
+        if link.is_some() {
+            return self.delay(now, link, 0) + self.downlink_queue(now) * 3;
+        }
+        let samples = self.round_trips.into_iter().flatten().zip(self.uplink_waits);
+        samples.map(|(round_trip, wait)| round_trip - wait).min().max(self.shortest).unwrap_or_default()
+    }
+
+    /// How much of the growth of the RTT may be on the way down.
+    pub fn downlink_queue(&self, now: Instant) -> Span {
+        self.queue(now) - self.uplink_waits[0]
+    }
+
+    /// Notes that the latest echo had this `wait` on the uplink, which delays nothing on its way down.
+    pub(crate) fn note_uplink_wait(&mut self, wait: Span) {
+        self.uplink_waits[0] = wait;
+    }
+
+    /// That wait.
+    pub fn uplink_wait(&self) -> Span {
+        self.uplink_waits[0]
+    }
+
+    /// How much the delays of both directions are above half of the RTT while there is no queue.
+    pub fn age_error(&self, now: Instant, link: Option<Span>) -> Span {
+        self.delay(now, link, 0) - self.round_trip() / 2
+    }
+
+    fn delay(&self, now: Instant, link: Option<Span>, growth: u64) -> Span {
+        let Some((shortest, link)) = self.shortest.zip(link) else { return self.round_trip() };
+        shortest - link.min(shortest) / 2 + self.queue(now) * growth
+    }
+
+    /// What an echo with this `id` shows of the open challenges. A path's first shows nothing, since the party may not have been ready.
+    pub fn echoes_with(&self, now: Instant, id: u128) -> Option<Echoes> {
+        let index = self.challenges.iter().position(|&(open, _)| open == id)?;
+        let (first, sent) = (self.challenges[0].1, self.challenges[index].1);
+        Some(Echoes::of_one(index as u32, sent - first, now - sent - self.shortest?))
+    }
+
+    /// Whether an echo has come since this `time`.
+    pub fn has_echoed_since(&self, time: Instant) -> bool {
+        self.echoed >= Some(time)
+    }
+
+    /// Whether an echo is later than jitter explains.
+    pub fn is_echo_overdue(&self, now: Instant) -> bool {
+        self.challenges.front().is_some_and(|&(_, sent)| now >= sent + self.round_trip() + NOTABLE)
+    }
+
+    /// How much the RTT has grown, by the latest echo or by the wait for one that is overdue.
+    pub fn queue(&self, now: Instant) -> Span {
+        let overdue = self.challenges.front().map_or(Span::ZERO, |&(_, sent)| now - sent);
+        self.round_trips[0].unwrap_or_default().max(overdue) - self.shortest.unwrap_or_default()
+    }
+}

@@ -1,0 +1,158 @@
+//! The media record: all that a party's usual packet reads or writes at its edge, but for the proof of its address.
+//!
+//! It decides about packets, and about nothing else. It sends no message and has no timer, but for packets that it holds.
+
+mod from_party;
+mod to_party;
+
+use rtp::age::{Stalls, Uplink};
+use rtp::{Classifier, Handshake, Protocol, RecentPackets};
+use wire::access::VideoStatus;
+use wire::prefetch::Pass;
+use wire::{Deadline, Instant, Kind, Span, VideoRate};
+
+pub use self::from_party::{Dated, Media, News, Verdict};
+pub use self::to_party::{MOST_HELD, Sending};
+use crate::downlink::Downlink;
+use crate::shaper::Shaper;
+use crate::{AudioClock, Floor, Follower, LastMile, Terms};
+
+/// A handshake is repeated if it is lost. A packet that is older may belong to an earlier one, and would end a new one.
+pub const DTLS_LIFETIME: Span = Span::from_secs(1);
+
+/// One party's media at one relay.
+pub struct MediaRecord {
+    /// Control's terms, while the party is *settled*: it is admitted, this relay is its edge, and nothing is in question.
+    /// Whatever may change any of that must void them first.
+    pub settled: Option<Terms>,
+
+    /// The party's streams.
+    pub classifier: Classifier,
+    /// The SSRC and the sequence number of its latest audio, or of video while it sends none.
+    pub position: Option<(u32, u16)>,
+    /// When that came.
+    positioned: Instant,
+    handshake: Handshake,
+    stalls: Stalls,
+    uplink: Uplink,
+    /// The party's own latest packets. The other party's edge drops copies too, but it may change between the two.
+    passed_on: RecentPackets,
+    /// When its media began to come here, since it last had another edge. This relay knows none of its earlier packets.
+    pub heard_since: Option<Instant>,
+    /// How far its audio had got at that edge.
+    pub audio_clock: AudioClock,
+    /// Its reservation of video.
+    pub follower: Follower,
+    shaper: Shaper,
+
+    /// When the last packet came that this relay is to send it.
+    pub last_delivery: Instant,
+    /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
+    pub took_over: Instant,
+    /// The first and the last of the latest packets for the party, if all of those were too late to send.
+    pub late: Option<(Instant, Instant)>,
+    /// Its part of the lease under which this relay sends it packets.
+    pub floor: Floor,
+    /// Only the edge has one, and a relay that still gets packets for the party.
+    downlink: Option<Box<Downlink>>,
+    /// The deadline of its resequencer. It is kept here so that a packet from the party need not read the downlink.
+    reordered_until: Instant,
+}
+
+/// What control does with it.
+impl MediaRecord {
+    /// That of a party with this `deadline`, which begins by asking for `video`.
+    pub fn new(now: Instant, deadline: Deadline, video: VideoRate) -> Self {
+        Self {
+            settled: None,
+            classifier: Classifier::of_webrtc(),
+            position: None,
+            positioned: Instant(0),
+            handshake: Handshake::default(),
+            stalls: Stalls::default(),
+            uplink: Uplink::default(),
+            passed_on: RecentPackets::new(deadline.span()),
+            heard_since: None,
+            audio_clock: AudioClock::default(),
+            follower: Follower::new(now, video),
+            shaper: Shaper::default(),
+            last_delivery: now,
+            took_over: Instant(0),
+            late: None,
+            floor: Floor::default(),
+            downlink: None,
+            reordered_until: Instant::NEVER,
+        }
+    }
+
+    /// Takes the party's latest `deadline`. A longer one needs a longer memory for copies.
+    pub fn allow_for(&mut self, deadline: Deadline) {
+        let of_downlink = self.downlink.iter_mut().flat_map(|it| [&mut it.recent, &mut it.lent]);
+        of_downlink.chain([&mut self.passed_on]).for_each(|it| it.lengthen(deadline.span()));
+    }
+
+    /// Takes the edge's word on its `video`, of which it may reserve up to a `limit`, and on the `delay` to the other party.
+    pub fn on_status(&mut self, now: Instant, video: VideoStatus, limit: VideoRate, delay: Span) {
+        self.shaper.set_path_delay(delay);
+        self.follower.on_status(now, video);
+        let is_held = video.allowed.video < video.reserved || self.follower.is_refused();
+        self.shaper.set_rate(video.allowed.video, !is_held && video.reserved < limit);
+    }
+
+    /// Takes the latest echo on the `last_mile` that its media comes by, whose `least` RTT was this before.
+    pub fn on_echo(&mut self, now: Instant, last_mile: &mut LastMile, least: Span) {
+        self.uplink.on_echo(last_mile.latest_and_least().0, least, last_mile.overtaken_queue(now));
+        last_mile.note_uplink_wait(self.uplink.wait_of_echo(now));
+    }
+
+    /// Notes that its media is about to begin, and with it the probes of its bandwidth estimator.
+    pub fn expect_probes(&mut self, now: Instant) {
+        self.shaper.expect_probes(now);
+    }
+
+    /// The SSRC of its [position](Self::position).
+    pub fn ssrc(&self) -> Option<u32> {
+        self.position.map(|(ssrc, _)| ssrc)
+    }
+
+    /// What stalls of its host add to the age of a packet from it, and of one for it.
+    pub fn stall_margins(&self) -> [Span; 2] {
+        [self.stalls.usual_wait(), self.stalls.margin()]
+    }
+
+    /// See [`Uplink::audio_clock`].
+    pub fn audio_clock_at(&self, now: Instant) -> Option<[u32; 3]> {
+        self.uplink.audio_clock(now)
+    }
+
+    /// See [`Uplink::stop_query`].
+    pub fn stop_query(&self) -> Option<Instant> {
+        self.uplink.stop_query()
+    }
+
+    /// When a packet that it holds is next due, in either direction.
+    #[inline]
+    pub fn deadline(&self) -> Instant {
+        self.shaper.deadline().min(self.reordered_until)
+    }
+
+    /// Prefetches what it points to.
+    #[inline]
+    pub fn prefetch(&self, pass: Pass) -> Option<()> {
+        if pass.receives() {
+            self.classifier.prefetch(pass);
+            self.uplink.prefetch(pass);
+            self.passed_on.prefetch(pass);
+        }
+        self.downlink.as_deref().filter(|_| pass.sends())?.prefetch(pass)
+    }
+}
+
+/// The kind of a packet of WebRTC. DTLS goes as control, which the overlay repairs for longer.
+fn classify(classifier: &mut Classifier, now: Instant, packet: &[u8]) -> Option<Kind> {
+    match Protocol::of(packet) {
+        Protocol::Rtp(_) | Protocol::Rtcp => Some(classifier.classify(now, packet)),
+        Protocol::Dtls => Some(Kind::Control),
+        Protocol::Stun | Protocol::Other => None,
+    }
+}
