@@ -413,6 +413,12 @@ impl Edge {
         self.clients.iter().flatten().filter(|client| client.call_leg.is_none()).count() as u64
     }
 
+    /// The call and the user of each party by TURN.
+    pub fn turn_users(&self, parts: &Parts) -> impl Iterator<Item = (CallId, wire::UserId)> {
+        let by_turn = self.clients.iter().flatten().filter(|it| parts.flows.has_access(it.id, Access::Turn));
+        by_turn.filter_map(|it| Some((it.pass.leg.call, it.pass.user?)))
+    }
+
     /// Where the media of an admitted `leg` goes.
     pub fn dispatch(&self, parts: &Parts, leg: Leg) -> Option<Dispatch> {
         let call_leg = self.clients.get(parts.flows.get(&leg)?.id.slot())?.as_ref()?.call_leg.as_ref()?;

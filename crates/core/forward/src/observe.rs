@@ -162,6 +162,9 @@ pub struct Sighting {
     pub own_caller: bool,
     /// The sites to which this relay sent it.
     pub links: Vec<SiteId>,
+    /// The [`UserId`] of a party that has its TURN server here. Only relays know the name of such a call.
+    #[serde(default)]
+    pub user: Option<u64>,
 }
 
 /// Running totals.

@@ -207,6 +207,8 @@ impl Relay {
 
     /// The calls seen since [`Self::start_census`].
     pub fn take_census(&mut self) -> Census {
-        std::mem::take(&mut self.parts.out.census)
+        let mut census = std::mem::take(&mut self.parts.out.census);
+        census.users.extend(self.edge.turn_users(&self.parts));
+        census
     }
 }

@@ -25,6 +25,7 @@ mod ports;
 mod presence;
 mod relaying;
 mod requests;
+mod server_list;
 mod settings;
 mod terms;
 mod users;
@@ -51,6 +52,7 @@ pub use crate::counters::{Counters, Population};
 pub use crate::message::{MAX_PAYLOAD, framed_length};
 use crate::overlay::{News, Overlay};
 use crate::peers::Peers;
+pub use crate::server_list::servers_for;
 pub use crate::settings::{Rules, Settings};
 pub use crate::terms::Terms;
 

@@ -85,24 +85,8 @@ impl Mint {
     /// Two TURN servers for a client near `site`. Its call's edges are preferred, but any relay will do that is not `without_turn`.
     pub(crate) fn turn_servers(&self, site: SiteId, without_turn: &BTreeSet<RelayId>) -> Vec<RelayId> {
         let (directory, draw) = (&self.listing.directory, CallId::named(&self.draw_name(&[site]).0));
-        let home = self.home(site, draw);
-        let sites = [home].into_iter().chain(directory.fallback_sites(home, draw));
-        let others = sites.chain(directory.sites.keys().copied()).flat_map(|site| {
-            let mut relays = Vec::from_iter(directory.relays_at(site));
-            relays.sort_by_key(|it| it.weight(draw.0));
-            relays
-        });
-        let (mut serving, mut spare) = (Vec::new(), Vec::new());
-        for relay in directory.edges_for(home, draw).chain(others).filter(|it| !without_turn.contains(it)) {
-            let list = if self.is_in_service(&relay) { &mut serving } else { &mut spare };
-            if list.len() < NEEDED && !list.contains(&relay) {
-                list.push(relay);
-            }
-            if serving.len() == NEEDED {
-                break;
-            }
-        }
-        serving.into_iter().chain(spare).take(NEEDED).collect()
+        let has_turn = |it: &RelayId| !without_turn.contains(it);
+        turn::servers_for(directory, self.home(site, draw), draw, has_turn, |it| self.is_in_service(it))
     }
 
     fn is_in_service(&self, relay: &RelayId) -> bool {

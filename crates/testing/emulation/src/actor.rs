@@ -9,12 +9,14 @@ use check::{PartyRecord, Recorder};
 use relay::Policy;
 use scenario::{Group, Scenario, World};
 use wire::prefetch::Pass;
-use wire::{Credential, Instant, LIFETIME, Outbox, Party, RelayId, Span};
+use wire::{Instant, LIFETIME, Outbox, Party, RelayId, Span};
 
 use crate::client::Client;
 use crate::pattern::{Output, Pattern};
 use crate::plain::PlainCaller;
-use crate::{Call, Clock, Dice, Glimpse, News, RETRY, Sight, Use, WebRtcClient};
+use crate::turn::dtls::Version;
+use crate::turn::signalling::Signalling;
+use crate::{Call, Clock, Dice, Glimpse, Minted, News, RETRY, Sight, Signal, TurnClient, Use, WebRtcClient};
 
 /// How long parties have to collect their control messages once sending stops, from the scenario format.
 pub const COLLECTION: Span = Span::from_secs(10);
@@ -56,6 +58,8 @@ pub struct Log {
     pub recorder: Recorder,
     /// What the workload has not been told yet.
     pub news: Vec<News>,
+    /// What parties by TURN have sent each other, which the runner has yet to carry.
+    pub signals: Vec<Signal>,
     /// What its watcher has not been shown yet, if it has one.
     pub glimpses: Option<Vec<Glimpse>>,
     payload: Vec<u8>,
@@ -96,6 +100,8 @@ pub struct Actor {
     party: Party,
     script: Arc<Script>,
     caller: Client,
+    /// Only for a party by TURN.
+    signalling: Option<Box<Signalling>>,
     clock: Clock,
     party_record: PartyRecord,
     dice: Dice,
@@ -111,13 +117,10 @@ impl Actor {
     pub const DEPTH: u8 = 4;
 
     /// A party that joins `now`.
-    pub fn new(
-        now: Instant,
-        call: Call,
-        party: Party,
-        credential: &Credential,
-        script: &Arc<Script>,
-    ) -> Self {
+    pub fn new(now: Instant, call: Call, minted: &Minted, script: &Arc<Script>) -> Self {
+        let (credential, party) = (&minted.credential, minted.credential.party);
+        let far_site = script.world.name(call.homes[party.other() as usize]);
+        let is_offerer = call.seed % 2 == party as u64;
         let mut dice = Dice::new(call.seed, Use::Party, party as u64);
         let clock = Clock::new(now, &mut dice);
         let caller = match call.client {
@@ -126,18 +129,23 @@ impl Actor {
                 let options = Options { video: Some(call.first_video()), ..script.options.clone() };
                 Client::Library(Caller::new(clock.read(now), credential, options, dice.seed()))
             }
-            scenario::Client::Webrtc => {
-                let far_site = script.world.name(call.homes[party.other() as usize]);
-                let is_offerer = call.seed % 2 == party as u64;
-                Client::WebRtc(Box::new(WebRtcClient::new(
-                    clock.read(now),
-                    credential,
-                    far_site,
-                    is_offerer,
-                    dice.bits(),
-                )))
+            scenario::Client::Webrtc => Client::WebRtc(Box::new(WebRtcClient::new(
+                clock.read(now),
+                credential,
+                far_site,
+                is_offerer,
+                dice.bits(),
+            ))),
+            scenario::Client::Turn => {
+                let servers = minted.ice_servers.clone().expect("a party by TURN is given servers");
+                let version = if call.seed & 2 == 0 { Version::V12 } else { Version::V13 };
+                let (reading, stack) = (clock.read(now), (script.groups[call.group].transport, version));
+                Client::Turn(
+                    TurnClient::new(reading, servers, stack, far_site, is_offerer, dice.bits()).into(),
+                )
             }
         };
+        let signalling = minted.ice_servers.as_ref().map(|_| Signalling::new(&call, party, script).into());
         let Call { number, group, video, homes, .. } = call;
         let mut party_record = PartyRecord::new(now, check::Call { number, group, video, homes }, party);
         party_record.measured(now, 1.0);
@@ -150,6 +158,7 @@ impl Actor {
             party,
             script,
             caller,
+            signalling,
             clock,
             party_record,
             dice,
@@ -167,6 +176,18 @@ impl Actor {
         }
     }
 
+    /// Takes in a signal from the other party. [`Self::advance`] must follow.
+    pub(crate) fn handle_signal(&mut self, signal: Signal) {
+        self.signalling.iter_mut().for_each(|it| it.accept(signal));
+    }
+
+    /// Its address has changed. Only a party by TURN is told, since it must restart ICE.
+    pub(crate) fn roam(&mut self, now: Instant) {
+        if let Client::Turn(client) = &mut self.caller {
+            client.change_network(self.clock.read(now));
+        }
+    }
+
     /// Does what is due, and writes out the caller's datagrams.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox, log: &mut Log) {
         if self.is_done() {
@@ -179,7 +200,9 @@ impl Actor {
             self.leave(News::Ended(self.call.number, now), log);
         }
         let mut lost = Outbox::default();
+        self.signal(now, log);
         self.caller.advance(self.clock.read(now), if self.offline { &mut lost } else { out });
+        self.signal(now, log);
         self.listen(now, log);
         self.party_record.spill(&mut log.recorder);
     }
@@ -210,7 +233,8 @@ impl Actor {
             Phase::Leaving => Instant::NEVER,
             Phase::Done => return Instant::NEVER,
         };
-        own.min(self.clock.when(self.caller.deadline()))
+        let signal = self.signalling.as_ref().filter(|_| !self.offline).map_or(own, |it| it.deadline());
+        own.min(signal).min(self.clock.when(self.caller.deadline()))
     }
 
     /// Prefetches the memory that its next packet will need.
@@ -239,8 +263,8 @@ impl Actor {
         if !self.is_done() {
             self.phase = Phase::Done;
             self.party_record.late_dropped(now, self.caller.summary().late_dropped);
-            if let Client::WebRtc(client) = &self.caller {
-                self.party_record.webrtc_repeats(now, client.summary().duplicates_dropped);
+            if let Client::WebRtc(_) | Client::Turn(_) = self.caller {
+                self.party_record.webrtc_repeats(now, self.caller.summary().duplicates_dropped);
             }
             self.party_record.close(&mut log.recorder);
         }
@@ -265,6 +289,19 @@ impl Actor {
     /// The edge that it would rather use, if it has a view on that.
     pub(crate) fn first_choice(&self) -> Option<RelayId> {
         self.script.world.find_relay(self.caller.library()?.preferred_edge()?)
+    }
+
+    /// Exchanges signals with the other party.
+    fn signal(&mut self, now: Instant, log: &mut Log) {
+        if let (Client::Turn(client), Some(signalling), false) =
+            (&mut self.caller, &mut self.signalling, self.offline)
+        {
+            while let Some(message) = signalling.poll(now) {
+                client.handle_message(self.clock.read(now), message);
+            }
+            log.signals
+                .extend(std::iter::from_fn(|| client.poll_message()).map(|it| signalling.send(now, it)));
+        }
     }
 
     fn talk(&mut self, now: Instant, log: &mut Log) {

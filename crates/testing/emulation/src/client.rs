@@ -1,12 +1,12 @@
-//! The client that a synthetic party uses: Meshline's library, a stock WebRTC client, or plain datagrams.
+//! The client that a synthetic party uses: Meshline's library, a stock WebRTC client by ICE or by TURN, or plain datagrams.
 
 use std::net::SocketAddr;
 
 use caller::{Caller, Event, Stream, Summary};
 use wire::{Instant, Outbox};
 
-use crate::WebRtcClient;
 use crate::plain::PlainCaller;
+use crate::{TurnClient, WebRtcClient};
 
 /// The methods are those of [`Caller`] that all kinds have.
 #[expect(
@@ -17,6 +17,7 @@ use crate::plain::PlainCaller;
 pub enum Client {
     Library(Caller),
     WebRtc(Box<WebRtcClient>),
+    Turn(Box<TurnClient>),
     Plain(PlainCaller),
 }
 
@@ -25,6 +26,7 @@ macro_rules! either {
         match $client {
             Client::Library($it) => $call,
             Client::WebRtc($it) => $call,
+            Client::Turn($it) => $call,
             Client::Plain($it) => $call,
         }
     };
@@ -49,6 +51,7 @@ impl Client {
         match self {
             Self::Library(caller) => _ = caller.send_media(now, stream, payload),
             Self::WebRtc(client) => client.send_media(now, stream, payload),
+            Self::Turn(client) => client.send_media(now, stream, payload),
             Self::Plain(caller) => caller.send_media(stream, payload),
         }
     }
@@ -57,6 +60,7 @@ impl Client {
         match self {
             Self::Library(caller) => caller.hang_up(now),
             Self::WebRtc(client) => client.hang_up(),
+            Self::Turn(client) => client.hang_up(now),
             Self::Plain(caller) => caller.hang_up(now),
         }
     }

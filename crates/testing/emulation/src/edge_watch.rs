@@ -31,6 +31,7 @@ impl EdgeWatch {
         let may_be_media = match self.client {
             Client::Library => Purpose::of(datagram) == Purpose::Traffic,
             Client::Webrtc => matches!(datagram, [128..=191, ..]),
+            Client::Turn => crate::turn::toll::media_in(datagram).is_some(),
         };
         if datagram.len() < LEAST_MEDIA || !may_be_media {
             return None;

@@ -6,14 +6,25 @@ use std::sync::Arc;
 use relay::{Policy, Setup};
 use scenario::{Client, Scenario, World};
 use wire::{
-    Cell, CellId, Credential, Directory, IceKey, Identity, Invitation, Issuer, Member, RelayId, Secret, Site,
-    SiteId, VideoRate,
+    CallId, Cell, CellId, Credential, Directory, IceKey, Identity, Invitation, Issuer, Member, Party,
+    RelayId, Secret, Site, SiteId, VideoRate,
 };
 
-use crate::Call;
+use crate::{Call, IceServers};
 
 /// With two proxies at each of its sites, a cell is still reached there after one relay dies.
 const PROXIES_PER_SITE: usize = 2;
+
+/// RFC 8656, section 4.1.
+const TURN_PORT: u16 = 3_478;
+
+/// What the app's backend gives one party.
+pub struct Minted {
+    /// Its credential.
+    pub credential: Credential,
+    /// What a party by TURN uses in place of that.
+    pub ice_servers: Option<IceServers>,
+}
 
 /// The relays of one run.
 pub struct Fleet {
@@ -24,6 +35,9 @@ pub struct Fleet {
     root: Secret,
     /// Signs its tokens.
     pub issuer: Issuer,
+    /// Where each relay serves TURN, at its own IP address.
+    pub turn_port: u16,
+    has_turn: bool,
 }
 
 impl Fleet {
@@ -62,7 +76,8 @@ impl Fleet {
         };
         directory.drained.relays.extend(world.relays().filter(|&it| world.is_drained(it)));
         directory.choose_neighbours(|a, b| world.link(a, b).delay);
-        Self { directory: Arc::new(directory), cells: world.stores.clone(), root, issuer }
+        let (directory, cells) = (Arc::new(directory), world.stores.clone());
+        Self { directory, cells, root, issuer, turn_port: TURN_PORT, has_turn: scenario.has_turn() }
     }
 
     /// What starts a relay of one lane, at the start of 1970.
@@ -85,6 +100,16 @@ impl Fleet {
     /// The key from which WebRTC parties' passwords are derived.
     pub fn ice_key(&self) -> IceKey {
         IceKey::of_fleet(&self.fleet_secret())
+    }
+
+    /// The secret from which TURN's passwords are made.
+    pub fn turn_secret(&self) -> Secret {
+        self.root.derive(b"turn")
+    }
+
+    /// Whether any of its calls go by TURN.
+    pub fn has_turn(&self) -> bool {
+        self.has_turn
     }
 
     /// The key of the app's backend.
@@ -113,12 +138,34 @@ impl Fleet {
     }
 
     /// Those of a `call` of the workload. Only a WebRTC party's has the `ice` part, which takes time to mint.
-    pub fn mint_for(&self, call: &Call, valid: [u64; 2]) -> [Credential; 2] {
+    pub fn mint_for(&self, call: &Call, valid: [u64; 2]) -> [Minted; 2] {
         let credentials = self.mint(&call.name(), call.video, call.guessed_homes, valid);
         credentials.map(|it| {
             let it = self.issuer.with_deadline(it, call.deadline);
-            if call.client == Client::Webrtc { it.with_ice(&self.ice_key(), &self.issuer) } else { it }
+            let by_turn = call.client == Client::Turn && self.has_turn;
+            let ice_servers = by_turn.then(|| self.ice_servers(call, it.party, valid[1]));
+            let has_ice = call.client == Client::Webrtc;
+            Minted {
+                credential: if has_ice { it.with_ice(&self.ice_key(), &self.issuer) } else { it },
+                ice_servers,
+            }
         })
+    }
+
+    /// What a minting service that takes every relay to be in service gives one `party`.
+    fn ice_servers(&self, call: &Call, party: Party, expires: u64) -> IceServers {
+        let (user, home) = (call.user(party), call.guessed_homes[party as usize]);
+        let server = |relay: RelayId| {
+            let site = &self.directory.sites[&relay.site];
+            let address = SocketAddr::new(site.relays[&relay.index].address.ip(), self.turn_port);
+            (format!("{}/{}", site.name, relay.index), address)
+        };
+        let relays = turn::servers_for(&self.directory, home, CallId::named(&user), |_| true, |_| true);
+        let terms =
+            turn::Terms { deadline: call.deadline, is_fleet_only: true, ..turn::Terms::until(expires) };
+        let username = self.issuer.turn_name(&user, terms);
+        let password = turn::password(&String::from(self.turn_secret()), &username);
+        IceServers { servers: relays.into_iter().map(server).collect(), username, password }
     }
 }
 

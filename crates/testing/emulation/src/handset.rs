@@ -6,12 +6,14 @@ use std::sync::Arc;
 use check::Datagram;
 use scenario::{Client, Profile, ProfileId};
 use wire::prefetch::Pass;
-use wire::{Credential, Instant, Outbox, Party, RelayId, Span};
+use wire::{Instant, Outbox, RelayId, SourcePort, Span};
 
 use crate::edge_watch::EdgeWatch;
 use crate::network::Crossing;
+use crate::turn::toll::{Toll, media_in};
+use crate::turn::via::Via;
 use crate::webrtc::srtp;
-use crate::{Actor, Call, Dice, LastMile, Log, Script, Use};
+use crate::{Actor, Call, Dice, LastMile, Log, Minted, Script, Signal, Use};
 
 /// What a runner drives. The runner itself imposes only [`scenario::World::shortest_access`].
 pub struct Handset {
@@ -20,6 +22,8 @@ pub struct Handset {
     last_mile: Option<Box<LastMile>>,
     client: Client,
     watch: EdgeWatch,
+    /// Only for a party by TURN.
+    toll: Option<Box<Toll>>,
     /// The relays that its credential names.
     edges: Box<[(SocketAddr, RelayId)]>,
     script: Arc<Script>,
@@ -31,21 +35,21 @@ impl Handset {
     pub const DEPTH: u8 = Actor::DEPTH;
 
     /// A party that joins `now`.
-    pub fn new(
-        now: Instant,
-        call: Call,
-        party: Party,
-        credential: &Credential,
-        script: &Arc<Script>,
-    ) -> Self {
-        let (world, group) = (&script.world, &script.groups[call.group]);
-        let edges =
-            credential.edges.iter().filter_map(|edge| Some((edge.address, world.find_relay(&edge.name)?)));
+    pub fn new(now: Instant, call: Call, minted: &Minted, script: &Arc<Script>) -> Self {
+        let (world, group, party) = (&script.world, &script.groups[call.group], minted.credential.party);
+        let edges: Vec<_> = match &minted.ice_servers {
+            Some(it) => it.servers.iter().map(|(name, address)| (name, *address)).collect(),
+            None => minted.credential.edges.iter().map(|edge| (&edge.name, edge.address)).collect(),
+        };
+        let edges = edges.into_iter().filter_map(|(name, address)| Some((address, world.find_relay(name)?)));
+        // With no overlay, a party by TURN is like any other stock client.
+        let client = if call.client == Client::Turn && script.plain { Client::Webrtc } else { call.client };
         let mut handset = Self {
-            actor: Actor::new(now, call, party, credential, script),
+            actor: Actor::new(now, call, minted, script),
             last_mile: None,
-            client: call.client,
-            watch: EdgeWatch::new(call.client),
+            client,
+            watch: EdgeWatch::new(client),
+            toll: minted.ice_servers.as_ref().map(|_| Box::default()),
             edges: edges.collect(),
             script: script.clone(),
             dice: Dice::new(call.seed, Use::LastMile, party as u64),
@@ -73,8 +77,30 @@ impl Handset {
         self.client == Client::Library && !self.script.plain && self.last_mile.is_none()
     }
 
-    /// Takes in a datagram. [`Self::advance`] must follow.
-    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+    /// Whether it has many sockets. The [`SourcePort`] of each datagram then says which it is from.
+    pub fn has_many_sockets(&self) -> bool {
+        self.client == Client::Turn
+    }
+
+    /// Takes in a signal from the other party. [`Self::advance`] must follow.
+    pub fn handle_signal(&mut self, signal: Signal) {
+        self.actor.handle_signal(signal);
+    }
+
+    /// The runner has given it another address. [`Self::advance`] must follow.
+    pub fn roam(&mut self, now: Instant) {
+        self.actor.roam(now);
+    }
+
+    /// Takes in a datagram that has come to a `socket`. [`Self::advance`] must follow.
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        socket: SourcePort,
+        from: SocketAddr,
+        datagram: &mut [u8],
+    ) {
+        let from = if self.has_many_sockets() { Via { socket: socket.0, server: from }.into() } else { from };
         match &mut self.last_mile {
             Some(last_mile) => last_mile.send_down(now, from, datagram, &self.script.world),
             None => self.actor.handle_datagram(now, from, datagram),
@@ -82,9 +108,15 @@ impl Handset {
     }
 
     /// Takes in a datagram, and [listens](Self::listen) at once.
-    pub fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8], log: &mut Log) {
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        (socket, from): (SourcePort, SocketAddr),
+        datagram: &mut [u8],
+        log: &mut Log,
+    ) {
         self.actor.swap_buffers(log);
-        self.handle_datagram(now, from, datagram);
+        self.handle_datagram(now, socket, from, datagram);
         self.listen(now, log);
         self.actor.swap_buffers(log);
     }
@@ -93,13 +125,27 @@ impl Handset {
     ///
     /// That is a stall of the access leg, after the last relay has let go. A party's own last mile keeps its own count.
     pub fn note_overdue(&mut self, now: Instant, datagram: &[u8], by: Span, log: &mut Log) {
-        if self.last_mile.is_none() && self.client == Client::Webrtc {
-            self.note_packet(now, datagram, Some(by), log);
+        match self.client {
+            _ if self.last_mile.is_some() => {}
+            Client::Library => {}
+            Client::Webrtc => self.note_packet(now, datagram, Some(by), log),
+            Client::Turn => self.note_packet(now, media_in(datagram).unwrap_or_default(), Some(by), log),
         }
     }
 
     /// Does what is due, and writes out the datagrams that reach the network.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox, log: &mut Log) {
+        if !self.has_many_sockets() {
+            return self.run(now, out, log);
+        }
+        let mut sent = Outbox::default();
+        self.run(now, &mut sent, log);
+        for (Via { socket, server }, datagram) in sent.iter().map(|(to, datagram)| (to.into(), datagram)) {
+            out.push_from(SourcePort(socket), server, datagram);
+        }
+    }
+
+    fn run(&mut self, now: Instant, out: &mut Outbox, log: &mut Log) {
         let Some(mut last_mile) = self.last_mile.take() else { return self.run_actor(now, out, log) };
         let mut is_due = self.actor.deadline() <= now;
         while let Some(mut crossing) = last_mile.poll_down(now, &self.script.world) {
@@ -186,7 +232,13 @@ impl Handset {
         held: Option<Span>,
         log: &mut Log,
     ) {
-        if self.client == Client::Webrtc {
+        if let Some(toll) = &mut self.toll {
+            toll.watch(now, (crossing, is_uplink), held, |payload, held| {
+                if held != Some(Span::ZERO) {
+                    self.actor.note_last_mile(now, payload, held, log);
+                }
+            });
+        } else if self.client == Client::Webrtc {
             self.note_packet(now, &crossing.datagram, held, log);
         } else if let Some(party_record) = self.actor.party_record().filter(|_| held != Some(Span::ZERO)) {
             let (size, age) = (crossing.datagram.len() as u16, now - crossing.entered);
@@ -203,7 +255,7 @@ impl Handset {
 
     /// A relay may listen on further ports than the one that a credential gives.
     fn relay_at(&self, address: SocketAddr) -> Option<RelayId> {
-        let at_its_host = self.edges.iter().filter(|(known, _)| known.ip() == address.ip());
+        let at_its_host = self.edges.iter().filter(|(known, _)| known.ip() == address.ip().to_canonical());
         at_its_host.min_by_key(|(known, _)| known.port().abs_diff(address.port())).map(|&(_, relay)| relay)
     }
 }

@@ -15,7 +15,9 @@ mod handset;
 mod network;
 mod pattern;
 mod plain;
+pub mod tcp;
 mod timetable;
+mod turn;
 mod webrtc;
 mod workload;
 
@@ -24,7 +26,7 @@ pub use client::Client;
 pub use clock::Clock;
 pub use dice::{Dice, Use};
 pub use faults::{Act, Action, CENSUS, Faults, StoreNode, Trail, Unresolved, Witness};
-pub use fleet::Fleet;
+pub use fleet::{Fleet, Minted};
 pub use glimpse::{Glimpse, Sight};
 pub use handset::Handset;
 pub use network::{
@@ -32,6 +34,8 @@ pub use network::{
 };
 pub use plain::Forwarder;
 pub use timetable::{Nobody, Timetable};
+pub use turn::signalling::Signal;
+pub use turn::{IceServers, PATIENCE, TurnClient};
 pub use webrtc::{CHECK_SPACING, ServerAgent, ServerKind, Signer, WebRtcClient};
 pub use workload::{Call, News, RETRY, Workload};
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 
 use scenario::{Client, Group, Scenario, World};
-use wire::{CallId, Deadline, Instant, SiteId, Span, VideoRate};
+use wire::{CallId, Deadline, Instant, Party, SiteId, Span, VideoRate};
 
 use crate::{Dice, Use};
 
@@ -46,6 +46,11 @@ impl Call {
     /// The name under which its credentials are minted.
     pub fn name(&self) -> String {
         format!("call-{}-{:016x}", self.named_after, self.seed)
+    }
+
+    /// The name by which the app knows one of its parties.
+    pub fn user(&self, party: Party) -> String {
+        format!("{}-{party:?}", self.name())
     }
 
     /// The video that it asks for at admission.

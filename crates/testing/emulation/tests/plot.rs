@@ -36,6 +36,7 @@ impl Witness for Seen {
 
     fn take_census(&mut self) -> Vec<(RelayId, Vec<Sighting>)> {
         let seen = |call: &Call, own_caller, to: RelayId| Sighting {
+            user: None,
             call: call.id(),
             own_caller,
             links: vec![to.site],

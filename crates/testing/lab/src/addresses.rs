@@ -102,6 +102,12 @@ impl Addresses {
         (relay_ip(relay, None), self.first + TURN).into()
     }
 
+    /// The relay whose TURN server listens at `address`, if that is one of this lab's.
+    pub fn turn_owner(&self, address: SocketAddrV4) -> Option<RelayId> {
+        let Name::Relay(relay, None) = Name::of(*address.ip())? else { return None };
+        (address.port() == self.first + TURN).then_some(relay)
+    }
+
     /// Where a relay takes WebSockets. They go there directly, and not through the emulated network.
     pub fn web(&self, relay: RelayId) -> SocketAddr {
         (relay_ip(relay, None), self.first + WEB).into()

@@ -108,7 +108,14 @@ impl Director {
         let (now, hosts) = (time::now(), &mut self.machinery.hosts);
         match action {
             Action::Network(change) => self.world.network.apply(now, &change),
-            Action::Relay(relay, act) => hosts.relay(relay).act(now - self.zero, act),
+            Action::Relay(relay, act) => {
+                match act {
+                    Act::Kill => _ = self.world.network.crashed.lock().insert(relay),
+                    Act::Start(_) => _ = self.world.network.crashed.lock().remove(&relay),
+                    Act::Terminate | Act::Stop | Act::Continue => {}
+                }
+                hosts.relay(relay).act(now - self.zero, act)
+            }
             Action::Command(change) => self.operator.begin(now - self.zero, change, &self.world.options)?,
             Action::Clock(relay, seconds) => hosts.relay(relay).clock.set(seconds)?,
             Action::Starve(relay, ration) => {

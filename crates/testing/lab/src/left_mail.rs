@@ -29,8 +29,8 @@ pub fn read(world: &World, placed: &[Call], run: &Run, recordings: &[Recording])
     let cells = world.fleet.cells.iter().enumerate().filter(|_| !senders.is_empty());
     let mut proxies: BTreeMap<_, _> = cells.filter_map(open).collect();
     let left = |(check::Call { number, .. }, sender): (_, wire::Party)| {
-        let credentials = world.fleet.mint_for(placed.get(number as usize)?, World::validity());
-        let receiver = &credentials[sender.other() as usize];
+        let minted = world.fleet.mint_for(placed.get(number as usize)?, World::validity());
+        let receiver = &minted[sender.other() as usize].credential;
         let claims = Claims::peek(&receiver.token).ok()?;
         let (cell, proxy) = proxies.remove_entry(&claims.cell?.0.into())?;
         let seqs = waiting_for(&proxy, claims.leg(), receiver)?;

@@ -24,6 +24,9 @@ pub const LANES_FILE: &str = "lanes.tsv";
 /// lost, but the report can tell mail that was slow from mail that is gone.
 const OVERTIME: Span = Span::from_secs(50);
 
+const BY_TURN: &str = "TURN's clients, the app's signalling and TCP across the emulated network were modelled. What one \
+                       relayed port sent to another did not cross that network.";
+
 /// How far a run has come.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
@@ -136,5 +139,6 @@ fn remarks(world: &World) -> Vec<String> {
         )
     });
     let program = world.options.relays.iter().map(|program| format!("The relays ran {}.", program.display()));
-    [store.into(), addresses.into(), threads].into_iter().chain(pinned).chain(program).collect()
+    let turn = world.scenario.has_turn().then(|| BY_TURN.to_owned());
+    [store.into(), addresses.into(), threads].into_iter().chain(turn).chain(pinned).chain(program).collect()
 }

@@ -11,7 +11,7 @@ use daemon::admin::Client;
 use emulation::{Fleet, StoreNode};
 use net::open_more_files;
 use scenario::{CELL_NODES, Scenario};
-use wire::{Credential, RelayId, Secret, SiteId, Span, VideoRate};
+use wire::{Credential, RelayId, SiteId, Span, VideoRate};
 
 use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service};
 use crate::cores::{Cores, confine, usable_cores};
@@ -35,7 +35,6 @@ pub struct World {
     pub cores: Cores,
     pub sizing: Sizing,
     pub fleet: Fleet,
-    pub turn_secret: Secret,
     pub network: Arc<Network>,
 }
 
@@ -79,9 +78,9 @@ impl World {
         }
         let _tunnels = Tunnels::open(network).context("opening the emulator's ports for the stores")?;
         let (fleet, places, options) = (&world.fleet, &network.addresses, &world.options);
-        let (cores, turn_secret) = (&world.cores, &world.turn_secret);
+        let cores = &world.cores;
         let began = time::now();
-        let mut hosts = Hosts::start(&Deployment { scenario, fleet, places, options, cores, turn_secret })?;
+        let mut hosts = Hosts::start(&Deployment { scenario, fleet, places, options, cores })?;
         world.await_readiness(&mut hosts, stop)?;
         Ok((
             Arc::new(world),
@@ -134,12 +133,13 @@ impl World {
         let root = daemon::secrets::random();
         let lanes = |relay| scenario.world.lanes(relay).unwrap_or(sizing.lanes);
         let mut fleet = Fleet::new(&scenario, root, lanes, |relay| addresses.advertised(relay, 0));
+        fleet.turn_port = addresses.turn(RelayId::default()).port();
         if options.store == Store::Redb {
             // It has the proxies of a cell, and only the first of its nodes.
             scenario.world.stores.iter_mut().chain(&mut fleet.cells).for_each(|sites| sites.truncate(1));
         }
         let network = Arc::new(Network::new(&scenario, addresses));
-        Ok(Self { scenario, options, cores, sizing, fleet, turn_secret: root.derive(b"turn"), network })
+        Ok(Self { scenario, options, cores, sizing, fleet, network })
     }
 
     fn is_ready(&self, relay: RelayId, hosts: &Hosts) -> bool {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Deadline, SiteId, Span, VideoRate};
 
 use crate::error::{Key, Mistake};
-use crate::{Client, ProfileId, World, file};
+use crate::{Client, ProfileId, Transport, World, file};
 
 /// Calls that are alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +33,9 @@ pub struct Group {
     pub guessed_homes: [Option<SiteId>; 2],
     /// What both parties run.
     pub client: Client,
+    /// What they reach their TURN servers by.
+    #[serde(default)]
+    pub transport: Transport,
     /// What each party's video sends at its full rate.
     pub video_rate: VideoRate,
     /// If a video call begins as audio: how long after admission it asks for its video.
@@ -90,6 +93,10 @@ impl Group {
                 .at("name")
                 .mistake("a group's name is part of report keys", "use one without dots"));
         }
+        if file.transport == Some(Transport::Tcp) && file.client != Some(Client::Turn) {
+            let problem = "only a client by TURN can be played over TCP";
+            return Err(key.at("transport").mistake(problem, "add client = \"turn\", or leave this out"));
+        }
         let guess = |site: &Option<String>, name| {
             site.as_ref().map(|it| world.site_named(it, &key.at(name))).transpose()
         };
@@ -116,6 +123,7 @@ impl Group {
                 guess(&file.guessed_to, "guessed_to")?,
             ],
             client: file.client.unwrap_or_default(),
+            transport: file.transport.unwrap_or_default(),
             video_rate: video_rate(file.video_mbps, &key.at("video_mbps"))?,
             deadline: file.deadline_ms.unwrap_or_default(),
             ignores_rate: file.ignores_rate.unwrap_or(false),

@@ -122,6 +122,7 @@ pub struct Calls {
     pub mean_length_s: Option<f64>,
     pub control_per_s: Option<f64>,
     pub client: Option<Client>,
+    pub transport: Option<Transport>,
     pub video_mbps: Option<f64>,
     pub video_from_s: Option<f64>,
     pub ignores_rate: Option<bool>,
@@ -221,7 +222,7 @@ impl<S: Into<String>> FromIterator<S> for Names {
 }
 
 /// The software that a party runs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Client {
     /// Meshline's own library.
@@ -229,6 +230,19 @@ pub enum Client {
     Library,
     /// A WebRTC client that knows nothing of Meshline.
     Webrtc,
+    /// The same, with only the minting service's TURN servers.
+    Turn,
+}
+
+/// What a stock client's network lets through.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Transport {
+    /// UDP, which it prefers, and TCP.
+    #[default]
+    Udp,
+    /// TCP alone.
+    Tcp,
 }
 
 /// What a stall stops.

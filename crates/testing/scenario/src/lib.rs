@@ -34,7 +34,7 @@ pub use fault::{
     Action, CallerHarm, Capacity, Degradation, Disk, Fault, LinkHarm, LinkTarget, Peers, Ration, RelayHarm,
     RelayTarget, Severance, SiteTarget, StoreHarm, StoreTarget, Upkeep,
 };
-pub use file::{Client, Stalled};
+pub use file::{Client, Stalled, Transport};
 pub use stall::Stall;
 pub use trace::Trace;
 pub use world::{CELL_NODES, INSIDE_SITE, Link, ProfileId, Risk, Site, World};
@@ -69,6 +69,11 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Whether any of its calls go by TURN. With no overlay none do.
+    pub fn has_turn(&self) -> bool {
+        !self.plain && self.groups.iter().any(|group| group.client == Client::Turn)
+    }
+
     /// This scenario with only the faults that are `wanted`. A fault and its repeats must be wanted alike.
     pub fn with_faults(&self, wanted: impl Fn(&Fault) -> bool) -> Self {
         let count_before = |first| self.faults[..first].iter().filter(|it| wanted(it)).count();

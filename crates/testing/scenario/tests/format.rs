@@ -42,6 +42,7 @@ fn each_mistake_names_its_line_and_a_remedy() {
         ("[[world.link]]\nbetween = ['london',\n'pariss']".into(), 9, "did you mean \"paris\""),
         (calls("from = 'any'\nto = 'africa'"), 11, "none of the world's sites"),
         (calls("from = 'any'"), 7, "missing key `to`"),
+        (calls("from = 'any'\nto = 'any'\ntransport = 'tcp'"), 12, "add client = \"turn\""),
         (fault("kind = 'smash'"), 9, "did you mean \"crash\""),
         (fault("kind = 'crash'\ntarget = 'london/3'"), 10, "london/0 to london/2"),
         (fault("kind = 'crash'\ntarget = 'any'\none_way = true"), 11, "takes target, disk"),

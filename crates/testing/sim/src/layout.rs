@@ -31,6 +31,7 @@ const MOST_LOADGENS: usize = 32;
 const DRAWS: u32 = 1_000;
 
 /// The first bytes of addresses. A caller's is that of the first load generator, plus the number of its own.
+const SIGNALLING: u8 = 7;
 const FLUID_MODELS: u8 = 8;
 const CELLS: u8 = 9;
 const RELAYS: u8 = 10;
@@ -49,6 +50,8 @@ pub enum Address {
     Caller(Placement),
     /// The calls at a site that are not in the sample.
     FluidModel(SiteId),
+    /// The app's signalling, for the party that the call with this number has at a site.
+    Signalling(SiteId, u32),
 }
 
 /// Where a caller runs in the simulator.
@@ -69,6 +72,9 @@ impl From<Address> for SocketAddrV4 {
         let (first, second, rest, port) = match address {
             Address::Relay(relay) => (RELAYS, relay.site.0, [relay.index, 1], RELAY_PORT),
             Address::FluidModel(site) => (FLUID_MODELS, site.0, [0; 2], 0),
+            Address::Signalling(site, call) => {
+                (SIGNALLING, site.0, ((call >> 16) as u16).to_be_bytes(), call as u16)
+            }
             Address::Cell(cell) => (CELLS, 0, (cell as u16).to_be_bytes(), 0),
             Address::Caller(placement) => (
                 LOADGENS + placement.loadgen,
@@ -88,6 +94,7 @@ impl From<SocketAddrV4> for Address {
         match first {
             RELAYS => Self::Relay(RelayId { site, index: high }),
             FLUID_MODELS => Self::FluidModel(site),
+            SIGNALLING => Self::Signalling(site, u32::from(number) << 16 | u32::from(address.port())),
             CELLS => Self::Cell(number.into()),
             _ => Self::Caller(Placement { site, loadgen: first - LOADGENS, number, port: address.port() }),
         }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use emulation::{Call, Fleet, Handset, Log, Script};
+use emulation::{Call, Fleet, Handset, Log, Script, Signal};
 use scenario::{ProfileId, Scenario, Stalled};
-use wire::{Instant, Outbox, Party, SiteId, Span};
+use wire::{Instant, Outbox, Party, SiteId, SourcePort, Span};
 
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
 use crate::layout::{Address, Layout, Placement, v4};
@@ -22,7 +22,10 @@ const FIRST_PORT: u16 = 1_024;
 pub type Who = (u32, Party);
 
 struct Place {
+    /// With the first of its ports.
     placement: Placement,
+    /// How many more it has.
+    more_ports: u8,
     taken_by: Option<(Who, Box<Handset>)>,
 }
 
@@ -94,7 +97,8 @@ impl LoadGenerator {
     /// Moves a party to another address without telling it, if it is here.
     pub fn roam(&mut self, now: Instant, who: Who) {
         let Some(old) = self.seated.get(&who).copied() else { return };
-        if let Some((who, handset)) = self.places[old].taken_by.take() {
+        if let Some((who, mut handset)) = self.places[old].taken_by.take() {
+            handset.roam(now);
             self.add_party(Tick::not_before(now), who, handset);
             self.free.push(old);
         }
@@ -110,20 +114,32 @@ impl LoadGenerator {
 
     fn join(&mut self, now: Tick, call: Call, party: Party, script: &Arc<Script>) {
         let since = unix_time(now.time());
-        let credentials = self.fleet.mint_for(&call, [since, since + TOKEN_SECONDS]);
-        let handset = Handset::new(now.time(), call, party, &credentials[party as usize], script);
+        let minted = self.fleet.mint_for(&call, [since, since + TOKEN_SECONDS]);
+        let handset = Handset::new(now.time(), call, &minted[party as usize], script);
         self.add_party(now, (call.number, party), Box::new(handset));
+    }
+
+    fn signal(&mut self, signal: Signal) {
+        let Some(&place) = self.seated.get(&signal.to) else { return };
+        self.places[place].taken_by.iter_mut().for_each(|(_, handset)| handset.handle_signal(signal));
+        self.alarms.stir(place);
     }
 
     fn add_party(&mut self, now: Tick, who: Who, handset: Box<Handset>) {
         let index = self.free.pop().unwrap_or_else(|| {
             let number = self.places.len().try_into().expect("a crowd has at most 65,536 callers at once");
-            self.places
-                .push(Place { placement: Placement { number, ..self.first_placement }, taken_by: None });
+            self.places.push(Place {
+                placement: Placement { number, ..self.first_placement },
+                more_ports: 0,
+                taken_by: None,
+            });
             self.places.len() - 1
         });
         let place = &mut self.places[index];
-        place.placement.port = place.placement.port.checked_add(1).unwrap_or(FIRST_PORT);
+        let last_used = place.placement.port + u16::from(place.more_ports);
+        place.more_ports = if handset.has_many_sockets() { u8::MAX } else { 0 };
+        let has_room = last_used < u16::MAX - u16::from(place.more_ports);
+        place.placement.port = if has_room { last_used + 1 } else { FIRST_PORT };
         place.taken_by = Some((who, handset));
         self.seated.insert(who, index);
         self.alarms.set(index, now);
@@ -133,9 +149,15 @@ impl LoadGenerator {
         let place = &mut self.places[index];
         let Some((who, handset)) = &mut place.taken_by else { return };
         handset.advance(now.time(), &mut self.outbox, &mut self.log);
-        let (from, at) = (Address::Caller(place.placement).into(), Tick::nearest(now.time() + self.access));
-        for (to, datagram) in self.outbox.iter() {
-            post.send(Layout::site(place.placement.site), Envelope { at, from, to: v4(to) }, datagram);
+        let (site, at) = (Layout::site(place.placement.site), Tick::nearest(now.time() + self.access));
+        for (socket, to, datagram) in self.outbox.with_ports() {
+            let port = place.placement.port + u16::from(socket.0.min(place.more_ports));
+            let from = Address::Caller(Placement { port, ..place.placement }).into();
+            post.send(site, Envelope { at, from, to: v4(to) }, datagram);
+        }
+        for signal in self.log.signals.drain(..) {
+            let to = Address::Signalling(signal.home, signal.to.0).into();
+            post.send(site, Envelope { at, from: to, to }, &wire::encode(&signal));
         }
         self.outbox.clear();
         if handset.is_done() {
@@ -161,10 +183,15 @@ impl Island for LoadGenerator {
             self.join(now, call, party, &script);
         }
         arrivals.drain(|envelope, datagram| {
-            let Address::Caller(placement) = envelope.to.into() else { return };
+            let Address::Caller(placement) = envelope.to.into() else {
+                return self.signal(wire::decode(datagram).expect("signals are not damaged"));
+            };
             let place = &mut self.places[usize::from(placement.number)];
-            if let Some((_, handset)) = place.taken_by.as_mut().filter(|_| place.placement == placement) {
-                handset.handle_datagram(now.time(), envelope.from.into(), datagram);
+            let socket = u8::try_from(placement.port.wrapping_sub(place.placement.port)).ok();
+            if let Some(((_, handset), socket)) =
+                place.taken_by.as_mut().zip(socket.filter(|&it| it <= place.more_ports))
+            {
+                handset.handle_datagram(now.time(), SourcePort(socket), envelope.from.into(), datagram);
                 self.alarms.stir(placement.number.into());
             }
         });

@@ -26,7 +26,8 @@ impl Sample {
         let at_once: u64 = scenario.groups.iter().map(|group| u64::from(group.count)).sum();
         let in_all: f64 = scenario.groups.iter().map(|group| calls_placed(scenario, group)).sum();
         let size = size.or((at_once > ALL_UP_TO).then_some(USUAL_SIZE));
-        let share = size.map_or(1.0, |size| f64::from(size) / in_all);
+        // The fluid model stands in for the TURN server at each edge, so a world can have only one of the two.
+        let share = size.filter(|_| !scenario.has_turn()).map_or(1.0, |size| f64::from(size) / in_all);
         let group = |(index, group): (usize, &Group)| {
             let struck = scenario.faults.iter().filter_map(|fault| match fault.action {
                 Action::Callers { group, share, .. } if group == index => Some(share),

@@ -43,6 +43,8 @@ const SAMPLED: [&str; 5] = [
     "Modelled calls pay for their media, replays and handshakes in processor time, at measured prices. Datagrams and \
      signals take what that leaves of one core for each 25 Gbit/s.",
 ];
+const BY_TURN: &str =
+    "TURN servers are the shipped state machine. Their clients, the app's signalling and TCP are modelled.";
 const MODELLED: [&str; 2] = [
     "The network, clocks and processes are modelled, in ticks of 0.1 ms.",
     "Store cells are modelled: elections, quorums, gates and disks around the mailbox's own rules.",
@@ -123,6 +125,7 @@ impl<'a> Simulation<'a> {
         let whole = if scenario.plain { &PLAIN } else { whole };
         let calls = if sample.is_all() { &whole[..] } else { &SAMPLED };
         run.modelled.extend(calls.iter().chain(&MODELLED).map(|&text| text.to_owned()));
+        run.modelled.extend(scenario.has_turn().then(|| BY_TURN.to_owned()));
         run.invalid
             .extend(unready.map(|relay| format!("{} never became ready", scenario.world.relay_name(relay))));
         let (workload, faults) = (Workload::new(scenario, zero), Faults::new(scenario, zero));

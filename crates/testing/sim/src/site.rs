@@ -1,5 +1,6 @@
 //! One site: its relays, and the network that leaves it.
 
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use emulation::{Fleet, Host, SiteNet};
@@ -111,7 +112,9 @@ impl Site {
                 let at = Tick::nearest(now.time() + HALF_SERVICE);
                 return post.send(self.layout.cell(cell), Envelope { at, ..envelope }, datagram);
             }
-            Address::FluidModel(_) => unreachable!("only fluid models know of each other"),
+            Address::FluidModel(_) | Address::Signalling(..) => {
+                unreachable!("no relay or caller knows of these")
+            }
         };
         for arrival in self.net.send(now.time(), from, to, [envelope.from, envelope.to], datagram) {
             let is_between_relays = matches!((from, to), (Host::Relay(_), Host::Relay(_)));
@@ -130,8 +133,14 @@ impl Site {
         let now = envelope.at.time();
         match envelope.to.into() {
             Address::Relay(relay) => {
-                // Nobody reads the ports that a relay only sends from.
-                let Some(lane) = self.machines[usize::from(relay.index)].lane_at(envelope.to) else { return };
+                let machine = &mut self.machines[usize::from(relay.index)];
+                let Some(lane) = machine.lane_at(envelope.to) else {
+                    // Nobody reads the ports that a relay only sends from.
+                    if machine.deliver_to_turn(envelope, datagram) {
+                        self.touch(relay);
+                    }
+                    return;
+                };
                 self.landed += 1;
                 self.touch(relay).deliver(lane, envelope, datagram);
             }
@@ -143,6 +152,11 @@ impl Site {
                     datagram,
                 );
             }
+            // Each step takes as long as its ferry does.
+            Address::Signalling(site, call) if site == self.id => {
+                post.send(self.layout.loadgen_of(site, call), envelope, datagram)
+            }
+            Address::Signalling(site, _) => post.send(Layout::site(site), envelope, datagram),
             Address::Cell(_) | Address::FluidModel(_) => unreachable!("neither is reached by a link"),
         }
     }
@@ -181,6 +195,12 @@ impl Site {
                 *outbox = Outbox::default();
             }
             outbox.clear();
+        }
+        for ((port, to), datagram) in self.machines[index].take_sent_by_turn().iter() {
+            datagram.clone_into(&mut copy);
+            let mut from = SocketAddrV4::from(Address::Relay(relay));
+            from.set_port(port);
+            self.send(now, Host::Relay(relay), Envelope { at: now, from, to: v4(to) }, &mut copy, post);
         }
         self.with_fluid_model(now, post, |fluid_model, ground| {
             if !turn.notices.is_empty() {

@@ -4,6 +4,7 @@
 //! seconds to happen in; how fast it happens is checked in virtual time.
 
 mod browsers;
+mod by_turn;
 mod bytes;
 mod chromium;
 mod connect;

@@ -12,19 +12,24 @@ pub(super) struct Group {
     own_caller: bool,
     links: Vec<SiteId>,
     calls: Vec<CallId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    user: Option<u64>,
 }
 
 pub(super) fn pack(sightings: impl IntoIterator<Item = Sighting>) -> Vec<Group> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for Sighting { call, own_caller, links } in sightings {
-        groups.entry((own_caller, links)).or_default().push(call);
+    for Sighting { call, own_caller, links, user } in sightings {
+        groups.entry((own_caller, links, user)).or_default().push(call);
     }
-    groups.into_iter().map(|((own_caller, links), calls)| Group { own_caller, links, calls }).collect()
+    groups
+        .into_iter()
+        .map(|((own_caller, links, user), calls)| Group { own_caller, links, calls, user })
+        .collect()
 }
 
 pub(super) fn unpack(groups: Vec<Group>) -> Vec<Sighting> {
-    let sightings = |Group { own_caller, links, calls }| {
-        calls.into_iter().map(move |call| Sighting { call, own_caller, links: links.clone() })
+    let sightings = |Group { own_caller, links, calls, user }| {
+        calls.into_iter().map(move |call| Sighting { call, own_caller, links: links.clone(), user })
     };
     groups.into_iter().flat_map(sightings).collect()
 }

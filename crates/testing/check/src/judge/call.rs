@@ -54,7 +54,7 @@ impl<'a> Examination<'a> {
         terms.first_detour = setting.paths.detour_at(story.call.homes, lifetime.start);
         let packets = PARTIES.map(|party| head.dossier.packets(party));
         let group = &setting.scenario.groups[story.call.group];
-        let is_webrtc = group.client == scenario::Client::Webrtc;
+        let is_webrtc = group.client != scenario::Client::Library;
         let asks_by_sending = is_webrtc && group.video_from.is_some();
         let flow = |(sender, stream): (Party, Stream)| {
             let of = |party: Party| &packets[party as usize][stream as usize];

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use relay::Sighting;
 use rustc_hash::FxHashMap;
-use wire::{CallId, RelayId, SiteId};
+use scenario::Client;
+use wire::{CallId, Party, RelayId, SiteId, UserId};
 
 use super::trail::{Trail, Trails};
 use crate::Workload;
@@ -39,7 +40,8 @@ pub(super) struct Census {
 }
 
 impl Census {
-    pub fn new(relays: Vec<(RelayId, Vec<Sighting>)>, trails: Vec<Trail>, workload: &Workload) -> Self {
+    pub fn new(mut relays: Vec<(RelayId, Vec<Sighting>)>, trails: Vec<Trail>, workload: &Workload) -> Self {
+        rename_turn_calls(&mut relays, workload);
         let mut links: BTreeMap<_, Vec<_>> = BTreeMap::new();
         let mut edges: FxHashMap<CallId, Vec<SiteId>> = FxHashMap::default();
         for (relay, sightings) in &relays {
@@ -102,6 +104,28 @@ impl Census {
             *loads.entry(link).or_default() += calls.iter().collect::<BTreeSet<_>>().len();
         }
         loads.into_iter()
+    }
+}
+
+/// Gives calls by TURN the names that the workload has for them. Relays name those themselves, and may use several.
+fn rename_turn_calls(relays: &mut [(RelayId, Vec<Sighting>)], workload: &Workload) {
+    let by_turn = workload.by_id().filter(|(_, call)| call.client == Client::Turn);
+    let calls: FxHashMap<_, _> = by_turn
+        .flat_map(|(id, call)| [Party::A, Party::B].map(|it| (UserId::named(&call.user(it)).0, id)))
+        .collect();
+    let sightings = relays.iter().flat_map(|(_, sightings)| sightings);
+    let names: FxHashMap<_, _> = sightings.filter_map(|it| Some((it.call, *calls.get(&it.user?)?))).collect();
+    for (_, sightings) in relays.iter_mut().filter(|_| !names.is_empty()) {
+        sightings.iter_mut().for_each(|it| it.call = names.get(&it.call).copied().unwrap_or(it.call));
+        sightings.sort_by_key(|it| it.call);
+        sightings.dedup_by(|later, first| {
+            let is_same = later.call == first.call;
+            if is_same {
+                first.own_caller |= later.own_caller;
+                first.links.append(&mut later.links);
+            }
+            is_same
+        });
     }
 }
 

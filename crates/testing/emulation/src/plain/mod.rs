@@ -77,7 +77,12 @@ pub(crate) fn census(
         for (site, far) in BTreeSet::from([(a, b), (b, a)]) {
             let at_site = (0..world.site(site).relays).map(|index| RelayId { site, index });
             if let Some(relay) = relay_for(call, at_site).filter(|relay| !down.contains(relay)) {
-                relays.entry(relay).or_default().push(Sighting { call, own_caller: true, links: vec![far] });
+                relays.entry(relay).or_default().push(Sighting {
+                    call,
+                    own_caller: true,
+                    links: vec![far],
+                    user: None,
+                });
             }
         }
     }

@@ -1,8 +1,6 @@
 //! The four flights of a DTLS 1.3 handshake, with their timing and none of their content.
 
-use std::net::SocketAddr;
-
-use wire::{Instant, Outbox, Span};
+use wire::{Instant, Span};
 
 /// The first byte of a handshake record.
 const RECORD: u8 = 22;
@@ -32,6 +30,11 @@ impl Handshake {
         self.received >= 2
     }
 
+    /// The number of the last flight that has come, from 1, or 0.
+    pub fn last_flight(&self) -> u8 {
+        self.received
+    }
+
     pub fn handle(&mut self, now: Instant, datagram: &[u8]) {
         if let &[RECORD, flight @ 1..=4, ..] = datagram
             && flight >= self.received
@@ -41,17 +44,18 @@ impl Handshake {
         }
     }
 
-    pub fn advance(&mut self, now: Instant, to: SocketAddr, out: &mut Outbox) {
+    /// Its next flight, if that is due.
+    pub fn poll(&mut self, now: Instant) -> Option<Vec<u8>> {
         if now < self.due {
-            return;
+            return None;
         }
         self.records += 1;
         let mut record = [&[RECORD, self.received + 1][..], &self.records.to_be_bytes()].concat();
         record.resize(FLIGHT_BYTES[usize::from(self.received)], 0);
-        out.push(to, &record);
         // The last flight is sent only in answer.
         self.due = if self.received < 3 { now + self.wait } else { Instant::NEVER };
         self.wait = RETRANSMISSION[1].min(self.wait * 2);
+        Some(record)
     }
 
     pub fn deadline(&self) -> Instant {

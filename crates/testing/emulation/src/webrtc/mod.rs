@@ -7,7 +7,7 @@
 //! - `srtp`: media packets
 
 mod checks;
-mod handshake;
+pub(crate) mod handshake;
 mod server;
 pub(crate) mod srtp;
 
@@ -109,8 +109,10 @@ impl WebRtcClient {
                 Some(server) => server.advance(now, self.checks.address(0), &mut self.outbox),
                 None => self.checks.advance(now, &mut self.outbox),
             }
-            if let Some(edge) = self.edge() {
-                self.handshake.advance(now, edge, &mut self.outbox);
+            if let Some(edge) = self.edge()
+                && let Some(flight) = self.handshake.poll(now)
+            {
+                self.outbox.push(edge, &flight);
             }
             self.report();
         }

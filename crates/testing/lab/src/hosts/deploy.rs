@@ -30,7 +30,6 @@ pub struct Deployment<'a> {
     pub places: &'a dyn Places,
     pub options: &'a Options,
     pub cores: &'a Cores,
-    pub turn_secret: &'a Secret,
 }
 
 impl Deployment<'_> {
@@ -49,7 +48,7 @@ impl Deployment<'_> {
         if world.relays().any(|relay| !self.places.relay(relay).admin.ip().is_loopback()) {
             replace_secret(&dir.join("admin.key"), &self.admin_secret())?;
         }
-        turn::write_files(&dir.join("hosts"), self.turn_secret)?;
+        turn::write_files(&dir.join("hosts"), &self.fleet.turn_secret())?;
 
         let shim = Arc::new(Shim::new()?);
         let command = if self.scenario.plain { "forward" } else { "relay" };
@@ -76,10 +75,14 @@ impl Deployment<'_> {
             let mut host = Host::start(name, recipe)?;
             host.lanes = match self.cores.pinned.get(&relay) {
                 _ if self.scenario.plain => None,
-                Some(own) => Some(Lanes::new(own.iter().copied(), None)),
+                Some(own) => Some(Lanes::new(own.iter().copied(), None, self.scenario.has_turn())),
                 None => {
                     let threads = self.cores.shared.len().min(self.fleet.directory.lanes(relay).into());
-                    Some(Lanes::new(borrowed.by_ref().take(threads), Some(self.cores.shared.clone())))
+                    Some(Lanes::new(
+                        borrowed.by_ref().take(threads),
+                        Some(self.cores.shared.clone()),
+                        self.scenario.has_turn(),
+                    ))
                 }
             };
             Ok((relay, host))
@@ -149,7 +152,7 @@ impl Deployment<'_> {
         config.admin.listen = admin;
         config.admin.token_file = (!admin.ip().is_loopback()).then(|| "admin.key".into());
         config.tcp = for_browsers.map(|[web, _]| TcpConfig { listen: vec![web], tls: None });
-        config.turn = for_browsers.map(|[_, turn]| turn::config(turn));
+        config.turn = for_browsers.map(|[_, turn]| turn::config(turn, self.scenario));
         config.policy = emulation::policy(self.scenario).context("in the scenario's [policy]")?;
         config.is_test_rig = config.policy.broken_promise().is_some();
         let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&relay));

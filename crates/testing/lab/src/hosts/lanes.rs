@@ -41,9 +41,16 @@ impl Reading {
         Some(Self { at: time::now(), ran: totals.next()?, waited: totals.next()? })
     }
 
+    /// The totals of a `lane`, with the time of the threads that share its core.
+    fn of_core(lane: &Lane) -> Option<Self> {
+        let (own, others) = (Self::take(lane.thread?)?, lane.turn.iter().copied().filter_map(Self::take));
+        Some(Self { ran: own.ran + others.map(|it| it.ran).sum::<u64>(), ..own })
+    }
+
     fn since(self, before: Self, lane: usize) -> LaneUse {
         let share = |nanos: u64| nanos as f64 / 1e3 / (self.at - before.at).0.max(1) as f64;
-        let (busy, waiting) = (share(self.ran - before.ran), share(self.waited - before.waited));
+        let (busy, waiting) =
+            (share(self.ran.saturating_sub(before.ran)), share(self.waited - before.waited));
         LaneUse { until: self.at, lane, busy, waiting }
     }
 }
@@ -52,6 +59,8 @@ struct Lane {
     /// Where it runs while it is pinned or starved.
     core: usize,
     thread: Option<Pid>,
+    /// The TURN server's threads that run with it, since the relay takes them to share its cores.
+    turn: Vec<Pid>,
     readings: VecDeque<Reading>,
     thief: Option<Thief>,
 }
@@ -63,32 +72,35 @@ pub struct Lanes {
     shared: Option<Vec<usize>>,
     /// The process whose threads these are.
     pid: u32,
+    /// Whether the TURN server has calls, so that its threads count.
+    has_turn: bool,
     /// What was measured since this was last emptied, if they are pinned.
     pub uses: Vec<LaneUse>,
 }
 
 impl Lanes {
     /// One lane for each of the `cores`. They stay there, unless they have `shared` cores to roam on.
-    pub fn new(cores: impl IntoIterator<Item = usize>, shared: Option<Vec<usize>>) -> Self {
-        let lane = |core| Lane { core, thread: None, readings: VecDeque::new(), thief: None };
-        Self { lanes: cores.into_iter().map(lane).collect(), shared, pid: 0, uses: Vec::new() }
+    pub fn new(cores: impl IntoIterator<Item = usize>, shared: Option<Vec<usize>>, has_turn: bool) -> Self {
+        let lane =
+            |core| Lane { core, thread: None, turn: Vec::new(), readings: VecDeque::new(), thief: None };
+        Self { lanes: cores.into_iter().map(lane).collect(), shared, pid: 0, has_turn, uses: Vec::new() }
     }
 
     /// Finds and places the threads of a process that is new, and reads their times when that is due.
     pub fn tend(&mut self, pid: u32) {
         if std::mem::replace(&mut self.pid, pid) != pid {
-            self.lanes.iter_mut().for_each(|lane| (lane.thread, lane.readings) = Default::default());
+            self.lanes
+                .iter_mut()
+                .for_each(|lane| (lane.thread, lane.turn, lane.readings) = Default::default());
         }
-        if self.lanes.iter().any(|lane| lane.thread.is_none()) {
-            for (number, thread) in lane_threads(pid) {
-                self.lanes.get_mut(number).into_iter().for_each(|lane| lane.thread = Some(thread));
-            }
+        if self.lanes.iter().any(|lane| lane.thread.is_none() || self.has_turn && lane.turn.is_empty()) {
+            self.find_threads();
             self.place();
         }
         for (number, lane) in self.lanes.iter_mut().enumerate() {
             let last = lane.readings.back().copied();
             let is_due = last.is_none_or(|last| time::now() >= last.at + READ_EVERY);
-            let Some(reading) = lane.thread.filter(|_| is_due).and_then(Reading::take) else { continue };
+            let Some(reading) = is_due.then(|| Reading::of_core(lane)).flatten() else { continue };
             self.uses.extend(last.filter(|_| self.shared.is_none()).map(|last| reading.since(last, number)));
             lane.readings.push_back(reading);
             lane.readings.drain(..lane.readings.len().saturating_sub(READINGS_KEPT));
@@ -106,20 +118,34 @@ impl Lanes {
         Ok(())
     }
 
+    /// The daemon names them `lane-N`, `turn` for each worker, and `turn-streams`, which starts before the workers.
+    fn find_threads(&mut self) {
+        let threads: Vec<_> = threads(self.pid).collect();
+        let named = |name: String| threads.iter().filter(move |it| it.0 == name).map(|it| it.1);
+        for (number, lane) in self.lanes.iter_mut().enumerate() {
+            lane.thread = named(format!("lane-{number}")).next();
+            lane.turn = named("turn".into()).nth(number).filter(|_| self.has_turn).into_iter().collect();
+            if number == 0 && !lane.turn.is_empty() {
+                lane.turn.extend(named("turn-streams".into()));
+            }
+        }
+    }
+
     fn place(&self) {
         for lane in &self.lanes {
             let roaming = self.shared.as_deref().filter(|_| lane.thief.is_none());
-            // It fails only if the thread has just ended.
-            let _ = lane.thread.map(|thread| confine_thread(thread, roaming.unwrap_or(&[lane.core])));
+            for &thread in lane.thread.iter().chain(&lane.turn) {
+                // It fails only if the thread has just ended.
+                let _ = confine_thread(thread, roaming.unwrap_or(&[lane.core]));
+            }
         }
     }
 }
 
-/// The threads that the daemon has named `lane-N`, each with its N.
-fn lane_threads(pid: u32) -> impl Iterator<Item = (usize, Pid)> {
+/// The threads of a process, each with its name.
+fn threads(pid: u32) -> impl Iterator<Item = (String, Pid)> {
     fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().filter_map(|thread| {
         let name = fs::read_to_string(thread.path().join("comm")).ok()?;
-        let number = name.trim_end().strip_prefix("lane-")?.parse().ok()?;
-        Some((number, Pid::from_raw(thread.file_name().to_str()?.parse().ok()?)))
+        Some((name.trim_end().into(), Pid::from_raw(thread.file_name().to_str()?.parse().ok()?)))
     })
 }

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use daemon::{Certificate, TurnConfig, secrets};
+use scenario::Scenario;
 use wire::Secret;
 
 /// Below the ports that Linux gives to programs that ask for any, and below every lab's block.
@@ -18,12 +19,17 @@ pub fn write_files(hosts: &Path, secret: &Secret) -> Result<()> {
     Ok(secrets::write_private(&hosts.join("turn.key"), &identity.signing_key.serialize_pem())?)
 }
 
-pub fn config(listen: SocketAddr) -> TurnConfig {
+pub fn config(listen: SocketAddr, scenario: &Scenario) -> TurnConfig {
     let mut config = TurnConfig::new(listen, "../turn.secret");
     config.tls = Some(Certificate { cert: "../turn.crt".into(), key: "../turn.key".into() });
+    config.rules.ports = RELAYED_PORTS;
+    // A scenario's own calls meet the rules that `meshline fleet --turn` writes.
+    if scenario.has_turn() {
+        config.rules.signed_names = true;
+        return config;
+    }
     // A scenario restarts a drained relay at a set time, so it must have gone by then.
     config.drain_s = 0;
-    config.rules.ports = RELAYED_PORTS;
     config.rules.allow_peers = vec!["127.0.0.0/8".parse().expect("a network")];
     // A load generator makes all of its allocations under one name.
     let rules = &mut config.rules;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use check::{Mode, Run};
 use daemon::admin::Console;
-use emulation::{Action, COLLECTION, Call, Script, Timetable};
+use emulation::{Action, COLLECTION, Call, Minted, Script, Timetable};
 use net::open_more_files;
 use scenario::{Scenario, World};
 use wire::{Directory, IceKey, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span};
@@ -65,9 +65,19 @@ pub struct Load {
 }
 
 impl Load {
+    /// Refuses a `scenario` that can't be played from separate hosts.
+    pub(crate) fn check(scenario: &Scenario) -> Result<()> {
+        ensure!(
+            !scenario.has_turn(),
+            "parties by TURN must signal to each other, which separate hosts can't: use `meshline lab run` on one machine"
+        );
+        Ok(())
+    }
+
     /// Waits for time 0, plays to the end, and saves the records. Gives the run, less its party records.
     pub fn run(&self, stop: &Stop) -> Result<Run> {
         let (scenario, wall) = (&self.scenario, time::wall());
+        Self::check(scenario)?;
         ensure!(wall < self.start, "time 0 has passed: give every host a later --start");
         let zero = time::now() + (self.start - wall);
         let sites = sites_in(&self.console.listing.directory, &scenario.world)?;
@@ -132,7 +142,8 @@ impl Load {
             let here =
                 issuer.mint(&directory, &invitation).into_iter().filter(|minted| is_here(minted.party));
             let here = here.map(|minted| issuer.with_deadline(minted, call.deadline));
-            here.map(|minted| ice_key.iter().fold(minted, |it, key| it.with_ice(key, &issuer))).collect()
+            let here = here.map(|minted| ice_key.iter().fold(minted, |it, key| it.with_ice(key, &issuer)));
+            here.map(|credential| Minted { credential, ice_servers: None }).collect()
         })
     }
 }

@@ -6,8 +6,10 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use emulation::Host;
+use emulation::tcp::Segment;
 use wire::{Instant, SiteId};
 
+use super::streams::Streams;
 use super::{Delivery, Legs, tick};
 use crate::net::{Arrival, Batch, Ends, Entrance, Network, Pace, Socket, Trip, Wheel};
 use crate::time;
@@ -34,6 +36,9 @@ pub struct Access {
     shared_addresses: bool,
     up: Leg,
     down: Leg,
+    /// The way up for segments of TCP, which ends in the `streams`.
+    up_by_tcp: Leg,
+    streams: Streams,
 }
 
 impl Access {
@@ -41,22 +46,37 @@ impl Access {
         let leg =
             || Leg { entrance: Entrance::default(), held: Wheel::new(time::now(), tick(shared_addresses)) };
         let socket = Socket::bind(0)?;
-        Ok(Self { network, port: socket.port()?, socket, shared_addresses, up: leg(), down: leg() })
+        let (up, down, up_by_tcp, streams) = (leg(), leg(), leg(), Streams::new()?);
+        Ok(Self { network, port: socket.port()?, socket, shared_addresses, up, down, up_by_tcp, streams })
     }
+}
+
+/// The trip of what was `sent` to a caller at `port`, if that was by a lane or a TURN server of this lab.
+fn way_down(network: &Network, port: u16, sent: Instant, ends: Ends) -> Option<Trip> {
+    let lane = network.addresses.private_owner(ends.remote).map(|(relay, _)| relay);
+    let from = lane.or_else(|| network.addresses.turn_owner(ends.remote)).filter(|&it| network.has(it))?;
+    let flow = [ends.remote, SocketAddrV4::new(ends.local, port)];
+    Some(Trip { sent, from: Host::Relay(from), to: Host::Caller(home_of(ends.local)), flow, ends })
 }
 
 impl Legs for Access {
     fn send(&mut self, now: Instant, from: Ipv4Addr, to: SocketAddr, datagram: &[u8]) -> Option<Ends> {
-        let (relay, lane) = self.network.addresses.advertiser(to)?;
-        let ends = Ends { local: from, remote: self.network.addresses.private(relay, lane) };
+        let (SocketAddr::V4(known), addresses) = (to, &self.network.addresses) else { return None };
+        let (relay, remote, is_tcp) = match addresses.advertiser(to) {
+            Some((relay, lane)) => (relay, addresses.private(relay, lane), false),
+            None => (addresses.turn_owner(known)?, known, Segment::is_marked(datagram)),
+        };
+        let ends = Ends { local: from, remote };
         let flow = [SocketAddrV4::new(from, self.port), ends.remote];
         let trip = Trip { sent: now, from: Host::Caller(home_of(from)), to: Host::Relay(relay), flow, ends };
-        self.up.entrance.push(trip, datagram);
+        (if is_tcp { &mut self.up_by_tcp } else { &mut self.up }).entrance.push(trip, datagram);
         Some(ends)
     }
 
     fn is_sending(&self) -> bool {
-        !self.up.entrance.is_empty() || self.up.held.deadline() != Instant::NEVER
+        [&self.up, &self.up_by_tcp]
+            .iter()
+            .any(|up| !up.entrance.is_empty() || up.held.deadline() != Instant::NEVER)
     }
 
     fn let_out(&mut self, pace: &mut Pace) {
@@ -73,16 +93,28 @@ impl Legs for Access {
             self.up.held.hand_back(batch);
         }
         pace.lost += self.socket.take_losses();
+
+        let Self { network, port, down, up_by_tcp, streams, .. } = self;
+        up_by_tcp.entrance.enter(network, &mut up_by_tcp.held, pace);
+        while let Some((due, batch)) = up_by_tcp.held.take(now) {
+            (0..batch.len())
+                .map(|index| batch.get(index))
+                .for_each(|(ends, it)| streams.handle(now, ends, it));
+            pace.note(batch.len(), time::now() - due);
+            up_by_tcp.held.hand_back(batch);
+        }
+        let is_down = |server| {
+            network.addresses.turn_owner(server).is_some_and(|it| network.crashed.lock().contains(&it))
+        };
+        pace.lost += streams.turn(now, is_down, |ends, segment| {
+            way_down(network, *port, now, ends).into_iter().for_each(|trip| down.entrance.push(trip, segment))
+        });
     }
 
     fn let_in(&mut self, arrived: &mut Batch<Delivery>, pace: &mut Pace) {
         let Self { network, socket, port, down, .. } = self;
         socket.drain(|Arrival { ends, sent, datagrams }| {
-            let sender = network.addresses.private_owner(ends.remote);
-            let Some((from, _)) = sender.filter(|&(relay, _)| network.has(relay)) else { return };
-            let flow = [ends.remote, SocketAddrV4::new(ends.local, *port)];
-            let trip =
-                Trip { sent, from: Host::Relay(from), to: Host::Caller(home_of(ends.local)), flow, ends };
+            let Some(trip) = way_down(network, *port, sent, ends) else { return };
             datagrams.for_each(|datagram| down.entrance.push(trip, datagram));
         });
         down.entrance.enter(network, &mut down.held, pace);
@@ -91,10 +123,10 @@ impl Legs for Access {
         while let Some((due, batch)) = down.held.take(now) {
             for index in 0..batch.len() {
                 let (ends, datagram) = batch.get(index);
-                let (relay, lane) =
-                    network.addresses.private_owner(ends.remote).expect("it was checked above");
-                arrived
-                    .push(Delivery { ends, from: network.addresses.advertised(relay, lane), due }, datagram);
+                let lane = network.addresses.private_owner(ends.remote);
+                let from = lane
+                    .map_or(ends.remote.into(), |(relay, lane)| network.addresses.advertised(relay, lane));
+                arrived.push(Delivery { ends, from, due }, datagram);
             }
             down.held.hand_back(batch);
         }

@@ -2,6 +2,7 @@
 
 mod access;
 mod placements;
+mod streams;
 mod unread;
 
 use std::collections::VecDeque;
@@ -11,11 +12,11 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use check::{Recorder, Recording};
-use emulation::{Call, Handset, Log, News, Script};
+use emulation::{Call, Handset, Log, Minted, News, Script};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use scenario::ProfileId;
-use wire::{Credential, Instant, Party, Span};
+use wire::{Instant, Party, Span};
 
 use crate::net::{Batch, Ends, Pace};
 use crate::sizing::Sizing;
@@ -67,7 +68,7 @@ pub struct Delivery {
 }
 
 /// Gives the credentials of those of a call's parties that are played here.
-pub type Casting = Arc<dyn Fn(&Call) -> Vec<Credential> + Send + Sync>;
+pub type Casting = Arc<dyn Fn(&Call) -> Vec<Minted> + Send + Sync>;
 
 /// How many load generators there are, and what they have in common.
 pub struct Muster {
@@ -266,9 +267,9 @@ impl<L: Legs> LoadGenerator<L> {
         let now = time::now();
         let Some(call) = self.arriving.pop_front_if(|call| call.join <= now) else { return };
         pace.note(1, now - (call.join + JOINING_GRACE));
-        for credential in &(self.casting)(&call) {
-            let handset = Handset::new(time::now(), call, credential.party, credential, &self.script);
-            self.placements.add_party(&call, credential.party, handset, self.script.plain);
+        for minted in &(self.casting)(&call) {
+            let handset = Handset::new(time::now(), call, minted, &self.script);
+            self.placements.add_party(&call, minted.credential.party, handset, self.script.plain);
         }
     }
 

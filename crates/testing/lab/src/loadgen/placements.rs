@@ -6,7 +6,7 @@ use emulation::{Call, Handset, Log};
 use rustc_hash::FxHashMap;
 use scenario::ProfileId;
 use wire::prefetch::{BATCH, Pass, Way};
-use wire::{Instant, Outbox, Party, SiteId, Span};
+use wire::{Instant, Outbox, Party, SiteId, SourcePort, Span};
 
 use super::access::caller_ip;
 use super::unread::{Input, Unread, can_wait};
@@ -28,6 +28,8 @@ struct Placement {
     leg: (u32, Party),
     home: SiteId,
     ip: Ipv4Addr,
+    /// If it has many sockets, each has an address of its own in place of that.
+    sockets: Vec<(SourcePort, Ipv4Addr)>,
     sessions: Vec<Session>,
     /// The one in which it last sent.
     last_session: Option<Session>,
@@ -96,12 +98,19 @@ impl Placements {
             self.placements.len() - 1
         });
         let (leg, home) = ((call.number, party), call.homes[party as usize]);
-        let has_no_session = is_plain || call.client == scenario::Client::Webrtc;
+        let has_no_session = is_plain || call.client != scenario::Client::Library;
         let ip =
             if self.shared_addresses && !has_no_session { caller_ip(home, 0) } else { self.fresh_ip(home) };
         self.by_address.extend(has_no_session.then_some((ip, index)));
-        self.placements[index] =
-            Some(Box::new(Placement { handset, leg, home, ip, sessions: Vec::new(), last_session: None }));
+        self.placements[index] = Some(Box::new(Placement {
+            handset,
+            leg,
+            home,
+            ip,
+            sockets: Vec::new(),
+            sessions: Vec::new(),
+            last_session: None,
+        }));
         self.by_leg.insert(leg, index);
         self.stir(index);
     }
@@ -133,7 +142,10 @@ impl Placements {
             if self.by_address.remove(&old).is_some() {
                 self.by_address.insert(placement.ip, index);
             }
+            placement.sockets.drain(..).for_each(|(_, ip)| _ = self.by_address.remove(&ip));
+            placement.handset.roam(time::now());
             self.placements[index] = Some(placement);
+            self.stir(index);
         }
     }
 
@@ -180,7 +192,7 @@ impl Placements {
         let Input::Waiting(place) = std::mem::replace(&mut self.inputs[index], Input::Prompt) else { return };
         let (arrived, from, datagram) = self.unread.take(place);
         if let Some(placement) = &mut self.placements[index] {
-            placement.handset.receive(arrived, from, datagram, log);
+            placement.handset.receive(arrived, (SourcePort::LISTENING, from), datagram, log);
         }
     }
 
@@ -191,15 +203,14 @@ impl Placements {
 
     fn hand_over(&mut self, now: Instant, index: usize, by: Delivery, datagram: &mut [u8], log: &mut Log) {
         self.read_unread(index, log);
-        let Some(placement) =
-            self.placements[index].as_mut().filter(|placement| placement.ip == by.ends.local)
-        else {
-            return;
-        };
+        let Some(placement) = &mut self.placements[index] else { return };
+        let mut sockets =
+            [(SourcePort::LISTENING, placement.ip)].into_iter().chain(placement.sockets.iter().copied());
+        let Some((socket, _)) = sockets.find(|&(_, ip)| ip == by.ends.local) else { return };
         if now - by.due > ACCURACY {
             placement.handset.note_overdue(now, datagram, now - by.due, log);
         }
-        placement.handset.receive(now, by.from, datagram, log);
+        placement.handset.receive(now, (socket, by.from), datagram, log);
         if placement.handset.deadline() < self.alarms[index] || self.alarms[index] > now + NEXT_PACKET {
             self.stir(index);
         }
@@ -209,6 +220,7 @@ impl Placements {
     pub fn advance(&mut self, access: &mut impl Legs, log: &mut Log, pace: &mut Pace) {
         let mut stirred = std::mem::take(&mut self.stirred);
         stirred.drain(..).for_each(|index| self.run(index, access, log));
+        stirred.append(&mut self.stirred);
         self.stirred = stirred;
 
         let now = time::now();
@@ -262,8 +274,17 @@ impl Placements {
         let Some(placement) = &mut self.placements[index] else { return };
         let now = time::now();
         placement.handset.advance(now, &mut self.outbox, log);
-        for (to, datagram) in self.outbox.iter() {
-            if let Some(ends) = access.send(now, placement.ip, to, datagram)
+        for (socket, to, datagram) in self.outbox.with_ports() {
+            if placement.handset.has_many_sockets() {
+                let known = placement.sockets.iter().find(|it| it.0 == socket).map(|it| it.1);
+                let ip = known.unwrap_or_else(|| {
+                    let ip = next_ip(&mut self.addresses_given, &self.by_address, placement.home);
+                    self.by_address.insert(ip, index);
+                    placement.sockets.push((socket, ip));
+                    ip
+                });
+                access.send(now, ip, to, datagram);
+            } else if let Some(ends) = access.send(now, placement.ip, to, datagram)
                 && let Some(session) = trunk::session_of(datagram).map(|session| (ends.remote, session))
                 && placement.last_session.replace(session) != Some(session)
                 && !placement.sessions.iter().rev().any(|&known| known == session)
@@ -286,6 +307,12 @@ impl Placements {
                 self.inputs[index] = Input::MayWait(placement.ip);
             }
         }
+        // Both parties of a call are here.
+        for signal in log.signals.drain(..) {
+            let Some(&other) = self.by_leg.get(&signal.to) else { continue };
+            self.placements[other].iter_mut().for_each(|it| it.handset.handle_signal(signal));
+            self.stir(other);
+        }
     }
 
     fn stir(&mut self, index: usize) {
@@ -302,13 +329,22 @@ impl Placements {
             }
         }
         self.by_address.remove(&placement.ip);
+        placement.sockets.iter().for_each(|(_, ip)| _ = self.by_address.remove(ip));
         self.by_leg.remove(&placement.leg);
         self.alarms[index] = Instant::NEVER;
         self.vacant.push(index);
     }
 
     fn fresh_ip(&mut self, home: SiteId) -> Ipv4Addr {
-        self.addresses_given = self.addresses_given.wrapping_add(1);
-        caller_ip(home, self.addresses_given)
+        next_ip(&mut self.addresses_given, &self.by_address, home)
     }
+}
+
+/// The next address at `home` that is not `taken`, after so many have been `given`.
+fn next_ip(given: &mut u16, taken: &FxHashMap<Ipv4Addr, usize>, home: SiteId) -> Ipv4Addr {
+    let draw = |_| {
+        *given = given.wrapping_add(1);
+        caller_ip(home, *given)
+    };
+    (0..=u16::MAX).map(draw).find(|ip| !taken.contains_key(ip)).expect("a thread plays fewer parties")
 }

@@ -90,9 +90,7 @@ impl HostRun {
             pause(stop, Instant::NEVER)?;
         }
         let began = time::now() - (time::wall() - self.start);
-        let turn_secret = &root.derive(b"turn");
-        let hosts =
-            Hosts::start(&Deployment { scenario, fleet, places: layout, options, cores, turn_secret })?;
+        let hosts = Hosts::start(&Deployment { scenario, fleet, places: layout, options, cores })?;
         let (operator, account) = (Operator::new(), Account::default());
         let mut stage = Stage { scenario, layout, options, stop, hosts, operator, account };
         stage.await_readiness(began, began + self.warm_up - PREPARATION)?;
@@ -115,6 +113,7 @@ impl HostRun {
     /// Refuses at once what would otherwise fail in the middle of the run.
     fn check(&self) -> Result<()> {
         use scenario::Action::{Callers, Link, Outage, Relay, Upkeep};
+        Load::check(&self.scenario)?;
         for fault in &self.scenario.faults {
             let can_be_imposed = match fault.action {
                 Relay(RelayTarget::BusiestEdge | RelayTarget::BusiestTransit, _) => false,

@@ -36,6 +36,8 @@ pub struct Network {
     pub switches_pace: Mutex<Pace>,
     /// The store nodes whose hosts are down.
     pub dark: Mutex<BTreeSet<StoreNode>>,
+    /// The relays whose hosts are.
+    pub crashed: Mutex<BTreeSet<RelayId>>,
     world: World,
     /// Whether it is past time 0.
     has_begun: AtomicBool,
@@ -50,6 +52,7 @@ impl Network {
             addresses,
             switches_pace: Mutex::default(),
             dark: Mutex::default(),
+            crashed: Mutex::default(),
             has_begun: AtomicBool::new(false),
             world: scenario.world.clone(),
             sites: scenario.world.ids().map(|site| Mutex::new(SiteNet::new(scenario, site))).collect(),

@@ -75,7 +75,7 @@ impl Cluster {
         Self {
             dashboard: format!("http://{}", addresses.dashboard()),
             relays: relays.collect(),
-            turn_secret: world.turn_secret.into(),
+            turn_secret: world.fleet.turn_secret().into(),
             store: world.options.store,
             stores: stores.collect(),
         }

@@ -7,6 +7,7 @@ mod process;
 mod socket;
 mod spread;
 mod thread;
+mod turn;
 
 use std::net::SocketAddrV4;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use self::process::Process;
 pub use self::spread::Disk;
 use self::spread::Spread;
 use self::thread::Thread;
+use self::turn::{Sent, Turn};
 use crate::engine::{Envelope, TICK};
 use crate::layout::Address;
 use crate::stalls::Stalls;
@@ -117,7 +119,7 @@ impl Machine {
 
     /// The lane that listens at `address`, if any does.
     pub fn lane_at(&self, address: SocketAddrV4) -> Option<usize> {
-        let lane = address.port() - self.source(0, SourcePort::LISTENING).port();
+        let lane = address.port().checked_sub(self.source(0, SourcePort::LISTENING).port())?;
         (lane < self.lanes.into()).then_some(lane.into())
     }
 
@@ -219,8 +221,27 @@ impl Machine {
         self.process.iter_mut().for_each(|process| process.threads[lane].deliver(envelope, datagram));
     }
 
+    /// A datagram reaches another port. Says whether the TURN server may read it, and so [`Self::advance`] must follow.
+    pub fn deliver_to_turn(&mut self, envelope: Envelope, datagram: &[u8]) -> bool {
+        self.turn().map(|turn| turn.deliver(envelope, datagram)).is_some()
+    }
+
+    /// What its TURN server has sent since this was last asked.
+    pub fn take_sent_by_turn(&mut self) -> Sent {
+        self.turn().map(|turn| std::mem::take(turn.sent())).unwrap_or_default()
+    }
+
     /// Lets the relay do what is due, and says when it next needs to. Each lane has its own outbox.
     pub fn advance(&mut self, now: Instant, out: &mut [Outbox], notice: impl FnMut(Notice)) -> Instant {
+        let next = self.advance_process(now, out, notice);
+        self.turn().map_or(next, |turn| next.min(turn.advance_connections(now)))
+    }
+
+    fn turn(&mut self) -> Option<&mut Turn> {
+        self.process.as_mut()?.turn.as_deref_mut()
+    }
+
+    fn advance_process(&mut self, now: Instant, out: &mut [Outbox], notice: impl FnMut(Notice)) -> Instant {
         if let Some(plain) = &mut self.plain {
             let free = self.stalls.delay(now);
             if free >= now + TICK {
@@ -252,6 +273,7 @@ impl Machine {
         let rate = self.fleet.directory.member(self.id).map_or(Rate::ZERO, |member| member.rate);
         let directory = self.directory();
         let control_cores = (rate.0 / RATE_PER_CONTROL_CORE.0 / u64::from(self.lanes)).max(1);
+        let unix_time = unix_time(now).saturating_add_signed(self.wall_clock_offset);
         let start = |lane| {
             let setup = Setup {
                 id: self.id,
@@ -260,7 +282,7 @@ impl Machine {
                 directory: directory.clone(),
                 fleet_secrets: vec![self.fleet.fleet_secret()],
                 policy: self.policy,
-                unix_time: unix_time(now).saturating_add_signed(self.wall_clock_offset),
+                unix_time,
                 seed: self.dice.seed(),
             };
             let mut relay = Relay::new(clock.read(now), setup);
@@ -272,6 +294,9 @@ impl Machine {
             .disk
             .clone()
             .map(|disk| Spread::new(clock.read(now), self.id, disk, wire::Secret(self.dice.seed())).into());
-        Process { threads, spread, clock, paused, told_to_drain: false }
+        let start_turn =
+            || Turn::start((now, clock, unix_time), self.id, (&self.fleet, directory), &mut self.dice).into();
+        let turn = self.fleet.has_turn().then(start_turn);
+        Process { threads, spread, turn, clock, paused, told_to_drain: false }
     }
 }

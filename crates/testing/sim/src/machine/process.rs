@@ -6,6 +6,7 @@ use wire::{Instant, Outbox};
 
 use super::spread::Spread;
 use super::thread::Thread;
+use super::turn::Turn;
 
 /// A running relay, and all that dies with it.
 pub struct Process {
@@ -13,6 +14,8 @@ pub struct Process {
     pub threads: Vec<Thread>,
     /// Only in a large world, or a run that publishes a directory.
     pub spread: Option<Box<Spread>>,
+    /// Only in a world that has calls by TURN.
+    pub turn: Option<Box<Turn>>,
     pub clock: Clock,
     pub paused: bool,
     /// A paused process gets its SIGTERM when it wakes.
@@ -23,7 +26,13 @@ impl Process {
     /// Runs the lanes, each into its own outbox, and says when one next needs to run.
     pub fn advance(&mut self, now: Instant, out: &mut [Outbox], mut notice: impl FnMut(Notice)) -> Instant {
         self.spread.iter_mut().for_each(|it| it.advance(self.clock.read(now), &mut self.threads));
-        let must_drain = self.told_to_drain;
+        if let Some((turn, spread)) = self.turn.as_mut().zip(self.spread.as_ref()) {
+            let directory = &spread.disk.catalogue.versions[spread.disk.version].1;
+            turn.follow(directory, spread.is_catching_up, spread.replica.current_until());
+        }
+        self.turn.iter_mut().for_each(|turn| turn.feed(now, &mut self.threads));
+        // The lanes carry the allocations' calls, and so drain after those have ended. No run lasts as long as `drain_s`.
+        let must_drain = self.told_to_drain && self.turn.as_mut().is_none_or(|turn| turn.drain());
         // The others run only when the daemon's threads would wake, so that a lane which oversleeps is found out.
         let is_due = |lane: usize, it: &Thread| lane == 0 || now >= it.wakes || must_drain != it.draining;
         for (lane, (thread, out)) in self.threads.iter_mut().zip(out).enumerate() {
@@ -37,7 +46,14 @@ impl Process {
             }
         }
         let spread = self.spread.as_ref().map(|it| self.clock.when(it.deadline(&self.threads[0])));
-        self.threads.iter().map(|thread| thread.wakes).fold(spread.unwrap_or(Instant::NEVER), Ord::min)
+        let turn = self.turn.as_mut().map(|turn| turn.collect(now, &mut self.threads));
+        self.threads
+            .iter()
+            .map(|thread| thread.wakes)
+            .chain(spread)
+            .chain(turn)
+            .min()
+            .unwrap_or(Instant::NEVER)
     }
 
     /// Whether it may exit.

@@ -52,6 +52,8 @@ pub struct Spread {
     /// When the directory that was fetched, and the end of catching up, take effect.
     applied_at: Instant,
     has_caught_up: bool,
+    /// The first of those has not yet.
+    pub is_catching_up: bool,
     deadline: Instant,
     next_look: Instant,
     neighbours: Vec<(RelayId, bool)>,
@@ -67,6 +69,7 @@ impl Spread {
             disk,
             applied_at: Instant::NEVER,
             has_caught_up: false,
+            is_catching_up: true,
             deadline: now,
             next_look: now,
             neighbours: Vec::new(),
@@ -122,6 +125,7 @@ impl Spread {
         }
         threads.iter_mut().for_each(|thread| thread.relay.set_current_until(self.replica.current_until()));
         if self.has_caught_up && self.applied_at == Instant::NEVER {
+            self.is_catching_up = false;
             threads.iter_mut().for_each(|thread| thread.relay.set_catching_up(false));
         }
     }

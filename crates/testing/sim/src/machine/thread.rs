@@ -6,6 +6,7 @@ use std::net::{SocketAddr, SocketAddrV4};
 use emulation::Clock;
 use relay::{BUSY_EVERY, Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo, WAKING};
 use scenario::Ration;
+use wire::embedded::{Batch, ToEdge};
 use wire::{Instant, Outbox, Purpose, RelayId, Span};
 
 use super::socket::Socket;
@@ -95,6 +96,19 @@ impl Thread {
             self.wakes = self.wakes.min(now);
         }
         self.messages.push(message);
+    }
+
+    /// Takes all of a `batch` from the TURN server, unless it is busy.
+    pub fn take_embedded(&mut self, now: Instant, batch: &mut Batch<ToEdge>) {
+        if !batch.is_empty() && self.busy_until < now + TICK {
+            self.relay.handle_embedded_batch(self.clock.read(now), batch);
+            self.wakes = Instant(0);
+        }
+    }
+
+    /// The TURN server has used its core for so many of its clients' `datagrams`.
+    pub fn spend_on_callers(&mut self, now: Instant, datagrams: u64) {
+        self.spend(now, self.costs.callers_datagram * datagrams);
     }
 
     /// Leaves it this much of its cores, or all of them.
