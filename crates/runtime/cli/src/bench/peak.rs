@@ -8,8 +8,8 @@ use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-A row is named WORLD-TROUBLE[-webrtc][-video], such as two-crash or three-pause-webrtc-video.
-  worlds:   one, two, three, eight, sixty, lanes, lone, link, gateway, neighbour, sites
+A row is named WORLD-TROUBLE[-webrtc|-turn|-turn-tcp][-video], such as two-crash or three-pause-webrtc-video.
+  worlds:   one, two, three, eight, eights, sixty, lanes, lone, link, gateway, neighbour, sites
   troubles: crash, isolate, hiccup, pause, cut, theft, overload, double, dark, restart, surge, steady
 The exit status is 1 if a row missed its aim, and 2 if one was invalid or not at peak, or a named one lacked cores.")]
 pub struct Args {

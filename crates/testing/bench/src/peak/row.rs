@@ -94,7 +94,7 @@ const LONE: World = World {
 const NEIGHBOUR: World =
     World { name: "neighbour", calls: &[["london", "london"], ["paris", "paris"]], ..LONE };
 
-static WORLDS: [World; 11] = [
+static WORLDS: [World; 12] = [
     World { name: "one", sites: &[("london", 1)], ..SITE },
     SITE,
     World { name: "three", sites: &[("london", 3), ("paris", 2)], ..SITE },
@@ -102,6 +102,7 @@ static WORLDS: [World; 11] = [
     World { name: "sixty", sites: &[("london", 60), ("paris", 8)], victim: "busiest-edge", ..SITE },
     World { name: "lanes", lanes: 2, ..SITE },
     LONE,
+    World { name: "eights", sites: &[("london", 8), ("paris", 8)], victim: "busiest-edge", ..LONE },
     World { name: "link", sites: &[("london", 1), ("paris", 1), ("frankfurt", 1)], pinned: 3, ..LONE },
     World {
         name: "gateway",
@@ -161,16 +162,37 @@ static TROUBLES: [Trouble; 12] = [
     trouble("steady", "", 6.0, Aim::SpareAdmitted),
 ];
 
+/// What both parties of each call run.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Client {
+    Library,
+    WebRtc,
+    Turn,
+    TurnOverTcp,
+}
+
+impl Client {
+    /// What it adds to a row's name, and its keys in a scenario.
+    fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Library => ("", "client = 'library'"),
+            Self::WebRtc => ("-webrtc", "client = 'webrtc'"),
+            Self::Turn => ("-turn", "client = 'turn'"),
+            Self::TurnOverTcp => ("-turn-tcp", "client = 'turn'\ntransport = 'tcp'"),
+        }
+    }
+}
+
 /// A world and its kind of calls: all that decides how many are admitted.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Setting {
     world: &'static World,
-    webrtc: bool,
+    client: Client,
     /// A quarter of the calls have video.
     pub(super) video: bool,
 }
 
-/// One measurement, named `WORLD-TROUBLE[-webrtc][-video]`.
+/// One measurement, named `WORLD-TROUBLE[-webrtc|-turn|-turn-tcp][-video]`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Row {
     /// What is measured.
@@ -192,19 +214,28 @@ impl Setting {
     /// The fewest cores on which it is worth trying, and as many as it uses. Callers take up to twice as much time as
     /// their edges, and the emulated network and the relays that are not pinned need some too.
     pub fn cores(self) -> [usize; 2] {
-        let (pinned, edges) = (self.lanes_of(self.world.pinned), self.edge_lanes());
+        let pinned = self.lanes_of(self.world.pinned);
+        let edges = self.edge_lanes() / self.relays_for_each_edge();
         [pinned + edges + 1, pinned + (5 * edges).div_ceil(2)]
     }
 
     /// A load to start the search from: somewhat more than a server of today admits.
     pub(super) fn first_guess(self) -> u32 {
         let each = if self.world.sites[0].1 == 1 { 1_400 } else { 900 };
-        self.edge_lanes() as u32 * each / if self.video { 2 } else { 1 }
+        self.edge_lanes() as u32 * each / self.relays_for_each_edge() as u32 / if self.video { 2 } else { 1 }
     }
 
     /// A run with no fault, in which so many `calls` arrive.
     pub(super) fn probe(self, calls: u32) -> String {
-        self.head(RAMP_S + 3.0) + &self.groups("first", calls, 0.0, RAMP_S + 2.5)
+        // A client by TURN may learn of a refusal only by giving up.
+        let is_told = matches!(self.client, Client::Library | Client::WebRtc);
+        let patience_s = if is_told { 0.0 } else { emulation::PATIENCE.as_millis_f64() / 1e3 };
+        self.head(RAMP_S + 3.0 + patience_s) + &self.groups("first", calls, 0.0, RAMP_S + 2.5)
+    }
+
+    /// Between two large sites a packet crosses a gateway as well as an edge, so a lane has time for half the callers.
+    fn relays_for_each_edge(self) -> usize {
+        if self.world.homes > 1 && self.world.sites[0].1 > 4 { 2 } else { 1 }
     }
 
     fn lanes_of(self, sites: usize) -> usize {
@@ -228,12 +259,12 @@ impl Setting {
     /// So many `calls` in all, in one group for each kind. A group's name begins with its callers' site.
     fn groups(self, name: &str, calls: u32, start_s: f64, ramp_s: f64) -> String {
         let count = calls.div_ceil(self.world.calls.len() as u32);
-        let client = if self.webrtc { "webrtc" } else { "library" };
+        let (_, client) = self.client.words();
         let video_share = if self.video { 0.25 } else { 0.0 };
         let group = |[from, to]: &[&str; 2]| {
             format!(
                 "\n[[calls]]\nname = '{from}-{name}'\ncount = {count}\nfrom = '{from}'\nto = '{to}'\n\
-                 client = '{client}'\nvideo_share = {video_share}\nstart_s = {start_s}\nramp_s = {ramp_s}\n\
+                 {client}\nvideo_share = {video_share}\nstart_s = {start_s}\nramp_s = {ramp_s}\n\
                  control_per_s = 0.033\n"
             )
         };
@@ -241,9 +272,7 @@ impl Setting {
     }
 
     fn suffix(self) -> String {
-        [(self.webrtc, "-webrtc"), (self.video, "-video")]
-            .map(|(is, word)| if is { word } else { "" })
-            .concat()
+        [self.client.words().0, if self.video { "-video" } else { "" }].concat()
     }
 }
 
@@ -303,12 +332,14 @@ impl FromStr for Row {
         let mut words = name.split('-');
         let world = find("world", words.next(), &WORLDS, |world| world.name)?;
         let trouble = find("trouble", words.next(), &TROUBLES, |trouble| trouble.name)?;
-        let mut setting = Setting { world, webrtc: false, video: false };
+        let mut setting = Setting { world, client: Client::Library, video: false };
         for word in words {
-            match word {
-                "webrtc" => setting.webrtc = true,
-                "video" => setting.video = true,
-                _ => bail!("only -webrtc and -video may follow the trouble"),
+            match (word, setting.client) {
+                ("webrtc", Client::Library) => setting.client = Client::WebRtc,
+                ("turn", Client::Library) => setting.client = Client::Turn,
+                ("tcp", Client::Turn) => setting.client = Client::TurnOverTcp,
+                ("video", _) => setting.video = true,
+                _ => bail!("only one of -webrtc, -turn and -turn-tcp may follow the trouble, and -video"),
             }
         }
         Ok(Self { setting, trouble })
