@@ -4,7 +4,10 @@ use std::path::PathBuf;
 
 use scenario::Atlas;
 use scenario::file::File;
-use sim::sweep::{Summary, Trial, Worlds, sweep, with_mixed_lanes, with_severed_relays};
+use sim::sweep::{
+    Summary, Trial, Worlds, sweep, with_local_calls, with_misplaced_callers, with_mixed_lanes,
+    with_severed_relays,
+};
 
 use super::{Common, progress_bar, write};
 use crate::outcome::{Exit, Outcome};
@@ -26,6 +29,15 @@ pub struct Args {
     /// Make the second sweep's callers stock WebRTC clients, with last miles for odd seeds
     #[arg(long, requires = "realistic", conflicts_with = "last_miles")]
     webrtc: bool,
+    /// The same by TURN, over TCP for one seed in three
+    #[arg(long, requires = "realistic", conflicts_with_all = ["last_miles", "webrtc"])]
+    turn: bool,
+    /// Add calls within one site
+    #[arg(long)]
+    local: bool,
+    /// Add callers whose credentials name the wrong site
+    #[arg(long)]
+    misplaced: bool,
     /// Give the relays different numbers of lanes, from 1 to 8
     #[arg(long)]
     lanes: bool,
@@ -75,6 +87,8 @@ impl Args {
 
     fn invent(&self, seed: u64, atlas: &Atlas) -> (File, &'static str) {
         let invented = self.worlds().0.invent(seed, atlas);
+        let invented = if self.local { with_local_calls(invented) } else { invented };
+        let invented = if self.misplaced { with_misplaced_callers(invented, atlas) } else { invented };
         let invented = if self.severed { with_severed_relays(invented) } else { invented };
         if self.lanes { with_mixed_lanes(invented, atlas) } else { invented }
     }
@@ -84,6 +98,7 @@ impl Args {
         match (self.realistic, self.last_miles) {
             (false, _) => (Worlds::Basic, ""),
             _ if self.webrtc => (Worlds::WebRtc, " --realistic --webrtc"),
+            _ if self.turn => (Worlds::Turn, " --realistic --turn"),
             (true, false) => (Worlds::Realistic, " --realistic"),
             (true, true) => (Worlds::LastMiles, " --realistic --last-miles"),
         }
@@ -99,13 +114,15 @@ impl Args {
             self.common.world.as_ref().map_or(String::new(), |dir| format!(" --world {}", dir.display()));
         println!("  replay: meshline sim run {} --out {}{world} --notices", path.display(), stem.display());
         if trial.failures.iter().any(|failure| failure.starts_with("ledgers")) {
-            println!(
-                "  audit:  meshline sim sweep --first {} --seeds 1{}{}{}{world}",
-                trial.seed,
-                self.worlds().1,
-                if self.lanes { " --lanes" } else { "" },
-                if self.severed { " --severed" } else { "" }
-            );
+            let options = [
+                (true, self.worlds().1),
+                (self.local, " --local"),
+                (self.misplaced, " --misplaced"),
+                (self.lanes, " --lanes"),
+                (self.severed, " --severed"),
+            ];
+            let options = options.map(|(is_given, option)| if is_given { option } else { "" }).concat();
+            println!("  audit:  meshline sim sweep --first {} --seeds 1{options}{world}", trial.seed);
         }
         Ok(())
     }

@@ -3,8 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use scenario::Client;
 use scenario::file::{Access, Calls, File, World};
+use scenario::{Client, Transport};
 
 pub const DURATION_S: f64 = 45.0;
 
@@ -26,19 +26,66 @@ pub const CORRIDORS: [[&str; 2]; 8] = [
 /// The primary paths of a corridor's calls reserve 60% of this. Backups and the short calls come on top.
 const LINK_MBPS: f64 = 37.0;
 
-/// A kind of call. It displays as, and is parsed from, a name such as `webrtc-video-radio`.
+/// Eight columns, whose calls share a world. Each set has runs of its own, so that one set's figures don't depend on another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Set {
+    /// The library and WebRTC, between two sites.
+    Usual,
+    /// The same corridors by TURN, over UDP and over TCP.
+    Turn,
+    /// The library and WebRTC, within one site.
+    Local,
+    /// The backend has placed one party at the other's site, so its last mile crosses the corridor.
+    Misplaced,
+}
+
+impl Set {
+    /// All of them.
+    pub const ALL: [Self; 4] = [Self::Usual, Self::Turn, Self::Local, Self::Misplaced];
+
+    /// Such as `local`.
+    pub fn name(self) -> &'static str {
+        ["usual", "turn", "local", "misplaced"][self as usize]
+    }
+
+    /// Its columns, in the table's order.
+    pub fn columns(self) -> [Column; 8] {
+        let kinds = match self {
+            Self::Turn => [(Client::Turn, None), (Client::Turn, Some(Transport::Tcp))],
+            _ => [(Client::Library, None), (Client::Webrtc, None)],
+        };
+        std::array::from_fn(|n| {
+            let (client, transport) = kinds[n / 4];
+            Column { set: self, client, transport, has_video: n & 2 > 0, is_on_radio: n & 1 > 0 }
+        })
+    }
+}
+
+impl FromStr for Set {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let unknown = || format!("the sets are {}", Self::ALL.map(Self::name).join(", "));
+        Self::ALL.into_iter().find(|it| it.name() == name).ok_or_else(unknown)
+    }
+}
+
+/// A kind of call. It displays as, and is parsed from, a name such as `webrtc-video-radio` or `turn-audio-clean-tcp`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Column {
-    is_webrtc: bool,
+    /// The set that it is in.
+    pub set: Set,
+    client: Client,
+    transport: Option<Transport>,
     has_video: bool,
     /// One party is on Wi-Fi, and the other on LTE.
     is_on_radio: bool,
 }
 
 impl Column {
-    /// All eight, in the table's order.
+    /// All of the usual set, in the table's order.
     pub fn all() -> [Self; 8] {
-        std::array::from_fn(|n| Self { is_webrtc: n & 4 > 0, has_video: n & 2 > 0, is_on_radio: n & 1 > 0 })
+        Set::Usual.columns()
     }
 
     /// The column of the calls in the group with this name.
@@ -46,31 +93,44 @@ impl Column {
         name.rsplit_once('-')?.0.parse().ok()
     }
 
-    /// A group for each corridor, and one of short calls between any two cities.
+    /// A group for each corridor, and one of short calls that may be anywhere.
     fn groups(self) -> impl Iterator<Item = Calls> {
         let [near, far] = if self.is_on_radio { ["wifi", "lte"] } else { ["clean"; 2] };
-        let group = move |suffix: String, [from, to]: [&str; 2]| Calls {
+        let group = move |suffix: String, [from, to]: [&str; 2], guess: &str| Calls {
             name: format!("{self}-{suffix}"),
             count: if self.has_video { 3 } else { 4 },
             from: from.into(),
-            to: to.into(),
+            to: if self.set == Set::Local { "same-site" } else { to }.into(),
+            guessed_from: (self.set == Set::Misplaced).then(|| guess.into()),
             video_share: Some(self.has_video.into()),
-            client: Some(if self.is_webrtc { Client::Webrtc } else { Client::Library }),
+            client: Some(self.client),
+            transport: self.transport,
             access: Some(near.into()),
             far_access: Some(far.into()),
             ramp_s: Some(3.0),
             ..Calls::default()
         };
-        let short = Calls { mean_length_s: Some(20.0), ..group("short".into(), ["any"; 2]) };
-        CORRIDORS.into_iter().zip(0..).map(move |(ends, n)| group(format!("{n}"), ends)).chain([short])
+        let from = if self.set == Set::Misplaced { "frankfurt" } else { "any" };
+        let short = Calls { mean_length_s: Some(20.0), ..group("short".into(), [from, "any"], "london") };
+        let corridor = move |(mut ends, n): ([&str; 2], usize)| {
+            // Calls within a site take the two ends in turn, since the sites that go dark are mostly far ends.
+            ends.rotate_left(if self.set == Set::Local { n % 2 } else { 0 });
+            group(format!("{n}"), ends, ends[1])
+        };
+        CORRIDORS.into_iter().zip(0..).map(corridor).chain([short])
     }
 }
 
 impl fmt::Display for Column {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let client = if self.is_webrtc { "webrtc" } else { "library" };
+        let client = ["library", "webrtc", "turn"][self.client as usize];
         let media = if self.has_video { "video" } else { "audio" };
-        write!(f, "{client}-{media}-{}", if self.is_on_radio { "radio" } else { "clean" })
+        write!(f, "{client}-{media}-{}", if self.is_on_radio { "radio" } else { "clean" })?;
+        match self.set {
+            Set::Local | Set::Misplaced => write!(f, "-{}", self.set.name()),
+            _ if self.transport.is_some() => f.write_str("-tcp"),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -78,13 +138,15 @@ impl FromStr for Column {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
-        let unknown = || format!("the columns are {}", Self::all().map(|it| it.to_string()).join(", "));
-        Self::all().into_iter().find(|it| it.to_string() == name).ok_or_else(unknown)
+        let all = || Set::ALL.into_iter().flat_map(Set::columns);
+        let unknown =
+            || format!("the columns are {}", Vec::from_iter(all().map(|it| it.to_string())).join(", "));
+        all().find(|it| it.to_string() == name).ok_or_else(unknown)
     }
 }
 
-/// The scenario with every column's calls, and no fault.
-pub fn quiet(seed: u64) -> File {
+/// The scenario with the calls of every column of a `set`, and no fault.
+pub fn quiet(seed: u64, set: Set) -> File {
     let world = World {
         sites: HUBS.into_iter().chain(OTHER_CITIES).collect(),
         relays_per_site: 3,
@@ -94,7 +156,7 @@ pub fn quiet(seed: u64) -> File {
         jitter_ms: Some(1.0),
         ..World::default()
     };
-    let calls = Column::all().into_iter().flat_map(Column::groups).collect();
+    let calls = set.columns().into_iter().flat_map(Column::groups).collect();
     File { seed, duration_s: DURATION_S, world, profiles: last_miles(), calls, ..File::default() }
 }
 

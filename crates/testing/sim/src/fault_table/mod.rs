@@ -10,7 +10,7 @@ mod table;
 use std::path::Path;
 use std::sync::Mutex;
 
-pub use calls::Column;
+pub use calls::{Column, Set};
 use check::Report;
 use relay::Policy;
 pub use rows::Row;

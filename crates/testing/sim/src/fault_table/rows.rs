@@ -5,8 +5,8 @@ use std::str::FromStr;
 use scenario::Discipline;
 use scenario::file::{Calls, Fault, File, Names, Site};
 
-use super::Column;
 use super::calls::{self, CORRIDORS, DURATION_S, HUBS};
+use super::{Column, Set};
 
 const FIRST_FAULT_S: f64 = 5.0;
 const FAULT_S: f64 = 2.0;
@@ -66,14 +66,22 @@ impl Row {
         Self { name, add_faults }
     }
 
-    /// Its scenario for one seed, with only the calls of these `columns`.
+    /// Its scenario for one seed, with only the calls of these `columns`, which are of one set.
     pub fn scenario(self, seed: u64, columns: &[Column]) -> File {
-        let mut file = calls::quiet(seed);
+        let mut file = calls::quiet(seed, columns.first().map_or(Set::Usual, |it| it.set));
         (self.add_faults)(&mut file);
         let is_left_out = |group: &str| Column::of_group(group).is_some_and(|it| !columns.contains(&it));
         file.calls.retain(|group| !is_left_out(&group.name));
         file.faults.retain(|it| !it.target.as_ref().and_then(Names::single).is_some_and(is_left_out));
         file
+    }
+
+    /// Whether its faults can hit the calls of a `set`. Those within a site cross no link and no gateway.
+    pub fn can_hit(self, set: Set) -> bool {
+        let is_between_sites = |it: &Fault| {
+            it.target.as_ref().is_some_and(|it| it.single().is_none_or(|name| name == "busiest-transit"))
+        };
+        set != Set::Local || !self.scenario(0, &set.columns()).faults.iter().any(is_between_sites)
     }
 
     /// Whether a call counts in this row, if the relay that failed was, or was not, one of its edges.

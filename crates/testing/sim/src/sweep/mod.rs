@@ -1,6 +1,7 @@
 //! The sweep: a search for broken promises in many small random scenarios.
 
 mod audit;
+mod homes;
 mod invent;
 mod lanes;
 mod last_miles;
@@ -17,7 +18,7 @@ use std::sync::Mutex;
 use audit::Audit;
 use relay::Policy;
 use scenario::file::File;
-use scenario::{Atlas, Client, Scenario};
+use scenario::{Atlas, Client, Scenario, Transport};
 pub use summary::Summary;
 pub(crate) use summary::counts;
 pub use trial::{Hit, Trial, Usable};
@@ -37,6 +38,8 @@ pub enum Worlds {
     LastMiles,
     /// The same again, with a stock WebRTC client for every party, and last miles in every other world.
     WebRtc,
+    /// The same by TURN. In one world of three it is over TCP.
+    Turn,
 }
 
 impl Worlds {
@@ -44,18 +47,22 @@ impl Worlds {
     pub fn invent(self, seed: u64, atlas: &Atlas) -> (File, &'static str) {
         match self {
             Self::Basic => (invent::basic(seed, atlas), "mesh"),
-            Self::Realistic | Self::LastMiles | Self::WebRtc => {
+            Self::Realistic | Self::LastMiles | Self::WebRtc | Self::Turn => {
                 let (mut file, shape) = realistic::realistic(seed, atlas);
                 let one_in = match self {
                     Self::LastMiles => 1,
-                    Self::WebRtc => 2,
+                    Self::WebRtc | Self::Turn => 2,
                     _ => 4,
                 };
                 if seed % one_in == one_in - 1 {
                     last_miles::add(&mut file);
                 }
-                if self == Self::WebRtc {
-                    file.calls.iter_mut().for_each(|group| group.client = Some(Client::Webrtc));
+                for group in &mut file.calls {
+                    (group.client, group.transport) = match self {
+                        Self::WebRtc => (Some(Client::Webrtc), None),
+                        Self::Turn => (Some(Client::Turn), (seed % 3 == 2).then_some(Transport::Tcp)),
+                        _ => (None, None),
+                    };
                 }
                 (file, shape.name())
             }
@@ -65,8 +72,24 @@ impl Worlds {
 
 /// The same scenario with relays of different sizes.
 pub fn with_mixed_lanes((mut file, shape): (File, &'static str), atlas: &Atlas) -> (File, &'static str) {
-    let sites = parse(&file, atlas).world.sites.into_iter().map(|site| site.city.name);
-    lanes::mix(&mut file, &sites.collect::<Vec<_>>());
+    let sites = sites(&file, atlas);
+    lanes::mix(&mut file, &sites);
+    (file, shape)
+}
+
+/// The same scenario with more calls, whose two parties are at one site.
+pub fn with_local_calls((mut file, shape): (File, &'static str)) -> (File, &'static str) {
+    homes::add_local_calls(&mut file);
+    (file, shape)
+}
+
+/// The same scenario with more calls, of which one party is given the wrong home.
+pub fn with_misplaced_callers(
+    (mut file, shape): (File, &'static str),
+    atlas: &Atlas,
+) -> (File, &'static str) {
+    let sites = sites(&file, atlas);
+    homes::add_misplaced_callers(&mut file, &sites);
     (file, shape)
 }
 
@@ -74,6 +97,10 @@ pub fn with_mixed_lanes((mut file, shape): (File, &'static str), atlas: &Atlas) 
 pub fn with_severed_relays((mut file, shape): (File, &'static str)) -> (File, &'static str) {
     severed::sever(&mut file);
     (file, shape)
+}
+
+fn sites(file: &File, atlas: &Atlas) -> Vec<String> {
+    parse(file, atlas).world.sites.into_iter().map(|site| site.city.name).collect()
 }
 
 fn parse(file: &File, atlas: &Atlas) -> Scenario {

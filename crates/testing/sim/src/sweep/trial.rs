@@ -3,7 +3,7 @@
 use std::fmt;
 
 use check::{FaultFigures, Report, Run, Struck, Verdict};
-use scenario::{Action, Buffer, Discipline, LinkHarm, Scenario};
+use scenario::{Action, Buffer, Discipline, LinkHarm, Scenario, Transport};
 use wire::Span;
 
 /// The cause of a failure that lies in no fault's window.
@@ -171,6 +171,7 @@ fn traits(scenario: &Scenario) -> Vec<&'static str> {
             "last-mile-mtu",
             scenario.groups.iter().flat_map(|group| group.access).any(|id| world.profile(id).mtu.is_some()),
         ),
+        ("tcp", scenario.groups.iter().any(|group| group.transport == Transport::Tcp)),
         ("stalls", !scenario.stalls.is_empty()),
     ];
     queue.into_iter().chain(others.into_iter().filter_map(|(name, has)| has.then_some(name))).collect()

@@ -2,13 +2,14 @@
 
 use std::path::Path;
 
-use meshline_sim::fault_table::{self, Column, Row, Table};
+use meshline_sim::fault_table::{self, Column, Row, Set, Table};
 use scenario::{Atlas, Scenario};
 
 #[test]
 fn every_row_is_a_scenario_in_the_built_in_world_whatever_its_columns() {
-    for row in Row::ALL {
-        for columns in [&Column::all()[..], &Column::all()[7..]] {
+    for (row, set) in Row::ALL.into_iter().flat_map(|row| Set::ALL.map(|set| (row, set))) {
+        for columns in [&set.columns()[..], &set.columns()[7..]] {
+            assert!(columns.iter().all(|it| it.to_string().parse::<Column>() == Ok(*it)));
             let text = row.scenario(1, columns).to_string();
             let scenario = Scenario::parse(&text, Path::new(row.name), Atlas::built_in()).unwrap();
             assert_eq!(scenario.groups.len(), 9 * columns.len());
