@@ -163,6 +163,7 @@
 ## Testing
 
 - [A stricter judge, and the baseline](testing/a-stricter-judge.md)
+- [A TURN caller for the simulator and the lab](testing/a-turn-caller-for-the-rigs.md)
 - [Emulating real queues and last miles](testing/emulating-real-queues-and-last-miles.md)
 - [Emulating the network outside the relays](testing/emulating-the-network.md)
 - [Judging a change by rates, and not by pinned seeds](testing/judging-a-change-by-rates.md)
