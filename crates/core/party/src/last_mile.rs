@@ -97,11 +97,17 @@ impl LastMile {
         true
     }
 
-    fn note_round_trip(&mut self, now: Instant, round_trip: Span) {
+    /// Takes a `round_trip` that has just ended, however it was measured.
+    pub fn note_round_trip(&mut self, now: Instant, round_trip: Span) {
         self.round_trips.rotate_right(1);
         self.uplink_waits.rotate_right(1);
         (self.round_trips[0], self.uplink_waits[0], self.echoed) = (Some(round_trip), Span::ZERO, Some(now));
         self.shortest = Some(self.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
+    }
+
+    /// Takes a `round_trip` from before the first echo for the least so far.
+    pub fn begin_with(&mut self, round_trip: Span) {
+        self.shortest.get_or_insert(round_trip);
     }
 
     /// When the last echo came.
@@ -152,13 +158,23 @@ impl LastMile {
         if now < until { round_trip - self.shortest.unwrap_or_default() } else { Span::ZERO }
     }
 
-    /// The RTT of the latest echo, and the least of all.
-    pub fn latest_and_least(&self) -> (Span, Span) {
-        (self.round_trips[0].unwrap_or_default(), self.shortest.unwrap_or_default())
+    /// The RTT of the latest echo.
+    pub fn latest(&self) -> Option<Span> {
+        self.round_trips[0]
+    }
+
+    /// That of the one before it.
+    pub fn previous(&self) -> Option<Span> {
+        self.round_trips[1]
+    }
+
+    /// The RTT with no queue.
+    pub fn least(&self) -> Option<Span> {
+        self.shortest
     }
 
     /// By how much the latest echo was slower than the quickest.
-    fn last_queue(&self) -> Span {
+    pub fn last_queue(&self) -> Span {
         self.round_trips[0].unwrap_or_default() - self.shortest.unwrap_or_default()
     }
 

@@ -330,7 +330,7 @@ impl Session {
         from: SocketAddr,
         id: TransactionId,
     ) -> bool {
-        let least = self.paths.source(from).map(|path| path.last_mile.latest_and_least().1);
+        let least = self.paths.source(from).map(|path| path.last_mile.least().unwrap_or_default());
         let is_counted = self.election.is_edge() && shared.backlog.is_none();
         let best = self.paths.best(now).filter(|path| is_counted && path.address == from);
         let echoes = best.and_then(|path| path.last_mile.echoes_with(now, id.into()));

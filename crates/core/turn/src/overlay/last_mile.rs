@@ -76,9 +76,7 @@ pub struct LastMile {
 /// What is known of a client's uplink, as one pair hands it to another.
 #[derive(Clone, Default)]
 pub struct Measured {
-    /// The latest RTTs, newest first, and the least of all.
-    round_trips: [Option<Span>; 3],
-    shortest: Option<Span>,
+    delays: party::LastMile,
     /// When the latest request that has been answered was sent.
     asked: Instant,
     /// The client has echoed a challenge.
@@ -123,12 +121,13 @@ impl LastMile {
 
     /// The RTT with no queue. All of it counts in a packet's age, since one direction may be much the slower.
     pub fn least(&self) -> Span {
-        self.measured.shortest.unwrap_or(self.by_nonce)
+        self.measured.delays.least().unwrap_or(self.by_nonce)
     }
 
     /// The present RTT. It is the least of three, so that one stall is not taken for it.
     fn round_trip(&self) -> Span {
-        self.measured.round_trips.into_iter().min().flatten().unwrap_or(self.least().min(self.by_nonce))
+        let delays = &self.measured.delays;
+        if delays.lacks_samples() { self.least().min(self.by_nonce) } else { delays.round_trip() }
     }
 
     /// The same without what is known to be a wait on the uplink.
@@ -146,7 +145,7 @@ impl LastMile {
             self.stop_query.take_if(|_| *answer.asked.end() >= self.last_rtp + PAUSE);
             // An agent that is still connecting may put off its answers.
             if self.has_sent_data && !self.measured.echoes {
-                self.measured.shortest.get_or_insert(self.by_nonce);
+                self.measured.delays.begin_with(self.by_nonce);
                 self.on_round_trip(now, answer.asked);
             }
             return !answer.is_for_peer;
@@ -168,13 +167,10 @@ impl LastMile {
 
     /// Takes an answer to what the client was `asked` at some time in this range. The RTT changes as little as that allows.
     fn on_round_trip(&mut self, now: Instant, asked: RangeInclusive<Instant>) {
-        let (Measured { round_trips, shortest, uplink, .. }, (asked, last)) =
-            (&mut self.measured, asked.into_inner());
-        let round_trip = round_trips[0].unwrap_or(self.by_nonce).clamp(now - last, now - asked);
-        round_trips.rotate_right(1);
-        round_trips[0] = Some(round_trip);
-        let least = shortest.unwrap_or(round_trip);
-        *shortest = Some(least.min(round_trip));
+        let (Measured { delays, uplink, .. }, (asked, last)) = (&mut self.measured, asked.into_inner());
+        let round_trip = delays.latest().unwrap_or(self.by_nonce).clamp(now - last, now - asked);
+        let least = delays.least().unwrap_or(round_trip);
+        delays.note_round_trip(now, round_trip);
         uplink.on_echo(now - asked, least, Span::ZERO);
         self.ways_down.rotate_right(1);
         self.ways_down[0] = Some(round_trip - uplink.wait_of_echo(now).min(round_trip - least));
@@ -212,7 +208,7 @@ impl LastMile {
             .heartbeat_after(self.measured.asked)
             .is_some_and(|it| now >= it + least + NOTABLE)
             || (!matches!(protocol, Protocol::Rtp(_)) && self.peer_checks.is_overdue(now - least - NOTABLE));
-        let Measured { uplink, asked, echoes, round_trips, .. } = &mut self.measured;
+        let Measured { uplink, asked, echoes, delays, .. } = &mut self.measured;
         // Timestamps are compared with the present. An arrival that is too early would make later packets seem to wait.
         let lag = uplink.lag(now, packet);
         let mut wait = uplink.wait(now, packet, kind == Kind::Video, echoes.then(|| now - *asked - least));
@@ -226,14 +222,14 @@ impl LastMile {
             _ if wakes_peer => wait = Span::ZERO,
             // Nothing would end the doubt of a client that can't be asked.
             _ if is_data(packet)
-                && round_trips[0].is_some()
+                && delays.latest().is_some()
                 && (*echoes || self.peer_checks.can_ask(now)) =>
             {
                 wait = wait.max(uplink.wait_of_data(now, now - *asked - least, is_overdue));
             }
             // Its next report may have waited for all of a stop.
             Protocol::Rtcp
-                if round_trips[0].is_some() && *asked < self.last_rtp && now >= self.last_rtp + STOPPED =>
+                if delays.latest().is_some() && *asked < self.last_rtp && now >= self.last_rtp + STOPPED =>
             {
                 wait = wait.max(now - self.last_rtp);
             }
@@ -244,7 +240,7 @@ impl LastMile {
         if !*echoes && kind == Kind::Video && wait >= self.max_age / 2 {
             self.polled_until = now + LONGEST_UNHEARD;
             // The latest answer may have overtaken packets that are as slow as the one before it.
-            wait = round_trips[1].map_or(wait, |before| wait.min(now - *asked - least + (before - least)));
+            wait = delays.previous().map_or(wait, |before| wait.min(now - *asked - least + (before - least)));
         }
         // Its next answer may be seconds away. Timestamps that have shown a queue also show when that has gone.
         // If they have been followed since an answer met no queue, all that they do not show is on the downlink.
@@ -270,9 +266,9 @@ impl LastMile {
 
     /// A challenge, or a check of its peer's, if one is due.
     fn request(&mut self, now: Instant, seems_to_wait: bool) -> Option<Vec<u8>> {
-        let Measured { echoes, round_trips, .. } = self.measured;
+        let Measured { echoes, ref delays, .. } = self.measured;
         let is_urgent = match echoes {
-            true => seems_to_wait || round_trips.contains(&None),
+            true => seems_to_wait || delays.lacks_samples(),
             false => self.challenges.0 < MOST_UNANSWERED,
         };
         if self.is_ice && now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 } {
@@ -342,7 +338,11 @@ impl LastMile {
 
     /// What the latest measured of a client's `pairs` knows. They all share one uplink.
     pub fn latest<'a>(pairs: impl Iterator<Item = &'a Self>) -> Option<Measured> {
-        pairs.map(|it| &it.measured).filter(|it| it.shortest.is_some()).max_by_key(|it| it.asked).cloned()
+        pairs
+            .map(|it| &it.measured)
+            .filter(|it| it.delays.least().is_some())
+            .max_by_key(|it| it.asked)
+            .cloned()
     }
 
     pub fn inherit(&mut self, measured: Measured) {
@@ -429,7 +429,7 @@ impl LastMile {
 
     /// Whether the latest answer met a queue. Packets may be dropped for it until one shows that it has drained.
     fn has_queue(&self) -> bool {
-        self.measured.round_trips[0].is_some_and(|latest| latest >= self.least() + NOTABLE)
+        self.measured.delays.last_queue() >= NOTABLE
     }
 }
 
