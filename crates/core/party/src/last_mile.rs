@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use rtp::age::{DRAINING, NOTABLE};
+use rtp::age::{DRAINING, NOTABLE, Uplink};
 use wire::reception::Echoes;
 use wire::{Instant, Span};
 
@@ -105,6 +105,19 @@ impl LastMile {
         self.shortest = Some(self.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
     }
 
+    /// Gives the latest echo to the `uplink` that it has come by, and learns how long it waited there. It took at most
+    /// this `round_trip`, and the `least` before it was this.
+    pub fn compare_with(&mut self, now: Instant, uplink: &mut Uplink, round_trip: Span, least: Span) {
+        uplink.on_echo(round_trip, least, self.overtaken_queue(now));
+        self.uplink_waits[0] = uplink.wait_of_echo(now);
+    }
+
+    /// Closes the challenge that has this `id`, and those before it, if its echo is timed in another way.
+    pub fn close(&mut self, id: u128) {
+        let count = self.challenges.iter().position(|&(open, _)| open == id).map_or(0, |index| index + 1);
+        self.challenges.drain(..count);
+    }
+
     /// Takes a `round_trip` from before the first echo for the least so far.
     pub fn begin_with(&mut self, round_trip: Span) {
         self.shortest.get_or_insert(round_trip);
@@ -194,12 +207,7 @@ impl LastMile {
         self.queue(now) - self.uplink_waits[0]
     }
 
-    /// Notes that the latest echo had this `wait` on the uplink, which delays nothing on its way down.
-    pub(crate) fn note_uplink_wait(&mut self, wait: Span) {
-        self.uplink_waits[0] = wait;
-    }
-
-    /// That wait.
+    /// How much of the latest RTT was a wait on the uplink, which delays nothing on its way down.
     pub fn uplink_wait(&self) -> Span {
         self.uplink_waits[0]
     }

@@ -101,8 +101,7 @@ impl MediaRecord {
 
     /// Takes the latest echo on the `last_mile` that its media comes by, whose `least` RTT was this before.
     pub fn on_echo(&mut self, now: Instant, last_mile: &mut LastMile, least: Span) {
-        self.uplink.on_echo(last_mile.latest().unwrap_or_default(), least, last_mile.overtaken_queue(now));
-        last_mile.note_uplink_wait(self.uplink.wait_of_echo(now));
+        last_mile.compare_with(now, &mut self.uplink, last_mile.latest().unwrap_or_default(), least);
     }
 
     /// Notes that its media is about to begin, and with it the probes of its bandwidth estimator.

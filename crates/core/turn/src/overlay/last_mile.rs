@@ -1,4 +1,4 @@
-//! A client's last mile: how long it takes in each direction. Admission and every packet's age both ask here.
+//! How a TURN client is asked for what its [last mile](party::LastMile) needs. Admission and every packet's age both ask here.
 //!
 //! TURN has no exchange that the server can begin, so the RTT is known from the best of these that the client gives:
 //!
@@ -12,7 +12,6 @@
 //! echo's challenge. So such a client is challenged all the time. So is any other while it sends no RTP, since only a
 //! missing echo can then show that its reports, or its data channel, have met a stall.
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 use rtp::age::{NOTABLE, PAUSE, STOPPED, Uplink};
@@ -32,9 +31,6 @@ const MOST_UNANSWERED: u8 = 12;
 /// A client is silenced once all its packets have been late for this long, with no answer and no sign of catching up.
 const LONGEST_UNHEARD: Span = Span::from_secs(10);
 
-/// The most challenges that are remembered as open: 10 s of them at the shorter interval.
-const MOST_OPEN: usize = 128;
-
 pub struct LastMile {
     /// The RTT that its allocation's nonce has shown.
     pub by_nonce: Span,
@@ -49,12 +45,9 @@ pub struct LastMile {
     last_rtp: Instant,
     /// How many challenges it has been sent, and when the last was.
     challenges: (u8, Instant),
-    /// When each open one was sent, once the client has echoed any; and how it has answered since the record last took that.
-    open: VecDeque<Instant>,
+    /// How it has answered since the call's record last took that.
     echoes: Echoes,
     measured: Measured,
-    /// The latest RTTs without their waits on the uplink.
-    ways_down: [Option<Span>; 3],
     /// This call has had a packet that is neither STUN, DTLS nor RTP.
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
@@ -103,10 +96,8 @@ impl LastMile {
             has_sent_data: false,
             last_rtp: Instant(0),
             challenges: Default::default(),
-            open: VecDeque::new(),
             echoes: Echoes::default(),
             measured: Measured::default(),
-            ways_down: Default::default(),
             has_own_format: false,
             answered: None,
             data_since: None,
@@ -126,13 +117,17 @@ impl LastMile {
 
     /// The present RTT. It is the least of three, so that one stall is not taken for it.
     fn round_trip(&self) -> Span {
-        let delays = &self.measured.delays;
-        if delays.lacks_samples() { self.least().min(self.by_nonce) } else { delays.round_trip() }
+        self.once_sampled(self.measured.delays.round_trip())
     }
 
     /// The same without what is known to be a wait on the uplink.
-    fn way_down(&self) -> Span {
-        self.ways_down.into_iter().min().flatten().unwrap_or(self.round_trip())
+    fn way_down(&self, now: Instant) -> Span {
+        self.once_sampled(self.measured.delays.downlink_delay(now, None))
+    }
+
+    /// A `delay` by the echoes, once there are enough of them. Until then the nonce counts too.
+    fn once_sampled(&self, delay: Span) -> Span {
+        if self.measured.delays.lacks_samples() { self.least().min(self.by_nonce) } else { delay }
     }
 
     /// Takes any `packet` from the client. Says whether it answers this server, and so goes no further.
@@ -150,13 +145,11 @@ impl LastMile {
             }
             return !answer.is_for_peer;
         }
-        let ms = millis(now).wrapping_sub(u32::from_be_bytes([a, b, c, d]));
-        let sent = now - Span::from_millis(ms.cast_signed().try_into().unwrap_or(0));
-        if let Some(index) = self.open.iter().position(|&it| millis(it) == millis(sent)) {
-            let echo = Echoes::of_one(index as u32, sent - self.open[0], now - sent - self.least());
-            self.echoes = self.echoes.then(echo);
-            self.open.drain(..=index);
-        }
+        let (id, delays) = (u32::from_be_bytes([a, b, c, d]), &mut self.measured.delays);
+        let sent =
+            now - Span::from_millis(millis(now).wrapping_sub(id).cast_signed().try_into().unwrap_or(0));
+        self.echoes = self.echoes.then(delays.echoes_with(now, id.into()).unwrap_or_default());
+        delays.close(id.into());
         (self.measured.echoes, self.peer_checks, self.polled_until) =
             (true, PeerChecks::default(), Instant(0));
         self.stop_query = None;
@@ -171,9 +164,7 @@ impl LastMile {
         let round_trip = delays.latest().unwrap_or(self.by_nonce).clamp(now - last, now - asked);
         let least = delays.least().unwrap_or(round_trip);
         delays.note_round_trip(now, round_trip);
-        uplink.on_echo(now - asked, least, Span::ZERO);
-        self.ways_down.rotate_right(1);
-        self.ways_down[0] = Some(round_trip - uplink.wait_of_echo(now).min(round_trip - least));
+        delays.compare_with(now, uplink, now - asked, least);
         (self.measured.asked, self.unheard) = (self.measured.asked.max(asked), None);
     }
 
@@ -247,7 +238,7 @@ impl LastMile {
         let way_up = match !*echoes && !seems_to_wait && uplink.keeps_time(packet) {
             _ if wakes_peer => least,
             true if uplink.is_anchored(packet) => least,
-            true => self.way_down(),
+            true => self.way_down(now),
             false => self.round_trip(),
         };
         let sent = (arrived - way_up).min(now - wait - least) - lag;
@@ -284,7 +275,7 @@ impl LastMile {
         // A queue on the uplink does not delay it. And only the answer to a check can show such a client's queue to be gone.
         let way_down = match needs_checks && is_check(packet) {
             true => self.least(),
-            false => self.way_down(),
+            false => self.way_down(now),
         };
         let is_in_time = now - sent + way_down <= self.max_age;
         self.peer_checks.on_peer_heard(now);
@@ -347,6 +338,7 @@ impl LastMile {
 
     pub fn inherit(&mut self, measured: Measured) {
         self.measured = measured;
+        self.measured.delays.void_challenges();
     }
 
     /// When a request is next due though no packet comes.
@@ -388,10 +380,9 @@ impl LastMile {
 
     fn challenge(&mut self, now: Instant) -> Challenge {
         self.challenges = (self.challenges.0.saturating_add(1), now);
-        if self.open.len() == MOST_OPEN {
-            self.open.pop_front();
+        if self.measured.echoes {
+            self.measured.delays.note_challenge(now, millis(now).into());
         }
-        self.open.extend(self.measured.echoes.then_some(now));
         rtp::challenge((u128::from(u64::from_be_bytes(self.prefix)) << 32 | u128::from(millis(now))).into())
     }
 
@@ -403,7 +394,8 @@ impl LastMile {
     /// The call has ended, and with it the challenges that need no packet.
     pub fn end_call(&mut self) {
         (self.has_own_format, self.answered, self.polled_until) = (false, None, Instant(0));
-        (self.data_since, self.stop_query, self.open, self.echoes) = Default::default();
+        (self.data_since, self.stop_query, self.echoes) = Default::default();
+        self.measured.delays.void_challenges();
     }
 
     pub fn prefetch(&self, pass: Pass) {
