@@ -74,3 +74,17 @@ audio is back in 0.1 s. Their video takes up to 2.5 s, on a link that is 73% ful
 The old comparison held the same relays to the direct path, and put six or eighteen faults in one run. Loss is judged over a whole call,
 so the cuts' losses were charged to the relay faults: "24%" and "14%". With one crash alone those relays keep 98 to 100%, since they still have a standby.
 `--plain` has none, and `scripts/compare-with-plain` puts one fault in each run. The README has the figures.
+
+## A dark site
+
+An outage stops several relays at once, so the judge excused every gap after it, and called promise 1 "not exercised". A tester then found gaps of 2.7 s behind that verdict.
+Now an outage is one failure, like the cut of a shared risk, unless something else fails within 3 s. A partition of many links is still an excuse.
+
+| option | |
+|---|---|
+| a second verdict, for outages alone | nothing that passed would fail, and so the gaps would be as easy to overlook as before |
+| **the same verdict** | chosen. `faults.N.excuses_recovery` says which faults still excuse a gap |
+
+`one_of_several` is still true for an outage, so the sweeps' usable share can be compared with earlier ones. Their count of failed seeds can't.
+
+One pinned world then broke the promise, `young-in-an-outage`. It was pinned for [that very gap](../../bugs/webrtc/bug-a-young-browser-has-no-other-site.md). Two seeds of another showed [a new bug](../../bugs/failover/bug-a-far-fallback-that-has-restarted.md). `site-outage.toml` and `dark-sites.toml` hold it.

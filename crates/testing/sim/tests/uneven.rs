@@ -24,7 +24,6 @@ fn two_hubs(mbps: f64, fault: &str) -> Report {
     check::judge(&run, &recordings)
 }
 
-/// Recovery is judged by its figures, since the verdict on an outage is always "not exercised".
 fn assert_unheard(reports: &[Report]) {
     let mut calls_hit = 0.0;
     for report in reports {

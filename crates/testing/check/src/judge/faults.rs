@@ -24,8 +24,10 @@ pub struct Strike<'a> {
     pub struck: &'a Struck,
     pub in_force: Period,
     pub window: Period,
-    /// It is one of several failures at once, after which no recovery time is promised.
+    /// It is one of several failures at once, as a dark site's relays are.
     pub several: bool,
+    /// No recovery time is promised after it. A dark site is no such excuse, unless something else fails too.
+    pub is_excuse: bool,
 }
 
 /// All the faults, in order of time.
@@ -43,15 +45,17 @@ impl<'a> Faults<'a> {
             strikes.extend(run.faults.iter().map(|struck| {
                 let end = struck.undo.map_or(curtain, |undo| curtain.min(undo.0 as Time - zero));
                 let in_force = Period { start: struck.start.0 as Time - zero, end };
-                Strike { struck, in_force, window: in_force, several: false }
+                Strike { struck, in_force, window: in_force, several: false, is_excuse: false }
             }));
         }
         strikes.sort_by_key(|strike| strike.in_force.start);
         for index in 0..strikes.len() {
             let strike = &strikes[index];
             let end = curtain.min(strike.window_end(&strikes).unwrap_or(curtain));
-            let several = strike.is_wide(&scenario.world) || strikes.iter().any(|other| strike.joins(other));
-            (strikes[index].window.end, strikes[index].several) = (end, several);
+            let is_excuse = strike.cuts_many_links() || strikes.iter().any(|other| strike.joins(other));
+            let several = is_excuse || strike.stops_many_relays(&scenario.world);
+            let strike = &mut strikes[index];
+            (strike.window.end, strike.several, strike.is_excuse) = (end, several, is_excuse);
         }
         let hits =
             strikes.iter().zip(0..).flat_map(|(s, index)| s.struck.hit.iter().map(move |&n| (n, index)));
@@ -77,7 +81,7 @@ impl<'a> Faults<'a> {
             let end = strike.window.end.max(strike.window.start + AFTERMATH);
             strike.is_failure() && Period { start: strike.window.start - LEAD, end }.contains(moment)
         };
-        self.strikes.iter().rfind(could_cause).is_some_and(|strike| strike.several)
+        self.strikes.iter().rfind(could_cause).is_some_and(|strike| strike.is_excuse)
     }
 }
 
@@ -89,7 +93,7 @@ impl Strike<'_> {
 
     /// Whether it is a failure after which recovery is promised.
     pub fn is_single_failure(&self) -> bool {
-        self.is_failure() && !self.several
+        self.is_failure() && !self.is_excuse
     }
 
     /// Whether it makes a link to one of these `sites` deliver some datagrams twice.
@@ -183,13 +187,13 @@ impl Strike<'_> {
         }
     }
 
-    /// Whether it alone counts as several failures. The cut of a shared risk counts as one.
-    fn is_wide(&self, world: &World) -> bool {
-        match (&self.struck.action, &self.struck.target) {
-            (Action::Partition([left, right]), _) => left.len() * right.len() > 1,
-            (Action::Outage(_), Target::Site(site)) => world.site(*site).relays > 1,
-            _ => false,
-        }
+    /// Whether it alone counts as several failures of links. The cut of a shared risk counts as one.
+    fn cuts_many_links(&self) -> bool {
+        matches!(&self.struck.action, Action::Partition([left, right]) if left.len() * right.len() > 1)
+    }
+
+    fn stops_many_relays(&self, world: &World) -> bool {
+        matches!(self.struck.target, Target::Site(site) if world.site(site).relays > 1)
     }
 
     /// Whether it and `other` fail two different things at about the same time.

@@ -201,6 +201,7 @@ pub fn of_fault(setting: &Setting, index: usize, outcomes: &[&Outcome]) -> Fault
         undone_ms: strike.struck.undo.map(|_| millis(strike.in_force.end)),
         window_end_ms: millis(strike.window.end),
         one_of_several: strike.several,
+        excuses_recovery: strike.is_excuse,
         calls_hit: setting.faults.calls_hit(index),
         calls_measured: those(true).count() as u64,
         usable_share: share(those(true).map(usable)),

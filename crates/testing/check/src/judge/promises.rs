@@ -84,7 +84,7 @@ fn unexcused_drop(setting: &Setting, head: &Head) -> Option<String> {
         .filter(|it| !it.changes_last_miles())
         .last();
     let excused = faults.excuse(when)
-        || last_hit.is_some_and(|strike| strike.several)
+        || last_hit.is_some_and(|strike| strike.is_excuse)
         || had_no_path(setting, head, when);
     (!excused).then(|| format!("dropped at {}", seconds(when)))
 }

@@ -189,6 +189,7 @@ pub struct FaultFigures {
     pub undone_ms: Option<f64>,
     pub window_end_ms: f64,
     pub one_of_several: bool,
+    pub excuses_recovery: bool,
     pub calls_hit: u64,
     pub calls_measured: u64,
     pub usable_share: Option<f64>,

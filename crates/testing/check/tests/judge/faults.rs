@@ -54,8 +54,10 @@ fn only_several_failures_within_three_seconds_excuse_a_long_gap() {
     let verdict = |faults: &[(u64, &str)]| struck(faults, 8_000..9_500).promises.recovery;
     let outage = "kind = 'outage', target = 'toronto'";
     assert_eq!(verdict(&[(5_000, CRASH), (8_000, CUT)]), Verdict::NotExercised);
-    assert_eq!(verdict(&[(8_000, outage)]), Verdict::NotExercised);
-    assert_eq!(verdict(&[(8_000, outage), (20_000, CUT)]), Verdict::Held);
+    assert_eq!(verdict(&[(8_000, outage)]), Verdict::Broken, "a dark site is no excuse");
+    assert_eq!(struck(&[(8_000, outage)], 8_000..8_500).promises.recovery, Verdict::Held);
+    assert_eq!(verdict(&[(7_000, CUT), (8_000, outage)]), Verdict::NotExercised);
+    assert_eq!(verdict(&[(7_000, CRASH), (8_000, outage), (20_000, CUT)]), Verdict::Held);
     assert_eq!(verdict(&[(4_900, CRASH), (8_000, CUT)]), Verdict::Broken);
     assert_eq!(verdict(&[(5_500, CUT), (8_000, CUT)]), Verdict::Broken, "one link that flaps");
     assert_eq!(verdict(&[(1_000, outage), (8_000, CRASH)]), Verdict::Broken);

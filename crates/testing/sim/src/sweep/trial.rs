@@ -129,7 +129,7 @@ impl fmt::Display for Trial {
 fn likely_cause(report: &Report) -> Option<usize> {
     let is_recovery = report.promises.recovery == Verdict::Broken;
     let suspects =
-        report.faults.iter().enumerate().filter(|(_, fault)| !(is_recovery && fault.one_of_several));
+        report.faults.iter().enumerate().filter(|(_, fault)| !(is_recovery && fault.excuses_recovery));
     let gaps = suspects.flat_map(|(index, fault)| {
         let calls = fault.worst_calls.iter().filter(|_| is_recovery).chain(&fault.worst_bystanders);
         calls.filter(|call| !call.unusable_because.is_empty()).map(move |call| (call.gap_ms, index))

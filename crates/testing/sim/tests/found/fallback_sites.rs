@@ -96,3 +96,10 @@ fn a_caller_with_a_slow_last_mile_turns_to_a_site_from_which_it_is_heard() {
     assert_eq!(report.promises.recovery, Verdict::Held, "{report}");
     assert_eq!(report.promises.at_most_once, Verdict::Held, "{report}");
 }
+
+#[test]
+#[should_panic(expected = "media flows again within a second")]
+fn known_issue_a_dark_sites_callers_reach_a_far_relay_that_has_just_restarted_within_a_second() {
+    let report = run(include_str!("dark-site-far-from-the-next.toml"));
+    assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second\n{report}");
+}

@@ -25,10 +25,14 @@ fn run(text: &str) -> Report {
 /// For a world whose path is only just in time. A last mile counts twice in a packet's age, so with half of each the
 /// receivers find the ages that the world's packets really have, and have as little to spare.
 fn run_with_half_the_last_miles(text: &str) -> Report {
-    run(&match text.contains("access_ms") {
+    run(&with_half_the_last_miles(text))
+}
+
+fn with_half_the_last_miles(text: &str) -> String {
+    match text.contains("access_ms") {
         true => text.replace("access_ms = 25.0", "access_ms = 12.5"),
         false => text.replace("[world]\n", "[world]\naccess_ms = 5.0\n"),
-    })
+    }
 }
 
 /// The same world on its own seed, and then on so many others.
