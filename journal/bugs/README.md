@@ -9,7 +9,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
-| [Failover](failover/README.md) | 1 | 13 | 0 | 30 |
+| [Failover](failover/README.md) | 2 | 13 | 0 | 30 |
 | [Mailbox](mailbox/README.md) | 1 | 6 | 2 | 118 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 3 | 4 | 6 | 128 |
@@ -35,6 +35,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [More than the excess leaves a congested link](congestion/bug-more-than-the-excess-leaves.md)
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
+- [A dark site costs 1.4 s if the fallback site is far, and a relay there has just restarted](failover/bug-a-far-fallback-that-has-restarted.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A cell that is founded again from its first files can hide its loss](mailbox/bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)

@@ -2,6 +2,7 @@
 
 ## Open
 
+- [A dark site costs 1.4 s if the fallback site is far, and a relay there has just restarted](bug-a-far-fallback-that-has-restarted.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 
 ## Partly mended
