@@ -73,6 +73,8 @@ const fresh = () => ({
   /** @type {import("./credential.js").Edge[] | undefined} The relays that edges have told of, beside the credential's. */
   edges: undefined,
   wasAdmitted: false,
+  /** An edge's proof that the admitted call had this page's token. With it the page can collect after that token's issuer is removed. */
+  member: "",
   /** The call was lost, and has not been admitted since. So a load needs an edge's word on its token, as the first did. */
   wasLost: false,
   wasLetIn: false,

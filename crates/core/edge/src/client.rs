@@ -9,6 +9,7 @@ use wire::{BaseRtt, Claims, IceClaims, Instant, LIFETIME, RelayId, Span, Trouble
 use super::history::Account;
 use super::pass::Pass;
 use super::phase::Phase;
+use super::vouching::Unvouched;
 use super::{CallLeg, Context, EdgeState, LegState};
 use forward::flow::{Access, Flow, FromParty};
 use forward::load::Chore;
@@ -47,6 +48,8 @@ pub(super) struct ClientSession {
     pub issuer: Option<wire::PublicKey>,
     /// Its token is void, and its session is about to be closed.
     is_evicted: bool,
+    /// Present if its issuer was removed, and no edge vouches for its token.
+    pub unvouched: Option<Unvouched>,
     pub pass: Pass,
     pub token: Option<TokenDigest>,
     epoch: Option<Epoch>,
@@ -86,6 +89,9 @@ impl ClientSession {
             }
             edge_state.vouched.claims(now, parts, token, measured)
         });
+        let unvouched = claims.is_none().then(Unvouched::default);
+        let claims =
+            claims.or_else(|| edge_state.vouched.unvouched_claims(now, &parts.view.directory, token));
         let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
         parts.out.counters.bad_tokens += u64::from(claims.is_none());
         let Claims { video_kbps, home, peer_home, cell, exp: expires, deadline, .. } = *claims.as_ref()?;
@@ -113,6 +119,7 @@ impl ClientSession {
             named,
             predates_start,
             issuer,
+            unvouched,
             ..Self::new(id, pass)
         })
     }
@@ -159,6 +166,7 @@ impl ClientSession {
             predates_start: false,
             issuer: None,
             is_evicted: false,
+            unvouched: None,
             pass,
             token: None,
             epoch: None,
@@ -260,6 +268,7 @@ impl ClientSession {
                     cx.out.counters.policed += 1;
                     cx.out.counters.over_limit += 1;
                 }
+                Ok(message) if self.unvouched.is_some() => return self.on_unvouched_message(cx, message),
                 Ok(Up::Introduce(it)) => self.on_introduction(cx, packet.sent_at.latest(cx.now), it),
                 Ok(message) => return self.on_message(cx, message),
                 Err(_) => cx.out.counters.malformed += 1,
@@ -324,6 +333,21 @@ impl ClientSession {
                 return Stay::No;
             }
             Up::Attach { .. } | Up::StandBy { .. } | Up::Introduce(_) => {}
+        }
+        Stay::Yes
+    }
+
+    /// Handles a caller that may at most finish its party's record, and collect. Its token counts as expired.
+    fn on_unvouched_message(&mut self, cx: &mut Context, message: Up) -> Stay {
+        match message {
+            Up::Attach { epoch, ticket, .. } if self.advance_to(epoch) => {
+                let ticket = ticket.and_then(|it| cx.edge_state.seal.open(&it, self.pass.leg));
+                self.unvouched.iter_mut().for_each(|it| it.has_ticket |= ticket.is_some());
+                self.refuse(cx, Reason::Expired);
+            }
+            Up::Mail { attempt, request } => self.post(cx, attempt, request),
+            Up::Leave => return Stay::No,
+            _ => {}
         }
         Stay::Yes
     }
@@ -516,9 +540,14 @@ impl ClientSession {
     }
 
     fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
+        let holder = mail::Holder::new(&cx.view.directory, self.pass.user, self.issuer, self.pass.expires);
+        let request = request.held_by(if self.unvouched.is_some() { holder.unvouched() } else { holder });
         // A party that is denied must still record its goodbye, or the mailbox would go on acknowledging messages for
-        // it, and must collect those that it has acknowledged.
-        let is_parting = self.objection(cx, true) == Some(Reason::Denied) && request.is_parting();
+        // it, and must collect those that it has acknowledged. An expiry is no goodbye, so any record will do.
+        let is_parting = match self.unvouched {
+            Some(Unvouched { has_ticket }) => has_ticket && !request.stores_message(),
+            None => self.objection(cx, true) == Some(Reason::Denied) && request.is_parting(),
+        };
         if is_parting {
             cx.edge_state.parting.insert(self.pass.leg, self.id);
         }
@@ -580,6 +609,10 @@ impl ClientSession {
 
     /// Why its token is not honoured, which for a call that was admitted is long after it expires.
     fn objection(&self, cx: &Context, is_admitted: bool) -> Option<Reason> {
+        // The library takes a denial for its party's goodbye, and that party may have a token of a listed issuer.
+        if self.unvouched.is_some() {
+            return Some(Reason::Expired);
+        }
         let directory = &cx.view.directory;
         if directory.denied.lists(self.pass.leg.call, self.pass.user) || directory.denies_issuer(self.issuer)
         {

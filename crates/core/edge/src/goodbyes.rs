@@ -75,6 +75,7 @@ impl Goodbyes {
                 record.stored(),
                 record.carried(),
                 Reply::Rejected(record.number, Rejection::Overtaken(Claim::new(claim.stream, claim.after))),
+                Reply::Rejected(record.number, Rejection::Barred(claim.stream)),
             ]
             .contains(reply)
         {

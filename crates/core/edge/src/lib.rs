@@ -250,12 +250,17 @@ impl Edge {
 
     pub fn on_mail(&mut self, now: Instant, parts: &mut Parts, leg: Leg, reply: mail::Reply) {
         self.edge_state.goodbyes.handle_reply(leg, &reply);
-        if let Some(id) = parts.flows.session_of(leg).or(self.parting(leg)) {
+        // An answer does not say who asked, and a void token's successor may be here too.
+        let (live, parting) = (parts.flows.session_of(leg), self.parting(leg));
+        if let Some(id) = parting.filter(|&it| Some(it) != live) {
+            self.with(now, parts, id, |client, cx| client.on_mail(cx, reply.clone()));
+        }
+        if let Some(id) = live {
             self.with(now, parts, id, |client, cx| client.on_mail(cx, reply));
         }
     }
 
-    /// The session of a party that is denied, and is settling its messages.
+    /// The session of a party whose token is void, and which is settling its messages.
     pub fn parting(&self, leg: Leg) -> Option<AccessId> {
         self.edge_state.parting.get(&leg).copied()
     }

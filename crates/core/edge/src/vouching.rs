@@ -8,6 +8,8 @@
 //! That outlasts a hang-up, so the caller's edges remember those, also on disk. The token then only opens the mailbox, like an
 //! expired one.
 //!
+//! A token that nobody vouches for counts as expired too: see [`Unvouched`].
+//!
 //! A stolen relay can vouch for anything, so the token must also bear the signature of a former issuer.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,12 +31,18 @@ const VOUCHED_FOR: Span = Span::from_secs(60);
 /// How long a question stays open, and is not repeated.
 const ASKED_FOR: Span = Span::from_millis(500);
 
+/// A token is [`Unvouched`] once it has been shown for this long. By then every library has tried its voucher.
+const UNVOUCHED_AFTER: Span = Span::from_secs(10);
+
 /// How long a token is vouched for after its call was last known to be admitted. A hidden page may ask only once a
 /// minute.
 const KNOWN_FOR: Span = Span::from_secs(120);
 
 /// The most open questions, which bounds the signals that forged tokens can cause.
 const MOST_ASKED: usize = 256;
+
+/// The most tokens that wait to be [`Unvouched`].
+const MOST_SHOWN: usize = 16 * MOST_ASKED;
 
 /// How long a hang-up is remembered: until its last voucher has run out, and so has the answer that this gave.
 const ENDED_FOR: Span = Span(Span::from_secs(FRESH_FOR_S + 2).0 + VOUCHED_FOR.0);
@@ -57,11 +65,23 @@ pub struct HangUp {
     date: u64,
 }
 
+/// A caller with a former issuer's token that no edge vouches for.
+///
+/// A thief of that issuer's key can sign a token for any call. So it reaches the mailbox only with a ticket, which only
+/// relays can seal.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Unvouched {
+    /// It has shown a ticket of its leg, however old.
+    pub has_ticket: bool,
+}
+
 /// The tokens that this relay has asked about, and those that were vouched for; each until when.
 #[derive(Default)]
 pub(super) struct Vouched {
     asked: BTreeMap<TokenDigest, Instant>,
     good: BTreeMap<TokenDigest, Instant>,
+    /// When each token that nobody has vouched for was first shown here, and when last.
+    shown: BTreeMap<TokenDigest, [Instant; 2]>,
     /// The tokens in admitted calls that have no session here: those of pages, and those that an earlier run has saved.
     /// They are many, so they are swept seldom.
     admitted: BTreeMap<Leg, (TokenDigest, Instant)>,
@@ -100,6 +120,19 @@ impl Vouched {
             }
         }
         None
+    }
+
+    /// The claims of a former issuer's `token`, once it is clear that no edge vouches for it.
+    pub fn unvouched_claims(&mut self, now: Instant, directory: &Directory, token: &[u8]) -> Option<Claims> {
+        let digest = TokenDigest::of(token);
+        let first = self.shown.remove(&digest).map_or(now, |[first, _]| first);
+        let is_overdue = now >= first + UNVOUCHED_AFTER;
+        let claims = directory.verify_former(token, |key| is_overdue || directory.denies_issuer(Some(key)));
+        if self.shown.len() < MOST_SHOWN {
+            // A forged token waits again, so that it seldom costs a signature check for each former issuer.
+            self.shown.insert(digest, [if is_overdue && claims.is_none() { now } else { first }, now]);
+        }
+        claims
     }
 
     fn knows(&self, now: Instant, leg: Leg, token: TokenDigest) -> bool {
@@ -157,6 +190,7 @@ impl Vouched {
     pub fn forget(&mut self, now: Instant) {
         self.asked.retain(|_, until| now < *until);
         self.good.retain(|_, until| now < *until);
+        self.shown.retain(|_, [_, last]| now < *last + VOUCHED_FOR);
         if now >= self.next_sweep {
             self.admitted.retain(|_, (_, until)| now < *until);
             self.ended.retain(|_, (_, until)| now < *until);

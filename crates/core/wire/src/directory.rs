@@ -225,6 +225,12 @@ impl Directory {
         issuers.find(|&key| Claims::verify(token, &[key], audience.as_deref()).is_ok())
     }
 
+    /// The claims of a token for this fleet, if one of the former issuers that are `wanted` has signed it.
+    pub fn verify_former(&self, token: &[u8], wanted: impl Fn(PublicKey) -> bool) -> Option<Claims> {
+        let keys = Vec::from_iter(self.former_issuers.iter().copied().filter(|&key| wanted(key)));
+        Claims::verify(token, &keys, self.audience.as_deref()).ok()
+    }
+
     /// Whether all the credentials that `signer` signed are denied. Only those of a former issuer can be.
     pub fn denies_issuer(&self, signer: Option<PublicKey>) -> bool {
         signer.is_some_and(|key| {

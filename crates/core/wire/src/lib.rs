@@ -14,6 +14,7 @@ pub mod embedded;
 mod fallback;
 pub mod framing;
 mod geography;
+mod holder;
 mod ice;
 mod ids;
 mod keys;

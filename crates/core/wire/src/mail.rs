@@ -1,6 +1,9 @@
 //! The mailbox's protocol. To relays and stores a fragment is opaque: callers seal and number them.
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
+
+pub use crate::holder::Holder;
 
 /// The largest fragment that crosses the overlay in one packet. Longer messages are sent as several.
 pub const MAX_FRAGMENT: usize = 1_150;
@@ -61,6 +64,19 @@ impl Request {
         }
     }
 
+    /// Whether it stores a fragment of a message.
+    pub fn stores_message(&self) -> bool {
+        matches!(self, Self::Put(fragment, claim) if fragment.number != RECORD || claim.is_none())
+    }
+
+    /// The same request, as an edge passes it on for this `holder`, whatever its caller has said of that.
+    pub fn held_by(mut self, holder: Holder) -> Self {
+        if let Self::Put(fragment, Some(claim)) = &mut self {
+            claim.holder = (fragment.number == RECORD).then_some(holder);
+        }
+        self
+    }
+
     /// A fetch from the nearest copy.
     pub fn fetch(from: u64) -> Self {
         Self::Fetch { from, copy: 0 }
@@ -69,7 +85,7 @@ impl Request {
 
 /// Identifies the writer of a fragment. After a restart without state, puts of the party's previous incarnation may
 /// still be in flight.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Claim {
     /// The ID of the writer's message stream.
     pub stream: u32,
@@ -77,14 +93,34 @@ pub struct Claim {
     /// For a [`Record`], the version that it replaces.
     pub after: u64,
     /// With a [`Record`]: no incarnation that reads it needs the other party's fragments up to this number.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default)]
     pub collected: u64,
+    /// With a [`Record`]: whose token writes it. See [`Request::held_by`].
+    #[serde(default)]
+    pub holder: Option<Holder>,
+}
+
+/// Fields are known by their place, so one is left out only if nothing follows it.
+impl Serialize for Claim {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let optional = if self.holder.is_some() { 2 } else { usize::from(self.collected != 0) };
+        let mut fields = serializer.serialize_struct("Claim", 2 + optional)?;
+        fields.serialize_field("stream", &self.stream)?;
+        fields.serialize_field("after", &self.after)?;
+        if optional > 0 {
+            fields.serialize_field("collected", &self.collected)?;
+        }
+        if optional > 1 {
+            fields.serialize_field("holder", &self.holder)?;
+        }
+        fields.end()
+    }
 }
 
 impl Claim {
     /// One that says nothing of the other party's mail.
     pub fn new(stream: u32, after: u64) -> Self {
-        Self { stream, after, collected: 0 }
+        Self { stream, after, collected: 0, holder: None }
     }
 }
 
@@ -265,4 +301,7 @@ pub enum Rejection {
     /// Another stream has stored beyond this claim's `after`, so the claim will never be granted.
     #[error("another life of this party has stored fragments since")]
     Overtaken(Claim),
+    /// The writer of this [`Claim::stream`] has a void token, and the record is another [`Holder`]'s.
+    #[error("this token is void, and its party has joined with another since")]
+    Barred(u32),
 }

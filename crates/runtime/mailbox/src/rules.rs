@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use wire::mail::{
-    Assurance, CLOSING, Claim, FIRST_NUMBER, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD, Record,
-    Records, Rejection, Reply, version_before_record,
+    Assurance, CLOSING, Claim, FIRST_NUMBER, Holder, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD,
+    Record, Records, Rejection, Reply, version_before_record,
 };
 
 /// Most ranges in a ledger, which keeps it under 10 KiB even for a hostile sender. Beyond this the oldest gap is
@@ -26,6 +26,9 @@ pub struct Ledger {
     /// With a record, `writer` is the claim that wrote it, and no other stream can store a fragment.
     #[serde(default)]
     record: Option<Record>,
+    /// Whose token wrote that record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    holder: Option<Holder>,
 }
 
 /// Appends a CRC-32C, since etcd's database has no checksums.
@@ -87,7 +90,7 @@ impl Ledger {
     /// Its numbers and the version of its record, in little memory.
     pub fn outline(&self) -> Self {
         let record = self.own_record().map(|it| Record { version: it.version, body: Vec::new() });
-        Self { runs: self.runs.clone(), writer: None, record }
+        Self { runs: self.runs.clone(), record, ..Self::default() }
     }
 
     /// Whether any puts, even a hostile party's, can have made it from an `earlier` ledger or its outline.
@@ -115,7 +118,7 @@ impl Ledger {
     pub fn mend(&mut self, copy: Self, latest: Option<&[u8]>) {
         if copy.record.as_ref().is_some_and(|record| latest.is_none_or(|body| body == record.body)) {
             self.writer = if copy.summary().is_some() { self.writer } else { copy.writer };
-            self.record = copy.record;
+            (self.record, self.holder) = (copy.record, copy.holder);
         }
     }
 
@@ -171,13 +174,17 @@ impl Ledger {
         } else {
             is_repeat || version == claim.after
         };
+        let is_barred = self.record.is_some() && claim.holder.is_some_and(|it| !it.may_replace(self.holder));
         if body.len() > MAX_RECORD {
             return Err(Rejection::TooLarge);
+        } else if is_barred {
+            return Err(Rejection::Barred(claim.stream));
         } else if !is_next || claim.after == u64::MAX {
             return Err(Rejection::Overtaken(Claim::new(claim.stream, claim.after)));
         }
         self.record(RECORD);
-        (self.record, self.writer) = (Some(record), Some(claim));
+        (self.record, self.holder) = (Some(record), claim.holder);
+        self.writer = Some(Claim { holder: None, ..claim });
         Ok(())
     }
 
@@ -337,6 +344,32 @@ mod tests {
         assert!(matches!(&answer[..], [Reply::Fetched { records, .. }] if *records == expected));
     }
 
+    /// A page's later fragments leave its summary's holder in place, and so does a trip to the disk.
+    #[test]
+    fn a_denied_user_may_replace_only_her_own_record_or_one_of_an_earlier_relay() {
+        let mut directory = wire::Directory::new(Default::default(), wire::Rate::from_mbps(1.0));
+        directory.denied.users.insert(wire::UserId::named("eve"));
+        let [eve, carol] =
+            ["eve", "carol"].map(|it| Holder::new(&directory, Some(wire::UserId::named(it)), None, 9));
+        for (last, next, verdict) in [
+            (Some(carol), eve, Err(Rejection::Barred(3))),
+            (Some(eve), eve, Ok(())),
+            (Some(eve), carol, Ok(())),
+            (None, eve, Ok(())),
+            (None, carol.unvouched(), Err(Rejection::Barred(3))),
+        ] {
+            let mut account = Account::default();
+            for (stream, number, holder) in [(1, RECORD, last), (2, 2, None), (3, RECORD, Some(next))] {
+                let fragment = MessageFragment { number, body: vec![wire::mail::SUMMARY] };
+                let claim = Claim { holder, ..Claim::new(stream, u64::from(stream) - 1) };
+                let claim = wire::decode(&wire::encode(&claim)).unwrap();
+                let expected = if stream == 3 { verdict } else { Ok(()) };
+                assert_eq!(account.admit(&fragment, Some(claim), None, 9), expected);
+                account.ledger = Ledger::decode(&account.ledger.encode()).unwrap();
+            }
+        }
+    }
+
     #[test]
     fn the_first_record_after_the_former_librarys_mail_must_know_of_it() {
         let mut account = Account::default();
@@ -384,7 +417,7 @@ mod tests {
     #[test]
     fn a_ledger_is_not_read_with_a_bit_flipped() {
         let ledger =
-            Ledger { runs: vec![(1, 25), (300, 301)], writer: Some(Claim::new(7, 25)), record: None };
+            Ledger { runs: vec![(1, 25), (300, 301)], writer: Some(Claim::new(7, 25)), ..Ledger::default() };
         assert_eq!(Ledger::decode(&ledger.encode()).as_ref(), Some(&ledger));
         for bit in 0..8 * ledger.encode().len() {
             let mut bytes = ledger.encode();

@@ -22,6 +22,12 @@ pub struct Phone {
     pub saved: Option<caller::Checkpoint>,
     /// Whether it was refused.
     pub is_refused: bool,
+    /// The control messages that it was given.
+    pub messages: Vec<Vec<u8>>,
+    /// The number of the last of its own that was acknowledged.
+    pub acked: u64,
+    /// How it has ended, if it has.
+    pub ended: Option<caller::Summary>,
     /// The video that it was last told it may send. It takes no notice.
     pub allowed: VideoRate,
     /// The answers to its requests for video, and its refusal.
@@ -61,6 +67,9 @@ impl Phone {
             placement: None,
             saved: None,
             is_refused: false,
+            messages: Vec::new(),
+            acked: 0,
+            ended: None,
             allowed: VideoRate::NONE,
             answers: Vec::new(),
             over_rate: 0,
@@ -119,6 +128,9 @@ impl Phone {
                 Event::Rate(allowed) => self.allowed = allowed.video,
                 Event::VideoGranted(_) | Event::VideoRefused(_) => self.answers.push(event),
                 Event::OverRate { packets } => self.over_rate += u64::from(packets),
+                Event::Control { body, .. } => self.messages.push(body),
+                Event::Acked { seq } => self.acked = seq,
+                Event::Ended(summary) => self.ended = Some(summary),
                 Event::Save => self.saved = Some(self.caller.checkpoint()),
                 Event::Media { payload, .. } => self.hear(now, &payload),
                 _ => {}

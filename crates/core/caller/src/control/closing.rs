@@ -240,9 +240,11 @@ impl Control {
         self.goodbyes.is_own_hang_up = true;
     }
 
-    /// Whether nobody has heard its app's hang-up, and it has left the call to a later incarnation.
-    pub(super) fn is_hang_up_void(&self) -> bool {
+    /// Whether nobody has heard its goodbye, and it has left the call to another incarnation.
+    pub(super) fn is_goodbye_void(&self) -> bool {
         match self.yielded() {
+            // Only its token was denied. The party's other token may be given the same state.
+            Some(EndReason::Refused) => true,
             Some(EndReason::Superseded) => self.unheard_hang_up().is_some(),
             reason => reason.is_some() && self.reason_to_give_way().is_some(),
         }

@@ -11,7 +11,7 @@ use super::slot;
 use super::store_client::continuity::Versions;
 use super::store_client::record::Record;
 use super::{Control, Envelopes, Mailbox, Owed, former};
-use crate::event::{ControlError, Event, Events};
+use crate::event::{ControlError, EndReason, Event, Events};
 
 /// More streams than one ledger has room for.
 const STREAMS_KEPT: usize = 1_024;
@@ -100,7 +100,11 @@ impl Control {
         match why {
             // A node that lags may say so wrongly. Only a fetch shows who has taken over.
             Rejection::Overtaken(claim) if claim.stream == self.sender.outgoing.mark => self.doubt_record(),
-            Rejection::Overtaken(_) => {}
+            Rejection::Barred(stream) if stream == self.sender.outgoing.mark => {
+                let is_denied = self.goodbyes.is_denied();
+                self.succession.give_way(if is_denied { EndReason::Refused } else { EndReason::Superseded });
+            }
+            Rejection::Overtaken(_) | Rejection::Barred(_) => {}
             _ if at == mail::RECORD => {
                 self.store.recorder.pause(now);
                 let seq = self.sender.outgoing.acked.seq + 1;

@@ -171,8 +171,7 @@ fn parting_requests(world: &mut World, caller: Handle) -> [usize; 4] {
 }
 
 #[test]
-#[should_panic(expected = "it is told of the denial")]
-fn known_issue_the_holder_of_a_denied_issuers_token_is_not_told_and_can_not_collect() {
+fn the_holder_of_a_denied_issuers_token_is_told_and_collects_only_with_its_own_ticket() {
     let mut world = World::new(fleet());
     let plot = Plot::hatch(&mut world, VideoRate::NONE, [0, 2]);
     deny_the_issuer(&mut world);
@@ -181,11 +180,8 @@ fn known_issue_the_holder_of_a_denied_issuers_token_is_not_told_and_can_not_coll
         let caller = attach(&mut world, plot.edge(0), &plot.credentials[0].token, ticket);
         world.run(ms(50));
         let state = world.rogue(caller).state();
-        assert!(
-            matches!(state, Some(State::Refused(Refusal { reason: Reason::Denied, .. }))),
-            "it is told of the denial"
-        );
-        assert_eq!(parting_requests(&mut world, caller), [0, 0, passes, passes]);
+        assert!(matches!(state, Some(State::Refused(Refusal { reason: Reason::Expired, .. }))), "{state:?}");
+        assert_eq!(parting_requests(&mut world, caller), [0, passes, passes, passes]);
     }
 }
 

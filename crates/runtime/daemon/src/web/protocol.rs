@@ -13,6 +13,8 @@ use wire::{EdgeHint, RelayId};
 pub(super) struct Proofs {
     pub joined: Option<Ticket>,
     pub admitted: Option<Voucher>,
+    /// A `joined` that the page has stored, of any age. With it a former issuer's token may collect.
+    pub member: Option<Ticket>,
 }
 
 impl Proofs {
@@ -20,7 +22,8 @@ impl Proofs {
     pub fn of(query: &str) -> Self {
         let find = |name| BASE64_URL_SAFE_NO_PAD.decode(parameter(query, name)?).ok();
         let admitted = find("admitted=").and_then(|it| it.try_into().ok());
-        Self { joined: find("joined=").map(Ticket), admitted: admitted.map(Voucher) }
+        let [joined, member] = ["joined=", "member="].map(|name| find(name).map(Ticket));
+        Self { joined, admitted: admitted.map(Voucher), member }
     }
 }
 
@@ -104,6 +107,9 @@ pub(super) enum Down {
         reason: String,
         /// Another incarnation of this party has stored a fragment first.
         is_taken: bool,
+        /// The `state` of a put whose token is void, if its party has joined with another since.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        barred: Option<u32>,
     },
     /// It has no body if its retention has run out, or it was a summary. The last summary comes instead.
     Recalled {
@@ -155,7 +161,7 @@ impl Down {
     pub fn status(
         PageStatus { is_admitted, is_heard, is_cut_off, refusal, route }: PageStatus,
         is_expired: bool,
-        Proofs { joined, admitted }: Proofs,
+        Proofs { joined, admitted, .. }: Proofs,
         new_edges: Vec<EdgeHint>,
     ) -> Self {
         let refusal = refusal.map(|it| Refusal {
@@ -186,8 +192,10 @@ impl Down {
             ForPage::Mail(Reply::Stored(number, stamp)) => Self::Stored { number, stamp },
             ForPage::Mail(Reply::Carried(number, stamp)) => Self::Carried { number, stamp },
             ForPage::Mail(Reply::Rejected(number, why)) => {
-                let is_taken = matches!(why, Rejection::Conflict | Rejection::Overtaken(_));
-                Self::Rejected { number, reason: why.to_string(), is_taken }
+                let barred = if let Rejection::Barred(state) = why { Some(state) } else { None };
+                let is_taken =
+                    barred.is_some() || matches!(why, Rejection::Conflict | Rejection::Overtaken(_));
+                Self::Rejected { number, reason: why.to_string(), is_taken, barred }
             }
             ForPage::OwnMail(Reply::MessageFragment(MessageFragment { number, body })) => {
                 Self::Recalled { number, body: Some(Sealed(body)), summary: None }

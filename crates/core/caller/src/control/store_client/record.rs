@@ -300,7 +300,7 @@ impl Recorder {
             }
             self.continuity.handle_write(version + 1, sealed.stamp());
             let collected = if has_mail { record.collected() } else { 0 };
-            let claim = Claim { stream: record.mark, after: version, collected };
+            let claim = Claim { collected, ..Claim::new(record.mark, version) };
             let pauses = post.mail(now, Request::Put(sealed, Some(claim)), self.retry.was_tried());
             self.retry.tried(now, pauses);
         }
