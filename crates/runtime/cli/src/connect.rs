@@ -58,7 +58,7 @@ pub struct Args {
     /// After a hang-up, how long to try to settle messages while neither the other party nor the mailbox answers
     #[arg(long, value_name = "SECONDS", default_value_t = Config::default().linger.as_secs())]
     linger: u64,
-    /// This party has never joined this call, so messages need not wait for the mailbox to say so. If that is untrue, they can be lost or repeated
+    /// This party has never joined this call, so messages need not wait for the mailbox to say so. If that is untrue, they can be lost or repeated. After an early crash, one can come again without its mark
     // `sdk::Config` says why this, `state` and `window` are off, and when to turn them on. See
     // `journal/decisions/operations/switches-that-are-off.md`.
     #[arg(long)]
@@ -68,7 +68,7 @@ pub struct Args {
     // See `journal/decisions/clients/receipts-from-the-app.md`.
     #[arg(long)]
     receipts: bool,
-    /// How many of the other party's messages may come in one round trip. So many can also come again, marked `may_be_repeat`, if this party loses its state [default: 1, and no marks]
+    /// How many of the other party's messages may come in one round trip. So many can also come again, marked `may_be_repeat`, if this party loses its state [default: 1]
     #[arg(long, value_name = "MESSAGES", value_parser = clap::value_parser!(u16).range(1..=i64::from(sdk::MAX_WINDOW)))]
     window: Option<u16>,
 }

@@ -11,8 +11,9 @@
 //! | a prompt note of the sender, which knows of no later one | none had been sent the message, and none could fetch it unless it was stored |
 //!
 //! A party with one incarnation must go on during an outage. So while the mailbox does not answer, and no relay has seen
-//! another incarnation, a *witness* will do: any note of the sender. The relays' word alone will not, since a cut that
-//! hides the mailbox and the sender can hide a later incarnation from them too.
+//! another incarnation, a *witness* will do: any note of the sender. That is no proof, so the message is marked as a possible
+//! repeat. The relays' word alone will not do, since a cut that hides the mailbox and the sender can hide a later incarnation
+//! from them too.
 
 use wire::{Instant, Span};
 
@@ -99,6 +100,11 @@ impl Lease {
         self.by_note.0 <= self.noted_at || self.may_be_stored(slot)
     }
 
+    /// Whether no later incarnation can have had that message by `time`.
+    fn proves(&self, slot: Slot, time: Instant) -> bool {
+        time < self.by_record || time < self.by_note.0 && !self.may_be_stored(slot)
+    }
+
     fn may_be_stored(&self, slot: Slot) -> bool {
         slot::stored(slot) < self.by_note.1
     }
@@ -108,8 +114,11 @@ impl Control {
     /// Whether the app may be given the oldest message that it has not handled. If that needs a proof, one is asked for.
     pub fn may_take(&mut self, now: Instant) -> bool {
         self.receiver.incoming.delay_repeats(now + LEASE);
-        let Some((_, due)) = self.receiver.incoming.next_to_take() else { return true };
+        let Some((slot, due)) = self.receiver.incoming.next_to_take() else { return true };
         let must_wait = now < due || self.lacks_proof(now);
+        if !must_wait && self.store.keeps_record() && !self.lease.proves(slot, now) {
+            self.receiver.incoming.mark_next();
+        }
         if must_wait && self.lease.renewal.is_none() {
             // A proof that is asked for sooner would be too old.
             (self.lease.renewal, self.deadline) = (Some([now + (due - now) / 2; 2]), now);
@@ -124,11 +133,9 @@ impl Control {
 
     /// Whether the message that ends in `slot` may be taken at `time`.
     fn is_covered(&self, slot: Slot, time: Instant) -> bool {
-        let Lease { by_record, by_note, by_witness, unanswered_since, .. } = self.lease;
+        let Lease { by_witness, unanswered_since, .. } = self.lease;
         let is_mailbox_silent = unanswered_since.is_some_and(|since| time >= since + SILENT_AFTER);
-        time < by_record
-            || time < by_note.0 && !self.lease.may_be_stored(slot)
-            || time < by_witness && is_mailbox_silent && !self.is_contested()
+        self.lease.proves(slot, time) || time < by_witness && is_mailbox_silent && !self.is_contested()
     }
 
     /// Whether a relay has seen an incarnation that may have taken over since the record was last read.

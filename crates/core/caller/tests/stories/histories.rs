@@ -23,6 +23,9 @@ thread_local! {
     static WINDOW: Cell<u16> = std::env::var("MESHLINE_WINDOW").map_or(1, |it| it.parse().unwrap()).into();
 }
 
+/// The longest that a caller waits before it asks a silent mailbox again, and the time for an answer.
+const LONGEST_RETRY: wire::Span = wire::Span::from_millis(3_500);
+
 /// A message is its number in the history, padded to some size.
 type Id = u32;
 
@@ -68,6 +71,8 @@ struct Life {
     is_first_join: bool,
     /// The messages that it was told may be repeats.
     doubtful: Vec<Vec<u8>>,
+    /// How many of those it was given while the mailbox may have seemed down.
+    marked_in_outage: usize,
     /// When its app first hung up.
     hung_up: Option<Instant>,
 }
@@ -145,6 +150,8 @@ struct History {
     has_refused: bool,
     /// The parties that are denied, or whose tokens have expired.
     is_shut_out: [bool; 2],
+    /// Until when a party may find the mailbox silent.
+    outage_until: Instant,
     is_loud: bool,
 }
 
@@ -201,6 +208,7 @@ impl History {
             is_denied: false,
             has_refused: false,
             is_shut_out: [false; 2],
+            outage_until: Instant::default(),
             is_loud,
         };
         history
@@ -272,6 +280,7 @@ impl History {
             window: self.world.options.window,
             is_first_join: self.world.options.is_first_join,
             doubtful: Vec::new(),
+            marked_in_outage: 0,
             hung_up: None,
         });
     }
@@ -280,6 +289,12 @@ impl History {
         let others = self.paused.iter_mut().filter_map(|it| it.take_if(|_| self.is_split));
         let lives: Vec<_>;
         (lives, self.world.replaced) = others.unzip();
+        let World { store, apps, replaced, weather, now, .. } = &self.world;
+        // At that loss, a read and its retry both fail one time in five.
+        if store.down || weather.loss >= 0.25 || apps.iter().chain(replaced).any(|it| it.lacks_store) {
+            self.outage_until = *now + ms(millis) + LONGEST_RETRY;
+        }
+        let is_in_outage = *now < self.outage_until;
         self.world.run(ms(millis));
         let World { apps, replaced, now, .. } = &mut self.world;
         for (&life, app) in self.running.iter().chain(&lives).zip(apps.iter_mut().chain(&mut *replaced)) {
@@ -291,6 +306,7 @@ impl History {
                 println!("{:>8}     life {life}: {:.90}", at.0 / 1_000, format!("{event:?}"));
             }
             self.lives[life].events.append(&mut app.events);
+            self.lives[life].marked_in_outage += if is_in_outage { app.doubtful.len() } else { 0 };
             self.lives[life].doubtful.append(&mut app.doubtful);
             self.backups[party]
                 .extend(app.disk.clone().map(|disk| ((life, self.lives[life].events.len()), disk)));
@@ -718,6 +734,7 @@ impl History {
                 );
             }
             let widest = of(party).map(|it| usize::from(it.window)).max();
+            let warnings = life.doubtful.len() - life.marked_in_outage;
             let forgotten = Event::ControlFailed(ControlError::Forgotten);
             if let Some(&(told, _)) = life.events.iter().find(|it| it.1 == forgotten) {
                 // Any number can come again, so any number needs the warning.
@@ -727,10 +744,10 @@ impl History {
                     assert!(is_warned, "message {id} came again after a loss, without a warning");
                 }
             } else {
-                assert!(Some(life.doubtful.len()) <= widest, "too many messages came with a warning");
+                assert!(Some(warnings) <= widest, "too many messages came with a warning");
             }
             let is_alone = of(party).count() == 1 && !self.is_in_doubt();
-            assert!(!is_alone || life.doubtful.is_empty(), "a party that never restarted was warned");
+            assert!(!is_alone || warnings == 0, "a party that never restarted was warned");
         }
     }
 

@@ -68,8 +68,7 @@ fn nor_if_it_reaches_only_the_sender_and_its_successor_only_the_mailbox() {
 
 /// The earlier sees just what a party's only incarnation sees while the cell is down, and the later what it sees when the sender has gone.
 #[test]
-#[should_panic(expected = "each repeat is marked")]
-fn known_issue_it_then_does_if_no_relay_knows_of_both() {
+fn if_no_relay_knows_of_both_its_repeats_are_marked() {
     split_between_sender_and_mailbox(World::ignore_introductions);
 }
 
@@ -85,12 +84,22 @@ fn split_between_sender_and_mailbox(prepare: impl Fn(&mut World)) {
 
 #[test]
 fn a_partys_only_incarnation_works_through_its_backlog_while_the_cell_is_down() {
-    for pace in [100, 700, 3_000] {
+    // A slow app makes the sender store its messages, and only those that are taken in the outage are marked.
+    for (pace, is_down, is_stored) in
+        [(100, true, false), (700, true, true), (3_000, true, true), (700, false, true)]
+    {
         let mut world = with_a_backlog(pace, 20);
         world.run(ms(1_000));
-        world.store.down = true;
+        let before = world.apps[B].messages().len();
+        world.store.down = is_down;
         world.run(ms(20 * (pace + 200)));
-        assert_eq!((world.apps[B].messages().len(), world.apps[B].doubtful.len()), (20, 0), "{pace}");
+        let messages = world.apps[B].messages();
+        assert_eq!(messages.len(), 20, "{pace}");
+        assert_eq!(
+            world.apps[B].doubtful,
+            messages[if is_down && is_stored { before } else { 20 }..],
+            "{pace}"
+        );
     }
 }
 

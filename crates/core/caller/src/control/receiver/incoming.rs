@@ -466,6 +466,11 @@ impl Incoming {
         self.unhandled.as_ref().and_then(VecDeque::front).is_some_and(|it| it.may_be_repeat)
     }
 
+    /// Marks that message, since a later incarnation may have had it.
+    pub fn mark_next(&mut self) {
+        self.unhandled.iter_mut().flatten().take(1).for_each(|it| it.may_be_repeat = true);
+    }
+
     /// Holds back `until` then the messages that have come since the last call, and may be repeats.
     pub fn delay_repeats(&mut self, until: Instant) {
         // After a loss of records any message may be a repeat. Only the first can be in an earlier incarnation's hands.
