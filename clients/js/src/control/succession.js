@@ -17,7 +17,7 @@ export const hasUnheardGoodbye = ({ pending, ending, hasPeerClosed }) =>
  * What a load does about the writer of its party's last record.
  * - `goes-on`: that is an earlier load.
  * - `yields`: it is a later one.
- * - `is-lost`: it may be, since this load was paused or offline before its first record.
+ * - `is-lost`: it may be, since this load was paused or offline before its first record, and it has something to say.
  * - `gives-up`: it may have run after the storage's unacknowledged messages, or its goodbye, were written.
  * @typedef {"goes-on" | "yields" | "is-lost" | "gives-up"} Verdict
  */
@@ -127,7 +127,8 @@ export class Succession {
     this.#writer = writer;
     const isKnown = this.#knows(writer) || this.#standing === "recorded";
     if (!isKnown && (this.#carriesMessages || (this.#carriesGoodbye && !isClosed && !this.hasLatestGoodbye))) return "gives-up";
-    if (!isKnown && this.#standing === "delayed") return "is-lost";
+    // If a clock is wrong, a load that holds neither a message nor a goodbye harms no order, and ends no call.
+    if (!isKnown && this.#standing === "delayed" && this.#state.saved.pending.length > 0) return "is-lost";
     this.#remember(writer);
     return "goes-on";
   }

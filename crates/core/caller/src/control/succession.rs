@@ -107,6 +107,11 @@ impl Succession {
         Some(self.sightings.get(mark)?.started_ms?.cmp(&0))
     }
 
+    /// Whether a relay shows that this incarnation started after that one, by more than a delay on the way can explain.
+    fn is_surely_after(&self, mark: MessageStreamId) -> bool {
+        self.sightings.get(mark).and_then(|it| it.started_ms).is_some_and(|it| it <= -millis(LEASE))
+    }
+
     /// Handles a relay's word of other incarnations.
     pub fn handle_rivals(&mut self, rivals: Vec<Rival>) {
         rivals.into_iter().for_each(|it| self.sightings.merge(it));
@@ -223,10 +228,14 @@ impl Succession {
             if self.undated.is_none_or(|it| it.0 != record.mark) {
                 self.undated = Some((record.mark, if is_held_up { now + LEASE } else { now }));
             }
-            // If the clocks are wrong, no message must come out of order, and no call be hung up.
-            let is_harmless = !holds_messages && (shown.is_some() || !has_hung_up);
+            // If the order is wrong, no message must come out of order, and no call be hung up.
+            let may_go_on = if holds_messages {
+                self.is_surely_after(record.mark)
+            } else {
+                shown.is_some() || !has_hung_up
+            };
             self.standing = match (self.standing, shown.or(self.order_by_clocks(now, record))) {
-                (Standing::Delayed { .. }, Some(Ordering::Less)) if is_harmless => self.standing,
+                (Standing::Delayed { .. }, Some(Ordering::Less)) if may_go_on => self.standing,
                 (Standing::Delayed { known, or_else }, order) if record.stream > known => {
                     Standing::Yielded(if order == Some(Ordering::Less) { EndReason::Lost } else { or_else })
                 }

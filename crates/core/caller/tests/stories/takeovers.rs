@@ -80,6 +80,23 @@ fn nor_does_one_that_was_offline() {
 }
 
 #[test]
+fn one_that_starts_offline_and_says_something_goes_on_if_a_relay_shows_that_it_is_the_later() {
+    for (has_word, ending, acked) in [(true, None, 1), (false, Some(EndReason::Lost), 0)] {
+        let mut world = World::talking(2);
+        if !has_word {
+            world.ignore_introductions();
+        }
+        world.apps[A].offline = true;
+        world.join(A);
+        world.send(A, b"from a tunnel");
+        world.run(ms(12_000));
+        world.apps[A].offline = false;
+        world.run(ms(8_000));
+        assert_eq!((world.apps[A].ended().map(|it| it.reason), world.apps[A].acked()), (ending, acked));
+    }
+}
+
+#[test]
 fn nor_one_that_had_read_the_record_and_was_slow_to_write_it() {
     let mut world = World::talking(2);
     world.store.rejects = Some(wire::mail::Rejection::MailboxFull);
@@ -219,6 +236,7 @@ fn a_successor_ends_settled_no_sooner_than_half_a_second_after_it_has_taken_over
 #[test]
 fn one_that_yields_to_an_earlier_incarnation_is_not_called_superseded() {
     let mut world = World::talking(2);
+    world.ignore_introductions();
     world.store.down = true;
     let mut world = world.joined();
     world.send(A, b"hello");
