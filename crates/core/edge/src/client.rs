@@ -138,8 +138,7 @@ impl ClientSession {
     pub fn renew(&mut self, cx: &mut Context, claims: IceClaims) {
         let IceClaims { video_limit, expires, user, deadline, .. } = claims;
         let video_limit = video_limit.min(VideoRate::MOST);
-        self.pass = Pass { video_limit, expires, user, deadline, ..self.pass };
-        self.call_leg.iter_mut().for_each(|it| it.pass = Pass { video_limit, deadline, ..it.pass });
+        self.set_pass(Pass { video_limit, expires, user, deadline, ..self.pass });
         if let Some(flow) = cx.flows.at_mut(self.id).filter(|flow| flow.deadline != deadline) {
             flow.deadline = deadline;
             self.call_leg.iter_mut().for_each(|it| it.contact.changed(cx.now));
@@ -147,7 +146,13 @@ impl ClientSession {
     }
 
     pub fn set_user(&mut self, user: wire::UserId) {
-        self.pass.user = Some(user);
+        self.set_pass(Pass { user: Some(user), ..self.pass });
+    }
+
+    /// The only way to change its pass, so that its leg always has the same.
+    fn set_pass(&mut self, pass: Pass) {
+        self.pass = pass;
+        self.call_leg.iter_mut().for_each(|it| it.pass = pass);
     }
 
     pub fn new(id: AccessId, pass: Pass) -> Self {

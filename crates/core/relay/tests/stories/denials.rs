@@ -472,3 +472,19 @@ fn a_denied_webrtc_user_whose_credential_does_not_name_her_is_stopped_by_a_denia
     world.run(Span::from_secs(5));
     assert_eq!(world.browser(party).heard[0], before);
 }
+
+#[test]
+fn the_record_of_a_webrtc_party_names_the_user_of_the_credential_that_it_now_uses() {
+    let mut world = World::new(attack::directory(&[1, 1], 100.0));
+    let [credential, for_bob] = world.mint(VideoRate::NONE, [0, 1]);
+    let of = |user: &str| attack::with_ice(amended(&credential, |it| it.sub = Some(user.into())));
+    let (eve, bob) = (world.browse(&of("eve")), world.browse(&attack::with_ice(for_bob)));
+    world.run(Span::from_secs(3));
+    world.kill(eve);
+    let ada = world.browse(&of("ada"));
+    world.run(Span::from_secs(5));
+    [ada, bob].into_iter().for_each(|it| world.kill(it));
+    world.run(Span::from_secs(60));
+    let last = world.stretches.iter().rfind(|it| it.user.is_some()).unwrap();
+    assert_eq!(last.user, Some(UserId::named("ada").to_string()));
+}
