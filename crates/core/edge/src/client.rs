@@ -527,8 +527,9 @@ impl ClientSession {
             && let Some(state) = call_leg.news(cx)
         {
             call_leg.correct_lowered(cx);
-            // A stock client can't be told, and a page asks.
-            let denial = call_leg.peer_denial().filter(|_| self.token.is_some());
+            // A stock client can't be told, and a page asks. A sidecar reads the reason in the answer to a check.
+            let is_told = |_: &Refusal| self.token.is_some() || cx.webrtc.agent.is_sidecar(self.pass.leg);
+            let denial = call_leg.peer_denial().filter(is_told);
             self.tell(cx, denial.map_or(state, State::Refused));
         }
     }

@@ -35,6 +35,11 @@ impl Agent {
         session.paths.round_trip(now).filter(|_| session.is_heard(now))
     }
 
+    /// Whether the party of `leg` is a sidecar.
+    pub fn is_sidecar(&self, leg: Leg) -> bool {
+        self.sessions.of(leg).is_some_and(|slot| self.sessions[slot].is_sidecar)
+    }
+
     /// The leg whose party has validated `address`.
     pub fn leg_at(&self, address: SocketAddr) -> Option<Leg> {
         Some(self.sessions[self.sessions.at(address)?].leg())

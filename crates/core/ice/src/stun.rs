@@ -126,7 +126,7 @@ pub struct Check<'a> {
     /// Its ufrag is too short for an issuer's signature.
     pub is_short: bool,
     shares_password: bool,
-    is_sidecar: bool,
+    pub is_sidecar: bool,
 }
 
 impl<'a> Check<'a> {

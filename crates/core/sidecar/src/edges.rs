@@ -6,6 +6,7 @@
 use std::net::SocketAddr;
 
 use rtp::RecentPackets;
+use wire::access::Reason;
 use wire::{Instant, Span};
 
 use crate::probe::{PATIENCE, Probe};
@@ -190,6 +191,10 @@ impl Edges {
             };
             self.candidates[index].on_answer(cx, refusal.is_none());
             cx.counters.refused += u64::from(refusal.is_some() && self.refusal.is_none());
+            // A denial of the other party ends even an admitted call.
+            if refusal.as_deref() == Some(Reason::Denied.name()) {
+                cx.has_changed |= std::mem::take(&mut self.is_admitted);
+            }
             self.refusal = refusal;
             if !self.is_admitted && self.target(cx.now) == Some(from) {
                 self.candidates[index].begin_at(cx.now + WAITING_INTERVAL);

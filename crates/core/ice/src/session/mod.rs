@@ -152,6 +152,8 @@ pub struct Session {
     pub alarm: Instant,
     /// See [`Check::follows_media`].
     pub follows_media: bool,
+    /// Its latest check was a sidecar's.
+    pub is_sidecar: bool,
     /// Its credential has expired, or its issuer was removed, so it gets no answer unless its edge says that the call was admitted.
     pub is_expired: bool,
     /// The relay has been told of it.
@@ -198,6 +200,7 @@ impl Session {
             election: Election::default(),
             alarm: Instant::NEVER,
             follows_media: false,
+            is_sidecar: false,
             is_expired: false,
             is_announced: false,
             wrong_guesses: 0,
@@ -258,6 +261,7 @@ impl Session {
         bytes: usize,
     ) -> Option<SocketAddr> {
         (self.follows_media, self.wrong_guesses) = (check.follows_media(), 0);
+        self.is_sidecar = check.is_sidecar;
         if self.paths.is_new_generation(check.origin) {
             self.end_requested_bid(shared);
         }

@@ -167,6 +167,28 @@ fn a_denied_call_ends() {
 }
 
 #[test]
+fn a_call_whose_other_party_is_denied_stays_refused_until_it_is_tried_again() {
+    let mut stage = Stage::new();
+    let [credential, other] = stage.world.mint(VideoRate::NONE, HOMES);
+    let claims = wire::Claims { sub: Some("eve".into()), ..wire::Claims::peek(&other.token).unwrap() };
+    let other =
+        wire::Credential { token: wire::Issuer::new(&meshline_attack::APP_KEY).sign(&claims), ..other };
+    let call = stage.connect([credential, other].map(meshline_attack::with_ice), Lite);
+    stage.assert_heard(&call);
+    let denied = Denied { users: [wire::UserId::named("eve")].into(), ..Denied::default() };
+    stage.world.reload(Directory { denied, ..(*stage.world.directory).clone() });
+    for wait_ms in [4_000, 30_000] {
+        stage.world.run(ms(wait_ms));
+        let status = stage.status(&call);
+        assert_eq!((status.state, status.refusal.as_deref()), (State::Refused, Some("denied")));
+    }
+    assert_eq!(stage.world.total(|status| status.callers), 0);
+    stage.renew(&call.credential);
+    stage.world.run(ms(500));
+    assert_eq!(stage.status(&call).state, State::Waiting);
+}
+
+#[test]
 fn a_server_that_dies_leaves_no_reservation_and_at_last_no_port() {
     let mut stage = Stage::new();
     let call = stage.call(Lite);
