@@ -325,3 +325,60 @@ test("reloads of both pages of a settled call end settled, with one file", async
   await world.run(3000);
   assert.deepEqual(again.map(({ ended }) => [ended?.reason, ended?.isSettled]), [["hung-up", true], ["peer-hung-up", true]]);
 });
+
+for (const [mailbox, claims] of Object.entries(MAILBOXES)) {
+  test(`a new tab that is offline for its first 12 s keeps its call, with ${mailbox}`, async () => {
+    const [world, a, b] = empty(claims);
+    const [, other] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+    await world.run(2000);
+    const tab = Object.assign(new Tab(a, ADMITTED), { isOffline: true });
+    await world.run(12_000);
+    tab.isOffline = false;
+    await world.run(3000);
+    assert.equal(tab.ending, undefined);
+    tab.call.send("back");
+    await world.run(3000);
+    assert.deepEqual([other.bodies, tab.call.counts.acked], [["back"], 1]);
+  });
+}
+
+const DENIED = () => ({ refusal: { reason: "denied", retry_after_ms: 0 } });
+
+test("a reload is told once of a denial that 0.2.0 stored without its reason", async () => {
+  const [world, a] = empty();
+  const first = new Tab(a, DENIED);
+  await world.runUntil(() => first.ended);
+  first.storage.forEach((text, key) => first.storage.set(key, JSON.stringify({ ...JSON.parse(text || "{}"), refusal: undefined })));
+  const again = new Tab(a, DENIED, first.storage);
+  await world.runUntil(() => again.ended);
+  assert.deepEqual(again.events.map(({ name, reason }) => `${name} ${reason}`), ["refused denied", "ended refused"]);
+});
+
+test("a denied user's page that is barred from its successor's log ends at once, and leaves no goodbye in the storage", async () => {
+  const [world, a, b] = empty();
+  const [sender] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  b.isAway = true;
+  sender.call.send("for the successor");
+  await world.runUntil(() => sender.call.counts.acked === 1);
+  const denied = new Tab(b, DENIED);
+  b.isDenied = b.isBarred = true;
+  await world.run(1000);
+  assert.deepEqual(denied.events.map(({ name, reason }) => `${name} ${reason}`), ["refused denied", "ended refused"]);
+  b.isDenied = b.isBarred = false;
+  const successor = new Tab(b, ADMITTED, denied.storage);
+  await world.run(5000);
+  assert.deepEqual([successor.bodies, successor.ending, sender.ending], [["for the successor"], undefined, undefined]);
+});
+
+test("a new load of an admitted page shows a relay's proof once its token is rejected", async () => {
+  const [world, a] = empty();
+  const first = new Tab(a, () => ({ is_admitted: true, joined: "proof" }));
+  await world.run(1000);
+  const again = new Tab(a, ADMITTED, first.storage);
+  const queries = new Set();
+  for (let step = 0; step < 100; step++, await world.step()) {
+    for (const socket of [...again.sockets]) queries.add(socket.query), socket.onclose({ code: 4001 });
+  }
+  assert.deepEqual([...queries], [undefined, "member=proof"]);
+});

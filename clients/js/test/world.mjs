@@ -214,6 +214,8 @@ export class World {
         this.pages.forEach((page) => page.party === to.party && !page.isDenied && this.#give(page, { type, from: {}, body }));
       } else if (this.isStoreDown) {
         // It answers nothing.
+      } else if (type === "put" && own.isBarred) {
+        this.#give(own, { type: "rejected", number: answered, is_taken: true, barred: state });
       } else if (type === "put" && this.isStoreFull && !(is_summary && highest(own) + highest(other) > 0)) {
         // A full cell takes only the summaries of calls that it holds.
         this.#give(own, { type: "rejected", number: answered, is_taken: false, reason: "the store's disk is full" });
