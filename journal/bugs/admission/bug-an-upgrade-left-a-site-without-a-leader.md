@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** It stands aside only if [all its siblings heed that](bug-a-rollback-overbooked-a-link.md). Until they are upgraded it leads, as an earlier version would.
 
-**Tests.** `a_leader_does_not_stand_aside_for_a_relay_of_an_earlier_version`. Among [the findings' cases](../../../tests/outside/findings/README.md): `relays/unfit_in_upgrade.py`.
+**Tests.** `a_leader_does_not_stand_aside_for_a_relay_that_does_not_heed_it`. Among [the findings' cases](../../../tests/outside/findings/README.md): `relays/unfit_in_upgrade.py`.
 
 **Since `61ee3f41`.** Relays from before that release may not run beside this one, so the cases were deleted. [The wait for `Heeded` stays](../../decisions/operations/safe-defaults-and-typed-files.md#what-looked-old-and-stays).

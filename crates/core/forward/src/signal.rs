@@ -91,7 +91,7 @@ pub enum Signal {
     /// To a trunk peer: a message of the protocol that spreads the signed directory.
     Directory(Vec<u8>),
 
-    /// From an edge of release `61ee3f41`, which has another relay log its legs.
+    /// Unused. Signals are known by their place, and `61ee3f41` sends the end of a leg in this one.
     LegEnded(Box<Half>),
 
     /// To a caller's other edges: "no issuer that I know signed this; is it in an admitted call?"
@@ -187,7 +187,7 @@ pub enum Local {
     Incumbent,
     /// To all: "I have just started, or have lost gateways that still work, so another relay should lead."
     Unfit,
-    /// The answer to either of those: "I go along with that." Earlier versions don't, and follow the first in rank.
+    /// The answer to either of those: "I go along with that." A sibling that finds the sender too slow does not, and rank then decides.
     Heeded,
     /// To the site leader: "I have no CPU time for calls in transit whose hash bucket is below this."
     ShedsTransit(u8),

@@ -468,30 +468,30 @@ fn assert_either_party_moves_within(longest_gap: Span) {
 }
 
 /// Replaces a relay with one that answers on its trunks and heeds no signal.
-fn roll_back(world: &mut World, id: RelayId) {
+fn deafen(world: &mut World, id: RelayId) {
     world.pose(id, &attack::identity(id));
 }
 
 #[test]
-fn a_leader_does_not_stay_beside_a_relay_of_an_earlier_version() {
-    for earlier in [0, 2] {
+fn a_leader_does_not_stay_beside_a_relay_that_does_not_heed_it() {
+    for deaf in [0, 2] {
         let mut world = World::new(directory(&[3, 2], 100.0));
         let london = ranked(&world, 0);
         world.kill(address(london[0]));
         world.run(secs(3));
         assert!(world.status(london[1]).leader);
         world.start(london[0]);
-        roll_back(&mut world, london[earlier]);
+        deafen(&mut world, london[deaf]);
         world.run(secs(1));
         assert!(!world.status(london[1]).leader);
     }
 }
 
 #[test]
-fn a_leader_does_not_stand_aside_for_a_relay_of_an_earlier_version() {
+fn a_leader_does_not_stand_aside_for_a_relay_that_does_not_heed_it() {
     let mut world = World::new(directory(&[8, 3], 100.0));
     let (london, gateways) = (ranked(&world, 0), Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked);
-    roll_back(&mut world, *london[1..].iter().rfind(|it| !gateways.contains(it)).unwrap());
+    deafen(&mut world, *london[1..].iter().rfind(|it| !gateways.contains(it)).unwrap());
     world.run(secs(1));
     cut(&mut world, &london[..1], &gateways, true);
     for _ in 0..100 {
