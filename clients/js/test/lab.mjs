@@ -63,7 +63,17 @@ export class Lab {
   }
 
   deny(call) {
-    return promisify(execFile)(MESHLINE, ["deny", "--directory", `${this.dir}/directory.toml`, "--call", call]);
+    return this.operate("deny", "--call", call);
+  }
+
+  /** Runs an operator's command on the lab's directory. */
+  operate(command, ...flags) {
+    return promisify(execFile)(MESHLINE, [command, "--directory", `${this.dir}/directory.toml`, ...flags]);
+  }
+
+  /** Writes a new issuer's key to a `file`, and gives the directory's line that lists it. */
+  async keygen(file) {
+    return (await promisify(execFile)(MESHLINE, ["keygen", "--kind", "issuer", file])).stdout.trim();
   }
 
   fault(kind, target, seconds) {

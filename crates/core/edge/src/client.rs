@@ -278,6 +278,8 @@ impl ClientSession {
                 Ok(message) => return self.on_message(cx, message),
                 Err(_) => cx.out.counters.malformed += 1,
             },
+            // It would attach again at once, without end.
+            Punt::Detached if self.unvouched.is_some() => {}
             Punt::Detached if cx.now >= self.told_detached + DETACHED_EVERY => {
                 self.told_detached = cx.now;
                 cx.out.tell_caller(self.id, Down::Detached);

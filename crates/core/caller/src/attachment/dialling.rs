@@ -1,6 +1,7 @@
 //! Which relays to keep a trunk to: the edge, the standby and a fallback, and more only while one of them is suspect.
 
 use trunk::Peer;
+use wire::access::Reason;
 use wire::access::Up;
 use wire::{EdgeHint, Instant, Span};
 
@@ -173,10 +174,10 @@ impl Attachment {
         };
         let Some(edge) = free.min_by_key(promise) else { return };
         let key = edge.prepare_dial(self.need == Need::Anything);
-        // A relay of an earlier version can't read a greeting that has a voucher, and while an edge has the call it vouches.
-        // So the voucher is a last resort, and some go without even then.
-        let is_last_resort = self.need == Need::Anything && now >= self.stranded + RINGING;
-        let voucher = self.voucher.filter(|_| is_last_resort && !edge.dials.is_multiple_of(3));
+        // While an edge has the call it vouches. The voucher is a last resort, since it outlasts a hang-up that this relay
+        // may have missed.
+        let is_stranded = self.need == Need::Anything && now >= self.stranded + RINGING;
+        let voucher = self.voucher.filter(|_| is_stranded || edge.refused == Some(Reason::Expired));
         let vouched = voucher.map(|it| it.before(&self.greeting));
         let id = self.trunks.dial(now, edge.hint.address, key, vouched.as_ref().unwrap_or(&self.greeting));
         edge.session = Some(Session::new(now, id, key));

@@ -632,3 +632,24 @@ fn restart_under_an_old_webrtc_call(have_disks: bool) {
         assert!(is_heard, "an admitted call goes on");
     }
 }
+
+/// Its edge had no way to vouch for it there, and has died. A voucher is otherwise shown only when no relay answers.
+#[test]
+fn a_caller_shows_its_voucher_to_a_relay_that_has_found_its_token_void() {
+    let mut world = World::new(attack::directory(&[2, 2], 100.0));
+    let credentials = world.mint(VideoRate::NONE, [1, 0]);
+    let call = credentials.each_ref().map(|it| world.join(it, VideoRate::NONE));
+    world.run(Span::from_secs(2));
+    remove_issuer(&mut world);
+    let (saved, [edge, standby]) =
+        (world.phone(call[0]).caller.checkpoint(), [0, 1].map(|it| credentials[0].edges[it].id));
+    world.kill(call[0]);
+    world.kill(address(edge));
+    relays(&world).into_iter().filter(|&it| it != edge).for_each(|it| world.start(it));
+    for _ in 0..3 {
+        world.run(Span::from_secs(6));
+        world.intrude(standby, &credentials[0].token);
+    }
+    let again = world.resume(&credentials[0], VideoRate::NONE, saved);
+    assert!(is_heard(&mut world, [again, call[1]]));
+}

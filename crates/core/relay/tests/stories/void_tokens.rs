@@ -11,7 +11,8 @@ use attack::{APP_KEY, Handle, World, directory, relay};
 use caller::{Checkpoint, EndReason};
 use wire::mail::{MessageFragment, Reply, Request};
 use wire::{
-    CallId, Cell, CellId, Claims, Credential, Directory, Issuer, Leg, RelayId, Secret, UserId, VideoRate,
+    CallId, Cell, CellId, Claims, Credential, Directory, Issuer, Leg, RelayId, Secret, Span, UserId,
+    VideoRate,
 };
 
 use self::rules::Account;
@@ -81,7 +82,8 @@ impl Stage {
 
     /// Party B runs for so many `seconds`, and is left running.
     fn join(&mut self, credential: &Credential, resume: Option<Checkpoint>, seconds: u64) -> Handle {
-        let options = caller::Options { resume, ..Default::default() };
+        let unix_time = Some(Span::from_secs(self.world.unix_time()));
+        let options = caller::Options { resume, unix_time, ..Default::default() };
         let party = self.world.join_with(credential, VideoRate::NONE, options);
         self.run(seconds);
         party
@@ -207,7 +209,8 @@ fn a_party_that_was_away_when_its_issuer_was_removed_collects_with_its_ticket() 
         stage.run(150);
         let credential = signed(&stage.credential, "bob", APP_KEY, renewed_for);
         let again = stage.join(&credential, Some(state), if is_denied { 5 } else { 20 });
-        assert_eq!(stage.outcome(again), (Some(EndReason::PeerHungUp), MAIL.map(Vec::from).into()));
+        let reason = if is_denied { EndReason::Refused } else { EndReason::PeerHungUp };
+        assert_eq!(stage.outcome(again), (Some(reason), MAIL.map(Vec::from).into()));
         assert!(stage.world.phone(again).ended.unwrap().settled);
     }
 }
