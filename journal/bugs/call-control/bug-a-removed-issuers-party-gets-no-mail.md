@@ -1,6 +1,6 @@
 # A party that is away when its issuer is removed gets no mail
 
-Status: open
+Status: mended
 
 **Found by** a tester, on real processes.
 
@@ -23,7 +23,7 @@ The party got its mail and ended settled, and one without state was told at once
 
 The library takes `denied` for a fact about its party, but an issuer's denial is one about a token. A ticket shows that its holder was in the call, and not that the call is over.
 
-**What a fix needs.** A refusal that is no goodbye, and the guards with which an expired token collects without replacing a later run (`caller/src/control/outside.rs`). Those are the caller's own, so the mailbox would have to enforce them against a thief who has a ticket. That was not tried.
+**Fix.** [A void token finishes only a record of its own](../../decisions/call-control/a-void-token-finishes-only-its-own-record.md). Such a token counts as expired, which is no goodbye. With its state the party collects, and without it is told at once to get a new token.
 
-**Tests.** Expected to fail: `known_issue_the_holder_of_a_denied_issuers_token_is_not_told_and_can_not_collect` (relay stories), and the cases `operations/denied_issuer.py mail`, `stateless` and `removed`.
-What a fix must keep: `a_token_that_a_thief_of_a_denied_issuers_key_has_signed_does_not_touch_its_call`, and the cases of `operations/old_token_ends_a_renewed_call.py`.
+**Tests.** The relay's `void_tokens.rs`, `the_holder_of_a_denied_issuers_token_is_told_and_collects_only_with_its_own_ticket`, and `clients/js/test/void.test.mjs`. The cases `operations/denied_issuer.py mail`, `stateless` and `removed`.
+What the fix had to keep: `a_token_that_a_thief_of_a_denied_issuers_key_has_signed_does_not_touch_its_call`, and the cases of `operations/old_token_ends_a_renewed_call.py`.

@@ -17,3 +17,5 @@ Status: mended
 **Tests.** `the_removal_of_another_issuer_draws_no_voucher` (relay). Expected to fail: `known_issue_a_party_with_a_voucher_is_slow_to_reach_an_earlier_relay`.
 
 **Since `61ee3f41`.** Programs from before that release may not run beside this one, so this no longer arises. The code and the tests for it were deleted.
+
+**Since `6a4c57e6`.** A caller no longer leaves the voucher out of every third hello. To show it at once was tried, and `nor_does_it_at_edges_that_have_lost_their_disks_while_another_remembers` failed: an edge that had lost its disk took it before it was told again of the hang-up. So it stays a last resort.

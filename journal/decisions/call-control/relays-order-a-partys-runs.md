@@ -19,7 +19,7 @@ A rendezvous point that has two runs at different edges tells both edges. That g
 
 - A run that was held up waits up to 0.5 s for that word before it replaces a record. It gives way to a later run.
 - While the mailbox is silent, a run takes no message that may be stored if it has had a rival since it last read its record.
-- One that has none takes them on the sender's word. Its relays' word alone was tried, and [a cut can make that untrue](../../bugs/call-control/bug-a-cut-passed-for-an-outage.md).
+- One that has none takes them on the sender's word, with the mark. Its relays' word alone was tried, and [a cut can make that untrue](../../bugs/call-control/bug-a-cut-passed-for-an-outage.md).
 
 **Cost.** One small signal on each of a caller's three sessions. One more, and its answer, with each retry to the mailbox, and four a second while an app waits for its lease.
 By the sizes of the types, about 100 bytes at a relay for each leg, and about 10 MB a lane for those that have left. Simulated callers and the benchmarks have no wall clock and introduce themselves to nobody, so this was not measured at scale.

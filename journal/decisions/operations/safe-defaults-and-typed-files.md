@@ -33,3 +33,5 @@ The plan was to delete `of_an_earlier_version`, `earlier_removals`, `mark_files`
 They are now together in `daemon/fleet/older_folders.rs`, and [samples](../../../tests/formats/fleet/README.md) of each release are opened by tests.
 
 A leader's wait for `Heeded` was written for siblings of `857a11e`, and was deleted too. `a_slow_leader_does_not_stay_beside_one_that_has_returned` then failed: a later fix relies on it to end the stay of a slow stand-in. It was put back.
+
+It looked old a second time, when upgrades were limited to those from 0.2.0, and stays for the same reason. What went then was the logging of `LegEnded`, and a caller's hellos without its voucher.

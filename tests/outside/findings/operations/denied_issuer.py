@@ -1,7 +1,7 @@
 """The runbook's steps after the theft of an issuer's key, through `deny --issuer`.
 
 mail:      a party that had joined returns with its state, for three acknowledged messages. --control denies the call instead.
-stateless: it has lost its state. It must be told, and get the mail once the new issuer has signed its token. --control as above.
+stateless: it has lost its state. It must be told that its token is void, and get the mail once the new issuer has signed its token. --control as above.
 removed:   as `mail`, but the issuer is only removed, the sender hangs up, and the party stays away. --control as above.
 record:    the records of six live calls must say `denied` for each party. --control denies those calls instead.
 """
@@ -54,7 +54,9 @@ def story(folder):
     # Its edge vouches for it until it has come to evict it, or has given it up.
     time.sleep(150 if CASE == "removed" else 6)
     again = Party(b.file, NEW, True)
-    is_told = until(lambda: any(it["reason"] == "denied" for it in again.saw("refused")), 10)
+    # Without its state nothing shows that its party has no newer token, so an edge must not end the call for it.
+    reasons = ("denied", "expired") if CASE == "stateless" and not CONTROL else ("denied",)
+    is_told = until(lambda: any(it["reason"] in reasons for it in again.saw("refused")), 10)
     ended = until(lambda: again.saw("ended"), 30 if CASE == "mail" else 75)
     got, said = again.got(), f"{errors(again)} {ended}"
     is_wrong = not is_told and CASE != "removed" or not ended or ended[0]["settled"] != (len(got) == 3)
