@@ -382,3 +382,17 @@ test("a new load of an admitted page shows a relay's proof once its token is rej
   }
   assert.deepEqual([...queries], [undefined, "member=proof"]);
 });
+
+test("a page whose issuer was removed collects its mail, and settles though it can store no goodbye", async () => {
+  const [world, a, b] = empty();
+  const [sender, first] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+  await world.run(2000);
+  b.isAway = true;
+  sender.call.send("for later");
+  await world.runUntil(() => sender.call.counts.acked === 1);
+  sender.call.hangUp();
+  await world.runUntil(() => sender.ended);
+  const again = new Tab(Object.assign(b, { onlyCollects: true }), EXPIRED, first.storage);
+  await world.run(8000);
+  assert.deepEqual([again.bodies, again.ended?.reason, again.ended?.isSettled], [["for later"], "peer-hung-up", true]);
+});

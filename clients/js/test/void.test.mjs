@@ -89,5 +89,7 @@ test("a void token's page finishes only a log of its own", async (t) => {
     }
     const [back, old] = await Promise.all([kept, renewed].map((it, place) => Socket.open(t, it, 1, `member=${proofs[place]}`)));
     assert.deepEqual([(await back.status()).is_expired, await back.summarize(2), await old.summarize(3)], [true, "taken", "barred"]);
+    const message = { type: "put", attempt: 0, state: 1, number: 3, body: "AAAA", is_summary: false };
+    assert.equal((await back.ask(message, (it) => it.number === 3)).type, "unstored");
   });
 });

@@ -214,6 +214,8 @@ export class World {
         this.pages.forEach((page) => page.party === to.party && !page.isDenied && this.#give(page, { type, from: {}, body }));
       } else if (this.isStoreDown) {
         // It answers nothing.
+      } else if (type === "put" && !is_summary && own.onlyCollects) {
+        this.#give(own, { type: "unstored", number });
       } else if (type === "put" && own.isBarred) {
         this.#give(own, { type: "rejected", number: answered, is_taken: true, barred: state });
       } else if (type === "put" && this.isStoreFull && !(is_summary && highest(own) + highest(other) > 0)) {

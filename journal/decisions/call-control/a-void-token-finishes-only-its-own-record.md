@@ -38,6 +38,7 @@ An edge first waits 10 s for a voucher, unless the issuer is denied.
 **What the trial lacked,** or had wrong:
 
 - A page's socket was a way round the rule. A page's summaries are now stamped too. Its other entries have claims of their own, so the ledger keeps the holder beside the claim, and not in it.
+- A removed issuer's page collected, but ended unsettled after 25 s, since its goodbye is an entry with a message. The relay now says that it stores none, and the page hangs up by a summary.
 - The 60 s came from `Detached`. Each one made the caller attach again, and so believe for another 0.4 s that the other party was there. An unvouched session is no longer told that.
 - It compared only issuers. A stale device would then have replaced a live one whose later token has the same issuer, where before it got no session at all. So the stamp has the expiry.
 - It let a denied user through if the call was denied too, and a denied issuer's token while an edge still vouched for it.

@@ -424,6 +424,9 @@ export class Log {
       if (isIt && record === this.#record) this.#onStored(record.number);
     } else if (type === "carried") {
       this.#hasCarried = true;
+    } else if (type === "unstored" && record) {
+      // Its token may only collect, so its hang-up need not wait for room.
+      [record.isRefused, this.#refusedSince] = [true, -Infinity];
     } else if (type === "rejected" && record && message.barred === record.claim) {
       this.#hooks.barred();
     } else if (type === "rejected" && record && !message.is_taken) {

@@ -69,7 +69,7 @@ pub(super) enum Up {
     Recall { attempt: u8, number: u64, copy: u8 },
 }
 
-/// A message to a page. The last six are the mailbox's [`Reply`].
+/// A message to a page. Most are the mailbox's [`Reply`].
 #[derive(Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Down {
@@ -110,6 +110,10 @@ pub(super) enum Down {
         /// The `state` of a put whose token is void, if its party has joined with another since.
         #[serde(skip_serializing_if = "Option::is_none")]
         barred: Option<u32>,
+    },
+    /// The page's token lets it store no fragment with this `number`, nor any later one.
+    Unstored {
+        number: u64,
     },
     /// It has no body if its retention has run out, or it was a summary. The last summary comes instead.
     Recalled {
