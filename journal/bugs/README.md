@@ -5,19 +5,19 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 2 | 12 | 1 | 39 |
-| [Call control](call-control/README.md) | 6 | 4 | 6 | 112 |
+| [Call control](call-control/README.md) | 5 | 3 | 6 | 115 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
 | [Failover](failover/README.md) | 2 | 13 | 0 | 30 |
 | [Mailbox](mailbox/README.md) | 1 | 6 | 2 | 118 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
-| [Pages](pages/README.md) | 3 | 4 | 6 | 128 |
-| [Records](records/README.md) | 1 | 0 | 1 | 63 |
-| [Security](security/README.md) | 1 | 1 | 9 | 33 |
+| [Pages](pages/README.md) | 3 | 4 | 6 | 129 |
+| [Records](records/README.md) | 1 | 0 | 1 | 64 |
+| [Security](security/README.md) | 0 | 1 | 9 | 34 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 25 |
 | [TURN](turn/README.md) | 1 | 3 | 4 | 36 |
-| [WebRTC](webrtc/README.md) | 5 | 13 | 6 | 48 |
+| [WebRTC](webrtc/README.md) | 5 | 13 | 6 | 49 |
 
 ## Open
 
@@ -26,7 +26,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A backlog behind a stuck reader drains more slowly](call-control/bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](call-control/bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [A hang-up waits for a mailbox that is cut off](call-control/bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
-- [A party that is away when its issuer is removed gets no mail](call-control/bug-a-removed-issuers-party-gets-no-mail.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](call-control/bug-a-ringing-party-that-restarts-is-refused.md)
 - [Video stops when a last mile narrows behind a deep queue](congestion/bug-a-last-mile-narrows.md)
@@ -47,7 +46,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A TURN call between Chromium and Firefox can stay silent after a failover](pages/bug-crossed-restarts-leave-a-turn-call-silent.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
 - [Some stock clients' records disagree with the judge](records/bug-stock-clients-records-disagree-with-the-judge.md)
-- [A denied user ends a call that was handed over to another](security/bug-a-denied-user-ends-a-call-that-was-handed-over.md)
 - [A test's count of copied bytes grows with the machine's load](tests/bug-a-count-of-copied-bytes-grows-with-load.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)

@@ -28,6 +28,7 @@
 
 - [A goodbye is written once, and edges tell of a denial](call-control/a-goodbye-is-written-once.md)
 - [A lease on receipts](call-control/a-lease-on-receipts.md)
+- [A void token finishes only a record of its own](call-control/a-void-token-finishes-only-its-own-record.md)
 - [A window of messages](call-control/a-window-of-messages.md)
 - [Control messages: directly first, or always through the store?](call-control/direct-first-or-always-store.md)
 - [Hanging up without losing an acknowledged message](call-control/hanging-up-without-losing-messages.md)

@@ -5,7 +5,6 @@
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [A hang-up waits for a mailbox that is cut off](bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
-- [A party that is away when its issuer is removed gets no mail](bug-a-removed-issuers-party-gets-no-mail.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](bug-a-ringing-party-that-restarts-is-refused.md)
 
@@ -13,7 +12,6 @@
 
 - [After a hang-up, each message of a backlog waited for a needless fetch](bug-a-fetch-between-every-two-writes.md)
 - [While the cell is down, messages stop after a cut or one slow receipt](bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
-- [A message can come again without its mark](bug-repeats-without-a-mark.md)
 - [Slow writes went to ever farther proxies](bug-slow-writes-went-to-ever-farther-proxies.md)
 
 ## No fix is possible
@@ -58,6 +56,7 @@
 - [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
 - [A party that has been started 1,024 times in a call is never heard again](bug-a-party-is-not-heard-after-1024-starts.md)
 - [A party that had left wrote that it was still reading](bug-a-party-that-had-left-said-it-was-reading.md)
+- [A party that rejoined while offline lost its call](bug-a-party-that-rejoined-offline-was-lost.md)
 - [Without a mailbox, a party that woke after three replacements was not heard](bug-a-party-that-wakes-is-not-heard.md)
 - [A party's own hang-up came back as the other's, or is forgotten](bug-a-partys-own-hang-up-came-back.md)
 - [A receiver paused for 3 s in the middle of a backlog](bug-a-pause-in-a-backlog.md)
@@ -72,6 +71,7 @@
 - [A refused party that joins again is told `admitted`, and then `refused`](bug-a-refused-party-that-joins-again-is-admitted.md)
 - [A refused rejoin ended an admitted call, and passed for a hang-up](bug-a-refused-rejoin-passed-for-a-hang-up.md)
 - [A party that rejoins without state can be refused, even for its own call's capacity](bug-a-rejoin-is-refused-for-its-own-capacity.md)
+- [A party that is away when its issuer is removed gets no mail](bug-a-removed-issuers-party-gets-no-mail.md)
 - [A message came again after its receiver had ended settled](bug-a-repeat-after-a-settled-end.md)
 - [A device that had never joined hung up its successor's call](bug-a-replaced-device-hung-up-the-call.md)
 - [After a restart, the wrong party was said to have hung up](bug-a-restart-forgot-who-hung-up.md)
@@ -130,6 +130,7 @@
 - [With one file, messages that were already fetched were dropped](bug-one-file-skipped-an-earlier-stream.md)
 - [Messages come again where their receipts can't be recorded](bug-receipts-that-can-not-be-recorded.md)
 - [Several messages came again whose receipts no record had](bug-repeats-around-a-hang-up.md)
+- [A message can come again without its mark](bug-repeats-without-a-mark.md)
 - [A message can be acknowledged after its receiver has ended settled](bug-settled-is-not-final.md)
 - [A run ended `superseded` with no later process](bug-superseded-with-no-later-process.md)
 - [A receiver asked for the one damaged copy again and again](bug-the-damaged-copy-was-asked-for-again.md)

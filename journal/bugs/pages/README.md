@@ -27,6 +27,7 @@
 - [In the calling example, a bad position made a user uncallable](bug-a-bad-position-made-a-user-uncallable.md)
 - [A call ended as `lost` while its video played](bug-a-call-was-lost-while-its-video-played.md)
 - [A step of the clock removed a live call's storage](bug-a-clock-step-removed-a-live-calls-storage.md)
+- [A reload was not told of a denial that 0.2.0 had stored](bug-a-denial-stored-by-0-2-0-was-not-told.md)
 - [A message was acknowledged for a denied page that had left](bug-a-denied-page-whose-last-record-was-missed.md)
 - [A dialog that was open for a minute ended a healthy call](bug-a-dialog-ended-a-call.md)
 - [In Firefox, a listener's dialog repeated one message and lost the next](bug-a-dialog-lost-a-message.md)

@@ -30,6 +30,7 @@
 - [A muted WebRTC sender was recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)
 - [A call that lost most of its video was recorded as usable](bug-a-record-misses-lost-video.md)
 - [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
+- [A WebRTC party's new credential left its leg the old user](bug-a-renewal-left-the-leg-its-old-user.md)
 - [A party's restart was recorded as up to 3,000 lost packets](bug-a-restart-is-recorded-as-loss.md)
 - [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
 - [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)

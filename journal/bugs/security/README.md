@@ -1,9 +1,5 @@
 # Bugs: Security
 
-## Open
-
-- [A denied user ends a call that was handed over to another](bug-a-denied-user-ends-a-call-that-was-handed-over.md)
-
 ## Partly mended
 
 - [A proxy's certificate can delete acknowledged mail, and nobody is told](bug-a-proxys-certificate-deletes-mail-unseen.md)
@@ -24,6 +20,7 @@
 
 - [Denying a user who has left locks her successor out of the call](bug-a-denial-locks-out-a-successor.md)
 - [A denied party attached again and again](bug-a-denied-party-attached-for-ever.md)
+- [A denied user ends a call that was handed over to another](bug-a-denied-user-ends-a-call-that-was-handed-over.md)
 - [A denied user stayed in her call as her successor](bug-a-denied-user-passed-for-her-successor.md)
 - [A denied WebRTC user stayed in her call, at a standby that had only heard of her address](bug-a-denied-user-stayed-at-a-standby.md)
 - [A join token that leaked later opened the fleet's secrets](bug-a-join-token-opens-recordings.md)

@@ -54,6 +54,7 @@
 - [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
 - [With `joinServer`, a second tab silences both](bug-a-second-tab-silences-a-servers-call.md)
 - [A sidecar forgot packets before their deadline](bug-a-sidecar-forgot-packets-before-their-deadline.md)
+- [A sidecar said `admitted` after the other party was denied](bug-a-sidecar-stayed-admitted-after-a-denial.md)
 - [A sidecar whose folder fails crosses calls, or loses them](bug-a-sidecars-folder-fails.md)
 - [A slow sender's packets wait for a lease until they are late](bug-a-slow-senders-packets-wait-for-a-lease.md)
 - [A stalled sidecar passed on a data channel's packets late](bug-a-stalled-sidecar-passed-late-data.md)
