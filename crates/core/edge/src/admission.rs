@@ -39,6 +39,9 @@ pub(super) const MOST_ROUTES: u8 = Trip::MOST_DENIALS;
 /// How soon a call looks again for a path when there is none.
 const NO_PATH_RETRY: Span = Span::from_millis(250);
 
+/// A TURN call is not refused for capacity so soon. It may continue a call on another pair, which yields once it is silent.
+const WAIT_FOR_YIELD: Span = Span::from_millis(800);
+
 /// When a refused caller should try again. By then, calls that have ended have released their reservations.
 const RETRY_AFTER: Span = Span::from_secs(5);
 
@@ -191,23 +194,25 @@ impl CallLeg {
         }
         let Some(peer) = peer else { return };
         let is_compatible = self.is_compatible(cx);
+        // A TURN server asks for no video until its call is admitted, and is then told what it has inherited.
+        let (is_turn, wanted) = (self.is_turn(cx), self.video());
+        let wanted = if is_turn { self.pass.video_limit } else { wanted };
         match (self.phase, peer.stage) {
             (_, Stage::HungUp) => self.requests.abandon(cx),
             _ if is_compatible.is_none() => {}
             _ if is_compatible == Some(false) => self.refuse(cx, Reason::Incompatible),
             (_, Stage::Admitted(_)) if self.contact.is_hearsay() => self.requests.abandon(cx),
-            (_, Stage::Admitted(route)) if !self.is_returning() => {
-                self.admit(
-                    cx,
-                    Reservation { route: route.reversed(), video: peer.peer_video.min(self.video()) },
-                );
+            (_, Stage::Admitted(route))
+                if !(self.is_returning() || is_turn && self.inheritance.is_some()) =>
+            {
+                self.admit(cx, Reservation { route: route.reversed(), video: peer.peer_video.min(wanted) });
             }
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
             _ if self.bar.is_some() => {}
             _ if self.inheritance.is_some() && self.contact.is_hearsay() => self.requests.abandon(cx),
             _ if let Some(Inheritance { own, far, .. }) = self.inheritance => {
-                self.rates.far = self.rates.far.min(far);
-                self.admit(cx, Reservation { video: own.video.min(self.video()), ..own });
+                self.rates.far = if is_turn && !peer.is_admitted() { far } else { self.rates.far.min(far) };
+                self.admit(cx, Reservation { video: own.video.min(wanted), ..own });
             }
             _ if self.pass.leg.party == Party::B && !self.is_returning() || self.pass.is_stray => {}
             (Phase::EdgeFull, _) | (_, Stage::EdgeFull) => self.refuse_for_capacity(cx),
@@ -491,7 +496,10 @@ impl CallLeg {
     /// An edge that the caller has left may have admitted the call. Once the other party's edge has answered this one,
     /// it has either reported that admission or will ignore the old edge.
     fn refuse_for_capacity(&mut self, cx: &mut Context) {
-        if self.contact.is_known || cx.now >= *self.requests.first_try.get_or_insert(cx.now) + PATIENCE {
+        if self.is_turn(cx) && cx.now < self.started + WAIT_FOR_YIELD {
+            self.requests.not_before = self.started + WAIT_FOR_YIELD;
+        } else if self.contact.is_known || cx.now >= *self.requests.first_try.get_or_insert(cx.now) + PATIENCE
+        {
             self.refuse(cx, Reason::Capacity);
         }
     }

@@ -1,20 +1,30 @@
 //! The edge's side of [`forward::embedded`]: client sessions that have a queue in place of a trunk.
 
+use routing::Reservation;
 use trunk::AccessId;
-use wire::embedded::{Envelope, Packet, ToEdge};
-use wire::{Instant, Leg};
+use wire::access::Epoch;
+use wire::embedded::{Envelope, Packet, Postmark, ToEdge};
+use wire::{Deadline, Instant, Kind, Leg, Location, RelayId, Span, VideoRate};
 
 use super::client::Stay;
 use super::pass::Pass;
-use super::{ClientSession, Edge};
+use super::phase::Tenure;
+use super::route_state::RouteState;
+use super::{CallLeg, ClientSession, Context, Edge};
 use forward::flow::{Access, FromParty, Grade};
 use forward::parts::Parts;
+use forward::signal::leg_state::{LegState, Stage};
+use forward::signal::{Audit, Signal};
 use record::Ending;
+
+/// How long a leg that claims its reservation back waits for it, before it asks the site leaders for another.
+const RECLAIM_WAIT: Span = Span::from_secs(1);
 
 impl Edge {
     pub fn on_embedded(&mut self, now: Instant, parts: &mut Parts, envelope: Envelope<ToEdge>) {
         let Envelope { worker, leg, message } = envelope;
         match (message, session_of(parts, leg)) {
+            (ToEdge::Started, _) => parts.out.embedded.note_worker(worker),
             (ToEdge::Join { video_limit, homes, last_mile, deadline, user }, _) => {
                 let id = parts.neighbours.endpoint.reserve();
                 parts.out.embedded.join(id, worker, last_mile);
@@ -33,6 +43,15 @@ impl Edge {
                     client.call_leg.iter_mut().for_each(|it| it.recorder.note_echoes(echoes));
                 });
             }
+            (ToEdge::Expect { edge, last_mile, deadline }, Some(_)) => {
+                self.on_leg_state(now, parts, expected(leg.other(), edge, last_mile, deadline), false)
+            }
+            (ToEdge::Yield { heir, edge }, Some(id)) => {
+                self.with_call_leg(now, parts, id, |call_leg, cx| call_leg.yield_to(cx, heir, edge))
+            }
+            (ToEdge::Reclaim, Some(id)) => self.with_call_leg(now, parts, id, |call_leg, _| {
+                call_leg.requests.not_before = now + RECLAIM_WAIT
+            }),
             (ToEdge::Denied, Some(id)) => self.on_closed(now, parts, id, Ending::Denied),
             (ToEdge::Signal(signal), Some(id)) => {
                 if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {
@@ -44,7 +63,10 @@ impl Edge {
     }
 
     pub fn on_embedded_packet(&mut self, now: Instant, parts: &mut Parts, packet: Packet, body: &[u8]) {
-        if let Some(id) = session_of(parts, packet.leg) {
+        if packet.kind == Kind::Signal {
+            let Some((Postmark { relay, worker }, post)) = Postmark::split(body) else { return };
+            parts.out.tell(relay, Signal::Turn { worker, post: post.into() });
+        } else if let Some(id) = session_of(parts, packet.leg) {
             let Packet { kind, sent_at, .. } = packet;
             self.on_packet(
                 now,
@@ -53,6 +75,62 @@ impl Edge {
                 &FromParty { kind, sent_at: sent_at.into(), body, grade: Grade::Usual },
             );
         }
+    }
+}
+
+impl CallLeg {
+    /// Hands the leg's reservation to an `heir` at `edge`, as if the leg had moved there. What it still sends is unreserved.
+    fn yield_to(&mut self, cx: &mut Context, heir: Leg, edge: RelayId) {
+        let Some(route_state) = self.route_state.filter(|_| self.tenure.is_held()) else { return };
+        let (held, reservations) = (route_state.held(cx.view.me.site), &mut cx.edge_state.local_reservations);
+        if self.refreshed.is_none() {
+            reservations.settle(self.pass.leg, held);
+        }
+        reservations.hand_over(heir, held);
+        let (far, lasts) = (self.rates.far, routing::GRANT_LIFETIME);
+        cx.out.tell(edge, Signal::Audit(Audit::Kept { leg: heir, held, far, lasts }));
+        self.requests.abandon(cx);
+        self.tenure = Tenure::Lapsed;
+        self.set_route_state(cx, Some(RouteState { is_reserved: false, ..route_state }));
+        self.requests.not_before = Instant::NEVER;
+    }
+
+    /// Takes what another leg has yielded, when this one is already admitted. The site leaders keep only that for it.
+    pub(super) fn take_yielded(&mut self, cx: &mut Context, yielded: Reservation) {
+        let has_as_much = self.route_state.is_some_and(|it| it.is_reserved && it.video >= yielded.video);
+        self.take_over(cx);
+        self.update_refresh(cx);
+        if !has_as_much {
+            self.requests.abandon(cx);
+            self.tenure = Tenure::Held;
+            self.start_route(cx, yielded);
+            self.contact.changed(cx.now);
+        }
+    }
+}
+
+/// What a rendezvous point would say of a `leg` that has just joined at `edge`.
+fn expected(leg: Leg, edge: RelayId, last_mile: Span, deadline: Deadline) -> LegState {
+    let last_mile_delay = last_mile.min(Deadline::LONGEST.span() * 2) / 2;
+    let age_error_ms = last_mile_delay.0.div_ceil(1_000) as u16;
+    LegState {
+        leg,
+        location: Location { edge, standby: None },
+        epoch: Epoch { incarnation: 0, moves: 0 },
+        stage: Stage::Waiting,
+        video: VideoRate::NONE,
+        peer_video: VideoRate::NONE,
+        receivable: None,
+        joint_request: None,
+        joint_reply: None,
+        version: 0,
+        last_mile_delay,
+        acked_version: None,
+        wants_answer: false,
+        age_errors_ms: (age_error_ms, age_error_ms),
+        remote_increase: None,
+        is_webrtc: None,
+        deadline,
     }
 }
 

@@ -3,6 +3,7 @@
 //!
 //! If the other party is still there, its edge says that the call is admitted. If not, the new run inherits from its own
 //! earlier leg, if that was at the same edge. Or else from the other party's last edge, which gets its first leg state.
+//! A TURN call inherits from the pair that it had before, whose edge yields.
 
 use routing::Reservation;
 use wire::{Instant, Leg, RelayId, Span, VideoRate};
@@ -39,10 +40,12 @@ impl CallLeg {
 
     /// Holds an `inheritance` for as long as the leg waits for the other party.
     pub fn inherit(&mut self, cx: &mut Context, inheritance: Inheritance) {
-        let is_heir = !self.pass.is_stray && cx.flows.has_access(self.id, Access::Trunk);
+        let is_heir = !self.pass.is_stray && !self.is_webrtc(cx);
         if is_heir && self.phase.is_waiting() && self.inheritance.is_none() {
             self.inheritance = Some(inheritance);
             self.take_over(cx);
+        } else if self.is_turn(cx) && self.route_state.is_some() {
+            self.take_yielded(cx, inheritance.own);
         }
     }
 

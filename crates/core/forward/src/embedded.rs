@@ -3,8 +3,8 @@
 use rustc_hash::FxHashMap;
 use trunk::{AccessId, Payload};
 use wire::access::Down;
-use wire::embedded::{Batch, Envelope, Packet};
-use wire::{Kind, Span};
+use wire::embedded::{Batch, Envelope, NO_LEG, Packet, Postmark};
+use wire::{Instant, Kind, Span};
 
 use crate::flow::Flow;
 
@@ -13,14 +13,28 @@ use crate::flow::Flow;
 pub struct EmbeddedParties {
     /// The RTT of each session's last mile.
     pub round_trips: FxHashMap<AccessId, Span>,
-    /// One for each of the TURN server's workers, up to the highest that has had a party here.
+    /// One for each of the TURN server's workers.
     pub outboxes: Vec<Batch<Down>>,
 }
 
 impl EmbeddedParties {
     pub fn join(&mut self, id: AccessId, worker: u8, round_trip: Span) {
         self.round_trips.insert(id, round_trip);
+        self.note_worker(worker);
+    }
+
+    pub fn note_worker(&mut self, worker: u8) {
         self.outboxes.resize_with(self.outboxes.len().max(usize::from(worker) + 1), Batch::default);
+    }
+
+    /// Gives a `post` from another TURN server to the workers that it is for. A relay without TURN has none.
+    pub fn deliver_post(&mut self, now: Instant, postmark: Postmark, post: &[u8]) {
+        let packet = Packet { leg: NO_LEG, kind: Kind::Signal, sent_at: now };
+        for (worker, outbox) in self.outboxes.iter_mut().enumerate() {
+            if postmark.worker.is_none_or(|it| usize::from(it) == worker) {
+                outbox.send(packet, &postmark.to_bytes(), post);
+            }
+        }
     }
 
     /// Half the RTT of a session's last mile.

@@ -106,6 +106,9 @@ pub enum Signal {
     Lease(Vec<u8>),
     /// To any relay, by [`wire::Channel::Voters`].
     Voters(Vec<u8>),
+
+    /// From one TURN server to another: a [post](wire::embedded::Postmark), for one of its workers or for all.
+    Turn { worker: Option<u8>, post: Vec<u8> },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -290,6 +293,6 @@ mod tests {
     fn the_fuzzer_can_spell_every_signal() {
         assert_eq!(Signal::SignedLsa { lsa: vec![], signature: vec![] }.variant(), 2);
         let beyond = Signal::deserialize(U32Deserializer::<Error>::new(u32::MAX)).unwrap_err();
-        assert!(beyond.to_string().ends_with("0 <= i < 24"), "{beyond}");
+        assert!(beyond.to_string().ends_with("0 <= i < 25"), "{beyond}");
     }
 }

@@ -65,6 +65,11 @@ impl Follower {
         }
     }
 
+    /// Whether the last request has no answer yet.
+    pub fn is_asking(&self) -> bool {
+        self.reservation.reserved().is_none()
+    }
+
     /// Whether the last request was refused.
     pub fn is_refused(&self) -> bool {
         self.reservation.retry_at().is_some()

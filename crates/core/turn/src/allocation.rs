@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use stun_types::attribute::ErrorCode;
 use stun_types::message::TransactionId;
 use wire::prefetch::Pass;
-use wire::{Instant, Span};
+use wire::{Instant, Span, UserId};
 
 use crate::Client;
 use crate::authenticator::Login;
@@ -58,6 +58,8 @@ pub struct Allocation {
     /// When it was made.
     made_at: Instant,
     pub user: Arc<User>,
+    /// The hash of that user's name.
+    owner: UserId,
     /// Its units of the user's quota of allocations, and of the server's.
     _permits: [Permit; 2],
     pub held: Vec<Held>,
@@ -65,12 +67,12 @@ pub struct Allocation {
     channels: Vec<Channel>,
 }
 
-/// A request whose answer waits for the overlay to admit or refuse a call.
+/// The ChannelBind of a client without ICE, whose answer waits for the overlay to admit or refuse a call.
 pub struct Held {
     pub question: Question,
-    pub peers: Vec<SocketAddr>,
+    pub peer: SocketAddr,
     /// The channel that it bound, which is unbound if the call is refused.
-    pub channel: Option<u16>,
+    pub channel: u16,
     pub until: Instant,
 }
 
@@ -93,6 +95,7 @@ impl Allocation {
     ) -> Self {
         Self {
             client,
+            owner: UserId::named(login.user()),
             login,
             grant,
             made_by,
@@ -154,8 +157,9 @@ impl Allocation {
             incarnation: self.incarnation,
             made_at: self.made_at,
             round_trip: self.round_trip,
-            deadline: self.login.terms.deadline,
+            terms: self.login.terms,
             user: self.login.user_id,
+            owner: self.owner,
         }
     }
 

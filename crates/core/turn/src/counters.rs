@@ -52,6 +52,12 @@ pub struct Counters {
     /// Allocations on TCP ended because all their packets seemed late, and their clients answered nothing.
     #[serde(default)]
     pub silenced: u64,
+    /// Checks of ICE, and first packets of handshakes, sent over the overlay before a call was admitted.
+    #[serde(default)]
+    pub sent_unreserved: u64,
+    /// Its ends of overlay calls that gave their reservation to another pair of the same call.
+    #[serde(default)]
+    pub calls_yielded: u64,
 }
 
 /// What a server holds at one moment.

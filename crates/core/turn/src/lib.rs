@@ -257,6 +257,7 @@ impl Server {
                     self.release(now, port, sockets);
                 }
                 News::Silenced => {}
+                News::Hello(..) if self.allocations.at(port).is_none() => {}
                 News::Hello(peer, hello) => self.hello(now, port, peer, &hello, sockets),
                 News::Challenge(peer, ref payload) => {
                     self.deliver(now, port, peer, overlay::Packet { sent_at: now, payload }, sockets)

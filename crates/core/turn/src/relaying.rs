@@ -6,11 +6,12 @@ use rand::Rng;
 use stun_types::message::Message;
 use turn_types::attribute::Data;
 use turn_types::channel::ChannelData;
-use wire::{IP_UDP_OVERHEAD, Instant, Rate, embedded};
+use wire::embedded::{self, Postmark};
+use wire::{IP_UDP_OVERHEAD, Instant, Kind, Rate};
 
 use crate::direct::BURST;
 use crate::message::{self, MAX_PAYLOAD};
-use crate::overlay::{Far, Near, Packet, is_check};
+use crate::overlay::{Far, Near, Packet, Post, is_check};
 use crate::peers::Way;
 use crate::{Client, Server, Sockets};
 
@@ -136,13 +137,45 @@ impl Server {
         body: &[u8],
         sockets: &mut dyn Sockets,
     ) {
-        if let Some((port, peer, (sent_at, payload))) =
-            self.overlay.handle_packet(now, packet, body, &mut self.counters)
+        let brought = match packet.kind {
+            Kind::Signal => {
+                self.handle_post(now, body).map(|(port, peer, it)| (port, peer, (now, it.into())))
+            }
+            _ => self.overlay.handle_packet(now, packet, body, &mut self.counters),
+        };
+        if let Some((port, peer, (sent_at, payload))) = brought
             // A check is counted as owed an answer, and asks whether the client is back.
             && (self.is_still_there(now, port, peer, sockets) || is_check(&payload))
         {
             self.deliver(now, port, peer, Packet { sent_at, payload: &payload }, sockets);
         }
+    }
+
+    /// Takes a post from another server. If it brings a packet for a client, returns that one's port, its source and its payload.
+    fn handle_post(&mut self, now: Instant, body: &[u8]) -> Option<(u16, SocketAddr, Vec<u8>)> {
+        let (Postmark { relay, .. }, body) = Postmark::split(body)?;
+        let letter = match wire::decode(body) {
+            Ok(Post::Letter(letter)) => letter,
+            Ok(Post::Claim(claim)) => {
+                self.overlay.handle_claim(now, relay, &claim, &mut self.counters);
+                return None;
+            }
+            Err(_) => {
+                self.counters.malformed += 1;
+                return None;
+            }
+        };
+        // An invitation is repeated, and admission needs the client's last mile.
+        let near = self.allocations.at(letter.to).filter(|it| it.is_timed())?.near();
+        let far = self.overlay.author_of(relay, &letter)?;
+        if self.peers.way_to(far.address) != Way::Overlay(far.site)
+            || far.address == (self.peers.own, near.port).into()
+        {
+            self.counters.forbidden += 1;
+            return None;
+        }
+        let payload = self.overlay.handle_letter(now, near, (relay, far), letter, &mut self.counters)?;
+        Some((near.port, far.address, payload))
     }
 
     /// Whether the client at `port` may be sent what the overlay has brought from `peer`. A silent one is challenged.

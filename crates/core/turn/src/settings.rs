@@ -68,7 +68,7 @@ impl Default for Rules {
             allocations: 4_096,
             // A browser takes one for each URL, network and connection, and takes more to restart ICE.
             allocations_per_user: 64,
-            // ICE may try 36 pairs for one connection, and each keeps its call for a minute.
+            // Two for each allocation, so that every connection can change its pair at once.
             calls_per_user: 128,
             // A mesh of five people, while an ICE restart doubles its pairs.
             video_calls_per_user: 8,

@@ -1,8 +1,8 @@
-//! The terms with which a user name begins: `EXPIRY[+DEADLINE][f]`. A bare expiry means what it does to coturn.
+//! The terms with which a user name begins: `EXPIRY[+DEADLINE][vKBPS][f]`. A bare expiry means what it does to coturn.
 
 use std::fmt;
 
-use wire::Deadline;
+use wire::{Deadline, VideoRate};
 
 /// What the app's backend allows the holder of a TURN credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -11,6 +11,8 @@ pub struct Terms {
     pub expires: u64,
     /// The age at which its packets are late.
     pub deadline: Deadline,
+    /// The most video that may be reserved for each of its calls.
+    pub video: VideoRate,
     /// It may reach only the fleet's own allocations, and the networks of `allow_peers`. ICE prefers a pair with one
     /// relayed end, which has no overlay, and this leaves it none.
     ///
@@ -20,17 +22,22 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// The video of a name that sets no limit. A browser sends 720p at up to 2.5 Mbit/s, and probes at twice that.
+    pub const USUAL_VIDEO: VideoRate = VideoRate(5_000);
+
     /// Those of a name that says only when it `expires`.
     pub fn until(expires: u64) -> Self {
-        Self { expires, deadline: Deadline::USUAL, is_fleet_only: false }
+        Self { expires, deadline: Deadline::USUAL, video: Self::USUAL_VIDEO, is_fleet_only: false }
     }
 
     /// Those of `username`, if they are well formed.
     pub(crate) fn of(username: &str) -> Option<Self> {
         let head = username.split([':', '.']).next()?;
         let (head, is_fleet_only) = head.strip_suffix('f').map_or((head, false), |rest| (rest, true));
+        let (head, video) = split_term(head, 'v', Self::USUAL_VIDEO.0)?;
+        let video = Some(VideoRate(video)).filter(|&it| it <= VideoRate::MOST)?;
         let (head, deadline) = split_term(head, '+', Deadline::USUAL)?;
-        Some(Self { expires: head.parse().ok()?, deadline, is_fleet_only })
+        Some(Self { expires: head.parse().ok()?, deadline, video, is_fleet_only })
     }
 }
 
@@ -45,6 +52,9 @@ impl fmt::Display for Terms {
         if !self.deadline.is_usual() {
             write!(f, "+{}", self.deadline.millis())?;
         }
+        if self.video != Self::USUAL_VIDEO {
+            write!(f, "v{}", self.video.0)?;
+        }
         f.write_str(if self.is_fleet_only { "f" } else { "" })
     }
 }
@@ -55,11 +65,13 @@ mod tests {
 
     #[test]
     fn terms_are_read_as_they_were_written_and_in_no_other_order() {
-        for head in ["7", "7f", "7+800", "7+800f"] {
+        for head in ["7", "7f", "7+800", "7+800f", "7v0", "7v100000f", "7+800v2500f"] {
             for rest in ["", ":jeff", ".signature:a+f"] {
                 assert_eq!(Terms::of(&format!("{head}{rest}")).unwrap().to_string(), head);
             }
         }
-        assert_eq!(["", "f", "7ff", "7f+800", "7+", "7+399", "7x"].map(Terms::of), [None; 7]);
+        for head in ["", "f", "7ff", "7f+800", "7+", "7+399", "7x", "7v", "7v100001", "7v1+800", "7fv1"] {
+            assert_eq!(Terms::of(head), None, "{head}");
+        }
     }
 }

@@ -3,7 +3,10 @@
 
 use crate::access::Up;
 use crate::reception::Echoes;
-use crate::{Deadline, Instant, Kind, Leg, SiteId, Span, Trouble, UserId, VideoRate};
+use crate::{CallId, Deadline, Instant, Kind, Leg, Party, RelayId, SiteId, Span, Trouble, UserId, VideoRate};
+
+/// Stands for the party in what concerns none.
+pub const NO_LEG: Leg = Leg { call: CallId(0), party: Party::A };
 
 /// A message to or from one embedded party.
 #[derive(Clone, Debug)]
@@ -19,6 +22,8 @@ pub struct Envelope<M> {
 /// From an embedded party to its edge.
 #[derive(Clone, Debug)]
 pub enum ToEdge {
+    /// From a worker, for no party: it runs, and takes [posts](Postmark).
+    Started,
     /// Opens its session, with what a token would say.
     Join {
         /// The most video that it may reserve.
@@ -32,6 +37,24 @@ pub enum ToEdge {
         /// The user whom that client's credential names.
         user: Option<UserId>,
     },
+    /// The other party is at this edge, or is about to be. So admission need not wait for a rendezvous.
+    Expect {
+        /// Its edge.
+        edge: RelayId,
+        /// The RTT to its client.
+        last_mile: Span,
+        /// That client's.
+        deadline: Deadline,
+    },
+    /// Another call continues this one, and is to have its reservation.
+    Yield {
+        /// The leg that takes this one's place.
+        heir: Leg,
+        /// That leg's edge.
+        edge: RelayId,
+    },
+    /// Its client sends on a call that has yielded. Unless another yields to it, it needs a reservation of its own.
+    Reclaim,
     /// As from the caller library.
     Signal(Up),
     /// How its client has answered challenges since the last such message, for the call's record.
@@ -47,10 +70,33 @@ pub enum ToEdge {
 pub struct Packet {
     /// The embedded party that it is from, or for.
     pub leg: Leg,
-    /// Audio, video or control.
+    /// Audio, video or control. A signal is a [post](Postmark), and its leg only picks a lane.
     pub kind: Kind,
     /// The earliest that it may have been sent.
     pub sent_at: Instant,
+}
+
+/// The start of a *post*: a message from one TURN server to another, which relays carry as a signal and do not read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Postmark {
+    /// The relay that it is for or, once it has arrived, from.
+    pub relay: RelayId,
+    /// The worker that it is for, unless it is for all.
+    pub worker: Option<u8>,
+}
+
+impl Postmark {
+    /// What goes before the post.
+    pub fn to_bytes(self) -> [u8; 4] {
+        [self.relay.site.0, self.relay.index, self.worker.is_some().into(), self.worker.unwrap_or(0)]
+    }
+
+    /// The postmark of a packet's `body`, and the post.
+    pub fn split(body: &[u8]) -> Option<(Self, &[u8])> {
+        let (&[site, index, is_for_one, worker], post) = body.split_first_chunk()?;
+        let relay = RelayId { site: SiteId(site), index };
+        Some((Self { relay, worker: (is_for_one != 0).then_some(worker) }, post))
+    }
 }
 
 /// One of the things in a [`Batch`].

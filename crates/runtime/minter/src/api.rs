@@ -99,7 +99,7 @@ async fn turn(Authorized(snapshot, request): Authorized<TurnClient>) -> Answer<V
     };
     check_user(mint, &request.user.0)?;
     let expires = request.valid_s.end(unix_time());
-    let terms = turn::Terms { expires, deadline: request.deadline_ms, is_fleet_only: request.fleet_only };
+    let terms = request.terms(expires)?;
     let username = mint.issuer.turn_name(&request.user.0, terms);
     let server = |relay: RelayId| {
         let site = &mint.listing.directory.sites[&relay.site];

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use daemon::Listing;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use turn::Terms;
 use wire::{Deadline, Secret, SiteId, VideoRate};
 
 use crate::Order;
@@ -67,6 +68,7 @@ pub struct TurnClient {
     pub valid_s: Lifetime,
     #[serde(default)]
     pub fleet_only: bool,
+    video_kbps: Option<u32>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -139,6 +141,13 @@ impl NewCall {
 }
 
 impl TurnClient {
+    /// Those of a credential that `expires` then.
+    pub fn terms(&self, expires: u64) -> Result<Terms, String> {
+        let kbps = self.video_kbps.unwrap_or(Terms::USUAL_VIDEO.0);
+        let video = within("`video_kbps`", kbps, 0..=VideoRate::MOST.0).map(VideoRate)?;
+        Ok(Terms { expires, deadline: self.deadline_ms, video, is_fleet_only: self.fleet_only })
+    }
+
     pub fn site(&self, listing: &Listing, places: &Places) -> Result<SiteId, String> {
         site(listing, places, self.site.as_deref(), self.position)
     }

@@ -50,6 +50,7 @@ impl Signal {
             | Self::UnknownToken { leg, .. }
             | Self::Vouch { leg, .. } => Audience::Call(*leg),
             Self::Leaving | Self::Load(_) | Self::StruckOff => Audience::Facing,
+            Self::Turn { .. } => Audience::FirstFacing,
             Self::SignedLsa { .. }
             | Self::Outdated { .. }
             | Self::ReservationRequest(_)
@@ -75,6 +76,7 @@ impl Signal {
             | Self::Directory(_)
             | Self::UnknownToken { .. }
             | Self::Vouch { .. }
+            | Self::Turn { .. }
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {

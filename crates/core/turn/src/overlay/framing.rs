@@ -14,10 +14,10 @@ use wire::{Kind, MAX_SEALED};
 
 use crate::MAX_PAYLOAD;
 
-const HEADER: usize = 7;
-const PIECE: usize = MAX_SEALED - HEADER;
+pub const HEADER: usize = 7;
+pub const PIECE: usize = MAX_SEALED - HEADER;
 const MOST_PIECES: usize = 16;
-const _: () = assert!(MAX_PAYLOAD <= PIECE * MOST_PIECES);
+const _: () = assert!(MAX_PAYLOAD <= super::post::PIECE * MOST_PIECES);
 
 /// The most pieces that wait for the rest of their packets. WebRTC sends nothing that needs two.
 const MOST_HELD: usize = 4 * MOST_PIECES;
@@ -41,17 +41,18 @@ impl Framer {
         Self { series, next: [0; 3] }
     }
 
-    /// The header and the piece of each body that carries `payload`.
+    /// The header and the piece of each body that carries `payload`, in pieces of at most `size` bytes.
     pub fn frame<'a>(
         &mut self,
         kind: Kind,
         payload: &'a [u8],
-    ) -> impl Iterator<Item = ([u8; HEADER], &'a [u8])> {
-        let (count, series) = (payload.len().div_ceil(PIECE).max(1), self.series.to_be_bytes());
+        size: usize,
+    ) -> impl Iterator<Item = ([u8; HEADER], &'a [u8])> + use<'a> {
+        let (count, series) = (payload.len().div_ceil(size).max(1), self.series.to_be_bytes());
         let next = &mut self.next[stream_of(kind)];
         let first = std::mem::replace(next, next.wrapping_add(count as u32));
         (0..count).map(move |index| {
-            let piece = &payload[index * PIECE..payload.len().min((index + 1) * PIECE)];
+            let piece = &payload[index * size..payload.len().min((index + 1) * size)];
             let [a, b, c, d] = first.wrapping_add(index as u32).to_be_bytes();
             ([a, b, c, d, series[0], series[1], (index << 4 | (count - 1)) as u8], piece)
         })
@@ -119,8 +120,10 @@ mod tests {
         let (mut framer, mut deframer) = (Framer::new(7), Deframer::default());
         for size in [0, 1, PIECE, PIECE + 1, MAX_PAYLOAD] {
             let payload: Vec<_> = (0..size).map(|at| (at % 251) as u8).collect();
-            let bodies: Vec<_> =
-                framer.frame(Kind::Video, &payload).map(|(head, piece)| [&head, piece].concat()).collect();
+            let bodies: Vec<_> = framer
+                .frame(Kind::Video, &payload, PIECE)
+                .map(|(head, piece)| [&head, piece].concat())
+                .collect();
             assert!(bodies.iter().all(|body| body.len() <= MAX_SEALED));
             let arrivals = bodies.iter().rev().chain(&bodies);
             let mut results: Vec<_> = arrivals.map(|body| deframer.deframe(Kind::Video, body)).collect();
@@ -135,7 +138,7 @@ mod tests {
         let mut pass = |kind, bytes, pieces| {
             let payload = vec![1; bytes];
             let mut bodies =
-                framer.frame(kind, &payload).take(pieces).map(|(head, piece)| [&head, piece].concat());
+                framer.frame(kind, &payload, PIECE).take(pieces).map(|(head, piece)| [&head, piece].concat());
             bodies.any(|body| deframer.deframe(kind, &body) == Deframed::Payload((&payload).into()))
         };
         assert!(!(0..2 * MOST_HELD).any(|_| pass(Kind::Video, 1_400, 1)));
@@ -146,7 +149,7 @@ mod tests {
     fn a_sender_that_starts_again_is_not_taken_to_repeat_itself() {
         let mut deframer = Deframer::default();
         for series in [1, 2] {
-            let (head, piece) = Framer::new(series).frame(Kind::Audio, b"hi").next().unwrap();
+            let (head, piece) = Framer::new(series).frame(Kind::Audio, b"hi", PIECE).next().unwrap();
             assert_eq!(
                 deframer.deframe(Kind::Audio, &[&head, piece].concat()),
                 Deframed::Payload(b"hi".into())

@@ -1,5 +1,6 @@
-//! The hello, with which one server invites another to join a call. It crosses the open Internet, from one relayed
-//! port to the other, so it is a tag that only the fleet can make.
+//! The hello: the invitation to a call that release `6a4c57e6` sends and understands. A pair sends it until the far end has
+//! been heard by post. It crosses the open Internet, from one relayed port to the other, so it is a tag that only the fleet
+//! can make.
 
 use std::net::{IpAddr, SocketAddr};
 

@@ -1,8 +1,10 @@
 //! Two allocations of the fleet are the two parties of a call. Each is an [embedded party](wire::embedded) of its own relay's
 //! edge, which admits, polices and steers it like any other.
 //!
-//! - `pair`: the call between two allocations: when to open it, and when to hang up
-//! - `hello`: telling the far server to join
+//! - `pair`: two allocations, and the call between them once it is used
+//! - `post`, `hello`: what servers say to each other outside a call
+//! - `usage`: what a call has carried, and when it is over
+//! - `takeover`: a call's place follows it to another pair
 //! - `last_mile`: how long a client's packets were held up on their way here
 //! - `peer_checks`: timing a client that ignores challenges
 //! - `video`: reserving video while it is sent
@@ -13,10 +15,13 @@ mod hello;
 mod last_mile;
 mod pair;
 mod peer_checks;
+mod post;
+mod takeover;
+mod usage;
 mod video;
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
@@ -26,23 +31,28 @@ use rustc_hash::FxHashMap;
 use wire::access::Down;
 use wire::embedded::{self, Batch, Envelope, ToEdge};
 use wire::prefetch::Pass;
-use wire::{Bucket, CallId, Claims, Deadline, Instant, Leg, Party, Rate, SiteId, Span, Trouble, UserId};
+use wire::{
+    Bucket, CallId, Claims, Instant, Leg, Party, Rate, RelayId, Shared, Site, SiteId, Span, Trouble, UserId,
+};
 
 use self::hello::Hellos;
 use self::last_mile::LastMile;
 use self::pair::Pair;
 pub use self::peer_checks::is_check;
+use self::post::Letter;
+pub use self::post::Post;
+use self::takeover::Claim;
 use crate::by_port::{ByPort, PortTimers};
 use crate::users::CallQuotas;
-use crate::{Commons, Counters, Settings};
+use crate::{Commons, Counters, Settings, Terms};
 
 /// The most pairs for one allocation. Three URLs and two networks at the far end make six.
 const MOST_PAIRS: usize = 32;
 
-/// Of those, the most that other allocations may open with a hello, so that they can't displace the client's own.
+/// Of those, the most that other allocations may open by invitation, so that they can't displace the client's own.
 const MOST_INVITED: usize = MOST_PAIRS / 2;
 
-/// The most calls, for each allocation that the server may have. Most are of pairs that ICE tries and does not choose.
+/// The most calls, for each allocation that the server may have. A client without ICE may have several peers.
 const CALLS_PER_ALLOCATION: usize = 4;
 
 /// The lanes are told of a hundred refusals a second at most. Each is charged as one byte.
@@ -57,8 +67,10 @@ pub struct Near {
     pub made_at: Instant,
     /// The RTT that its nonce has shown.
     pub round_trip: Span,
-    pub deadline: Deadline,
+    pub terms: Terms,
+    /// The user that its credential names, and the one whose quota it uses.
     pub user: Option<UserId>,
+    pub owner: UserId,
 }
 
 /// An allocation anywhere in the fleet.
@@ -75,8 +87,8 @@ type Dated<'a> = (Instant, Cow<'a, [u8]>);
 /// A pair, by its port here and its address there.
 type PairId = (u16, SocketAddr);
 
-/// Whether the overlay will carry a pair's traffic. Of several, the greatest decides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Whether the overlay will carry a pair's traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Admitted,
     Pending,
@@ -117,9 +129,11 @@ pub struct Overlay {
 /// What all pairs share.
 struct SharedState {
     site: SiteId,
+    sites: Shared<BTreeMap<SiteId, Site>>,
     hellos: Hellos,
     /// The pair of each call that is open.
     calls: FxHashMap<Leg, PairId>,
+    calls_by_owner: BTreeSet<(UserId, PairId)>,
     most_calls: usize,
     commons: Arc<Commons>,
     news: VecDeque<(u16, News)>,
@@ -157,22 +171,27 @@ impl Overlay {
     pub fn new(settings: &Settings, own: IpAddr, commons: Arc<Commons>, seed: [u8; 32]) -> Self {
         let shared = SharedState {
             site: settings.relay.site,
+            sites: settings.directory.sites.clone(),
             hellos: Hellos::new(own, &settings.fleet_secrets),
             calls: FxHashMap::default(),
+            calls_by_owner: BTreeSet::new(),
             most_calls: most_calls(settings),
             commons,
             news: VecDeque::new(),
             worker: 0,
-            outboxes: vec![Batch::default()],
+            outboxes: Vec::new(),
             refusals_told: Bucket::default(),
             random: ChaCha20Rng::from_seed(seed),
         };
-        Self { pairs: ByPort::default(), alarms: PortTimers::default(), shared }
+        let mut overlay = Self { pairs: ByPort::default(), alarms: PortTimers::default(), shared };
+        overlay.set_place(0, 1);
+        overlay
     }
 
     pub fn follow(&mut self, settings: &Settings) {
         self.shared.hellos = Hellos::new(self.shared.hellos.own, &settings.fleet_secrets);
         self.shared.most_calls = most_calls(settings);
+        self.shared.sites = settings.directory.sites.clone();
     }
 
     pub fn calls(&self) -> usize {
@@ -185,7 +204,12 @@ impl Overlay {
         self.shared.note_refusal(now, Leg { call, party: Party::A }, user, trouble);
     }
 
-    /// The client has named `far` in a request, so traffic is likely to follow.
+    /// The client has named `far` in a request, so whoever has that address now may reach it.
+    pub fn note_named(&mut self, now: Instant, near: Near, far: Far) {
+        self.find_or_make(now, near, far, MOST_PAIRS);
+    }
+
+    /// A client without ICE has bound a channel to `far`, so traffic is likely to follow.
     pub fn expect(
         &mut self,
         now: Instant,
@@ -258,7 +282,41 @@ impl Overlay {
             return counters.unpermitted += 1;
         }
         let id = self.find_or_make(now, near, far, MOST_INVITED);
-        self.with(now, id, counters, Pair::want);
+        self.with(now, id, counters, Pair::on_hello);
+    }
+
+    /// The relayed address from which `relay` has sent a `letter`.
+    pub fn author_of(&self, relay: RelayId, letter: &Letter) -> Option<Far> {
+        Some(Far { address: self.shared.address_at(relay, letter.from)?, site: relay.site })
+    }
+
+    /// Takes a `letter` from `far`, at `relay`. Returns the payload for the client, if that is what it brought.
+    pub fn handle_letter(
+        &mut self,
+        now: Instant,
+        near: Near,
+        (relay, far): (RelayId, Far),
+        letter: Letter,
+        counters: &mut Counters,
+    ) -> Option<Vec<u8>> {
+        let is_known = self.pairs.get(near.port).is_some_and(|pairs| index_of(pairs, far.address).is_some());
+        if !is_known && !letter.addressee.is(now, &near) {
+            counters.unpermitted += 1;
+            return None;
+        }
+        let id = self.find_or_make(now, near, far, MOST_INVITED);
+        self.with(now, id, counters, |pair, cx| pair.on_letter(cx, relay, letter))?
+    }
+
+    /// Takes a `claim` from `relay`. At most one of this worker's calls yields.
+    pub fn handle_claim(&mut self, now: Instant, relay: RelayId, claim: &Claim, counters: &mut Counters) {
+        let (owner, first) = (UserId(claim.owners[0]), (0, SocketAddr::from(([0; 4], 0))));
+        let calls = self.shared.calls_by_owner.range((owner, first)..).take_while(|it| it.0 == owner);
+        for id in calls.map(|&(_, id)| id).collect::<Vec<_>>() {
+            if self.with(now, id, counters, |pair, cx| pair.on_claim(cx, relay, claim)) == Some(true) {
+                break;
+            }
+        }
     }
 
     pub fn handle_signal(&mut self, now: Instant, leg: Leg, signal: Down, counters: &mut Counters) {
@@ -292,10 +350,17 @@ impl Overlay {
 
     /// The allocation at `port` has ended, perhaps because its user `is_denied`.
     pub fn release(&mut self, now: Instant, port: u16, is_denied: bool, counters: &mut Counters) {
-        self.alarms.set(port, Instant::NEVER);
-        for mut pair in self.pairs.take(port) {
-            pair.hang_up(&mut Context { now, shared: &mut self.shared, counters }, is_denied);
-        }
+        let cx = &mut Context { now, shared: &mut self.shared, counters };
+        self.pairs.entry(port).iter_mut().for_each(|pair| pair.release(cx, is_denied));
+        self.tidy(port);
+    }
+
+    /// Forgets those pairs at `port` that are over, and sets the alarm of the rest.
+    fn tidy(&mut self, port: u16) {
+        let pairs = self.pairs.entry(port);
+        pairs.retain(|pair| !pair.is_over());
+        pairs.shrink_to_fit();
+        self.alarms.set(port, earliest_alarm(pairs));
     }
 
     pub fn advance(&mut self, now: Instant, counters: &mut Counters) {
@@ -303,7 +368,7 @@ impl Overlay {
             let pairs = self.pairs.entry(port);
             let cx = &mut Context { now, shared: &mut self.shared, counters };
             pairs.iter_mut().filter(|pair| now >= pair.alarm).for_each(|pair| pair.review(cx));
-            self.alarms.set(port, earliest_alarm(pairs));
+            self.tidy(port);
         }
     }
 
@@ -321,6 +386,8 @@ impl Overlay {
     pub fn set_place(&mut self, worker: u8, lanes: u8) {
         self.shared.worker = worker;
         self.shared.outboxes.resize_with(lanes.into(), Batch::default);
+        let envelope = Envelope { worker, leg: embedded::NO_LEG, message: ToEdge::Started };
+        self.shared.outboxes.iter_mut().for_each(|outbox| outbox.tell(envelope.clone()));
     }
 
     pub fn outboxes(&mut self) -> &mut [Batch<ToEdge>] {

@@ -168,7 +168,11 @@ impl User {
 
     /// What has come since it last looked, after time for what is on its way.
     pub fn collect(&self, world: &mut World) -> Vec<Packet> {
-        world.run(Span::from_secs(1));
+        self.collect_after(world, Span::from_secs(1))
+    }
+
+    pub fn collect_after(&self, world: &mut World, wait: Span) -> Vec<Packet> {
+        world.run(wait);
         let read = |(at, bytes): (Instant, Vec<u8>)| {
             if let Ok(data) = ChannelData::parse(&bytes) {
                 return Packet { at, peer: None, payload: data.data().into() };

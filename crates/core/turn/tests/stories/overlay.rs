@@ -1,6 +1,9 @@
 //! Two allocations of the fleet, and the call between them.
 
+mod connection;
+mod first_use;
 mod readmission;
+mod takeover;
 
 use std::net::SocketAddr;
 
@@ -50,21 +53,29 @@ impl Conversation {
 
     fn talk(&mut self, world: &mut World, flows: &[Flow], seconds: u64) {
         for ms in 0..seconds * 1_000 {
-            for flow in flows.iter().filter(|flow| ms % flow.every_ms == 0) {
-                let mut packet = vec![0; flow.bytes];
-                (packet[0], packet[11]) = (0x80, flow.ssrc);
-                packet[12..20].copy_from_slice(&world.now.0.to_be_bytes());
-                self.parties.iter().for_each(|party| party.send_on_channel(world, &packet));
-                self.sent.push((flow.ssrc, world.now));
-            }
+            flows.iter().filter(|flow| ms % flow.every_ms == 0).for_each(|&flow| self.say(world, flow));
             world.run(Span::from_millis(1));
         }
     }
 
+    /// Each party sends one packet.
+    fn say(&mut self, world: &mut World, flow: Flow) {
+        let mut packet = vec![0; flow.bytes];
+        (packet[0], packet[11]) = (0x80, flow.ssrc);
+        packet[12..20].copy_from_slice(&world.now.0.to_be_bytes());
+        self.parties.iter().for_each(|party| party.send_on_channel(world, &packet));
+        self.sent.push((flow.ssrc, world.now));
+    }
+
     /// Each flow's fate since this was last asked, at the worse end. Nothing may have come twice or late.
     fn fates<const N: usize>(&mut self, world: &mut World, flows: [Flow; N]) -> [Fate; N] {
-        let (heard, sent) =
-            (self.parties.each_ref().map(|party| party.collect(world)), std::mem::take(&mut self.sent));
+        self.fates_after(world, flows, Span::from_secs(1))
+    }
+
+    /// The same, with this `wait` at each end for what is on its way.
+    fn fates_after<const N: usize>(&mut self, world: &mut World, flows: [Flow; N], wait: Span) -> [Fate; N] {
+        let heard = self.parties.each_ref().map(|party| party.collect_after(world, wait));
+        let sent = std::mem::take(&mut self.sent);
         flows.map(|flow| {
             let mut fate = Fate { lost: 0, lossy_for_ms: 0, fastest_ms: u64::MAX, longest_gap_ms: 0 };
             for packets in &heard {
@@ -159,9 +170,43 @@ fn bandwidth_is_reserved_for_what_is_sent_and_given_back() {
     assert_eq!(calls(&world), 0);
 }
 
+/// A call whose user names have these further `terms`.
+fn far_call_on(terms: &str) -> (World, Conversation) {
+    let mut world = World::new(100.0, Rules::default());
+    let [mut a, mut b] = [(LONDON, 1), (NEW_YORK, 2)].map(|(server, number)| {
+        let user = User::new(server, number);
+        allocate_from_afar(
+            &mut world,
+            user.clone().named(user.username.replace(':', &format!("{terms}:"))),
+            0,
+        )
+    });
+    a.bind(&mut world, CHANNEL, b.relayed).unwrap();
+    b.bind(&mut world, CHANNEL, a.relayed).unwrap();
+    (world, Conversation { parties: [a, b], sent: Vec::new() })
+}
+
+/// The rates are 1.0, 1.9 and 3.2 Mbit/s, and then 0.5.
+#[test]
+fn the_reservation_follows_the_video_up_to_the_limit_in_the_user_name() {
+    for (terms, limit) in [("", 5_000), ("v3500", 3_500)] {
+        let (mut world, mut call) = far_call_on(terms);
+        let steps = [(10, 2), (5, 2), (3, 2), (20, 32)].map(|(every_ms, seconds)| {
+            call.talk(&mut world, &[AUDIO, Flow { every_ms, ..VIDEO }], seconds);
+            let now = world.now;
+            world.host(LONDON).relay.legs(now).next().unwrap().video_kbps.0
+        });
+        assert!(
+            matches!(steps, [1_500, 2_000..=5_000, 3_300..=5_000, 700..=800]) && steps[2] <= limit,
+            "{steps:?}"
+        );
+        assert_eq!(call.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0]);
+    }
+}
+
 #[test]
 fn a_client_that_sends_too_much_video_keeps_all_its_audio() {
-    let (mut world, mut call) = far_call(100.0);
+    let (mut world, mut call) = far_call_on("v1500");
     call.talk(&mut world, &[AUDIO, Flow { every_ms: 2, ..VIDEO }], 4);
     let [audio, video] = call.fates(&mut world, [AUDIO, VIDEO]);
     // Of 2,000, 4.6 s of the class and of best-effort packets, which includes their bursts, carry 900 beside the audio.

@@ -63,12 +63,12 @@ fn a_users_calls_are_limited_over_all_its_allocations_and_come_back_when_they_en
     let mut world = World::new(100.0, Rules { calls_per_user: 2, ..Rules::default() });
     let far = allocate(&mut world, "bob", PARIS, 1).unwrap().relayed;
     let mut users = [2, 3, 4].map(|n| allocate(&mut world, "eve", LONDON, n).unwrap());
-    assert_eq!(users.each_mut().map(|user| user.permit(&mut world, far)), [Ok(()), Ok(()), Err(508)]);
-    assert_eq!(User::allocated(&mut world, LONDON, 5).permit(&mut world, far), Ok(()));
+    assert_eq!(users.each_mut().map(|user| user.bind(&mut world, CHANNEL, far)), [Ok(()), Ok(()), Err(508)]);
+    assert_eq!(User::allocated(&mut world, LONDON, 5).bind(&mut world, CHANNEL, far), Ok(()));
 
     users[0].refresh(&mut world, 0).unwrap();
     world.run(Span::from_secs(3));
-    assert_eq!(users[2].permit(&mut world, far), Ok(()));
+    assert_eq!(users[2].bind(&mut world, CHANNEL, far), Ok(()));
 }
 
 #[test]
@@ -207,6 +207,7 @@ fn a_user_that_releases_its_calls_can_open_only_so_many_more() {
     for _ in 0..100 {
         let request = eve.write(MessageClass::Request, CREATE_PERMISSION, &[], &far);
         world.client_sends(eve.client, LONDON, &request);
+        far.iter().for_each(|&peer| eve.send(&mut world, peer, b"data"));
         opened += world.host(LONDON).server.population().calls;
         eve.refresh(&mut world, 0).unwrap();
         eve.allocate(&mut world, &[]).unwrap();
@@ -215,7 +216,7 @@ fn a_user_that_releases_its_calls_can_open_only_so_many_more() {
     assert!((256..=272).contains(&opened), "{opened} calls were opened");
     world.run(Span::from_secs(1));
     let [mut a, b] = [(LONDON, 2), (PARIS, 3)].map(|(server, n)| User::allocated(&mut world, server, n));
-    assert_eq!([a.permit(&mut world, b.relayed), eve.permit(&mut world, b.relayed)], [Ok(()); 2]);
+    assert_eq!([&mut a, &mut eve].map(|it| it.bind(&mut world, CHANNEL, b.relayed)), [Ok(()); 2]);
 }
 
 /// A port that is released rests for ten seconds at least.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use meshline_turn::{Client, Commons, Rules, Server, Settings, Sockets};
 use relay::{Policy, Relay, Setup};
+use wire::embedded::{Batch, Item};
 use wire::{Directory, Identity, Instant, Issuer, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span};
 
 pub const LONDON: RelayId = RelayId { site: SiteId(0), index: 0 };
@@ -74,6 +75,8 @@ pub struct World {
     pub now: Instant,
     pub hosts: BTreeMap<RelayId, Host>,
     pub cut: BTreeSet<[SiteId; 2]>,
+    /// A server whose posts are dropped, and those for it.
+    pub without_posts: Option<RelayId>,
     /// What has reached each client, and when.
     pub inboxes: BTreeMap<SocketAddr, Vec<(Instant, Vec<u8>)>>,
     /// What was sent to addresses outside the fleet: from, to and what.
@@ -151,6 +154,7 @@ impl World {
             now: START,
             hosts: directory.relays().map(host).collect(),
             cut: BTreeSet::new(),
+            without_posts: None,
             inboxes: BTreeMap::new(),
             outside: Vec::new(),
             stretches: Vec::new(),
@@ -203,6 +207,9 @@ impl World {
         let Host { relay, server, wires, backlog, .. } = self.hosts.get_mut(&id).unwrap();
         backlog.iter().for_each(|&wait| relay.note_embedded_backlog(wait));
         server.advance(now, wires);
+        if self.without_posts == Some(id) {
+            drop_posts(server.outboxes());
+        }
         relay.handle_embedded_batch(now, &mut server.outboxes()[0]);
         relay.advance(now, &mut relayed);
         while let Some(event) = relay.poll_event() {
@@ -211,6 +218,9 @@ impl World {
                 relay::Event::Refusal(_, user, trouble) => self.refusals.push((user, trouble)),
                 _ => {}
             }
+        }
+        if self.without_posts == Some(id) {
+            drop_posts(relay.embedded_outboxes());
         }
         relay.embedded_outboxes().iter_mut().for_each(|batch| server.handle_edge(now, batch, wires));
         for (client, message) in wires.to_clients.drain(..) {
@@ -229,6 +239,16 @@ impl World {
                 self.in_flight.insert((now + delay, self.serial), (from, to, datagram));
             }
         }
+    }
+}
+
+fn drop_posts<M>(batches: &mut [Batch<M>]) {
+    for batch in batches {
+        std::mem::take(batch).drain(|item| match item {
+            Item::Message(envelope) => batch.tell(*envelope),
+            Item::Packet(packet, _) if packet.kind == wire::Kind::Signal => {}
+            Item::Packet(packet, body) => batch.send(packet, &[], body),
+        });
     }
 }
 

@@ -18,7 +18,7 @@ const LONGEST_STORY: Span = Span::from_secs(12);
 
 /// The place of `SignedLsa` among the relay's signals, and more than their number. A test beside them keeps both true.
 const SEQ: u8 = 2;
-const SIGNALS: u8 = 24;
+const SIGNALS: u8 = 25;
 
 /// Encodes a struct of `count` fields, given their `bytes`. The relay's own types are private.
 fn record(count: u8, bytes: &[&[u8]]) -> Vec<u8> {

@@ -1,4 +1,4 @@
-//! The fuzz target for the TURN server, attacked by clients with and without a credential.
+//! The fuzz target for the TURN server, attacked by clients with and without a credential, and by a stolen relay's posts.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -8,6 +8,9 @@ use stun_types::message::{
     MessageWriteExt, MessageWriteVec, Method,
 };
 use turn::{Client, Commons, Rules, Server, Settings, Sockets};
+use wire::access::{Down, State, Ticket, Up};
+use wire::embedded::{Batch, Envelope, Item, NO_LEG, Packet, Postmark, ToEdge};
+use wire::{Kind, RelayId};
 
 use super::script::{Step, steps};
 use crate::{FLEET_SECRET, START, UNIX_START, address, directory, relay};
@@ -52,7 +55,7 @@ impl Sockets for Wires {
     fn pass_to_workers(&mut self, _: u16, _: SocketAddr, _: &[u8]) {}
 }
 
-/// Any bytes from a client or a peer, and any attributes under a good signature.
+/// Any bytes from a client or a peer, any attributes under a good signature, and any change to a post.
 pub fn turn(input: &[u8]) {
     let (own, far) = (relay(0, 0), relay(1, 0));
     let settings = Settings {
@@ -67,6 +70,7 @@ pub fn turn(input: &[u8]) {
     let mut server = Server::new(now, UNIX_START, settings, commons, [1; 32]);
     let peers =
         [address(own).ip(), address(far).ip(), [8, 8, 8, 8].into()].map(|ip| SocketAddr::new(ip, PORTS.0));
+    let mut posts = Vec::new();
 
     for step in steps(input, &peers.map(peer_attribute)) {
         let number = step.verb >> 6;
@@ -75,6 +79,12 @@ pub fn turn(input: &[u8]) {
         match step.verb % 8 {
             0 => now += step.wait() * u64::from(number).pow(6).max(1),
             1 => server.handle_client(now, now, client, &step.bytes, &mut wires),
+            2 if step.detail >= 128 => {
+                let post = step.pick(&posts).map_or(step.bytes.clone(), |it: &Vec<u8>| step.patch(it));
+                let mut batch = Batch::default();
+                batch.send(Packet { leg: NO_LEG, kind: Kind::Signal, sent_at: now }, &[], &post);
+                server.handle_edge(now, &mut batch, &mut wires);
+            }
             2 => {
                 let (port, peer) = (PORTS.0 + u16::from(number), peers[usize::from(step.detail % 3)]);
                 server.handle_peer(now, port, peer, &step.bytes, &mut wires);
@@ -88,8 +98,41 @@ pub fn turn(input: &[u8]) {
             }
         }
         server.advance(now, &mut wires);
-        server.outboxes()[0].drain(|_| ());
+        let mut answers = play_edge(own, &mut server.outboxes()[0], &mut posts);
+        server.handle_edge(now, &mut answers, &mut wires);
     }
+}
+
+/// Admits every call in an `outbox`, and brings back what it has for the `own` relay. Its `posts` are noted.
+fn play_edge(own: RelayId, outbox: &mut Batch<ToEdge>, posts: &mut Vec<Vec<u8>>) -> Batch<Down> {
+    let mut answers = Batch::default();
+    outbox.drain(|item| match item {
+        Item::Packet(packet, body) if packet.kind == Kind::Signal => {
+            assert!(body.len() <= wire::MAX_SEALED, "a post is too long");
+            posts.push(body.into());
+            if Postmark::split(body).is_some_and(|(postmark, _)| postmark.relay == own) {
+                answers.send(packet, &[], body);
+            }
+        }
+        Item::Packet(packet, body) => answers.send(Packet { leg: packet.leg.other(), ..packet }, &[], body),
+        Item::Message(envelope) => {
+            let Envelope { worker, leg, message: ToEdge::Signal(Up::Attach { epoch, .. }) } = *envelope
+            else {
+                return;
+            };
+            let state = State::Admitted {
+                ticket: Ticket(Vec::new()),
+                path: Vec::new(),
+                backup: None,
+                video: Default::default(),
+                is_late: false,
+                is_fallback_site_narrow: false,
+                round_trip: wire::Span::ZERO,
+            };
+            answers.tell(Envelope { worker, leg, message: Down::Status { epoch, revision: 0, state } });
+        }
+    });
+    answers
 }
 
 /// A message whose attributes are the step's bytes, read as `type(1) length(1) value`. It is signed if

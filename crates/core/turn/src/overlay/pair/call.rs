@@ -1,0 +1,301 @@
+//! A pair's call on the overlay: when it opens, what the edge says of it, and when it ends.
+
+use rand::Rng;
+use rtp::RecentPackets;
+use serde::{Deserialize, Serialize};
+use wire::access::{Down, Epoch, Reason, Refusal, State, Up};
+use wire::embedded::ToEdge;
+use wire::{Instant, Kind, Span, Trouble};
+
+use super::Pair;
+use crate::overlay::hello::Meant;
+use crate::overlay::post::Author;
+use crate::overlay::takeover::Tenure;
+use crate::overlay::usage::Usage;
+use crate::overlay::video::{Outcome, Video};
+use crate::overlay::{Context, News, Verdict};
+use crate::users::{CallQuotas, Permit};
+
+/// The interval at which an invitation is retransmitted, and the one at which an admitted call is reviewed.
+const INVITE_EVERY: Span = Span::from_millis(250);
+const REVIEW_EVERY: Span = Span::from_secs(1);
+
+/// A call that is not admitted is given up after this long: admission decides within 6 s.
+const PATIENCE: Span = Span::from_secs(10);
+
+/// The far server sends a note at each review. After this long without one it may have closed its end, and is invited
+/// again. The call stays admitted for as long as its client uses it, since a new one could be refused.
+const UNHEARD: Span = Span::from_secs(3);
+
+/// The least time between a call's end and the next one's opening, in which the last call's packets grow too old.
+const PAUSE: Span = Span::from_millis(500);
+
+/// The pause when this server is at its call limit, or its edge is draining: as long as after a refusal.
+const FULL_PAUSE: Span = Span::from_secs(5);
+
+/// How long the call of a client of ICE outlives its allocation. pion releases its allocations before it restarts ICE, and
+/// a connection may break at any time. It is less than a port's shortest quarantine.
+const KEPT: Span = Span::from_secs(8);
+
+/// How long a packet is remembered. A later copy is dropped for its age.
+const COPY_MEMORY: Span = Span::from_secs(1);
+
+/// What the two servers say to each other, as control packets of the call. Any may be lost.
+#[derive(Serialize, Deserialize)]
+enum Note {
+    /// The incarnation of the sender's allocation, which is still there.
+    Here(u64),
+    Goodbye,
+}
+
+/// A call, from its opening to its end.
+pub struct Call {
+    epoch: Epoch,
+    pub is_admitted: bool,
+    /// When it opened, or the far server was last heard.
+    pub heard: Instant,
+    /// When the far server is next sent a note or an invitation.
+    next_note: Instant,
+    pub usage: Usage,
+    pub tenure: Tenure,
+    pub video: Video,
+    /// What the client has lately been handed.
+    pub handed: RecentPackets,
+    /// Its unit of the server's limit.
+    _permit: Permit,
+}
+
+impl Pair {
+    /// Prepares a call, unless the pair has had one: clients refresh channels long after they stop using them.
+    pub fn expect(&mut self, cx: &mut Context, quotas: CallQuotas) {
+        if self.verdict != Verdict::Admitted && !self.acquire(cx, quotas) {
+            cx.shared.note_refusal(cx.now, self.leg, self.near.user, Trouble::OverQuota);
+            self.decide(cx, Verdict::Refused);
+        }
+        if self.call.as_ref().is_some_and(|call| matches!(call.tenure, Tenure::Invited)) {
+            self.claim(cx, None);
+        }
+    }
+
+    /// Opens the call if it is not open. After an invitation it counts against the far user's quota alone, so that nobody
+    /// can use up another's.
+    pub(super) fn want(&mut self, cx: &mut Context) {
+        if self.call.is_some() || cx.now < self.not_before {
+            return;
+        }
+        let Some(_permit) = cx.shared.commons.calls(cx.shared.most_calls).take() else {
+            (self.not_before, self.is_refused) = (cx.now + FULL_PAUSE, true);
+            cx.shared.note_refusal(cx.now, self.leg, self.near.user, Trouble::Refused(Reason::Capacity));
+            return self.decide(cx, Verdict::Refused);
+        };
+        let (terms, id) = (self.near.terms, (self.near.port, self.far.address));
+        self.call = Some(Box::new(Call {
+            epoch: Epoch { incarnation: cx.shared.random.random(), moves: 0 },
+            is_admitted: false,
+            heard: cx.now,
+            next_note: cx.now,
+            usage: Usage::new(cx.now),
+            tenure: Tenure::default(),
+            video: Video::new(cx.now, terms.video),
+            handed: RecentPackets::new(COPY_MEMORY + terms.deadline.extra()),
+            _permit,
+        }));
+        cx.shared.calls.insert(self.leg, id);
+        cx.shared.calls_by_owner.insert((self.near.owner, id));
+        self.decide(cx, Verdict::Pending);
+        self.tell_edge(
+            cx,
+            ToEdge::Join {
+                video_limit: terms.video,
+                homes: [cx.shared.site, self.far.site],
+                last_mile: self.last_mile.least(),
+                user: self.near.user,
+                deadline: terms.deadline,
+            },
+        );
+        self.attach(cx, false);
+        if let Some((edge, Author { last_mile, deadline, .. })) = self.far_end {
+            self.tell_edge(cx, ToEdge::Expect { edge, last_mile, deadline });
+        }
+        self.alarm = cx.now;
+    }
+
+    /// Wants the call for the local user. Returns false if that would exceed the quota.
+    pub(super) fn acquire(&mut self, cx: &mut Context, quotas: CallQuotas) -> bool {
+        // During a pause no call opens, so nothing is charged.
+        let is_paused = self.call.is_none() && cx.now < self.not_before;
+        let take = || if is_paused { quotas.audio.take() } else { quotas.open(cx.now) };
+        let Some(permit) = self.permit.take().or_else(take) else { return false };
+        self.want(cx);
+        self.permit = self.call.is_some().then_some(permit);
+        true
+    }
+
+    pub fn on_signal(&mut self, cx: &mut Context, signal: Down) {
+        let Some(call) = &self.call else { return };
+        match signal {
+            Down::Status { epoch, state, .. } if epoch == call.epoch => self.on_status(cx, state),
+            Down::Elsewhere if !call.is_admitted => {
+                self.on_refusal(cx, Refusal { reason: Reason::Capacity, retry_after: FULL_PAUSE })
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn on_note(&mut self, cx: &mut Context, note: &[u8]) {
+        match wire::decode(note) {
+            Ok(Note::Here(incarnation)) => self.meant = Meant::Incarnation(incarnation),
+            Ok(Note::Goodbye) => self.leave(cx, PAUSE),
+            Err(_) => {}
+        }
+    }
+
+    fn on_status(&mut self, cx: &mut Context, state: State) {
+        let (video, call) = match (state, &mut self.call) {
+            (State::Refused(refusal), _) => return self.on_refusal(cx, refusal),
+            (State::Admitted { video, .. }, Some(call)) => (video, call),
+            _ => return,
+        };
+        let is_news = !std::mem::replace(&mut call.is_admitted, true);
+        if is_news {
+            (call.heard, call.next_note, self.is_refused) = (cx.now, cx.now, false);
+            call.usage.on_admitted(cx.now);
+        }
+        match call.video.on_status(cx.now, video) {
+            Some(Outcome::Refused) => cx.counters.calls_refused += 1,
+            Some(Outcome::Inherited) => self.attach(cx, false),
+            None => {}
+        }
+        if is_news {
+            cx.counters.calls_admitted += 1;
+            self.decide(cx, Verdict::Admitted);
+            self.review(cx);
+            for (sent_at, kind, payload) in std::mem::take(&mut self.waiting) {
+                self.forward(cx, sent_at, kind, &payload);
+            }
+        }
+    }
+
+    fn on_refusal(&mut self, cx: &mut Context, Refusal { reason, retry_after }: Refusal) {
+        cx.counters.calls_refused += 1;
+        self.is_refused = true;
+        self.leave(cx, retry_after.max(PAUSE));
+        self.decide(cx, reason.age_ms().map_or(Verdict::Refused, |age_ms| Verdict::Slow { age_ms }));
+    }
+
+    /// When the call is over, if nothing more comes.
+    pub(super) fn end(&self) -> Instant {
+        let Some(call) = &self.call else { return Instant::NEVER };
+        let checks_show_use = self.last_mile.is_ice() && !self.is_far_end_without_posts();
+        let end = match call.is_admitted {
+            true => call.tenure.end(&call.usage).unwrap_or(call.usage.end(checks_show_use)),
+            false => call.heard + PATIENCE,
+        };
+        end.min(self.kept_until.unwrap_or(end))
+    }
+
+    /// Does what is due, and sets the alarm.
+    pub fn review(&mut self, cx: &mut Context) {
+        // The stamps are not in order: a worker that finds a backlog dates what it reads next from before that.
+        let (waiting, max_age) = (self.waiting.len(), self.max_age());
+        self.waiting.retain(|(sent_at, ..)| cx.now < *sent_at + max_age);
+        cx.counters.unadmitted += (waiting - self.waiting.len()) as u64;
+        if cx.now >= self.end() {
+            self.hang_up(cx, false);
+        }
+        if let Some(challenge) = self.last_mile.poll_request(cx.now) {
+            cx.shared.news.push_back((self.near.port, News::Challenge(self.far.address, challenge)));
+        }
+        let next = match &mut self.call {
+            None => self.waiting.back().map_or(Instant::NEVER, |(sent_at, ..)| *sent_at + max_age),
+            Some(call) if cx.now < call.next_note => call.next_note,
+            Some(call) if call.is_admitted => {
+                let (is_unheard, has_asked) = (cx.now >= call.heard + UNHEARD, call.video.review(cx.now));
+                if is_unheard && self.kept_until.is_none() {
+                    self.invite(cx, None);
+                }
+                self.say(cx, &Note::Here(self.near.incarnation));
+                if has_asked {
+                    self.attach(cx, false);
+                }
+                self.report_echoes(cx);
+                cx.now + REVIEW_EVERY
+            }
+            Some(_) => {
+                // A client of ICE claims by its data. Any other may be waiting for its channel.
+                if self.permit.is_none() || self.last_mile.is_ice() || !self.claim(cx, None) {
+                    self.invite(cx, None);
+                }
+                cx.now + INVITE_EVERY
+            }
+        };
+        self.call.iter_mut().for_each(|call| call.next_note = next);
+        self.alarm = next.min(self.last_mile.deadline()).min(self.end());
+    }
+
+    /// The allocation has ended, perhaps because its user `is_denied`.
+    pub fn release(&mut self, cx: &mut Context, is_denied: bool) {
+        let may_go_on = |call: &Call| call.is_admitted && call.usage.is_open() && self.last_mile.is_ice();
+        if is_denied || !self.call.as_deref().is_some_and(may_go_on) {
+            self.hang_up(cx, is_denied);
+        }
+        self.last_mile.end_call();
+        self.kept_until = Some(cx.now + KEPT);
+    }
+
+    fn hang_up(&mut self, cx: &mut Context, is_denied: bool) {
+        if self.is_admitted() {
+            self.say(cx, &Note::Goodbye);
+        }
+        if is_denied && self.call.is_some() {
+            self.tell_edge(cx, ToEdge::Denied);
+        }
+        self.leave(cx, PAUSE);
+    }
+
+    /// Ends the call, and opens no other for the length of the `pause`.
+    fn leave(&mut self, cx: &mut Context, pause: Span) {
+        self.report_echoes(cx);
+        self.attach(cx, true);
+        self.last_mile.end_call();
+        if self.call.take().is_some() {
+            self.tell_edge(cx, ToEdge::Signal(Up::Leave));
+            cx.shared.calls.remove(&self.leg);
+            cx.shared.calls_by_owner.remove(&(self.near.owner, (self.near.port, self.far.address)));
+            (self.permit, self.not_before) = (None, cx.now + pause + self.near.terms.deadline.extra());
+        }
+    }
+
+    fn decide(&mut self, cx: &mut Context, verdict: Verdict) {
+        if self.verdict != Verdict::Admitted && std::mem::replace(&mut self.verdict, verdict) != verdict {
+            cx.shared.news.push_back((self.near.port, News::Verdict));
+        }
+    }
+
+    pub(super) fn attach(&self, cx: &mut Context, hung_up: bool) {
+        let Some(call) = &self.call else { return };
+        let attach = Up::Attach {
+            epoch: call.epoch,
+            standby: None,
+            ticket: None,
+            hung_up,
+            is_goodbye: false,
+            last_mile: None,
+            video: call.video.request(),
+            reception: None,
+            is_failover: false,
+        };
+        self.tell_edge(cx, ToEdge::Signal(attach));
+    }
+
+    fn report_echoes(&mut self, cx: &mut Context) {
+        let echoes = self.last_mile.take_echoes();
+        if !echoes.is_empty() {
+            self.tell_edge(cx, ToEdge::Echoes(echoes));
+        }
+    }
+
+    fn say(&mut self, cx: &mut Context, note: &Note) {
+        self.write(cx, cx.now, Kind::Control, &wire::encode(note));
+    }
+}

@@ -1,0 +1,281 @@
+//! A pair: one local allocation and one other allocation of the fleet, and the way of each packet between them.
+//!
+//! ICE tries many pairs to use one. So its checks go by [post](super::post), and reserve nothing. The first other packet
+//! opens a [`call`], for audio alone. The plain start of a DTLS handshake goes by post too, which hides most of the wait for
+//! admission. All that is encrypted waits, so no handshake finishes on a call that is refused.
+
+mod call;
+mod far_end;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use rand::Rng;
+use rtp::{Classifier, Handshake};
+use wire::embedded::{self, Envelope, ToEdge};
+use wire::prefetch::Pass;
+use wire::{CallId, Claims, Instant, Kind, Leg, Party, RelayId};
+
+use self::call::Call;
+use super::framing::{self, Deframed, Deframer, Framer};
+use super::hello::Meant;
+use super::last_mile::LastMile;
+use super::post::Author;
+use super::takeover::session_of;
+use super::usage::{Side, is_plain_handshake};
+use super::{Context, Dated, Far, Near, Packet, SharedState, Verdict, is_check};
+use crate::users::{CallQuotas, Permit};
+
+/// The limits on packets queued for admission: no more than an edge then accepts in one burst.
+const MOST_WAITING_BYTES: usize = 24_000;
+const MOST_WAITING: usize = 64;
+
+pub struct Pair {
+    pub near: Near,
+    pub far: Far,
+    pub leg: Leg,
+    /// When [`Self::review`] is next due.
+    pub alarm: Instant,
+    call: Option<Box<Call>>,
+    /// Which allocation at the far address it is for, so that a client that keeps sending can't reach the port's next owner.
+    meant: Meant,
+    /// The far end's relay, and what that has said of itself by post.
+    far_end: Option<(RelayId, Author)>,
+    /// The far server has sent a hello.
+    has_had_hello: bool,
+    /// The session of its client's latest check.
+    session: Option<u64>,
+    /// What became of the latest attempt. A pair that was once admitted stays so, since later requests are refreshes.
+    verdict: Verdict,
+    /// Its latest call was refused. Until one is admitted nothing goes by post, so that ICE finds the pair broken.
+    is_refused: bool,
+    not_before: Instant,
+    /// Its allocation has ended, and its call is kept until then for another pair to take over.
+    kept_until: Option<Instant>,
+    /// Its unit of the local user's quota, held from that user's first use until the call ends.
+    permit: Option<Permit>,
+    waiting: VecDeque<(Instant, Kind, Vec<u8>)>,
+    classifier: Classifier,
+    handshake: Handshake,
+    pub last_mile: LastMile,
+    framer: Framer,
+    deframer: Deframer,
+}
+
+impl Pair {
+    /// Both servers derive the call's name from the two addresses, so they need no prior contact.
+    pub fn new(now: Instant, shared: &mut SharedState, near: Near, far: Far) -> Self {
+        let (own, peer) = (SocketAddr::new(shared.hellos.own, near.port), far.address);
+        let call = CallId::named(&format!("{}{}/{}", Claims::FLEET_CALLS, own.min(peer), own.max(peer)));
+        Self {
+            near,
+            far,
+            leg: Leg { call, party: if own < peer { Party::A } else { Party::B } },
+            alarm: Instant::NEVER,
+            call: None,
+            meant: Meant::MadeBy(now),
+            far_end: None,
+            has_had_hello: false,
+            session: None,
+            verdict: Verdict::Pending,
+            is_refused: false,
+            not_before: Instant(0),
+            kept_until: None,
+            permit: None,
+            waiting: VecDeque::new(),
+            classifier: Classifier::default(),
+            handshake: Handshake::default(),
+            last_mile: LastMile::new(near.round_trip, near.terms.deadline.max_age(), shared.random.random()),
+            framer: Framer::new(shared.random.random()),
+            deframer: Deframer::default(),
+        }
+    }
+
+    pub fn verdict(&self) -> Verdict {
+        self.verdict
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.alarm == Instant::NEVER
+    }
+
+    /// Whether its allocation and its call have both ended.
+    pub fn is_over(&self) -> bool {
+        self.kept_until.is_some() && self.call.is_none()
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.call.as_ref().is_some_and(|call| call.is_admitted)
+    }
+
+    fn max_age(&self) -> wire::Span {
+        self.near.terms.deadline.max_age()
+    }
+
+    /// Takes a packet from the client. Returns a request for it, if one is due.
+    pub fn send(&mut self, cx: &mut Context, packet: Packet, quotas: CallQuotas) -> Option<Vec<u8>> {
+        let is_echo = self.last_mile.on_echo(cx.now, packet.payload);
+        let request = if is_echo { None } else { self.date_and_pass_on(cx, packet, quotas) };
+        if self.call.is_none() {
+            self.last_mile.end_call();
+        }
+        self.alarm = self.alarm.min(self.last_mile.deadline());
+        request
+    }
+
+    fn date_and_pass_on(
+        &mut self,
+        cx: &mut Context,
+        Packet { sent_at, payload }: Packet,
+        quotas: CallQuotas,
+    ) -> Option<Vec<u8>> {
+        let Some(arrived) = self.last_mile.arrival(cx.now, sent_at, payload) else {
+            cx.counters.late_dropped += 1;
+            self.note_use(cx.now, Side::Near, payload);
+            return None;
+        };
+        self.handshake.on_sent(payload);
+        let kind = self.classifier.classify(cx.now, payload);
+        let (sent_at, request) = self.last_mile.on_packet(cx.now, arrived, payload, kind);
+        if self.classifier.is_surplus_resend(cx.now, payload) {
+            cx.counters.duplicates_dropped += 1;
+        } else if cx.now - sent_at >= self.max_age() {
+            cx.counters.late_dropped += 1;
+        } else {
+            self.pass_on(cx, sent_at, kind, payload, quotas);
+        }
+        self.note_use(cx.now, Side::Near, payload);
+        request
+    }
+
+    fn note_use(&mut self, now: Instant, from: Side, payload: &[u8]) {
+        self.call.iter_mut().for_each(|call| call.usage.on_packet(now, from, payload));
+    }
+
+    fn pass_on(
+        &mut self,
+        cx: &mut Context,
+        sent_at: Instant,
+        kind: Kind,
+        payload: &[u8],
+        quotas: CallQuotas,
+    ) {
+        if is_check(payload) {
+            self.session = session_of(payload);
+        }
+        // What comes faster than speech counts as video, whatever it looks like.
+        let may_post = kind == Kind::Audio && !self.is_refused && !self.is_far_end_without_posts();
+        let is_stun = rtp::is_stun(payload);
+        if !(may_post && is_stun) {
+            let is_within_quota = self.acquire(cx, quotas)
+                && (kind != Kind::Video
+                    || self.call.as_mut().is_none_or(|it| it.video.acquire(cx.now, quotas.video)));
+            if !is_within_quota {
+                return cx.counters.over_quota += 1;
+            }
+        }
+        if !is_stun {
+            self.claim(cx, Some(payload));
+        }
+        let starts_handshake =
+            || self.call.is_some() && self.far_end.is_some() && is_plain_handshake(payload);
+        if self.is_admitted() {
+            self.forward(cx, sent_at, kind, payload);
+        } else if may_post && (is_stun || starts_handshake()) {
+            self.send_by_post(cx, payload);
+        } else {
+            self.wait(cx, sent_at, kind, payload);
+        }
+    }
+
+    fn forward(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
+        if let Some(call) = self.call.as_mut().filter(|_| kind == Kind::Video) {
+            let (has_asked, is_refused) =
+                (call.video.on_packet(cx.now, payload.len()), call.video.is_refused());
+            if has_asked {
+                self.attach(cx, false);
+            }
+            if is_refused {
+                return cx.counters.unadmitted += 1;
+            }
+        }
+        cx.counters.sent_overlay += 1;
+        self.write(cx, sent_at, kind, payload);
+    }
+
+    /// Queues a packet until the call is admitted.
+    fn wait(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
+        self.waiting.push_back((sent_at, kind, payload.to_vec()));
+        while self.waiting.len() > MOST_WAITING
+            || self.waiting.iter().map(|(_, _, payload)| payload.len()).sum::<usize>() > MOST_WAITING_BYTES
+        {
+            self.waiting.pop_front();
+            cx.counters.unadmitted += 1;
+        }
+        self.alarm = self.alarm.min(sent_at + self.max_age());
+    }
+
+    pub fn prefetch(&self, pass: Pass) -> Option<()> {
+        let pass = pass.follow(self)?;
+        let call = self.call.as_deref()?;
+        if pass.receives() {
+            pass.fetch(&call.is_admitted);
+            self.classifier.prefetch(pass);
+            self.last_mile.prefetch(pass);
+        } else {
+            call.handed.prefetch(pass.follow(call)?);
+        }
+        Some(())
+    }
+
+    /// Takes a packet from the edge, and returns the payload for the client if that is what it brought.
+    pub fn on_packet<'a>(
+        &mut self,
+        cx: &mut Context,
+        packet: embedded::Packet,
+        body: &'a [u8],
+    ) -> Option<Dated<'a>> {
+        let is_late = cx.now - packet.sent_at > self.max_age();
+        let call = self.call.as_mut()?;
+        if is_late {
+            cx.counters.late_dropped += u64::from(packet.kind.is_media());
+            return None;
+        }
+        call.heard = cx.now;
+        match self.deframer.deframe(packet.kind, body) {
+            Deframed::Payload(payload) if packet.kind.is_media() => {
+                return Some((self.hand_over(cx, packet.sent_at, &payload)?, payload));
+            }
+            Deframed::Payload(note) => self.on_note(cx, &note),
+            Deframed::Duplicate => cx.counters.duplicates_dropped += 1,
+            Deframed::Piece => {}
+        }
+        None
+    }
+
+    /// Takes a `payload` for the client that was sent then. Unless it is late or a copy, returns the time by which it expires.
+    fn hand_over(&mut self, cx: &mut Context, sent_at: Instant, payload: &[u8]) -> Option<Instant> {
+        self.note_use(cx.now, Side::Far, payload);
+        let Some(sent_at) = self.last_mile.on_delivery(cx.now, sent_at, payload) else {
+            cx.counters.late_dropped += 1;
+            return None;
+        };
+        let is_copy = self.handshake.is_copy(payload)
+            || self.call.as_mut().is_some_and(|call| call.handed.is_copy(cx.now, payload));
+        cx.counters.duplicates_dropped += u64::from(is_copy);
+        (!is_copy).then_some(sent_at)
+    }
+
+    fn write(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
+        let (packet, outbox) =
+            (embedded::Packet { leg: self.leg, kind, sent_at }, cx.shared.outbox(self.leg));
+        self.framer
+            .frame(kind, payload, framing::PIECE)
+            .for_each(|(head, piece)| outbox.send(packet, &head, piece));
+    }
+
+    fn tell_edge(&self, cx: &mut Context, message: ToEdge) {
+        let envelope = Envelope { worker: cx.shared.worker, leg: self.leg, message };
+        cx.shared.outbox(self.leg).tell(envelope);
+    }
+}

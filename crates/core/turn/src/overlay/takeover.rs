@@ -1,0 +1,112 @@
+//! A call keeps its place when ICE moves it to another pair, as in a restart after a change of network.
+//!
+//! A client that begins to use a pair *claims* the place of the call that it continues. Each of the pair's two servers asks
+//! every server of its own site, so one end of the old call is enough. An end that the claim fits *yields*: its edge hands
+//! its reservation to the new call's edge, as it would for a party that moves, and carries what still comes unreserved.
+//!
+//! Each pair stays a call of its own on the overlay. So a claim that fits the wrong call can move a reservation between two
+//! calls of the same users, but never a packet.
+
+use serde::{Deserialize, Serialize};
+use stun_types::attribute::Username;
+use stun_types::message::Message;
+use wire::{CallId, Instant, Leg, Span};
+
+use super::usage::{Side, Usage};
+
+/// A client has left a pair when it has sent no data there for this long: five packets of audio.
+const LEFT: Span = Span::from_millis(100);
+
+/// The same when nothing else shows that the calls are one. Opus sends every 400 ms in a silence.
+const SURELY_LEFT: Span = Span::from_millis(450);
+
+/// A claim is repeated after this long, and then at doubling intervals until it is so old. It has no answer.
+const REPEATS: (Span, Span) = (Span::from_millis(120), Span::from_millis(2_500));
+
+/// An end that has yielded claims its place back if its client still sends there after this long.
+const RECLAIM: Span = Span::from_millis(500);
+
+/// Its call ends once it has carried no data for this long.
+const ABANDONED: Span = Span::from_secs(1);
+
+/// "The call of this leg continues one between the same users."
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Claim {
+    pub heir: Leg,
+    /// The hashes of the near user and the far one.
+    pub owners: [u64; 2],
+    /// The one whose client has moved to the new pair.
+    pub mover: Side,
+    pub evidence: Evidence,
+}
+
+/// What tells a call from others of the same two users.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Evidence {
+    /// A digest of the two user name fragments of ICE. They are the same on every pair until a restart.
+    pub session: Option<u64>,
+    /// The SSRC of a packet that the mover has sent. A restart keeps those.
+    pub stream: Option<u32>,
+    pub is_ice: bool,
+    pub is_new_connection: bool,
+}
+
+impl Claim {
+    /// Whether it is for a call of its users with this `usage`, and this `session` if that `is_ice`.
+    pub fn fits(&self, now: Instant, usage: &Usage, (is_ice, session): (bool, Option<u64>)) -> bool {
+        let (evidence, moved) = (self.evidence, usage.last_from(self.mover));
+        // Each direction's reservation follows its sender. Word of the far client counts only as a sign that it is gone.
+        let has_left = |quiet| moved.map_or(self.mover == Side::Near, |last| now >= last + quiet);
+        match evidence.stream {
+            _ if evidence.session.is_some() && evidence.session == session => has_left(LEFT),
+            _ if evidence.is_new_connection || evidence.is_ice != is_ice => false,
+            Some(stream) => usage.streams().contains(&stream) && has_left(LEFT),
+            // A connection that has only a data channel.
+            None if is_ice => usage.streams().is_empty() && has_left(LEFT),
+            // A client without ICE binds a channel before it sends. Its old call has fallen silent in one direction.
+            None => moved.is_some_and(|last| usage.last_data() >= last + LEFT) && has_left(SURELY_LEFT),
+        }
+    }
+}
+
+/// One end's standing in takeovers.
+#[derive(Clone, Copy, Default)]
+pub enum Tenure {
+    /// Its client has not used the call.
+    #[default]
+    Invited,
+    /// Its client began to use the call then, and the next claim is due then.
+    Claimed {
+        since: Instant,
+        next: Instant,
+    },
+    Yielded(Instant),
+}
+
+impl Tenure {
+    /// Notes that the client uses the call, and says whether to send a claim.
+    pub fn is_claim_due(&mut self, now: Instant) -> bool {
+        let since = match *self {
+            Self::Invited => now,
+            Self::Yielded(at) if now >= at + RECLAIM => now,
+            Self::Claimed { since, next } if now >= next && now < since + REPEATS.1 => since,
+            Self::Yielded(_) | Self::Claimed { .. } => return false,
+        };
+        *self = Self::Claimed { since, next: now + (now - since).max(REPEATS.0) };
+        true
+    }
+
+    /// When a call with this `usage` is over, if it has yielded, and the far client does not go on sending there.
+    pub fn end(self, usage: &Usage) -> Option<Instant> {
+        let Self::Yielded(at) = self else { return None };
+        let is_far_ends = usage.last_from(Side::Far).is_some_and(|last| last >= at + RECLAIM);
+        (!is_far_ends).then(|| usage.last_data().max(at) + ABANDONED)
+    }
+}
+
+/// The [session](Evidence::session) of a `check`. Its user name is the two fragments, the receiver's first.
+pub fn session_of(check: &[u8]) -> Option<u64> {
+    let username = Message::from_bytes(check).ok()?.attribute::<Username>().ok()?;
+    let (first, second) = username.username().split_once(':')?;
+    Some(CallId::named(&[first.min(second), first.max(second)].join(":")).0)
+}

@@ -1,0 +1,130 @@
+//! What a pair's call has carried. That decides when the call is over, and whether another pair continues it.
+
+use rtp::Protocol;
+use serde::{Deserialize, Serialize};
+use wire::{Instant, Span};
+
+/// The longest that a call is kept without a packet.
+const IDLE: Span = Span::from_secs(60);
+
+/// An ICE agent checks the pair that it has selected at least every 6 s (RFC 7675, section 5.1). Checks that come less
+/// often are of a spare pair.
+const CONSENT: Span = Span::from_secs(7);
+
+/// How long a client of ICE keeps a call on which it has not begun to encrypt. DTLS retransmits after a second.
+const UNUSED: Span = Span::from_millis(1_500);
+
+/// ICE has found its best pair within this long of the first that works.
+const SETTLING: Span = Span::from_secs(2);
+
+/// The most streams that are remembered.
+const MOST_STREAMS: usize = 16;
+
+/// One of a pair's two clients, as one of its servers sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    Near,
+    Far,
+}
+
+pub struct Usage {
+    /// When it was opened or admitted, and when it was last used.
+    began: Instant,
+    used: Instant,
+    /// When each side last sent anything but STUN.
+    data: [Option<Instant>; 2],
+    /// The SSRCs of its RTP, either way.
+    streams: Vec<u32>,
+    /// Its first data was a ClientHello, so it is not the continuation of a connection that was up.
+    is_new_connection: bool,
+    /// It has carried more than checks and the start of a handshake.
+    is_established: bool,
+    /// Its latest packet of DTLS was an alert, as is sent to close a connection.
+    is_closing: bool,
+}
+
+impl Usage {
+    pub fn new(now: Instant) -> Self {
+        let (is_new_connection, is_established, is_closing) = Default::default();
+        let (data, streams) = Default::default();
+        Self { began: now, used: now, data, streams, is_new_connection, is_established, is_closing }
+    }
+
+    pub fn on_admitted(&mut self, now: Instant) {
+        (self.began, self.used) = (now, now);
+    }
+
+    pub fn on_packet(&mut self, now: Instant, from: Side, packet: &[u8]) {
+        match Protocol::of(packet) {
+            Protocol::Stun => return self.used = if now < self.used + CONSENT { now } else { self.used },
+            Protocol::Rtp(header) if !self.streams.contains(&header.ssrc) => {
+                self.streams.truncate(MOST_STREAMS - 1);
+                self.streams.insert(0, header.ssrc);
+            }
+            Protocol::Dtls => self.is_closing = is_alert(packet),
+            _ => {}
+        }
+        if !self.is_established {
+            self.is_new_connection |= self.data == [None; 2] && is_client_hello(packet);
+            self.is_established = !is_plain_handshake(packet);
+        }
+        (self.used, self.data[from as usize]) = (now, Some(now));
+    }
+
+    /// When the call is over, if nothing more comes.
+    ///
+    /// ICE may begin a connection on a pair, and then find a direct path. If the client's `checks_show_use`, such a call ends
+    /// soon after they have stopped.
+    pub fn end(&self, checks_show_use: bool) -> Instant {
+        let was_brief = self.is_new_connection && self.last_data() < self.began + SETTLING;
+        match checks_show_use {
+            true if !self.is_established => self.last_data() + UNUSED,
+            true if was_brief => self.used + CONSENT,
+            _ => self.used + IDLE,
+        }
+    }
+
+    /// When `side` last sent data, if it ever has.
+    pub fn last_from(&self, side: Side) -> Option<Instant> {
+        self.data[side as usize]
+    }
+
+    /// When either side did, or else when the call began.
+    pub fn last_data(&self) -> Instant {
+        self.data.into_iter().flatten().fold(self.began, Instant::max)
+    }
+
+    pub fn streams(&self) -> &[u32] {
+        &self.streams
+    }
+
+    pub fn is_new_connection(&self) -> bool {
+        self.is_new_connection
+    }
+
+    /// Whether it has carried a connection that neither client has closed.
+    pub fn is_open(&self) -> bool {
+        self.is_established && !self.is_closing
+    }
+}
+
+/// Whether `packet` is only DTLS handshake records of epoch 0. No handshake finishes by those, since Finished is encrypted.
+pub fn is_plain_handshake(mut packet: &[u8]) -> bool {
+    while let [22, 0xfe, _, 0, 0, _, _, _, _, _, _, high, low, rest @ ..] = packet {
+        match rest.get(usize::from(u16::from_be_bytes([*high, *low]))..) {
+            Some([]) => return true,
+            Some(next) => packet = next,
+            None => break,
+        }
+    }
+    false
+}
+
+fn is_client_hello(packet: &[u8]) -> bool {
+    is_plain_handshake(packet) && packet.get(13) == Some(&1)
+}
+
+/// DTLS 1.3 hides a record's type. But only an alert is so short: a header, two bytes, the type and a tag (RFC 9147).
+fn is_alert(packet: &[u8]) -> bool {
+    matches!(packet, [21, ..]) || (matches!(packet, [0x20..=0x3f, ..]) && packet.len() <= 5 + 2 + 1 + 16)
+}

@@ -1,0 +1,137 @@
+//! A client of ICE is admitted when it first uses a pair, and not when it checks one.
+
+use meshline_turn::Rules;
+use wire::Span;
+
+use super::connection::*;
+use super::{AUDIO, calls};
+use crate::client::CHANNEL;
+use crate::world::{LONDON, NEW_YORK, World};
+
+/// Each user has two allocations at each of two servers. Returns how many of the checks of all pairs arrive.
+fn check_sixteen_pairs(world: &mut World) -> usize {
+    let mut ends =
+        [0, 1].map(|side| [FIRST, FIRST, SECOND, SECOND].map(|it| allocate(world, USERS[side], it[side])));
+    let [near, far] = &mut ends;
+    for a in near {
+        for b in &mut *far {
+            a.permit(world, b.relayed).unwrap();
+            b.permit(world, a.relayed).unwrap();
+            check(world, a, b, 1);
+            check(world, b, a, 1);
+        }
+    }
+    ends.iter().flatten().map(|it| it.collect(world).len()).sum()
+}
+
+fn admitted(world: &World) -> u64 {
+    world.hosts.values().map(|it| it.server.counters().calls_admitted).sum::<u64>() / 2
+}
+
+#[test]
+fn checks_arrive_and_reserve_nothing() {
+    let mut world = World::new(100.0, Rules::default());
+    assert_eq!((check_sixteen_pairs(&mut world), calls(&world), admitted(&world)), (32, 0, 0));
+}
+
+#[test]
+fn they_arrive_on_a_full_link_and_go_round_one_that_is_cut() {
+    let mut world = World::new(1.0, Rules::default());
+    fill(&mut world);
+    assert_eq!(check_sixteen_pairs(&mut world), 32);
+
+    let mut world = World::new(100.0, Rules::default());
+    world.cut.insert([LONDON.site, NEW_YORK.site]);
+    world.run(Span::from_secs(5));
+    assert_eq!((check_sixteen_pairs(&mut world), admitted(&world)), (32, 0));
+}
+
+/// The overlay takes 35 ms. The ClientHello is too long for one post.
+#[test]
+fn a_handshake_waits_for_admission_for_one_round_trip_at_most() {
+    for client in [0, 1] {
+        let mut world = World::new(100.0, Rules::default());
+        let call = checked_pair(&mut world, USERS, FIRST, 1);
+        let (began, hello) =
+            (world.now, [&CLIENT_HELLO[..11], &1_200_u16.to_be_bytes(), &[1; 1_200]].concat());
+        let times =
+            [(client, &hello[..]), (1 - client, &FINISHED), (client, &FINISHED)].map(|(side, record)| {
+                call.parties[side].send_on_channel(&mut world, record);
+                let inbox = call.parties[1 - side].client.address;
+                while !world.inboxes.get(&inbox).into_iter().flatten().any(|(_, it)| it[4..] == *record) {
+                    world.run(Span::from_millis(1));
+                    assert!(world.now < began + Span::from_secs(1));
+                }
+                (world.now - began).0 / 1_000 / 35
+            });
+        assert_eq!((times, calls(&world)), ([1, 4, 5], 1));
+    }
+}
+
+#[test]
+fn a_refused_call_finishes_no_handshake_and_then_fails_its_checks_until_there_is_room() {
+    let mut world = World::new(1.0, Rules::default());
+    let mut others = fill(&mut world);
+    let mut call = checked_pair(&mut world, USERS, FIRST, 1);
+    call.parties[1].send_on_channel(&mut world, &CLIENT_HELLO);
+    for side in [0, 1, 0, 1, 0, 1, 0, 1] {
+        assert!(!call.carries(&mut world, side, &FINISHED));
+    }
+    let [a, b] = &mut call.parties;
+    check(&mut world, a, b, 1);
+    assert_eq!(b.collect(&mut world), []);
+
+    others[0][0].refresh(&mut world, 0).unwrap();
+    world.run(Span::from_secs(6));
+    check(&mut world, a, b, 1);
+    assert_eq!(b.collect(&mut world).len(), 1);
+    assert!(call.connects(&mut world));
+}
+
+#[test]
+fn a_call_that_goes_direct_in_its_handshake_holds_nothing_two_seconds_later() {
+    let mut world = World::new(100.0, Rules::default());
+    let mut call = checked_pair(&mut world, USERS, FIRST, 1);
+    call.parties[1].send_on_channel(&mut world, &CLIENT_HELLO);
+    let [a, b] = &mut call.parties;
+    let held = [0; 4].map(|_| {
+        check(&mut world, a, b, 1);
+        world.run(Span::from_millis(500));
+        calls(&world)
+    });
+    assert_eq!((held[0], held[3]), (1, 0));
+}
+
+/// Neither sends data after the handshake. An agent checks its selected pair every 5 s, and a spare one every 25.
+#[test]
+fn checks_keep_the_call_of_a_selected_pair_and_not_that_of_a_spare() {
+    for (interval, held) in [(5, 1), (25, 0)] {
+        let mut world = World::new(100.0, Rules::default());
+        let mut call = checked_pair(&mut world, USERS, FIRST, 1);
+        assert!(call.connects(&mut world));
+        let [a, b] = &mut call.parties;
+        for second in 1..=80 {
+            world.run(Span::from_secs(1));
+            (second % interval == 0).then(|| check(&mut world, a, b, 1));
+            assert!(second < 9 || calls(&world) == held, "after {second} s");
+        }
+    }
+}
+
+/// Such a server opens a call for each pair that its client names, and reads no post.
+#[test]
+fn beside_a_server_of_an_earlier_release_checks_take_the_call_that_it_opens() {
+    let mut world = World::new(100.0, Rules::default());
+    world.without_posts = Some(NEW_YORK);
+    let [mut a, mut b] = [0, 1].map(|side| allocate(&mut world, USERS[side], FIRST[side]));
+    a.permit(&mut world, b.relayed).unwrap();
+    check(&mut world, &mut a, &b, 1);
+    b.bind(&mut world, CHANNEL, a.relayed).unwrap();
+    a.bind(&mut world, CHANNEL, b.relayed).unwrap();
+    world.run(Span::from_secs(3));
+    check(&mut world, &mut a, &b, 1);
+    assert_eq!(b.collect(&mut world).len(), 1);
+    let mut call = super::Conversation { parties: [a, b], sent: Vec::new() };
+    assert!(call.connects(&mut world));
+    assert_eq!((call.loses(&mut world, [AUDIO], 1), admitted(&world)), (0, 1));
+}
