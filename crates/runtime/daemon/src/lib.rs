@@ -34,11 +34,12 @@ mod web;
 pub use addresses::own_addresses;
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};
 pub use document::read_text;
+pub use lanes::{LastMiles, Rig};
 pub use listing::Listing;
 pub use log::{Log, start as start_log};
 pub use problem::Problem;
 pub use proxy::CellEpoch;
-pub use run::{check, run};
+pub use run::{check, run, run_in};
 pub use settings::Settings;
 
 pub use crate::tcp::{Certificate, TcpConfig, self_signed};

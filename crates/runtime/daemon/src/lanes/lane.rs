@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use net::{Inbox, LaneIo, Outgoing, Sender};
+use net::{Inbox, Outgoing, Sender};
 use relay::{Event, MAX_READ_TIME, MailJob, Relay, Setup};
 use wire::framing::is_tunnelled;
 use wire::{Instant, Outbox, Span};
 
 use super::busy::{Busy, thread_time};
+use super::io::Io;
 use super::spool::{Spool, arrivals};
 use super::{LaneHandle, Plan, Services, Traffic};
 use crate::secrets;
@@ -31,7 +32,7 @@ pub(super) struct Buffers {
 
 pub(crate) struct Lane {
     pub relay: Relay,
-    io: LaneIo,
+    io: Io,
     overflows_read: Instant,
     spool: Spool,
     tunnel: Port,
@@ -48,7 +49,7 @@ pub(crate) struct Lane {
 impl Lane {
     pub(super) fn new(
         me: wire::Lane,
-        io: LaneIo,
+        io: Io,
         tunnel: Port,
         lane_handles: Arc<[LaneHandle]>,
         services: Services,
@@ -131,7 +132,7 @@ impl Lane {
                 self.relay.handle_datagrams(read, batch.datagrams().inspect(&mut count));
             } else if let Some(batch) = &mut fresh {
                 self.relay.handle_datagrams(read, arrivals(batch.datagrams(), clock).inspect(&mut count));
-                self.traffic.received_by_xdp += batch.by_xdp() as u64;
+                self.traffic.received_by_xdp += batch.kernel.by_xdp() as u64;
             }
             let now = clock.now();
             if fresh.is_some_and(|batch| !batch.is_full()) && now - asked < STALE_AFTER {
@@ -141,7 +142,7 @@ impl Lane {
                 self.relay.note_backlog(now);
                 self.spool.fill(clock, |spool| {
                     let mut batch = self.io.receive(inbox);
-                    self.traffic.received_by_xdp += batch.by_xdp() as u64;
+                    self.traffic.received_by_xdp += batch.kernel.by_xdp() as u64;
                     spool.push(arrivals(batch.datagrams(), clock));
                     batch.is_full()
                 });
@@ -159,7 +160,12 @@ impl Lane {
 
     /// Whether output waits for room on the device.
     pub(super) fn has_unsent(&self) -> bool {
-        self.io.has_unsent()
+        self.io.kernel.has_unsent()
+    }
+
+    /// Whether input may come that wakes nobody.
+    pub(super) fn has_rig(&self) -> bool {
+        self.io.has_rig()
     }
 
     fn send(&mut self, now: Instant, Buffers { outbox, sender, .. }: &mut Buffers) {

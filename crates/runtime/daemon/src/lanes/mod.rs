@@ -6,6 +6,7 @@
 
 mod beat;
 mod busy;
+mod io;
 mod lane;
 mod spool;
 mod stalls;
@@ -20,6 +21,8 @@ use std::thread;
 pub(crate) use beat::Beat;
 pub(crate) use busy::{Busy, thread_time};
 use futures_util::future::{join_all, select_all};
+use io::Io;
+pub use io::{LastMiles, Rig};
 pub(crate) use lane::Lane;
 use mailbox::Mailbox;
 use net::{BUFFER_BYTES, Bell, LaneIo, Socket};
@@ -145,7 +148,7 @@ pub(crate) struct Lanes(Arc<[LaneHandle]>);
 
 impl Lanes {
     /// Opens the sockets and starts the threads.
-    pub fn start(settings: &Settings, services: &Services) -> Result<Self, Problem> {
+    pub fn start(settings: &Settings, services: &Services, rig: Option<Rig>) -> Result<Self, Problem> {
         let ios = open_io(&settings.config, settings.member())?;
         let cores = cores(settings);
         let worker = |_| {
@@ -167,6 +170,7 @@ impl Lanes {
         let lanes = wire::Lane::all(settings.member().lanes).zip(ios).zip(ends);
         for (((me, io), (port, waiting)), turn) in lanes.zip((0..workers.len()).cycle()) {
             workers[turn].sources.extend(io.sources().map_err(Problem::exhausted)?);
+            let io = Io::new(io, rig.map(|rig| rig(me)));
             let lane = Lane::new(me, io, port, lane_handles.clone(), services.clone(), plan.clone());
             workers[turn].lanes.push((lane, waiting));
         }

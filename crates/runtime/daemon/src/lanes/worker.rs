@@ -11,6 +11,7 @@ use wire::{Instant, Span};
 use super::Order;
 use super::beat::Beat;
 use super::busy::{Busy, thread_time};
+use super::io::LOOK_AT_RIG;
 use super::lane::{Buffers, Lane};
 use super::stalls::Stalls;
 use crate::clock::Clock;
@@ -42,6 +43,8 @@ impl Worker {
         let mut waiter = Waiter::new([bell.as_fd()].into_iter().chain(sources.iter().map(AsFd::as_fd)));
         let mut buffers = Buffers::default();
         let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
+        let has_rig = self.lanes.iter().any(|(lane, _)| lane.has_rig());
+        let longest_sleep = if has_rig { LOOK_AT_RIG.into() } else { LONGEST_SLEEP };
         loop {
             self.turns.count();
             let began = clock.now();
@@ -58,7 +61,7 @@ impl Worker {
                     due
                 }
                 None => {
-                    let due = self.earliest(Relay::deadline).clamp(worked, worked + LONGEST_SLEEP);
+                    let due = self.earliest(Relay::deadline).clamp(worked, worked + longest_sleep);
                     waiter.wait((due - worked).into());
                     if waiter.has_input(0) {
                         bell.hush();
