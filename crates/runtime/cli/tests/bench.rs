@@ -1,18 +1,20 @@
 //! The benchmark's rigs still fit the programs that they measure. How fast those are is not asked here.
 
-use bench::{Access, Media, Rig, Role, Testbed, Wiring};
+use bench::big::{Fault, Setting, Victim};
+use bench::{Access, Media, Rig, Role, Spread, Testbed, Wiring};
 use wire::Span;
 
 #[test]
 fn every_rig_carries_a_few_calls() {
-    let edges = [Access::Library, Access::Ice, Access::Turn].map(|access| Role::Edges(access, 1));
+    let edges = [Access::Library, Access::Ice, Access::Turn]
+        .map(|access| Role::Edges(access, Spread { servers: 3, lanes: 1 }));
     let best = if Wiring::Veth.check().is_ok() { Wiring::Veth } else { Wiring::Loopback };
     std::thread::scope(|scope| {
         scope.spawn(|| carries_a_few_calls(Wiring::Loopback, Role::LoneEdge(1)));
         if best == Wiring::Veth {
-            scope.spawn(|| carries_a_few_calls(Wiring::Xdp, Role::Edges(Access::Ice, 2)));
+            scope.spawn(|| carries_a_few_calls(Wiring::Xdp, Role::Edges(Access::Ice, Spread::pair(2))));
         }
-        for role in [Role::Transit(2), Role::Coturn, Role::Sidecar].into_iter().chain(edges) {
+        for role in [Role::Transit(2), Role::Coturn(3), Role::Sidecar].into_iter().chain(edges) {
             scope.spawn(move || carries_a_few_calls(best, role));
         }
     });
@@ -24,11 +26,59 @@ fn carries_a_few_calls(wiring: Wiring, role: Role) {
         wiring,
         cores: lab::usable_cores().unwrap(),
     };
-    let mut rig = Rig::start(&bed, role, Media::Audio).unwrap();
+    let mut rig = Rig::start(&bed, role, Media::Mixed).unwrap();
     rig.grow(6).unwrap();
     // A reading fails if any packet was wrong.
     let reading = rig.read(Span::from_secs(3)).unwrap();
     assert!(reading.tally.loss() < 0.5 && reading.cores > 0.0, "{role:?}: {reading:?}");
+}
+
+#[test]
+fn two_rigs_that_swap_cores_both_go_on_carrying_their_calls() {
+    // On a small machine they share cores.
+    let mut cores = lab::usable_cores().unwrap().into_iter().cycle();
+    let [ours, theirs] = [(); 2].map(|()| Testbed {
+        program: env!("CARGO_BIN_EXE_meshline").into(),
+        wiring: Wiring::Loopback,
+        cores: cores.by_ref().take(3).collect(),
+    });
+    let rigs = [(&ours, Role::Edges(Access::Ice, Spread::pair(1))), (&theirs, Role::Coturn(2))];
+    for reading in bench::compare(rigs, Media::Audio, Some(6), Span::from_secs(2)).unwrap() {
+        assert!(reading.tally.loss() < 0.5 && reading.cores > 0.0, "{reading:?}");
+    }
+}
+
+#[test]
+fn a_small_crowd_outlives_the_edge_that_the_big_rig_kills() {
+    outlives(Victim::Edge(4));
+}
+
+#[test]
+fn a_small_crowd_outlives_the_transit_relay_that_the_big_rig_kills() {
+    outlives(Victim::Transit);
+}
+
+/// Whether the gaps were short, and the run valid, depends on the machine.
+fn outlives(victim: Victim) {
+    let setting = Setting {
+        program: env!("CARGO_BIN_EXE_meshline").into(),
+        victim,
+        fault: Fault::Kill,
+        lanes: 3,
+        calls: 12,
+        library_calls: 4,
+        video: 0.25,
+        // A noisy machine must not make them refuse these few.
+        refuses_calls: false,
+        sites: 6,
+        threads: 2,
+        spans: [1, 4, 4].map(Span::from_secs),
+        logs: None,
+    };
+    let findings = bench::big::run(&setting).unwrap();
+    let [admitted, hit, lost] = findings.calls();
+    assert!(admitted == 16 && hit > 0 && lost == 0, "{findings}");
+    assert!(findings.messages() > 0 && findings.wrong_answers() == 0, "{findings}");
 }
 
 #[test]

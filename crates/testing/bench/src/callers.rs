@@ -1,28 +1,30 @@
-//! The library's callers and stock WebRTC clients, adapted to the benchmark's `Phone` trait.
+//! The library's callers, and the crews that call through Meshline's edges.
 
 use std::net::SocketAddr;
 
 use anyhow::Result;
 use caller::{Caller, Event, Options, Stream};
 use daemon::secrets;
-use emulation::{Client, WebRtcClient};
 use trunk::{AccessId, Endpoint, Health, Payloads, Peer, Settings};
-use wire::{Credential, Instant, Invitation, Outbox, SiteId, VideoRate};
+use wire::prefetch::Pass;
+use wire::{Credential, Instant, Outbox, SiteId};
 
-use crate::fleet::{EXPIRY, Fleet};
+use crate::browser::Browser;
+use crate::fleet::Fleet;
 use crate::network::Network;
-use crate::phones::{Exchange, Phone, Phones};
-use crate::{Media, now, seed};
+use crate::parties::{Phone, State};
+use crate::phones::{Exchange, Phones};
+use crate::talk::{Said, Track};
+use crate::{now, two_of};
 
-pub struct Party {
-    client: Client,
-    is_admitted: bool,
-}
-
-impl Party {
-    pub fn new(client: Client) -> Self {
-        Self { client, is_admitted: false }
-    }
+/// A party with the client library.
+pub struct Library {
+    pub caller: Caller,
+    state: State,
+    /// The name of its edge.
+    pub edge: String,
+    /// The control messages that it has been handed, for its owner to take.
+    pub messages: Vec<Vec<u8>>,
 }
 
 /// A caller's trunk to its standby, and nothing else of the caller.
@@ -31,22 +33,14 @@ pub struct Standby {
     id: AccessId,
 }
 
-/// Calls from the fleet's first site to its last, which may be the same.
-pub fn crew(network: &Network, fleet: &Fleet, media: Media) -> Result<Phones<Party>> {
-    let join = |credential: Credential| {
-        let caller = Caller::new(now(), &credential, Options::default(), secrets::random().0);
-        Party::new(Client::Library(caller))
-    };
-    Phones::new(network, exchange(fleet, media, join))
+/// Calls between the library's callers.
+pub fn crew(network: &Network, fleet: &Fleet) -> Result<Phones<Library>> {
+    Phones::new(network, exchange(fleet, |credential| Library::join(&credential)))
 }
 
-/// The same calls between WebRTC clients.
-pub fn webrtc_crew(network: &Network, fleet: &Fleet, media: Media) -> Result<Phones<Party>> {
-    let join = |credential: Credential| {
-        let client = WebRtcClient::new(now(), &credential, "", credential.party == wire::Party::A, seed());
-        Party::new(Client::WebRtc(Box::new(client)))
-    };
-    Phones::new(network, exchange(fleet, media, join))
+/// The same between WebRTC clients.
+pub fn webrtc_crew(network: &Network, fleet: &Fleet) -> Result<Phones<Browser>> {
+    Phones::new(network, exchange(fleet, |credential| Browser::join(&credential)))
 }
 
 /// Callers that take their first edge for a standby: they show a token, and then only probe.
@@ -55,37 +49,23 @@ pub fn standbys(network: &Network, fleet: &Fleet) -> Result<Phones<Standby>> {
         let mut trunks = Endpoint::for_caller(now(), Settings::default(), secrets::random().0);
         Standby { id: trunks.dial(now(), edges[0].address, edges[0].key, token.as_bytes()), trunks }
     };
-    Phones::new(network, exchange(fleet, Media::Audio, dial))
+    Phones::new(network, exchange(fleet, dial))
 }
 
-pub fn exchange<P: 'static>(
-    fleet: &Fleet,
-    media: Media,
-    phone: impl Fn(Credential) -> P + Send + 'static,
-) -> Exchange<P> {
-    let (issuer, ice_key, directory) = (fleet.issuer.clone(), fleet.ice_key, fleet.directory.clone());
-    let video = if media == Media::Video { VideoRate::USUAL } else { VideoRate::NONE };
-    let homes = [SiteId(0), SiteId(directory.sites.len() as u8 - 1)];
-    Box::new(move || {
-        let call = String::from(secrets::random());
-        let invitation = Invitation {
-            call,
-            video: [video; 2],
-            homes,
-            since: EXPIRY,
-            expires: EXPIRY,
-            secret: secrets::random(),
-        };
-        issuer.mint(&directory, &invitation).map(|credential| phone(credential.with_ice(&ice_key, &issuer)))
+/// Each call is between two of the fleet's sites, if it has so many.
+fn exchange<P: 'static>(fleet: &Fleet, phone: impl Fn(Credential) -> P + Send + 'static) -> Exchange<P> {
+    let (backend, sites) = (fleet.backend.clone(), fleet.directory.sites.len() as u8);
+    Box::new(move |has_video| {
+        backend.mint(secrets::random().into(), two_of(sites).map(SiteId), has_video).map(&phone)
     })
 }
 
 impl Phone for Standby {
-    fn is_up(&self) -> bool {
-        self.trunks.health(Peer::Access(self.id)) < Health::Silent
+    fn state(&self) -> State {
+        if self.trunks.health(Peer::Access(self.id)) < Health::Silent { State::Up } else { State::Joining }
     }
 
-    fn say(&mut self, _: Instant, _: Media, _: &[u8], _: &mut Outbox) {}
+    fn say(&mut self, _: Instant, _: Said, _: &mut Outbox) {}
 
     fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8], _: impl FnMut(&[u8])) {
         self.trunks.handle_datagram(now, from, datagram, &mut Payloads::default());
@@ -97,30 +77,47 @@ impl Phone for Standby {
     }
 }
 
-impl Phone for Party {
-    fn is_up(&self) -> bool {
-        self.is_admitted
+impl Library {
+    pub fn join(credential: &Credential) -> Self {
+        let caller = Caller::new(now(), credential, Options::default(), secrets::random().0);
+        Self { caller, state: State::Joining, edge: String::new(), messages: Vec::new() }
+    }
+}
+
+impl Phone for Library {
+    fn state(&self) -> State {
+        self.state
     }
 
-    fn say(&mut self, now: Instant, media: Media, packet: &[u8], _: &mut Outbox) {
-        let stream = if media == Media::Video { Stream::Video } else { Stream::Audio };
-        self.client.send_media(now, stream, packet);
+    fn prefetch(&self, pass: Pass) {
+        self.caller.prefetch(pass);
+    }
+
+    /// A packet that is not taken shows as lost.
+    fn say(&mut self, now: Instant, said: Said, _: &mut Outbox) {
+        let stream = if said.track == Track::Video { Stream::Video } else { Stream::Audio };
+        self.caller.send_media(now, stream, said.bytes).ok();
     }
 
     fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8], mut hear: impl FnMut(&[u8])) {
-        self.client.handle_datagram(now, from, datagram);
-        while let Some(event) = self.client.poll_event() {
+        self.caller.handle_datagram(now, from, datagram);
+        while let Some(event) = self.caller.poll_event() {
             match event {
-                Event::Admitted(_) => self.is_admitted = true,
-                Event::Ended(_) => self.is_admitted = false,
-                Event::Media { payload, .. } => hear(&payload),
+                Event::Admitted(placement) => (self.state, self.edge) = (State::Up, placement.edge),
+                Event::Route(placement) => self.edge = placement.edge,
+                Event::Ended(_) => self.state = State::Over,
+                Event::Control { body, .. } => self.messages.push(body),
+                Event::Media { payload, .. } => {
+                    hear(&payload);
+                    self.caller.recycle(payload);
+                }
                 _ => {}
             }
         }
     }
 
     fn advance(&mut self, now: Instant, out: &mut Outbox) -> Instant {
-        self.client.advance(now, out);
-        self.client.deadline()
+        self.caller.advance(now, out);
+        self.caller.deadline()
     }
 }

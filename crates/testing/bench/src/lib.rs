@@ -9,44 +9,60 @@
 //! ```
 //!
 //! At Meshline's edges the parties use the library, ICE or TURN. The same `talk` drives them all and checks every
-//! packet. `docs/test/performance.md` has the figures.
+//! packet. `docs/test/performance.md` has the figures. There may be more than two edges, or coturn servers. Each call
+//! then has two of them, and the trunks between those are thin.
 //!
 //! [`peak`] measures something else, in the lab: what becomes of a full fleet's calls when something fails.
-//! [`minter`] measures the minting service.
+//! [`big`] kills a relay of 40,000 calls. [`minter`] measures the minting service.
 
+pub mod big;
+mod browser;
 mod callers;
+mod compare;
 mod coturn;
 mod fleet;
 mod load;
 pub mod minter;
 mod namespace;
 mod network;
+mod parties;
 pub mod peak;
 mod phones;
 mod process;
 mod rig;
 mod sidecar;
+mod srtp;
 mod talk;
 mod transit;
 mod trials;
 mod turn_clients;
 
-use std::sync::LazyLock;
-
+pub use compare::compare;
 pub use network::Wiring;
-pub use rig::{Access, Reading, Rig, Role, Testbed};
+pub use rig::{Access, Reading, Rig, Role, Spread, Testbed};
 pub use talk::{Media, Tally};
 pub use trials::{Burst, burst, crowd, fixed_load, idle, limit};
 use wire::{Instant, Span};
 
-/// The one clock of all generators. It starts well above zero, as trunks need.
+/// The one clock of all generators.
 fn now() -> Instant {
-    static ORIGIN: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
-    Instant(0) + Span::from_secs(60) + ORIGIN.elapsed().into()
+    at(net::since_boot())
+}
+
+/// Its reading at a time that is counted from boot. It starts well above zero, as trunks need.
+fn at(since_boot: std::time::Duration) -> Instant {
+    Instant(0) + Span::from_secs(60) + since_boot.into()
 }
 
 fn seed() -> u64 {
     u64::from_le_bytes(daemon::secrets::random().0.as_chunks().0[0])
+}
+
+/// Two numbers below `count`, drawn at random. They differ, if they can.
+fn two_of(count: u8) -> [u8; 2] {
+    let (count, random) = (u64::from(count), seed());
+    let (first, step) = (random % count, 1 + (random >> 32) % (count - 1).max(1));
+    [first as u8, ((first + step) % count) as u8]
 }
 
 fn sleep_until(then: Instant) {

@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use wire::{Instant, Span};
 
 use crate::network::Network;
-use crate::talk::Talk;
+use crate::talk::{Talk, Tracks};
 use crate::{Media, Tally, now, seed, sleep_until};
 
 /// A generator looks at its sockets this often and never waits on them, so that what is measured
@@ -20,8 +20,8 @@ const PLACING: Span = Span::from_micros(500);
 
 /// The calls that one load generator thread runs, with both parties of each.
 pub trait Crew: Send + 'static {
-    /// Begins the next call.
-    fn place(&mut self);
+    /// Begins the next call, which has these `tracks`. Returns them with any that its kind of client adds.
+    fn place(&mut self, tracks: Tracks) -> Tracks;
 
     /// How many of its calls are ready for media.
     fn calls_up(&self) -> usize;
@@ -55,7 +55,7 @@ impl Load {
             let mut load = Self { orders: Vec::new(), threads: Vec::new() };
             for number in 0..threads {
                 let (crew, (order, orders)) = (crew(number)?, channel());
-                let work = move || run(crew, Talk::new(now(), media, seed()), &orders);
+                let work = move || run(crew, media, &orders);
                 load.threads.push(std::thread::Builder::new().name("crew".into()).spawn(work)?);
                 load.orders.push(order);
             }
@@ -109,9 +109,9 @@ impl Drop for Load {
     }
 }
 
-fn run(mut crew: impl Crew, mut talk: Talk, orders: &Receiver<Order>) -> Result<()> {
+fn run(mut crew: impl Crew, media: Media, orders: &Receiver<Order>) -> Result<()> {
     nix::sys::prctl::set_timerslack(1_000)?;
-    let mut wanted = 0;
+    let (mut talk, mut wanted) = (Talk::new(now(), seed()), 0);
     loop {
         let began = now();
         match orders.try_recv() {
@@ -123,8 +123,8 @@ fn run(mut crew: impl Crew, mut talk: Talk, orders: &Receiver<Order>) -> Result<
             Err(TryRecvError::Disconnected) => return Ok(()),
         }
         while talk.calls() < wanted && now() < began + PLACING {
-            crew.place();
-            talk.add_call();
+            let call = talk.calls();
+            talk.begin(began, call, crew.place(media.of_call(call)));
         }
         crew.round(&mut talk);
         sleep_until(began + TICK);

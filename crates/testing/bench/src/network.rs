@@ -81,6 +81,11 @@ impl Network {
         Ok(Self { wiring, router, salt: [x, y, z], server_cores, party_cores })
     }
 
+    /// How many servers it has.
+    pub fn servers(&self) -> u8 {
+        self.server_cores.len() as u8
+    }
+
     /// The address of a server.
     pub fn server_ip(&self, number: u8) -> Ipv4Addr {
         match self.router {
@@ -116,7 +121,7 @@ impl Network {
     pub fn host(&self, number: u8) -> Result<Host> {
         let cores = self.server_cores[usize::from(number)].clone();
         let Some(router) = &self.router else {
-            return Ok(Host { namespace: None, xdp_device: None, cores, receivers: Vec::new() });
+            return Ok(Host::on(cores));
         };
         let ([x, y, z], namespace) = (self.salt, Namespace::new()?);
         let [device, peer] = ["s", "r"].map(|end| format!("{end}{x:02x}{y:02x}{z:02x}{number:x}"));
@@ -146,6 +151,11 @@ impl Network {
 }
 
 impl Host {
+    /// A place on loopback, on any of these `cores`.
+    pub fn on(cores: Vec<usize>) -> Self {
+        Self { namespace: None, xdp_device: None, cores, receivers: Vec::new() }
+    }
+
     /// Does `work` in the server's namespace and on its cores. The processes that it starts stay there.
     pub fn enter<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
         enter(self.namespace.as_ref(), &self.cores, work)

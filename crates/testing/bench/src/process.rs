@@ -34,6 +34,15 @@ impl Process {
         })
     }
 
+    /// Sends it SIGKILL, and does not wait for it to go.
+    pub fn kill(&mut self) -> Result<()> {
+        Ok(self.child.kill()?)
+    }
+
+    pub fn is_running(&mut self) -> Result<bool> {
+        Ok(self.child.try_wait()?.is_none())
+    }
+
     /// Kills it, and starts it again at once with the same arguments.
     pub fn restart(&mut self) -> Result<()> {
         self.child.kill().and_then(|()| self.child.wait())?;
@@ -62,6 +71,20 @@ impl Process {
             .into_iter()
             .zip(&self.host.cores)
             .try_for_each(|(lane, &core)| lab::confine_thread(lane, &[core]))?)
+    }
+
+    /// The cores that it was started on.
+    pub fn cores(&self) -> &[usize] {
+        &self.host.cores
+    }
+
+    /// Moves all its threads to `core`, and the kernel's threads that receive for it.
+    pub fn move_to(&self, core: usize) -> Result<()> {
+        for thread in threads_named(&format!("/proc/{}/task", self.child.id()), "")? {
+            // It fails only if the thread has just ended.
+            lab::confine_thread(thread, &[core]).ok();
+        }
+        Ok(self.host.receivers.iter().try_for_each(|&thread| lab::confine_thread(thread, &[core]))?)
     }
 
     /// The processor time of all its threads, and of the kernel's threads that receive for it.

@@ -1,13 +1,13 @@
 //! The test rig: servers under load, and one measurement of them.
 
-use std::net::SocketAddr;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use wire::{Instant, LIFETIME, Span};
+use wire::{Instant, LIFETIME, RelayId, SiteId, Span};
 
-use crate::fleet::{Fleet, TURN_PORT};
+use crate::fleet::Fleet;
 use crate::load::{Crew, Load};
 use crate::network::{Network, Wiring};
 use crate::process::Process;
@@ -63,22 +63,46 @@ pub enum Access {
 pub enum Role {
     /// One relay with so many lanes, between others.
     Transit(u8),
-    /// Two relays with so many lanes, each the edge of one party of every call and the standby of the other.
-    Edges(Access, u8),
+    /// Relays at sites of their own. Each call has its edges at two of them.
+    Edges(Access, Spread),
     /// One relay with so many lanes, the edge of both parties of every call.
     LoneEdge(u8),
-    /// Two coturn servers, each with the allocation of one party of every call.
-    Coturn,
+    /// So many coturn servers. Each call has its allocations at two of them.
+    Coturn(u8),
     /// One sidecar, which has one party of every call. The relays between the parties are not measured.
     Sidecar,
 }
 
+/// How many edges there are, and how many lanes each has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spread {
+    /// With two, one trunk has all the calls. With more, each trunk has few, and its datagrams are less full.
+    pub servers: u8,
+    /// Each has a core.
+    pub lanes: u8,
+}
+
+impl Spread {
+    /// Two edges with so many `lanes`.
+    pub fn pair(lanes: u8) -> Self {
+        Self { servers: 2, lanes }
+    }
+}
+
 impl Role {
+    /// How many servers are measured.
+    pub fn servers(self) -> u8 {
+        match self {
+            Self::Edges(_, Spread { servers, .. }) | Self::Coturn(servers) => servers,
+            Self::Transit(_) | Self::LoneEdge(_) | Self::Sidecar => 1,
+        }
+    }
+
     /// The cores that each server is meant to fill.
     pub fn threads(self) -> u8 {
         match self {
-            Self::Transit(lanes) | Self::Edges(_, lanes) | Self::LoneEdge(lanes) => lanes,
-            Self::Coturn | Self::Sidecar => 1,
+            Self::Transit(lanes) | Self::Edges(_, Spread { lanes, .. }) | Self::LoneEdge(lanes) => lanes,
+            Self::Coturn(_) | Self::Sidecar => 1,
         }
     }
 }
@@ -90,7 +114,7 @@ pub struct Reading {
     pub calls: usize,
     /// What became of their packets.
     pub tally: Tally,
-    /// Packets delivered each second. Each passed through every server.
+    /// Packets delivered each second.
     pub rate: f64,
     /// The share of the calls' packets that the generator sent.
     pub offered: f64,
@@ -131,7 +155,7 @@ impl Reading {
         self.cores * self.servers as f64 * 1e9 / self.rate
     }
 
-    /// Whole calls for each core, counting every server that they touch, and only the packets that were delivered.
+    /// Whole calls for each core, counting the cores of all servers, and only the packets that were delivered.
     pub fn calls_per_core(&self) -> f64 {
         self.calls as f64 * self.rate / self.tally.nominal_rate / (self.cores * self.servers as f64)
     }
@@ -165,40 +189,37 @@ impl Rig {
     pub fn start(bed: &Testbed, role: Role, media: Media) -> Result<Self> {
         match role {
             Role::Transit(lanes) => Self::of_transit(bed, lanes, media),
-            Role::Edges(Access::Library, lanes) => {
-                Self::of(bed, bed.fleet(&[1, 1], lanes)?, media, callers::crew)
-            }
-            Role::Edges(Access::Ice, lanes) => {
-                Self::of(bed, bed.fleet(&[1, 1], lanes)?, media, callers::webrtc_crew)
-            }
-            Role::Edges(Access::Turn, lanes) => {
-                let (network, mut fleet) = bed.fleet(&[1, 1], lanes)?;
-                fleet.serves_turn = true;
-                Self::of(bed, (network, fleet), media, |it, _, _| turn_clients::crew(it, turn_addresses(it)))
+            Role::Edges(access, Spread { servers, lanes }) => {
+                let (network, mut fleet) = bed.fleet(&vec![1; servers.into()], lanes)?;
+                fleet.serves_turn = access == Access::Turn;
+                let all = (network, fleet);
+                match access {
+                    Access::Library => Self::of(bed, all, media, callers::crew),
+                    Access::Ice => Self::of(bed, all, media, callers::webrtc_crew),
+                    Access::Turn => Self::of(bed, all, media, |network, _| turn_clients::crew(network)),
+                }
             }
             Role::LoneEdge(lanes) => Self::of(bed, bed.fleet(&[1], lanes)?, media, callers::crew),
             Role::Sidecar => Self::of_sidecar(bed, media),
-            Role::Coturn => {
-                let network = Network::new(bed.wiring, &bed.cores, 2, 1)?;
-                let addresses = turn_addresses(&network);
-                let servers =
-                    (0..).zip(addresses).map(|(number, it)| coturn::start(network.host(number)?, it));
-                let servers = servers.collect::<Result<_>>()?;
-                let load = Load::start(&network, media, network.party_threads(), |_| {
-                    turn_clients::crew(&network, addresses)
-                })?;
+            Role::Coturn(count) => {
+                let network = Network::new(bed.wiring, &bed.cores, count.into(), 1)?;
+                let start = |it| coturn::start(network.host(it)?, turn_clients::address(&network, it));
+                let servers = (0..count).map(start).collect::<Result<_>>()?;
+                let load =
+                    Load::start(&network, media, network.party_threads(), |_| turn_clients::crew(&network))?;
                 Ok(Self::new(load, servers, None, network))
             }
         }
     }
 
     fn new(load: Load, servers: Vec<Process>, fleet: Option<Fleet>, network: Network) -> Self {
+        let lanes = fleet.as_ref().map_or(1, |it| it.directory.lanes(RelayId { site: SiteId(0), index: 0 }));
         Self {
             load,
+            wave: JOINING.0 * servers.len().div_ceil(2) * usize::from(lanes),
             servers,
             others: Vec::new(),
             calls: 0,
-            wave: JOINING.0,
             _fleet: fleet,
             _network: network,
         }
@@ -213,7 +234,7 @@ impl Rig {
         let fleet = Fleet::new(&sites, 1, |number| network.server_ip(number))?;
         let (others, dir) = (fleet.start_all(&bed.program, &network)?, fleet.folder.path());
         let servers = vec![sidecar::start(&bed.program, &network, relays, dir)?];
-        let crew = |_| sidecar::crew(&network, &fleet, media, dir);
+        let crew = |_| sidecar::crew(&network, &fleet, dir);
         let load = Load::start(&network, media, network.party_threads(), crew)?;
         Ok(Self { others, ..Self::new(load, servers, Some(fleet), network) })
     }
@@ -237,14 +258,11 @@ impl Rig {
         bed: &Testbed,
         (network, fleet): (Network, Fleet),
         media: Media,
-        crew: fn(&Network, &Fleet, Media) -> Result<C>,
+        crew: fn(&Network, &Fleet) -> Result<C>,
     ) -> Result<Self> {
         let servers = fleet.start_all(&bed.program, &network)?;
-        let load = Load::start(&network, media, network.party_threads(), |_| crew(&network, &fleet, media))?;
-        Ok(Self {
-            wave: JOINING.0 * usize::from(fleet.lanes),
-            ..Self::new(load, servers, Some(fleet), network)
-        })
+        let load = Load::start(&network, media, network.party_threads(), |_| crew(&network, &fleet))?;
+        Ok(Self::new(load, servers, Some(fleet), network))
     }
 
     /// Adds calls until there are so many, and lets them settle. Any that are not up by then show as loss.
@@ -297,28 +315,36 @@ impl Rig {
     pub(crate) fn read_during(&mut self, event: impl FnOnce() -> Result<()>) -> Result<Reading> {
         // The window's ends lie a little ahead, so that every crew knows of them in time.
         let start = now() + LONGEST_DELAY;
-        self.load.watch(start..Instant::NEVER);
+        self.watch(start..Instant::NEVER);
         let before = self.cpu_at(start)?;
         event()?;
         let end = now() + LONGEST_DELAY;
-        self.load.watch(start..end);
-        let cpu = self.cpu_at(end)? - before;
-        sleep_until(end + LIFETIME);
+        self.watch(start..end);
+        self.reading(start..end, self.cpu_at(end)? - before)
+    }
 
-        let (tally, servers) = (self.take_tally()?, self.servers.len());
+    /// Tallies the packets that are sent in `window`.
+    pub(crate) fn watch(&self, window: Range<Instant>) {
+        self.load.watch(window);
+    }
+
+    /// The reading for a `window` that was [watched](Self::watch), in which the servers used this much `cpu`.
+    pub(crate) fn reading(&mut self, window: Range<Instant>, cpu: Duration) -> Result<Reading> {
+        sleep_until(window.end + LIFETIME);
+        let (tally, span) = (self.take_tally()?, window.end - window.start);
         let memory =
-            self.servers.iter().try_fold(0, |most, server| server.peak_memory().map(|own| own.max(most)))?;
-        Ok(Reading::new(self.calls, tally, end - start, cpu, servers, memory))
+            self.servers().try_fold(0, |most, server| server.peak_memory().map(|own| own.max(most)))?;
+        Ok(Reading::new(self.calls, tally, span, cpu, self.servers.len(), memory))
     }
 
-    fn cpu_at(&self, then: Instant) -> Result<Duration> {
+    pub(crate) fn cpu_at(&self, then: Instant) -> Result<Duration> {
         sleep_until(then);
-        self.servers.iter().map(Process::cpu).sum()
+        self.servers().map(Process::cpu).sum()
     }
-}
 
-fn turn_addresses(network: &Network) -> [SocketAddr; 2] {
-    [0, 1].map(|number| (network.server_ip(number), TURN_PORT).into())
+    pub(crate) fn servers(&self) -> impl Iterator<Item = &Process> {
+        self.servers.iter()
+    }
 }
 
 /// Waits until so many `calls` are up, but not past `limit`. Says how many are.
@@ -340,11 +366,11 @@ mod tests {
     /// A reading of 300 calls through two perfect servers of half a core, by a generator that runs every so often.
     fn reading(media: Media, every: Span) -> Reading {
         let (start, span) = (Instant(1_000_000), Span::from_secs(2));
-        let (mut talk, mut said) = (Talk::new(start, media, 7), Vec::new());
-        (0..300).for_each(|_| talk.add_call());
+        let (mut talk, mut said) = (Talk::new(start, 7), Vec::new());
+        (0..300).for_each(|call| talk.begin(start, call, media.of_call(call)));
         talk.window = start + span..start + span * 2;
         for now in (0..span.0 * 2 / every.0).map(|round| start + every * round) {
-            talk.speak(now, |voice, packet| said.push((voice, packet.to_vec())));
+            talk.speak(now, |voice, it| said.push((voice, it.bytes.to_vec())));
             said.drain(..).for_each(|(voice, packet)| talk.hear(now, voice ^ 1, &packet));
         }
         Reading::new(300, talk.take_tally(), span, span.into(), 2, 0)
@@ -352,7 +378,7 @@ mod tests {
 
     #[test]
     fn calls_count_only_by_the_packets_that_were_delivered() {
-        for media in [Media::Audio, Media::Video] {
+        for media in [Media::Audio, Media::Mixed, Media::Video] {
             let punctual = reading(media, Span(200));
             assert!(punctual.is_carried() && (punctual.calls_per_core() - 300.0).abs() < 2.0, "{punctual:?}");
         }

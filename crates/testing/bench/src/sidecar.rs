@@ -8,17 +8,18 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use emulation::{Client, ServerAgent, ServerKind, WebRtcClient};
+use daemon::secrets;
+use emulation::{ServerAgent, ServerKind, WebRtcClient};
 use serde_json::{Value, json};
 use sidecar::ServerIce;
-use wire::{CallId, Credential, IceCredential};
+use wire::{CallId, Credential, IceCredential, SiteId};
 
-use crate::callers::{Party, exchange};
+use crate::browser::Browser;
 use crate::fleet::Fleet;
 use crate::network::Network;
 use crate::phones::Phones;
 use crate::process::Process;
-use crate::{Media, now, seed};
+use crate::{now, seed};
 
 /// Starts the sidecar as the server of this `number`.
 pub fn start(program: &Path, network: &Network, number: u8, dir: &Path) -> Result<Process> {
@@ -34,7 +35,7 @@ pub fn start(program: &Path, network: &Network, number: u8, dir: &Path) -> Resul
 }
 
 /// Party B of each call is the server.
-pub fn crew(network: &Network, fleet: &Fleet, media: Media, dir: &Path) -> Result<Phones<Party>> {
+pub fn crew(network: &Network, fleet: &Fleet, dir: &Path) -> Result<Phones<Browser>> {
     let socket = dir.join("api.sock");
     let join = move |mut credential: Credential| {
         let client = if credential.party == wire::Party::A {
@@ -47,9 +48,11 @@ pub fn crew(network: &Network, fleet: &Fleet, media: Media, dir: &Path) -> Resul
             let agent = ServerAgent::new(ServerKind::Controlling, &own, credential.ice.insert(ice));
             WebRtcClient::new(now(), &credential, "", false, seed()).serving(agent)
         };
-        Party::new(Client::WebRtc(client.into()))
+        Browser::of(client)
     };
-    Phones::new(network, exchange(fleet, media, join))
+    let (backend, homes) = (fleet.backend.clone(), [0, fleet.directory.sites.len() as u8 - 1].map(SiteId));
+    let exchange = move |has_video| backend.mint(secrets::random().into(), homes, has_video).map(&join);
+    Phones::new(network, Box::new(exchange))
 }
 
 /// Adds a party, and returns the ICE parameters for its server.

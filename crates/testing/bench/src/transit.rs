@@ -10,8 +10,8 @@ use wire::{
 
 use crate::fleet::Fleet;
 use crate::load::Crew;
-use crate::talk::Talk;
-use crate::{Media, now};
+use crate::now;
+use crate::talk::{Talk, Track, Tracks};
 
 /// The relay under measurement, which is alone at its site.
 pub const MIDDLE: RelayId = RelayId { site: SiteId(1), index: 0 };
@@ -101,8 +101,9 @@ impl Neighbours {
 }
 
 impl Crew for Neighbours {
-    fn place(&mut self) {
+    fn place(&mut self, tracks: Tracks) -> Tracks {
         self.calls += 1;
+        tracks
     }
 
     fn calls_up(&self) -> usize {
@@ -112,9 +113,9 @@ impl Crew for Neighbours {
 
     fn round(&mut self, talk: &mut Talk) {
         (0..2).for_each(|side| self.listen(side, talk));
-        let (sent_at, kind) = (now(), if talk.media == Media::Video { Kind::Video } else { Kind::Audio });
-        let mut head = [0; MAX_HEADER + SEAL.len()];
-        talk.speak(sent_at, |voice, body| {
+        let (sent_at, mut head) = (now(), [0; MAX_HEADER + SEAL.len()]);
+        talk.speak(sent_at, |voice, said| {
+            let kind = if said.track == Track::Video { Kind::Video } else { Kind::Audio };
             let edge = self.sides[!voice % 2].id;
             let near = &mut self.sides[voice % 2];
             let leg = Leg { call: CallId(voice as u64 / 2), party: [Party::B, Party::A][voice % 2] };
@@ -128,7 +129,7 @@ impl Crew for Neighbours {
                 deadline: sent_at + LIFETIME,
                 content: trunk::Content::Media,
                 head: &head[..len + SEAL.len()],
-                body,
+                body: said.bytes,
             };
             near.trunks.send(sent_at, Peer::Relay(MIDDLE), payload);
         });

@@ -23,14 +23,17 @@ const CROWD_LIMIT: Span = Span::from_secs(30);
 /// Callers that join in one wave would stall their own load generator.
 const CROWD_WAVES: usize = 10;
 
-/// Calls that keep one thread about half busy. Servers that are compared with each other get the same number.
-fn moderate_load(role: Role, media: Media) -> f64 {
-    match (role, media) {
+/// Calls that keep the servers about half busy. Those that are compared with each other get the same number.
+pub(crate) fn moderate_load(role: Role, media: Media) -> f64 {
+    let for_one_lane = match (role, media) {
         (Role::Transit(_), Media::Video) => 600.0,
+        (Role::Transit(_), Media::Mixed) => 1_800.0,
         (Role::Transit(_), _) => 8_000.0,
         (_, Media::Video) => 200.0,
+        (_, Media::Mixed) => 300.0,
         _ => 500.0,
-    }
+    };
+    for_one_lane * f64::from(role.threads()) * f64::from(role.servers().max(2)) / 2.0
 }
 
 /// Measures so many `calls` for `span`, or a moderate load. That is quicker than finding the [`limit`], where a packet
@@ -43,7 +46,7 @@ pub fn fixed_load(
     span: Span,
 ) -> Result<Reading> {
     let mut rig = Rig::start(bed, role, media)?;
-    rig.grow(calls.unwrap_or(usize::from(role.threads()) * moderate_load(role, media) as usize))?;
+    rig.grow(calls.unwrap_or(moderate_load(role, media) as usize))?;
     rig.read(span)
 }
 
@@ -56,7 +59,7 @@ pub fn limit(
     mut show: impl FnMut(&Reading),
 ) -> Result<[Reading; 2]> {
     let (mut rig, threads) = (Rig::start(bed, role, media)?, f64::from(role.threads()));
-    let mut calls = threads * moderate_load(role, media) / 2.0;
+    let mut calls = moderate_load(role, media) / 2.0;
     let mut best = None;
     loop {
         rig.grow(calls as usize)?;

@@ -15,31 +15,38 @@ use turn_types::channel::ChannelData;
 use turn_types::message::{ALLOCATE, CHANNEL_BIND};
 use wire::{Instant, Outbox, Span};
 
-use crate::Media;
-use crate::fleet::{EXPIRY, TURN_SECRET};
+use crate::fleet::{EXPIRY, TURN_PORT, TURN_SECRET};
 use crate::network::Network;
-use crate::phones::{Phone, Phones};
+use crate::parties::{Phone, State};
+use crate::phones::Phones;
+use crate::srtp::{self, Srtp};
+use crate::talk::Said;
+use crate::{seed, two_of};
 
 /// The first that a client may bind.
 const CHANNEL: u16 = 0x4000;
 
-/// Each packet has RTP's header, since Meshline's server classifies it, dates it and filters copies by that.
-const RTP_HEADER: usize = 12;
-
 /// A request is sent again after this long: a server near its limit drops some.
 const RETRY: Span = Span::from_millis(300);
 
-/// Calls with one party at each of the `servers`.
-pub fn crew(network: &Network, servers: [SocketAddr; 2]) -> Result<Phones<Client>> {
-    let place = move || {
+/// Calls whose parties are at two of the network's servers.
+pub fn crew(network: &Network) -> Result<Phones<Client>> {
+    let all: Vec<_> = (0..network.servers()).map(|number| address(network, number)).collect();
+    let place = move |_| {
+        let servers = two_of(all.len() as u8).map(|number| all[usize::from(number)]);
         let relayed = Arc::<[OnceLock<SocketAddr>; 2]>::default();
         [0, 1].map(|party| Client {
             server: servers[party],
-            sent: [0; 2],
+            srtp: Srtp::new(seed()),
             setup: Some(Box::new(Setup::new(party, relayed.clone()))),
         })
     };
     Phones::new(network, Box::new(place))
+}
+
+/// Where the server of this `number` listens.
+pub fn address(network: &Network, number: u8) -> SocketAddr {
+    (network.server_ip(number), TURN_PORT).into()
 }
 
 /// Whether there is a STUN server at this address of the same host.
@@ -56,38 +63,35 @@ pub fn answers(server: SocketAddr) -> bool {
 /// A client of one server.
 pub struct Client {
     server: SocketAddr,
-    /// The sequence numbers of its audio and its video.
-    sent: [u16; 2],
+    srtp: Srtp,
     /// `None` once it has its channel.
     setup: Option<Box<Setup>>,
 }
 
 impl Phone for Client {
-    fn is_up(&self) -> bool {
-        self.setup.is_none()
+    fn state(&self) -> State {
+        if self.setup.is_none() { State::Up } else { State::Joining }
     }
 
-    fn say(&mut self, now: Instant, media: Media, packet: &[u8], out: &mut Outbox) {
-        if !self.is_up() {
-            return;
+    fn is_stock(&self) -> bool {
+        true
+    }
+
+    fn say(&mut self, _: Instant, said: Said, out: &mut Outbox) {
+        if self.setup.is_none() {
+            out.write(self.server, |bytes| {
+                bytes.extend_from_slice([CHANNEL, 0].map(u16::to_be_bytes).as_flattened());
+                let start = bytes.len();
+                self.srtp.seal(said, bytes);
+                let len = (bytes.len() - start) as u16;
+                bytes[start - 2..start].copy_from_slice(&len.to_be_bytes());
+            });
         }
-        let (stream, timestamp) = match media {
-            Media::Video => (1, now.0 / 1_000 * 90),
-            _ => (0, now.0 / 20_000 * 960),
-        };
-        self.sent[stream] = self.sent[stream].wrapping_add(1);
-        let ([s0, s1], [t0, t1, t2, t3]) =
-            (self.sent[stream].to_be_bytes(), (timestamp as u32).to_be_bytes());
-        let rtp: [u8; RTP_HEADER] = [0x80, 96, s0, s1, t0, t1, t2, t3, 0, 0, 1, stream as u8];
-        let head = [CHANNEL, (RTP_HEADER + packet.len()) as u16].map(u16::to_be_bytes);
-        out.write(self.server, |bytes| {
-            [head.as_flattened(), &rtp, packet].iter().for_each(|part| bytes.extend_from_slice(part))
-        });
     }
 
     fn receive(&mut self, _: Instant, _: SocketAddr, datagram: &mut [u8], mut hear: impl FnMut(&[u8])) {
         if let Ok(packet) = ChannelData::parse(datagram) {
-            hear(packet.data().get(RTP_HEADER..).unwrap_or_default());
+            hear(srtp::open(packet.data()).unwrap_or_default());
         } else {
             // A client that is refused never comes up, and its call shows as lost.
             self.setup.take_if(|setup| setup.handle_answer(datagram).unwrap_or(false));

@@ -10,7 +10,7 @@ use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The loads to measure, in legs of audio. Each leg has 50 packets a second each way
+    /// The loads to measure, in legs of audio. Each leg has 50 packets and 10 reports a second each way
     #[arg(default_values_t = [400, 800], value_parser = value_parser!(u16).range(1..=12_000))]
     legs: Vec<u16>,
     /// Seconds for which each is measured
@@ -34,7 +34,7 @@ impl Args {
         let program = self.program.map_or_else(std::env::current_exe, Ok)?;
         let bed = Testbed { program, wiring, cores: lab::usable_cores()? };
         let mut rig = Rig::start(&bed, Role::Sidecar, Media::Audio)?;
-        println!("{:22}  legs /core busy% ns/pkt loss% p50ms p99ms", "");
+        println!("{:26}  legs /core busy% ns/pkt loss% p50ms p99ms", "");
         self.legs.sort_unstable();
         let mut all_carried = true;
         for legs in self.legs {

@@ -1,33 +1,45 @@
 //! `meshline bench relay`
 
-use std::fmt;
+mod against;
+mod row;
+
 use std::path::PathBuf;
 use std::sync::Mutex;
 
 use anyhow::Result;
-use bench::{Access, Media, Reading, Role, Testbed, Wiring};
+use bench::{Access, Media, Reading, Role, Spread, Testbed, Wiring};
 use clap::{ValueEnum, value_parser};
 use wire::Span;
 
+pub(super) use self::row::show;
+use self::row::{Row, suffix};
 use crate::{Exit, Outcome};
 
 /// The calls through one transit relay, and the callers of one edge, that the design asks for.
 const DESIGN_LOAD: usize = 40_000;
 
+/// The edges of the trial with thin trunks. With their parties they fill 32 cores.
+const MANY_EDGES: u8 = 16;
+
+const ALL_MEDIA: &[Media] = &[Media::Audio, Media::Mixed, Media::Video];
+
 #[derive(clap::Args)]
 pub struct Args {
-    /// What to measure [default: all, which takes about ten minutes and wants 32 quiet cores]
+    /// What to measure [default: all, which takes about a quarter of an hour and wants 32 quiet cores]
     trials: Vec<Trial>,
-    /// Compare with coturn for this kind of media only
-    #[arg(long)]
-    media: Option<Stream>,
+    /// Measure only these kinds of calls [default: all, but only mixed ones for trunks]
+    #[arg(long, value_delimiter = ',')]
+    media: Vec<Calls>,
+    /// Spread the calls over so many servers, each with a trunk to every other [default: 2, and 16 for trunks]
+    #[arg(long, value_parser = value_parser!(u8).range(2..=64))]
+    servers: Option<u8>,
     /// How the relays send and receive [default: sockets and xdp for root, and otherwise loopback]
     #[arg(long, value_delimiter = ',')]
     io: Vec<Io>,
     /// Measure at one moderate load instead of finding each limit. No aim for a limit is judged
     #[arg(long)]
     quick: bool,
-    /// The same with so many calls, and without coturn. For profiling
+    /// The same with so many calls for each lane, and without coturn. For profiling
     #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000))]
     calls: Option<u32>,
     /// Seconds for which a fixed load is measured
@@ -39,14 +51,25 @@ pub struct Args {
     /// The program whose relay is measured [default: this one]
     #[arg(long)]
     program: Option<PathBuf>,
+    /// Time it against another `meshline` program, or `coturn`, at one load. Both run at once and keep swapping cores, so
+    /// their ratio repeats where single runs don't. For library, webrtc, turn and transit; it takes 6 cores or more
+    #[arg(long, value_name = "PROGRAM")]
+    against: Option<PathBuf>,
+    /// How often each row is timed against it
+    #[arg(long, default_value_t = 3, requires = "against", value_parser = value_parser!(u16).range(1..))]
+    runs: u16,
     /// Show every step on the way to a limit
     #[arg(long)]
     steps: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum Stream {
+enum Calls {
+    /// Audio alone
     Audio,
+    /// Audio in every call, and video as well in a quarter
+    Mixed,
+    /// Video alone
     Video,
 }
 
@@ -60,7 +83,7 @@ enum Io {
     Loopback,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Trial {
     /// Calls for each core with the library, against coturn's, and the delay at half the limit
     Library,
@@ -68,6 +91,8 @@ enum Trial {
     Webrtc,
     /// The same for Meshline's TURN servers
     Turn,
+    /// WebRTC, TURN and coturn again, on so many servers that each trunk is thin
+    Trunks,
     /// The limits of eight lanes against those of one, as transit and as edge, and of four for TURN
     Lanes,
     /// A transit relay's limit, and the traffic of 40,000 calls through one
@@ -78,6 +103,17 @@ enum Trial {
     Crowd,
     /// The processor time of a relay with no calls
     Idle,
+}
+
+impl Trial {
+    fn access(self) -> Option<Access> {
+        match self {
+            Self::Library => Some(Access::Library),
+            Self::Webrtc => Some(Access::Ice),
+            Self::Turn => Some(Access::Turn),
+            _ => None,
+        }
+    }
 }
 
 impl Args {
@@ -91,18 +127,21 @@ impl Args {
             cores: lab::usable_cores()?,
             all_met: true,
         };
-        println!("{:22} calls /core busy% ns/pkt loss% p50ms p99ms", "");
-        let accesses = trials.iter().filter_map(|trial| match trial {
-            Trial::Library => Some(Access::Library),
-            Trial::Webrtc => Some(Access::Ice),
-            Trial::Turn => Some(Access::Turn),
-            _ => None,
-        });
-        bench.against_coturn(&accesses.collect::<Vec<_>>())?;
+        println!("{:26} calls /core busy% ns/pkt loss% p50ms p99ms", "");
+        let accesses: Vec<_> = trials.iter().filter_map(|trial| trial.access()).collect();
+        let rows = bench.rows(&accesses, self.servers.unwrap_or(2), ALL_MEDIA);
+        if let Some(other) = &self.against {
+            return bench.against(other, rows);
+        }
+        bench.beside_coturn(rows)?;
+        if trials.contains(&Trial::Trunks) {
+            let servers = self.servers.unwrap_or(MANY_EDGES);
+            bench.beside_coturn(bench.rows(&[Access::Ice, Access::Turn], servers, &[Media::Mixed]))?;
+        }
         for trial in trials {
             for wiring in bench.wirings.clone() {
                 match trial {
-                    Trial::Library | Trial::Webrtc | Trial::Turn => Ok(()),
+                    Trial::Library | Trial::Webrtc | Trial::Turn | Trial::Trunks => Ok(()),
                     Trial::Lanes => bench.lanes(wiring),
                     Trial::Transit => bench.transit(wiring),
                     Trial::Burst => bench.burst(wiring),
@@ -125,7 +164,7 @@ impl Args {
         }
         Ok(match Wiring::Veth.check() {
             // Another version's program may lack AF_XDP.
-            Ok(()) if self.program.is_some() => vec![Wiring::Veth],
+            Ok(()) if self.program.is_some() || self.against.is_some() => vec![Wiring::Veth],
             Ok(()) => vec![Wiring::Veth, Wiring::Xdp],
             Err(why) => {
                 eprintln!("Measuring over loopback, and not over veth: {why:#}");
@@ -134,71 +173,17 @@ impl Args {
         })
     }
 
-    fn media(&self) -> &'static [Media] {
-        match self.media {
-            Some(Stream::Audio) => &[Media::Audio],
-            Some(Stream::Video) => &[Media::Video],
-            None => &[Media::Audio, Media::Video],
-        }
+    fn media(&self, usual: &[Media]) -> Vec<Media> {
+        let media = |calls: &Calls| match calls {
+            Calls::Audio => Media::Audio,
+            Calls::Mixed => Media::Mixed,
+            Calls::Video => Media::Video,
+        };
+        if self.media.is_empty() { usual.to_vec() } else { self.media.iter().map(media).collect() }
     }
 
     fn finds_limits(&self) -> bool {
         !self.quick && self.calls.is_none()
-    }
-}
-
-/// One thing to measure.
-#[derive(Clone, Copy, PartialEq)]
-struct Row {
-    role: Role,
-    media: Media,
-    wiring: Wiring,
-}
-
-impl Row {
-    /// The row of coturn that this one is compared with.
-    fn yardstick(self) -> Self {
-        let wiring = if self.wiring == Wiring::Xdp { Wiring::Veth } else { self.wiring };
-        Self { role: Role::Coturn, wiring, ..self }
-    }
-
-    /// How many times coturn's calls a core should carry.
-    fn aim(self) -> f64 {
-        match (self.role, self.media, self.wiring) {
-            (Role::Edges(Access::Turn, _), Media::Video, _) => 1.0,
-            (Role::Edges(Access::Turn, _), ..) => 2.5,
-            (_, Media::Video, Wiring::Xdp) => 2.2,
-            (_, Media::Video, _) => 1.7,
-            (.., Wiring::Xdp) => 5.0,
-            _ => 3.0,
-        }
-    }
-
-    /// The 99th percentile of delay at half the limit, in ms, if that is measured.
-    fn delay_aim(self) -> Option<f64> {
-        match self.role {
-            Role::Edges(Access::Library, 1) => Some(3.0),
-            Role::Transit(1) => Some(2.0),
-            _ => None,
-        }
-    }
-}
-
-impl fmt::Display for Row {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let role = match self.role {
-            Role::Transit(_) => "transit",
-            Role::Edges(Access::Library, _) => "library",
-            Role::Edges(Access::Ice, _) => "webrtc",
-            Role::Edges(Access::Turn, _) => "turn",
-            Role::LoneEdge(_) => "edge",
-            Role::Coturn => "coturn",
-            Role::Sidecar => "sidecar",
-        };
-        let media = if self.media == Media::Video { "video" } else { "audio" };
-        let lanes =
-            if self.role.threads() > 1 { format!(" x{}", self.role.threads()) } else { String::new() };
-        write!(f, "{role} {media}{}{lanes}", suffix(self.wiring))
     }
 }
 
@@ -219,21 +204,29 @@ struct Bench<'a> {
 }
 
 impl Bench<'_> {
-    /// Compares whole calls for each core, through two servers of one lane.
-    fn against_coturn(&mut self, accesses: &[Access]) -> Result<()> {
+    /// The rows for whole calls through so many `servers` of one lane.
+    fn rows(&self, accesses: &[Access], servers: u8, usual: &[Media]) -> Vec<Row> {
         let mut rows = Vec::new();
-        for (&media, &access) in self.args.media().iter().flat_map(|it| std::iter::repeat(it).zip(accesses)) {
+        for (&media, &access) in
+            self.args.media(usual).iter().flat_map(|it| std::iter::repeat(it).zip(accesses))
+        {
+            let role = Role::Edges(access, Spread { servers, lanes: 1 });
             // The TURN server has sockets of its own.
-            for &wiring in self.wirings.iter().filter(|&&it| (it, access) != (Wiring::Xdp, Access::Turn)) {
-                let row = Row { role: Role::Edges(access, 1), media, wiring };
-                rows.extend(
-                    Some(row.yardstick()).filter(|it| self.args.calls.is_none() && !rows.contains(it)),
-                );
-                rows.push(row);
-            }
+            let wirings = self.wirings.iter().filter(|&&it| (it, access) != (Wiring::Xdp, Access::Turn));
+            rows.extend(wirings.map(|&wiring| Row { role, media, wiring }));
+        }
+        rows
+    }
+
+    /// Compares the calls for each core of some rows with coturn's.
+    fn beside_coturn(&mut self, ours: Vec<Row>) -> Result<()> {
+        let mut rows = Vec::new();
+        for row in ours {
+            rows.extend(Some(row.yardstick()).filter(|it| self.args.calls.is_none() && !rows.contains(it)));
+            rows.push(row);
         }
         let all = self.side_by_side(&rows)?;
-        for ours in all.iter().filter(|it| it.row.role != Role::Coturn) {
+        for ours in all.iter().filter(|it| it.row != it.row.yardstick()) {
             if let Some(theirs) = all.iter().find(|it| it.row == ours.row.yardstick()) {
                 let ratio = ours.reading.calls_per_core() / theirs.reading.calls_per_core();
                 self.at_limit(&format!("{} over coturn", ours.row), ratio, ours.row.aim());
@@ -248,7 +241,7 @@ impl Bench<'_> {
         // Two edges of eight lanes would leave too few of 32 cores for their callers.
         self.scaling(wiring, Role::LoneEdge, 8, 7.0)?;
         if wiring != Wiring::Xdp {
-            self.scaling(wiring, |lanes| Role::Edges(Access::Turn, lanes), 4, 3.0)?;
+            self.scaling(wiring, |lanes| Role::Edges(Access::Turn, Spread::pair(lanes)), 4, 3.0)?;
         }
         Ok(())
     }
@@ -261,9 +254,13 @@ impl Bench<'_> {
         Ok(())
     }
 
+    fn transit_rows(&self, wiring: Wiring) -> Vec<Row> {
+        let row = |media| Row { role: Role::Transit(1), media, wiring };
+        self.args.media(ALL_MEDIA).into_iter().map(row).collect()
+    }
+
     fn transit(&mut self, wiring: Wiring) -> Result<()> {
-        let rows = self.args.media().iter().map(|&media| Row { role: Role::Transit(1), media, wiring });
-        self.side_by_side(&rows.collect::<Vec<_>>())?.iter().for_each(|found| self.judge_delay(found));
+        self.side_by_side(&self.transit_rows(wiring))?.iter().for_each(|found| self.judge_delay(found));
         let row = Row { role: Role::Transit(4), media: Media::Audio, wiring };
         let reading = self.hold(row, &self.cores, Some(DESIGN_LOAD))?;
         show(&row.to_string(), &reading);
@@ -306,7 +303,9 @@ impl Bench<'_> {
         let waiting = Mutex::new(rows.iter());
         let next = || waiting.lock().expect("nothing panics while it is held").next();
         let work = |cores| std::iter::from_fn(next).map(|&row| self.measure(row, cores)).collect::<Vec<_>>();
-        let shares = self.cores.chunks_exact(self.cores.len().min(self.args.row_cores.into()));
+        let servers = rows.iter().map(|row| usize::from(row.role.servers())).max().unwrap_or(0);
+        let each = usize::from(self.args.row_cores).max(servers * 2);
+        let shares = self.cores.chunks_exact(self.cores.len().min(each));
         let mut all = std::thread::scope(|scope| {
             let threads: Vec<_> = shares.map(|cores| scope.spawn(move || work(cores))).collect();
             threads.into_iter().flat_map(|it| it.join().expect("a row panicked")).collect::<Result<Vec<_>>>()
@@ -374,19 +373,4 @@ impl Bench<'_> {
         self.all_met &= is_met;
         println!("  {what}: {value:.2} ({}{aim})", if is_met { "" } else { "MISSED: " });
     }
-}
-
-fn suffix(wiring: Wiring) -> &'static str {
-    match wiring {
-        Wiring::Loopback => " lo",
-        Wiring::Veth => "",
-        Wiring::Xdp => " xdp",
-    }
-}
-
-pub(super) fn show(label: &str, reading: &Reading) {
-    let [median, p99] = [0.5, 0.99].map(|share| reading.tally.delay(share).as_millis_f64());
-    let (calls, per_core, ns) = (reading.calls, reading.calls_per_core(), reading.ns_per_packet());
-    let (busy, loss) = (reading.cores * 100.0, reading.missing() * 100.0);
-    println!("{label:21} {calls:6} {per_core:5.0} {busy:5.0} {ns:6.0} {loss:5.2} {median:5.2} {p99:5.2}");
 }

@@ -1,0 +1,88 @@
+//! One lane of a relay, inside the rig: the shipped state machine, at a distance from its socket.
+//!
+//! All that it sends and receives is delayed by that distance, so two hosted relays are the sum of theirs apart.
+//! A fault of a link, such as a narrower rate, would be imposed here.
+
+use std::net::SocketAddr;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result};
+use daemon::secrets;
+use net::{Inbox, Sender, Socket};
+use relay::{Policy, Relay, Setup};
+use wire::{Lane, Outbox, RelayId, Span};
+
+use super::delay::Delay;
+use crate::fleet::Fleet;
+use crate::now;
+
+/// Shared by the hosted relays of one thread.
+#[derive(Default)]
+pub struct Buffers {
+    inbox: Inbox,
+    outbox: Outbox,
+    sender: Sender,
+}
+
+pub struct Hosted {
+    pub relay: Relay,
+    socket: Socket,
+    distance: Span,
+    coming: Delay<SocketAddr>,
+    going: Delay<SocketAddr>,
+}
+
+impl Hosted {
+    /// It is never told how busy it is, so it refuses no call for lack of time.
+    pub fn new(fleet: &Fleet, id: RelayId, lane: Lane, distance: Span) -> Result<Self> {
+        let setup = Setup {
+            id,
+            lane,
+            identity: fleet.identity(id),
+            directory: fleet.directory.clone(),
+            fleet_secrets: vec![fleet.shared_secret()],
+            policy: Policy { most_busy: f64::INFINITY, ..Policy::default() },
+            unix_time: SystemTime::UNIX_EPOCH.elapsed()?.as_secs(),
+            seed: secrets::random().0,
+        };
+        let address = fleet.directory.member(id).context("no such relay")?.lane_address(lane.index());
+        let (socket, (coming, going)) = (Socket::bind(address)?, Default::default());
+        Ok(Self { relay: Relay::new(now(), setup), socket, distance, coming, going })
+    }
+
+    /// Hands the relay what has come from other relays, and says whether there was any.
+    pub fn receive(&mut self, Buffers { inbox, .. }: &mut Buffers) -> bool {
+        while self.socket.receive(inbox) > 0 {
+            let due = now() + self.distance;
+            inbox.datagrams().for_each(|(from, datagram)| self.coming.push(due, from, datagram));
+            if !inbox.is_full() {
+                break;
+            }
+        }
+        self.coming.drain(now(), |due, all| {
+            self.relay.handle_datagrams(now(), all.map(|(from, datagram)| (due, from, datagram)));
+        })
+    }
+
+    /// Advances the relay. Each of its datagrams goes to other relays, unless `divert` says that it has taken it.
+    pub fn advance(&mut self, buffers: &mut Buffers, mut divert: impl FnMut(SocketAddr, &[u8]) -> bool) {
+        self.relay.advance(now(), &mut buffers.outbox);
+        let due = now() + self.distance;
+        for (to, datagram) in buffers.outbox.iter().filter(|&(to, datagram)| !divert(to, datagram)) {
+            self.going.push(due, to, datagram);
+        }
+        buffers.outbox.clear();
+        while self.relay.poll_event().is_some() {}
+    }
+
+    /// How many datagrams the kernel has dropped because they were not read in time.
+    pub fn overflows(&self) -> u64 {
+        self.socket.overflows()
+    }
+
+    /// Sends what has come its distance.
+    pub fn send(&mut self, Buffers { sender, .. }: &mut Buffers) {
+        self.going
+            .drain(now(), |_, all| _ = sender.send(&self.socket, all.map(|(to, datagram)| (to, &*datagram))));
+    }
+}

@@ -1,0 +1,228 @@
+//! Kills a real relay that carries tens of thousands of calls, on one machine, and judges every packet.
+//!
+//! ```text
+//!  edge      parties ── 10 ms, in shared memory ── victim, siblings ══ far sites
+//!  transit   parties, edge ══ 35 ms ══ victim, sibling ══ 35 ms ══ edge, parties
+//!                                             ╚══ far sites
+//! ```
+//!
+//! The victim and its siblings are processes. So is one more relay, which has the mailbox and votes on the directory.
+//! The relays of the other sites are the shipped state machine, inside this process.
+//!
+//! - `world`: the directory and the processes
+//! - `crowd`: the calls of one thread, which stand on the `edge` or the `transit` kind of ground
+//! - `rings`: last miles in shared memory
+//! - `hosted`: a relay inside this process, and `far_sites`, which runs most of those
+//! - `machine`: whether the machine kept up
+//! - `findings`: the figures and the verdict
+//!
+//! `docs/test/performance.md` says what it leaves out.
+
+mod crowd;
+mod delay;
+mod edge;
+mod far_sites;
+mod findings;
+mod hosted;
+mod machine;
+mod party;
+mod rings;
+mod transit;
+mod world;
+
+use std::path::PathBuf;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::thread::{Builder, Scope, ScopedJoinHandle};
+
+use anyhow::{Result, anyhow, ensure};
+use wire::{Instant, Lane, Span};
+
+use self::crowd::{Crowd, Harvest};
+pub use self::findings::{Findings, Verdict};
+use self::machine::Usage;
+pub use self::rings::run_relay;
+use self::world::World;
+use crate::{now, sleep_until};
+
+/// The time after the fault in which the machine must have idle cores, and the steps in which they are counted.
+const BURST: (u64, Span) = (10, Span::from_millis(100));
+
+/// The sites that every run needs: the victim's, the mailbox's, and two for edges.
+pub const FEWEST_SITES: u8 = 4;
+
+/// What the victim does for the calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Victim {
+    /// It is the edge of both parties of each, in a site of so many relays.
+    Edge(u8),
+    /// It forwards them between two other sites, and has one sibling.
+    Transit,
+}
+
+/// What happens once the calls are up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// The victim gets SIGKILL.
+    Kill,
+    /// Nothing, as a control.
+    None,
+}
+
+/// One run.
+#[derive(Clone, Debug)]
+pub struct Setting {
+    /// The `meshline` whose relays are run.
+    pub program: PathBuf,
+    /// Its relay that fails.
+    pub victim: Victim,
+    /// How it fails.
+    pub fault: Fault,
+    /// The victim's lanes.
+    pub lanes: u8,
+    /// The calls between lean parties: WebRTC clients at an edge, and embedded ones in transit.
+    pub calls: usize,
+    /// The calls on top of those between the library's callers, who also send control messages.
+    pub library_calls: usize,
+    /// The share of each kind that has video.
+    pub video: f64,
+    /// Whether the relays refuse calls for lack of processor time, as they do by default.
+    pub refuses_calls: bool,
+    /// How many sites share link state: at least [`FEWEST_SITES`].
+    pub sites: u8,
+    /// The threads that run the parties.
+    pub threads: u8,
+    /// The time over which the calls join, and for which they then talk before the fault, and after it.
+    pub spans: [Span; 3],
+    /// A folder in which to keep the relays' logs.
+    pub logs: Option<PathBuf>,
+}
+
+impl Setting {
+    /// A sibling has no calls of its own. So it gets only about as many lanes as a full one has cores to spare: 56% of
+    /// them in a site of two, and 34% in one of four.
+    pub fn sibling_lanes(&self) -> u8 {
+        (u32::from(self.lanes) * 6 / (5 * u32::from(self.relays()))).max(1) as u8
+    }
+
+    fn relays(&self) -> u8 {
+        if let Victim::Edge(relays) = self.victim { relays } else { 2 }
+    }
+
+    fn all_calls(&self) -> usize {
+        self.calls + self.library_calls
+    }
+}
+
+/// What the run's threads know of its progress.
+#[derive(Default)]
+struct Progress {
+    /// When the calls begin to join.
+    start: OnceLock<Instant>,
+    /// How many are up.
+    up: AtomicUsize,
+    /// When no more may join, when the fault comes, and when the parties fall silent.
+    times: OnceLock<[Instant; 3]>,
+    is_over: AtomicBool,
+}
+
+/// Ends the run's threads when it is dropped, whether or not the run has failed.
+struct Ending<'a>(&'a Progress);
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        self.0.is_over.store(true, Relaxed);
+    }
+}
+
+/// What the machine and the victim's site did about the time of the fault.
+struct Measures {
+    /// In the last two seconds before it, and in each step of the burst.
+    before: Usage,
+    burst: Vec<Usage>,
+    /// The victim's share of the packets that its site forwarded in those two seconds.
+    victims_share: f64,
+}
+
+/// Makes one run.
+pub fn run(setting: &Setting) -> Result<Findings> {
+    ensure!(setting.sites >= FEWEST_SITES && setting.relays() > 1, "it takes four sites, and a sibling");
+    let (world, progress) = (&World::new(setting)?, &Progress::default());
+    let post = transit::Post::new(setting.threads);
+    std::thread::scope(|scope| {
+        let _ending = Ending(progress);
+        for sites in far_sites::host(world)? {
+            spawn(scope, "far-sites", move || sites.run(progress))?;
+        }
+        let mut crowds = Vec::new();
+        for (thread, post) in Lane::all(setting.threads).zip(post) {
+            let crowd = Crowd::new(setting, thread, progress);
+            crowds.push(match setting.victim {
+                Victim::Edge(_) => {
+                    let ground = edge::AtEdge::new(world, thread);
+                    spawn(scope, "crowd", move || crowd.run(ground))?
+                }
+                Victim::Transit => {
+                    let ground = transit::BehindEdges::new(world, thread, post)?;
+                    spawn(scope, "crowd", move || crowd.run(ground))?
+                }
+            });
+        }
+        let mut relays = world.start()?;
+        let watch = spawn(scope, "watch", || machine::watch(&world.cores, progress))?;
+        let measures = direct(world, &mut relays, progress)?;
+        let harvest = crowds
+            .into_iter()
+            .map(join)
+            .try_fold(Harvest::default(), |all, it| it.map(|it| all.merge(it)))?;
+        let host = join(watch)??;
+        relays.check_survivors()?;
+        Ok(Findings::new(setting, harvest, measures, host, world.longest_stalls()))
+    })
+}
+
+/// Lets the calls join, and brings the fault about.
+fn direct(world: &World, relays: &mut world::Relays, progress: &Progress) -> Result<Measures> {
+    let (setting, start) = (world.setting, *progress.start.get_or_init(now));
+    let [ramp, before, after] = setting.spans;
+    // A call that is refused is placed again, as an app would, for as long as the ramp again and a little more.
+    while progress.up.load(Relaxed) < setting.all_calls() && now() < start + ramp * 2 + Span::from_secs(10) {
+        sleep_until(now() + BURST.1);
+    }
+    let [_, fault, _] = *progress.times.get_or_init(|| [now(), now() + before, now() + before + after]);
+    if setting.victim == Victim::Transit {
+        // A relay that has just started is a last resort for five seconds. So the victim keeps all the calls.
+        sleep_until(fault - Span::from_millis(3_500));
+        world.start_siblings(relays)?;
+    }
+    sleep_until(fault - Span::from_millis(2_200));
+    let (forwarded, first) = (world.forwarded()?, machine::read(world, relays)?);
+    sleep_until(fault - Span::from_millis(200));
+    let forwarded: Vec<_> =
+        world.forwarded()?.iter().zip(forwarded).map(|(end, start)| end - start).collect();
+    let victims_share = forwarded[0] as f64 / forwarded.iter().sum::<u64>().max(1) as f64;
+    sleep_until(fault);
+    let mut readings = vec![machine::read(world, relays)?];
+    match setting.fault {
+        Fault::Kill => relays.site[0].kill()?,
+        Fault::None => {}
+    }
+    for step in 1..=BURST.0 {
+        sleep_until(fault + BURST.1 * step);
+        readings.push(machine::read(world, relays)?);
+    }
+    let burst = readings.windows(2).map(|it| it[1].since(&it[0])).collect();
+    Ok(Measures { before: readings[0].since(&first), burst, victims_share })
+}
+
+fn spawn<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    work: impl FnOnce() -> T + Send + 'scope,
+) -> Result<ScopedJoinHandle<'scope, T>> {
+    Ok(Builder::new().name(name.into()).spawn_scoped(scope, work)?)
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> Result<T> {
+    thread.join().map_err(|_| anyhow!("a thread of the rig panicked"))
+}

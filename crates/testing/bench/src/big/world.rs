@@ -1,0 +1,154 @@
+//! The fleet of a run, and those of its relays that are processes.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use wire::{CallId, Cell, CellId, Credential, Directory, Lane, Rate, RelayId, SiteId};
+
+use super::rings::Rings;
+use super::{Setting, Victim};
+use crate::fleet::{CAPACITY, Fleet};
+use crate::network::{Host, Network, Wiring};
+use crate::process::Process;
+use crate::seed;
+
+pub const VICTIM: RelayId = RelayId { site: SiteId(0), index: 0 };
+
+/// It has the mailbox, and is the only voter, since a relay inside the rig can be neither.
+pub const POST_OFFICE: RelayId = RelayId { site: SiteId(1), index: 0 };
+
+/// The sites of the two parties of a call in transit. Each has a link only to the victim's, so there is no way round.
+pub const ENDS: [SiteId; 2] = [SiteId(2), SiteId(3)];
+
+pub struct World<'a> {
+    pub setting: &'a Setting,
+    pub fleet: Fleet,
+    /// Every thread and process may run on any of them.
+    pub cores: Vec<usize>,
+    /// The last miles of each relay at the victim's site, if that is an edge.
+    pub rings: Vec<Rings>,
+}
+
+/// They are killed when this is dropped.
+pub struct Relays {
+    /// The victim, and those of its siblings that have started.
+    pub site: Vec<Process>,
+    post_office: Process,
+}
+
+impl<'a> World<'a> {
+    pub fn new(setting: &'a Setting) -> Result<Self> {
+        let mut lanes = vec![vec![1]; setting.sites.into()];
+        lanes[0] = vec![setting.sibling_lanes(); setting.relays().into()];
+        lanes[0][0] = setting.lanes;
+        let ends = if setting.victim == Victim::Transit { &ENDS[..] } else { &[] };
+        ends.iter().for_each(|end| lanes[end.index()] = vec![setting.threads]);
+        let amend = |directory: &mut Directory| {
+            directory.cells.insert(CellId(0), Cell { proxies: vec![POST_OFFICE] });
+            directory.one_file.insert(CellId(0));
+            directory.links.insert((VICTIM.site, POST_OFFICE.site), CAPACITY * 2);
+            for (&end, other) in
+                ends.iter().flat_map(|end| (0..setting.sites).map(move |it| (end, SiteId(it))))
+            {
+                let rate = if other == VICTIM.site { CAPACITY * 2 } else { Rate::ZERO };
+                directory.links.extend((end != other).then_some(((end.min(other), end.max(other)), rate)));
+            }
+        };
+        let cores = lab::usable_cores()?;
+        let network = Network::new(Wiring::Loopback, &cores, 0, 1)?;
+        let mut fleet = Fleet::amended(&lanes, |number| network.server_ip(number), amend, Some(POST_OFFICE))?;
+        fleet.refuses_calls = setting.refuses_calls;
+        let edges = lanes[0].iter().filter(|_| ends.is_empty());
+        let rings = edges.map(|&lanes| Rings::create(lanes, setting.threads)).collect::<Result<_>>()?;
+        setting.logs.iter().try_for_each(std::fs::create_dir_all)?;
+        Ok(Self { setting, fleet, cores, rings })
+    }
+
+    /// Starts the relays that run from the beginning, and waits until calls can be placed.
+    pub fn start(&self) -> Result<Relays> {
+        let mut relays =
+            Relays { site: vec![self.start_relay(VICTIM)?], post_office: self.start_relay(POST_OFFICE)? };
+        if self.setting.victim != Victim::Transit {
+            self.start_siblings(&mut relays)?;
+        }
+        for (id, process) in self.site().zip(&mut relays.site).chain([(POST_OFFICE, &mut relays.post_office)])
+        {
+            let said = || std::fs::read_to_string(self.log(id)).unwrap_or_default();
+            self.fleet.await_ready(id, process).with_context(|| format!("{id:?} said: {}", said()))?;
+        }
+        Ok(relays)
+    }
+
+    pub fn start_siblings(&self, relays: &mut Relays) -> Result<()> {
+        self.site().skip(1).try_for_each(|id| self.start_relay(id).map(|it| relays.site.push(it)))
+    }
+
+    /// The victim, and then its siblings.
+    pub fn site(&self) -> impl Iterator<Item = RelayId> {
+        self.fleet.directory.relays_at(VICTIM.site)
+    }
+
+    /// The credentials for a call between two `homes`. It belongs to this `thread`, and prefers the victim to its siblings.
+    pub fn mint(&self, thread: Lane, homes: [SiteId; 2], has_video: bool) -> [Credential; 2] {
+        let is_wanted = |call| {
+            thread.carries(call) && self.fleet.directory.ranked(VICTIM.site, call).next() == Some(VICTIM)
+        };
+        let mut names = (seed() / 2..).map(|number| format!("{number:x}"));
+        let name = names.find(|name| is_wanted(CallId::named(name))).expect("the names don't end");
+        self.fleet.backend.mint(name, homes, has_video)
+    }
+
+    /// How many packets each relay at the victim's site has passed to other relays.
+    pub fn forwarded(&self) -> Result<Vec<u64>> {
+        let ask = |id| {
+            let url = format!("http://{}/v1/status", self.fleet.admin_address(id));
+            let agent = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+            let status: serde_json::Value =
+                serde_json::from_reader(agent.get(url).call()?.into_body().into_reader())?;
+            status["counters"]["forwarded"].as_u64().context("a relay's status has no count of packets")
+        };
+        // A sibling that is still starting has forwarded nothing.
+        self.site().map(|id| if id == VICTIM { ask(id) } else { ask(id).or(Ok(0)) }).collect()
+    }
+
+    /// What each relay at the victim's site has logged of the longest time for which a lane was held up.
+    pub fn longest_stalls(&self) -> Vec<String> {
+        let longest = |id| {
+            let log = std::fs::read_to_string(self.log(id)).ok()?;
+            let stalls = log.lines().filter_map(|line| Some(line.split_once("a lane was held up ")?.1));
+            let ms = |it: &&str| it.strip_prefix("ms=")?.split(['.', ' ']).next()?.parse::<u64>().ok();
+            Some(format!("{}: {}", self.fleet.directory.relay_name(id), stalls.max_by_key(ms)?))
+        };
+        self.site().filter_map(longest).collect()
+    }
+
+    fn start_relay(&self, id: RelayId) -> Result<Process> {
+        let mut command = Command::new(&self.setting.program);
+        match self.rings.get(usize::from(id.index)).filter(|_| id.site == VICTIM.site) {
+            Some(rings) => command
+                .args(["bench", "big-edge", "--threads", &self.setting.threads.to_string(), "--rings"])
+                .arg(rings.path()),
+            None => command.arg("relay"),
+        };
+        command.arg("--config").arg(self.fleet.configure(id, None)?);
+        command.env("MESHLINE_LOG", "warn").stderr(File::create(self.log(id))?);
+        Process::start(Host::on(self.cores.clone()), &mut command)
+    }
+
+    fn log(&self, id: RelayId) -> PathBuf {
+        let folder = self.setting.logs.as_deref().unwrap_or(self.fleet.folder.path());
+        folder.join(format!("{}-{}.log", id.site.0, id.index))
+    }
+}
+
+impl Relays {
+    /// Fails if any but the victim has ended.
+    pub fn check_survivors(&mut self) -> Result<()> {
+        for relay in self.site[1..].iter_mut().chain([&mut self.post_office]) {
+            ensure!(relay.is_running()?, "a relay other than the victim has died: see its log, with --logs");
+        }
+        Ok(())
+    }
+}
