@@ -157,12 +157,14 @@
 - [Looking for work that need not be done](speed/looking-for-work-that-need-not-be-done.md)
 - [Stalls and storms](speed/stalls-and-storms.md)
 - [The packets of stock clients](speed/the-packets-of-stock-clients.md)
+- [The target's calls in the benchmark](speed/the-targets-calls-in-the-benchmark.md)
 - [Waiting for memory](speed/waiting-for-memory.md)
 - [What a packet costs](speed/what-a-packet-costs.md)
 - [What a sidecar's packet costs](speed/what-a-sidecars-packet-costs.md)
 
 ## Testing
 
+- [A relay of 40,000 calls, on one machine](testing/a-relay-of-40000-calls-on-one-machine.md)
 - [A stricter judge, and the baseline](testing/a-stricter-judge.md)
 - [A TURN caller for the simulator and the lab](testing/a-turn-caller-for-the-rigs.md)
 - [Emulating real queues and last miles](testing/emulating-real-queues-and-last-miles.md)
