@@ -10,7 +10,7 @@ const FLOORS: [&[&str]; 8] = [
     &["trunk", "routing", "directory"],
     &["rtp", "party", "ice", "record", "forward", "edge", "leader", "relay", "caller", "turn", "sidecar"],
     &["net", "mailbox", "sdk", "ffi", "connect", "daemon", "dashboard", "sidecar-daemon", "plan", "minter"],
-    &["scenario", "check"],
+    &["skip", "scenario", "check"],
     &["emulation", "attack"],
     &["sim", "lab", "bench"],
     &["cli"],

@@ -176,7 +176,7 @@ mod tests {
     fn on_ipv6_a_stock_clients_packet_is_fragmented_once_a_router_has_refused_it() {
         use socket2::{Domain, Protocol, Type};
         if nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET).is_err() {
-            return eprintln!("skipped: no network namespace can be made");
+            return skip::for_lack_of("a network namespace");
         }
         assert!(
             std::process::Command::new("ip").args(["link", "set", "lo", "up"]).status().unwrap().success()
@@ -207,7 +207,7 @@ mod tests {
     #[test]
     fn a_stock_clients_packet_is_fragmented_and_a_trunks_is_not() {
         if nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET).is_err() {
-            return eprintln!("skipped: no network namespace can be made");
+            return skip::for_lack_of("a network namespace");
         }
         let narrow = std::process::Command::new("ip").args("link set lo up mtu 1420".split(' ')).status();
         assert!(narrow.unwrap().success());

@@ -15,9 +15,9 @@ fn shell(script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
 }
 
-fn new_namespace() -> File {
-    unshare(CloneFlags::CLONE_NEWNET).unwrap();
-    File::open("/proc/thread-self/ns/net").unwrap()
+fn new_namespace() -> Option<File> {
+    unshare(CloneFlags::CLONE_NEWNET).ok()?;
+    File::open("/proc/thread-self/ns/net").ok()
 }
 
 /// What `ethtool -K near tx off` does.
@@ -45,7 +45,9 @@ fn carry(from: &Socket, to: &Socket, patience: Duration) -> (usize, usize) {
 
 #[test]
 fn datagrams_go_singly_only_by_a_device_that_computes_no_checksums() {
-    let (far, near) = (new_namespace(), new_namespace());
+    let Some((far, near)) = new_namespace().zip(new_namespace()) else {
+        return skip::for_lack_of("network namespaces");
+    };
     shell(&format!(
         "ip link set lo up
          ip link add near type veth peer name far netns /proc/{0}/fd/{1}

@@ -46,7 +46,16 @@ fn until(what: &str, mut is_so: impl FnMut() -> bool) {
 
 impl World {
     /// Moves this thread to a new namespace, with so many `lanes` on a device of so many `queues`.
+    /// `None` if the test is skipped.
     fn new(lanes: u16, queues: usize) -> Option<Self> {
+        let world = Self::if_allowed(lanes, queues);
+        if world.is_none() {
+            skip::for_lack_of("root, for AF_XDP");
+        }
+        world
+    }
+
+    fn if_allowed(lanes: u16, queues: usize) -> Option<Self> {
         let new_namespace = || {
             unshare(CloneFlags::CLONE_NEWNET).ok().and_then(|()| File::open("/proc/thread-self/ns/net").ok())
         };
@@ -250,7 +259,7 @@ fn arrivals_are_dated_by_the_lanes_own_clock() {
 #[test]
 fn arrivals_are_dated_rightly_in_a_time_namespace() {
     if !is_root() || !Command::new("unshare").args(["--time", "true"]).status().is_ok_and(|it| it.success()) {
-        return eprintln!("skipped: it needs root, and time namespaces");
+        return skip::for_lack_of("root, and time namespaces");
     }
     let (tests, name) = (std::env::current_exe().unwrap(), "arrivals_are_dated_by_the_lanes_own_clock");
     for seconds in [100, -5] {

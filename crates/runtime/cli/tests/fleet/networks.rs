@@ -13,7 +13,7 @@ fn check(script: &str, case: &str) {
     let output = command.env("MESHLINE", env!("CARGO_BIN_EXE_meshline")).output().unwrap();
     println!("{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
     match output.status.code() {
-        Some(SKIPPED) => eprintln!("skipped: this system gives no network namespaces"),
+        Some(SKIPPED) => skip::for_lack_of("network namespaces"),
         status => assert_eq!(status, Some(0)),
     }
 }

@@ -113,7 +113,7 @@ fn ask(fleet: &Deployment, file: &str, port: u16, arguments: &str) -> String {
 
 #[test]
 fn no_token_or_secret_crosses_the_network_in_clear() {
-    let Some(link) = Link::new() else { return eprintln!("skipped: there are no namespaces") };
+    let Some(link) = Link::new() else { return skip::for_lack_of("network namespaces") };
     let mut fleet = Deployment::plan(&["london", "paris", "rome"], next_host, "--open-admin");
     link.at_the_hosts(|| fleet.start());
     fleet.run("keygen --kind shared minter.key");
@@ -161,7 +161,7 @@ fn no_token_or_secret_crosses_the_network_in_clear() {
 /// The address's next owner poses as a relay that has no TLS, or is a relay of another fleet.
 #[test]
 fn a_folder_whose_relays_have_all_moved_sends_no_token_to_their_former_addresses() {
-    let Some(link) = Link::new() else { return eprintln!("skipped: there are no namespaces") };
+    let Some(link) = Link::new() else { return skip::for_lack_of("network namespaces") };
     let plan = || Deployment::plan(&["london"], || format!("{FAR}:7400").parse().unwrap(), "--open-admin");
     let (old, mut another) = (plan(), plan());
     let is_held_back = || {

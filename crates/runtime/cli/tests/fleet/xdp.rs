@@ -26,7 +26,7 @@ fn next_address(counter: &AtomicU8, before: &str, after: &str) -> SocketAddr {
 
 fn carries_calls_before_and_after_a_crash(address: fn() -> SocketAddr, prefix: &str) {
     let Some((london, paris)) = new_namespace().zip(new_namespace()) else {
-        return eprintln!("skipped: AF_XDP needs root");
+        return skip::for_lack_of("root, for AF_XDP");
     };
     let ip = |arguments: String| succeed(Command::new("ip").args(arguments.split(' ')));
     let (queues, path) =
