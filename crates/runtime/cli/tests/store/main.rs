@@ -16,6 +16,7 @@ mod logs;
 mod losses;
 mod members;
 mod mid_rejoin;
+mod outvoted;
 mod random_faults;
 mod refusals;
 mod restores;

@@ -194,12 +194,25 @@ async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[Evidence;
     let written = [0, 1].map(|node| if written[node] <= highest[1 - node] { written[node] } else { 0 });
     let matters = [keys::DATE, keys::EPOCH].contains(&key)
         || matches!(keys::kind(key), keys::Kind::Mail | keys::Kind::Shelf);
-    let is_behind = |node: usize| written[node] <= written[1 - node] && !(has_expired && written[node] == 0);
+    // A ledger's contents have a checksum, and its revision has none. If they point different ways, neither node is the better.
+    let is_behind = |node: usize| {
+        written[node] <= written[1 - node] && !(has_expired && written[node] == 0)
+            || is_outgrown(entries[node], entries[1 - node])
+    };
     Ok([0, 1].map(|node| match [are_intact[node], are_intact[1 - node]] {
         [true, true] if matters && is_behind(node) => Evidence::Revisions,
         [false, true] => Evidence::OwnKeys,
         _ => Evidence::None,
     }))
+}
+
+/// Whether both entries are ledgers, and the `other` has all that this `own` one has, and more.
+fn is_outgrown(own: Option<&KeyValue>, other: Option<&KeyValue>) -> bool {
+    let follows = |later: &Kept, earlier: &Kept| {
+        later.ledger.follows(&earlier.ledger) && later.lifetimes >= earlier.lifetimes
+    };
+    let both = own.and_then(kept).zip(other.and_then(kept));
+    both.is_some_and(|(own, other)| follows(&other, &own) && !follows(&own, &other))
 }
 
 /// Whether an `entry` that only its `holder` has may have been owed no longer, by what the `other` node has counted.
@@ -224,7 +237,11 @@ async fn may_have_expired<D: Database>(entry: &KeyValue, holder: &D, other: &D) 
 
 /// Those of an `entry` that is a ledger, and that the sweep expires.
 fn lifetimes(entry: &KeyValue) -> Option<Lifetimes> {
-    Kept::decode(keys::sender_of(&entry.key)?, &entry.value)?.lifetimes
+    kept(entry)?.lifetimes
+}
+
+fn kept(entry: &KeyValue) -> Option<Kept> {
+    Kept::decode(keys::sender_of(&entry.key)?, &entry.value)
 }
 
 /// The marks of `key` in all groups that have a sound countdown.
@@ -450,8 +467,7 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the sound database is not the worse")]
-    async fn known_issue_a_database_whose_revisions_have_jumped_a_little_outranks_a_sound_one() {
+    async fn nor_does_one_whose_revisions_have_jumped_only_a_little() {
         let [sound, jumped] = sound_and_jumped(64);
         assert_ne!(worse([&sound, &jumped]).await.unwrap(), Some(0), "the sound database is not the worse");
     }

@@ -23,6 +23,7 @@ mod janitor;
 mod local;
 mod members;
 mod node;
+mod outvoted;
 mod plan;
 mod port;
 mod rejoin;

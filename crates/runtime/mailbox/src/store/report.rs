@@ -22,7 +22,7 @@ pub struct Report {
     #[serde(default)]
     pub unreadable: bool,
     /// Whether etcd can't start from its disk as it is: it has `exits`, or its database is ahead of its log or of its index.
-    /// A slow disk [says so too](Self::should_stand_back).
+    /// A disk that was outvoted says so too, and so does [a slow one](Self::should_stand_back).
     #[serde(default)]
     pub is_unfit: bool,
     /// How often its etcd has exited by itself since it last started.
@@ -73,6 +73,9 @@ pub struct Report {
     /// Whether its database may have come as a snapshot, with no sign since that all three are the same.
     #[serde(default)]
     pub is_copy: bool,
+    /// Whether its database was [found to differ from both others](super::outvoted), and stays.
+    #[serde(default)]
+    pub is_outvoted: bool,
     /// How long a sync of its etcd's log has lately taken.
     #[serde(default)]
     pub sync_ms: Option<u64>,

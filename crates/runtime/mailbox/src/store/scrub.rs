@@ -75,6 +75,7 @@ impl Scrubber {
         tokio::select! {
             reason = comparing => reason,
             never = self.watch_for_snapshots(received) => never,
+            never = self.decline_the_lead() => never,
         }
     }
 
@@ -88,6 +89,7 @@ impl Scrubber {
             let all = [&self.own, &self.others[0], &self.others[1]];
             if let Some(hashes @ [own, one, other]) = self.compare(all).await {
                 if own == one && one == other {
+                    self.note_outvoted(false);
                     self.mend_history().await;
                     self.tell_proxies(false).await;
                     if *snapshots.borrow() == received {
@@ -146,13 +148,21 @@ impl Scrubber {
             if !self.report.borrow().is_copy {
                 return Ok(None);
             }
-            for odd in (0..2).filter(|&odd| [one, other][odd] != own) {
+            let are_outvoted = self.are_others_outvoted().await?;
+            if (0..2).any(|twin| [one, other][twin] == own && are_outvoted[twin]) {
+                return Ok(Some("this store's database is a copy of one that was outvoted"));
+            }
+            for odd in (0..2).filter(|&odd| [one, other][odd] != own && !are_outvoted[odd]) {
                 if let [true, _] = audit::losses([&self.own, &self.others[odd]]).await? {
                     return Ok(Some("this store's database is a copy of one that may be damaged"));
                 }
             }
             let gate = &self.gates[usize::from(own == one)];
             warn!(gate, "another store's database differs, and has nothing more, so this copy stays");
+            return Ok(None);
+        }
+        if self.are_others_outvoted().await?.contains(&true) {
+            warn!("the other two databases are alike, but one was outvoted, so this one stays");
             return Ok(None);
         }
         for gate in &self.gates {
@@ -189,6 +199,7 @@ impl Scrubber {
                  start the cell from this disk alone"
             );
         } else if is_better {
+            self.note_outvoted(true);
             warn!(
                 "this database may be damaged, or have what the other two lack, so it stays: \
                  stop this store, move its data_dir away and keep that, and start it"
@@ -232,9 +243,20 @@ impl Scrubber {
         }
     }
 
+    /// Which of the other two nodes must not be copied, if the other may be.
+    async fn worse_of_the_others(&self) -> Result<Option<usize>, Status> {
+        let (nodes, are_outvoted) = (self.others.each_ref(), self.are_others_outvoted().await?);
+        let Some(outvoted) = (0..2).find(|&node| are_outvoted[node]) else {
+            return audit::worse(nodes).await;
+        };
+        // Its revisions say nothing against the other.
+        let is_other_sound = audit::evidence(nodes).await?[1 - outvoted] != Evidence::OwnKeys;
+        Ok((is_other_sound && !are_outvoted[1 - outvoted]).then_some(outvoted))
+    }
+
     /// Returns whether one of the other two nodes is shown to be damaged, and the other leads.
     async fn let_the_better_lead(&self) -> Result<bool, Status> {
-        let Some(worse) = audit::worse(self.others.each_ref()).await? else { return Ok(false) };
+        let Some(worse) = self.worse_of_the_others().await? else { return Ok(false) };
         warn!(gate = self.gates[worse], "another store's database is damaged, so this one copies the third");
         for _ in 0..HAND_OVERS {
             match step(self.others[1 - worse].status()).await {

@@ -101,7 +101,11 @@ impl DiskWatch {
 /// Which of the `others` should lead in place of a store whose syncs take `own_ms`. None, while one prepares to join.
 fn heir(own_ms: u64, others: [&Report; 2]) -> Option<usize> {
     let is_fit = |it: &&Report| it.sync_ms.is_some_and(|ms| ms.saturating_mul(TIMES_SLOWER) <= own_ms);
-    let best = others.into_iter().filter(is_fit).min_by_key(|it| (it.is_copy, it.sync_ms))?;
+    let best = others
+        .into_iter()
+        .filter(is_fit)
+        .filter(|it| !it.is_outvoted)
+        .min_by_key(|it| (it.is_copy, it.sync_ms))?;
     others.iter().all(|it| !it.copying).then_some(best.place)
 }
 
@@ -114,6 +118,10 @@ mod tests {
     fn the_lead_goes_only_to_a_much_quicker_disk_and_not_while_a_store_joins() {
         let store = |place, sync_ms| Report { sync_ms, ..waiting_with(place, None) };
         assert_eq!(heir(500, [&store(1, Some(9)), &store(2, Some(2))]), Some(2));
+        assert_eq!(
+            heir(500, [&store(1, Some(9)), &Report { is_outvoted: true, ..store(2, Some(2)) }]),
+            Some(1)
+        );
         assert_eq!(heir(500, [&store(1, Some(200)), &store(2, None)]), None);
         assert_eq!(heir(500, [&store(1, Some(2)), &Report { copying: true, ..store(2, None) }]), None);
     }
