@@ -1,6 +1,6 @@
 # One file that had gone back handed out old messages, and said nothing
 
-Status: partly mended
+Status: mended
 
 **Found by** a tester.
 
@@ -14,7 +14,15 @@ Earlier calls then get an error, and can't end `settled`. The messages still com
 
 **Cost.** Up to two small writes for each commit, with no sync. Calls that are running when an old file comes back now get that error too.
 
-**What is left.** A whole disk that goes back while its machine is rebooted takes both notes with it. Without `RUNTIME_DIRECTORY`, which the package's unit sets, that needs no reboot. Telling every earlier call of a loss at each start would cover that, at the price of an error in all calls at each restart of that relay.
-A better way, not tried: the file says which calls began before it was opened, and receivers without state mark all of their mail. That needs a new field, in the library and in pages.
+**What that left.** A whole disk that goes back while its machine is rebooted takes both notes with it. Without `RUNTIME_DIRECTORY`, which the package's unit sets, that needs no reboot. Old messages then came again unmarked.
 
-**Tests.** `a_file_that_has_gone_back_tells_earlier_calls_and_one_that_was_only_closed_does_not` (mailbox), and the cases of `databases/restored_file.py`. Expected to fail: `known_issue_a_file_that_goes_back_with_its_note_tells_nobody`.
+**The second fix.** No file can tell that from a restart, so it says at each start which calls began before it (`Records::is_reopened`). The library then marks every message that an earlier run may have had, as it does after `Forgotten`. Pages did so already for any one file.
+There is no error, since a file acknowledges nothing and so has lost nothing. A message that is sent after its sender has met this run is never marked.
+
+**Turned down.** To tell every earlier call of a loss at each start would put an error in all calls at each restart of that relay.
+To mark only for receivers without state would miss a state that was restored with the file, as on one machine. To mark always for one file, as pages do, would mark the first messages of every call in a small fleet.
+
+**Its cost.** One byte in the answer to each fetch, and needless marks on waiting messages after a restart. A call counts as earlier until 3 s after the start, for its backend's clock. The proxy, the edge and the app must all be upgraded.
+
+**Tests.** `a_file_that_has_gone_back_tells_earlier_calls_and_one_that_was_only_closed_does_not` and `a_file_that_goes_back_with_its_note_has_earlier_calls_mark_their_old_mail` (mailbox),
+`old_mail_of_a_file_that_was_opened_again_is_marked_and_later_messages_are_not` (caller), and the cases of `databases/restored_file.py`.

@@ -150,8 +150,11 @@ pub struct Records {
     /// If that party has one: the first number from the fetch's `from` on that it has ever stored, or 0.
     pub next: u64,
     /// Where the answer's first fragment is from, if its number is below [`FIRST_NUMBER`] and it has several copies.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     pub source: Option<Source>,
+    /// The store is one file, and was opened after the call began. It may be an old copy, whose records lack any number of receipts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_reopened: bool,
 }
 
 /// Names the copy of a fragment that a fetch has read.

@@ -2,6 +2,7 @@
 //!
 //! One file can't tell that it is an old copy of itself. So it carries messages, and acknowledges none.
 //! Notes outside it say how far it had come. A file that is behind one counts as made afresh, so earlier calls are told.
+//! A whole disk goes back with its notes. So each call from before the file was opened is told of that, and marks its old mail.
 
 use std::fs;
 use std::io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
@@ -59,6 +60,8 @@ pub struct Embedded {
     origin: (u64, Instant),
     /// See [`MADE`].
     made: u64,
+    /// When it was last opened, unless it was made then.
+    reopened: Option<Instant>,
     last_commit: Instant,
     /// Most entries that the next commit expires. A deletion takes space at first, so a full disk starts with one.
     sweep: usize,
@@ -80,6 +83,7 @@ impl Embedded {
             database: None,
             origin: (0, now),
             made: 0,
+            reopened: None,
             last_commit: now,
             sweep: SWEEP,
             next_compaction: now,
@@ -135,6 +139,7 @@ impl Embedded {
             warn!(path = %self.path.display(), "the mailbox's file was restored or replaced, so earlier calls get an error");
             self.made = crate::unix_time();
         }
+        self.reopened = clock.map(|_| Instant::now());
         if clock.unwrap_or(0) > self.clock() {
             self.origin = (clock.unwrap_or(0), Instant::now());
         }
@@ -164,7 +169,13 @@ impl Embedded {
         self.origin.0 + self.origin.1.elapsed().as_millis() as u64
     }
 
-    fn finish(&self, job: &mut Job, replies: Vec<Reply>) {
+    fn finish(&self, job: &mut Job, mut replies: Vec<Reply>) {
+        if let Some(Reply::Fetched { records, .. }) = replies.last_mut() {
+            // The wall clock is read now, since it may have been wrong just after a boot.
+            let opened = self.reopened.map(|it| crate::unix_time().saturating_sub(it.elapsed().as_secs()));
+            records.is_reopened =
+                job.validity.zip(opened).is_some_and(|(token, at)| token.since < date_of_loss(at));
+        }
         let is_earlier = job.validity.is_some_and(|token| token.since < self.made);
         job.finish(if is_earlier { Assurance::Unknown } else { Assurance::OneCopy }.qualify(replies));
     }

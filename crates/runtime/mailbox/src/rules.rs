@@ -213,10 +213,10 @@ impl Ledger {
             found,
             assurance: Assurance::Replicated,
             records: Records {
-                source: None,
                 own: own.record.clone(),
                 theirs: self.record.clone(),
                 next: self.record.as_ref().and(self.next(from)).unwrap_or(0),
+                ..Records::default()
             },
         };
         fragments.into_iter().map(Reply::MessageFragment).chain([fetched]).collect()
@@ -340,7 +340,7 @@ mod tests {
 
         let answer = account.ledger.answer(11, Vec::new(), &Ledger::default());
         let theirs = Some(Record { version: 2, body: "second".into() });
-        let expected = Records { own: None, theirs, next: 20, source: None };
+        let expected = Records { theirs, next: 20, ..Records::default() };
         assert!(matches!(&answer[..], [Reply::Fetched { records, .. }] if *records == expected));
     }
 

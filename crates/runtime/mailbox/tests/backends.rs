@@ -592,15 +592,15 @@ async fn a_file_that_can_not_be_opened_is_down_and_not_full() {
     assert!(!mailbox.is_down());
 }
 
-/// What a call is told at each of two starts, once those of a mailbox's files that are `restored` have gone back.
-async fn after_a_restore_of(restored: &[&str]) -> [Assurance; 2] {
+/// What a call is told at each of two starts, and whether it is to mark old mail, once those of a mailbox's files that are `restored` have gone back.
+async fn after_a_restore_of(restored: &[&str]) -> [(Assurance, bool); 2] {
     let (dir, now) = (tempfile::tempdir().unwrap(), || std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
     let open = || Mailbox::open(&Config::redb(dir.path().join("mail.redb"))).unwrap();
     let told = async |since| {
         let (mailbox, token) = (open(), Validity { since, lasts_s: 60, overdue_s: 0 });
         insist(&mailbox, sender(2), Request::put(fragment(1, "a commit"))).await;
         match insist_with(&mailbox, sender(1), token, Request::fetch(1)).await[..] {
-            [Reply::Fetched { assurance, .. }] => assurance,
+            [Reply::Fetched { assurance, ref records, .. }] => (assurance, records.is_reopened),
             ref replies => panic!("{replies:?}"),
         }
     };
@@ -615,19 +615,19 @@ async fn after_a_restore_of(restored: &[&str]) -> [Assurance; 2] {
     drop(mailbox);
     backups.into_iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
     let answers = [told(since).await, told(since).await];
-    assert_eq!(told(now()).await, Assurance::OneCopy, "a new call is served");
+    assert_eq!(told(now()).await.0, Assurance::OneCopy, "a new call is served");
+    assert_eq!(told(now() + 60).await, (Assurance::OneCopy, false), "a later call marks nothing");
     answers
 }
 
 #[tokio::test]
 async fn a_file_that_has_gone_back_tells_earlier_calls_and_one_that_was_only_closed_does_not() {
-    assert_eq!(after_a_restore_of(&[]).await, [Assurance::OneCopy; 2]);
-    assert_eq!(after_a_restore_of(&["mail.redb"]).await, [Assurance::Unknown; 2]);
+    assert_eq!(after_a_restore_of(&[]).await, [(Assurance::OneCopy, true); 2]);
+    assert_eq!(after_a_restore_of(&["mail.redb"]).await, [(Assurance::Unknown, true); 2]);
 }
 
 #[tokio::test]
-#[should_panic(expected = "a store that was restored says so")]
-async fn known_issue_a_file_that_goes_back_with_its_note_tells_nobody() {
+async fn a_file_that_goes_back_with_its_note_has_earlier_calls_mark_their_old_mail() {
     let answers = after_a_restore_of(&["mail.redb", "mail.redb.reached"]).await;
-    assert_eq!(answers, [Assurance::Unknown; 2], "a store that was restored says so");
+    assert_eq!(answers, [(Assurance::OneCopy, true); 2]);
 }

@@ -62,6 +62,7 @@ impl Control {
                     self.former.copies.handle_source(records.source);
                 }
                 self.store.findings.handle_assurance(assurance, events);
+                self.store.findings.is_reopened |= records.is_reopened;
                 self.sender.outgoing.put_through = self.sender.outgoing.put_through.max(own_highest);
                 if self.succession.has_forgotten(slot::among(own_highest, [self.succession.inherited])) {
                     self.report_old_state(now, events);

@@ -35,6 +35,8 @@ pub struct Store {
     pub drops_fragments: bool,
     pub down: bool,
     pub assurance: Assurance,
+    /// It is one file, and was opened after the call began.
+    pub is_reopened: bool,
     pub rejects: Option<Rejection>,
     /// How many fragments that have not expired each party may have. With it, one that has expired can be put again.
     pub quota: Option<usize>,
@@ -106,7 +108,7 @@ impl Store {
         let source = Source::of(copy.into(), &replies[0]).filter(|_| is_named);
         replies.retain_mut(|reply| {
             let Reply::Fetched { records, .. } = reply else { return !self.drops_fragments };
-            records.source = source;
+            (records.source, records.is_reopened) = (source, self.is_reopened);
             true
         });
         replies

@@ -77,9 +77,38 @@ fn a_store_that_may_have_lost_mail_is_reported_and_neither_acknowledges_nor_sett
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged message is delivered")]
-fn known_issue_mail_that_was_only_on_lost_disks_is_not_delivered() {
-    assert_eq!(lost_with_every_disk().apps[B].messages(), [b"ring"], "an acknowledged message is delivered");
+fn mail_that_was_only_on_lost_disks_is_lost_and_its_receiver_is_told() {
+    let receiver = &lost_with_every_disk().apps[B];
+    assert!(receiver.messages().is_empty() && receiver.saw(&FORGOTTEN));
+}
+
+/// The file's whole disk goes back, so it can't tell that from a restart.
+#[test]
+fn old_mail_of_a_file_that_was_opened_again_is_marked_and_later_messages_are_not() {
+    let mut world = World::with_mailbox(Assurance::OneCopy, 1);
+    world.apps[B].pace = Some(ms(0));
+    let bodies = Vec::from_iter((0..20).map(|number| vec![number]));
+    world.join(A);
+    bodies.iter().for_each(|body| world.send(A, body));
+    world.run(ms(5_000));
+    let backup = world.store.clone();
+    world.join(B);
+    world.run(ms(10_000));
+    assert!(world.apps[A].acked() == 20 && world.apps[B].doubtful.is_empty());
+
+    (world.apps[A].offline, world.apps[B].caller) = (true, None);
+    world.store = Store { is_reopened: true, ..backup };
+    world.join(B);
+    world.run(ms(10_000));
+    assert_eq!(world.apps[B].messages()[20..], bodies);
+    assert_eq!(world.apps[B].doubtful, bodies, "each repeat is marked");
+
+    world.apps[A].offline = false;
+    world.run(ms(10_000));
+    world.send(A, b"later");
+    world.run(ms(5_000));
+    assert_eq!(world.apps[B].messages()[40..], [b"later"]);
+    assert!(world.apps[B].doubtful == bodies && !world.apps[B].saw(&FORGOTTEN));
 }
 
 /// The cell is restored, and does not know. B has heard nothing of A's last message.

@@ -48,6 +48,8 @@ pub struct Findings {
     assurance: Assurance,
     /// It may have lost our fragments, and they have yet to be stored again.
     pub may_lack_ours: bool,
+    /// It is one file, and may have gone back to an old copy since the call began.
+    pub is_reopened: bool,
     /// It has taken a put without acknowledging it.
     pub has_carried: bool,
     /// This party's record is that of another call with the same name. So this one has none, and can store nothing.
