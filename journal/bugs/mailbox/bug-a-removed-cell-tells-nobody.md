@@ -11,9 +11,10 @@ It got no error, and ended `lost` after 65 s, unsettled. With the cell still lis
 
 **Fix.** The manual and the advice of `publish` now add `memory_s` to the wait. By default that is the day in which a party may come back.
 
-If the cell is taken out sooner, the edge answers each fetch under an expired token as an empty cell in doubt would (`Client::post`). The party is told at once that mail may be lost.
-A token that has not expired gets no such answer, since its cell may be one that the edge has yet to hear of.
+If the cell is taken out sooner, the edge answers each fetch as an empty cell in doubt would (`Client::post`). The party is told at once that mail may be lost.
+At first only an expired token got that answer, since any other's cell may be one that the edge has yet to hear of. But a token can last for hours, and an edge with a lease on its directory is at most 5 s behind.
+So such an edge now answers from 10 s after the call began. One without a lease still waits for the expiry.
 
 **Cost.** No edge can store a record, so the party still takes 65 s to end, unsettled. A long call whose cell is unlisted by mistake gets that error, and keeps it.
 
-**Tests.** `a_fetch_from_a_cell_that_is_not_listed_is_told_of_a_loss_once_its_token_has_expired` (relay), and the case `upgrades/retired_cell.py told`.
+**Tests.** `a_fetch_from_a_cell_that_is_not_listed_is_told_of_a_loss_once_the_relay_would_have_heard_of_it` and `a_relay_without_a_lease_says_so_only_once_the_token_has_expired` (relay), and the case `upgrades/retired_cell.py told`.

@@ -23,6 +23,10 @@ use record::Ending;
 /// The least time between `Detached` messages to a caller that sends through the wrong relay.
 const DETACHED_EVERY: Span = Span::from_millis(50);
 
+/// So many seconds after a call began, a relay with a lease on its directory has heard of the call's cell. It is two leases,
+/// which leaves some for the backend's clock.
+const CELL_KNOWN_AFTER_S: u32 = 10;
+
 pub(super) struct ClientSession {
     pub id: AccessId,
     pub call_leg: Option<Box<CallLeg>>,
@@ -571,9 +575,11 @@ impl ClientSession {
         } else if let mail::Request::Fetch { from, .. } = request
             && !cx.view.directory.cells.contains_key(&cx.view.directory.cell_named(cell).0)
             && let mail::Validity { since, lasts_s, .. } = term.validity(&request, cx.unix_time())
-            && since.saturating_add(lasts_s.into()) < cx.unix_time()
+            && let known_after_s =
+                if cx.now < cx.view.current_until { lasts_s.min(CELL_KNOWN_AFTER_S) } else { lasts_s }
+            && since.saturating_add(known_after_s.into()) < cx.unix_time()
         {
-            // The cell of an expired token is not one that this relay has yet to hear of. It was taken out, with its mail.
+            // The cell of so old a token is not one that this relay has yet to hear of. It was taken out, with its mail.
             let (assurance, records) = (mail::Assurance::Unknown, mail::Records::default());
             let (highest, own_highest, expired, found) = (0, 0, false, false);
             self.on_mail(

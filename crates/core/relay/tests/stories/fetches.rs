@@ -209,14 +209,18 @@ fn a_token_that_a_thief_of_a_denied_issuers_key_has_signed_does_not_touch_its_ca
     assert_eq!(heard, [1, 0, 0]);
 }
 
-#[test]
-fn a_fetch_from_a_cell_that_is_not_listed_is_told_of_a_loss_once_its_token_has_expired() {
+/// Whether a party whose cell is not listed has been told of a loss, after each of these further `seconds`.
+fn is_told_of_an_unlisted_cell(has_lease: bool, seconds: [u32; 2]) -> [bool; 2] {
     let mut world = World::new(fleet());
     let [credential, _] = world.mint(VideoRate::NONE, [0, 1]);
     let claims = wire::Claims { cell: Some(CellId(9)), ..wire::Claims::peek(&credential.token).unwrap() };
     let party =
         crate::attach(&mut world, relay(0, 0), &wire::Issuer::new(&attack::APP_KEY).sign(&claims), None);
-    let mut is_told_after = |seconds| {
+    if !has_lease {
+        let now = world.now;
+        world.relay(relay(0, 0)).set_current_until(now);
+    }
+    let is_told_after = |seconds| {
         for _ in 0..seconds {
             world.rogue(party).tell(&FETCH);
             world.run(Span::from_secs(1));
@@ -228,7 +232,17 @@ fn a_fetch_from_a_cell_that_is_not_listed_is_told_of_a_loss_once_its_token_has_e
             )
         })
     };
-    assert_eq!([is_told_after(50), is_told_after(15)], [false, true]);
+    seconds.map(is_told_after)
+}
+
+#[test]
+fn a_fetch_from_a_cell_that_is_not_listed_is_told_of_a_loss_once_the_relay_would_have_heard_of_it() {
+    assert_eq!(is_told_of_an_unlisted_cell(true, [6, 7]), [false, true]);
+}
+
+#[test]
+fn a_relay_without_a_lease_says_so_only_once_the_token_has_expired() {
+    assert_eq!(is_told_of_an_unlisted_cell(false, [50, 15]), [false, true]);
 }
 
 #[test]
