@@ -1,6 +1,6 @@
 # `publish --serial` dropped a cell's renewal, and its mail
 
-Status: mended, but for a cell that only silent relays knew
+Status: mended
 
 **Found by** a tester.
 
@@ -15,7 +15,11 @@ The refusal was then missing from `--sign-only`, with which another tester lost 
 And it went by the file's first line. A tester put old contents under the present one, as the runbook says for undoing a change, and `--serial` dropped a cell that every relay showed: one message of three came.
 A file must now have each cell that is in use, whatever its version. So even with `--serial` a cell is taken out in two steps, of which the first is `retiring = true`.
 
-**What is left.** `--after-theft` believes nothing that the fleet shows, so the operator must copy them. A cell that only silent relays knew is not merged when they return.
-A directory does not record a cell's removal, so a merge could bring back a dead cell, for which new calls would be minted.
+**A cell that only silent relays knew** was still not merged when they returned. A directory does not record a cell's removal, so a merge could have brought back a dead cell, for which new calls would be minted.
+It now comes back as `retiring`, which answers that: its mail is within reach, and it gets no call. A dead one costs an alert, until it is taken out again.
+Only its proxies that are still listed are kept. A new cell often comes with new relays, which the overruling directory lacks too. To list those by itself, a command would have to guess that they were not removed. So it names them, and says that the mail is out of reach.
 
-**Test.** `an_old_file_that_overrules_the_fleet_keeps_its_later_cells_and_numbers` (fleet), and the case `operations/old_contents_drop_a_cell.py`. Expected to fail: `known_issue_a_cell_that_only_overruled_relays_knew_is_dropped`.
+`--after-theft` believes nothing that the fleet shows, so there the operator must copy the cells.
+
+**Tests.** `an_old_file_that_overrules_the_fleet_keeps_its_later_cells_and_numbers`, `a_cell_that_only_overruled_relays_knew_is_kept_as_retiring_until_it_is_taken_out` and `a_command_names_such_a_cell_if_none_of_its_proxies_is_listed` (fleet),
+and the case `operations/old_contents_drop_a_cell.py`.

@@ -11,7 +11,7 @@ use wire::{Identity, Issuer, PublicKey};
 
 use crate::amending::file;
 use crate::confirming::{copy_the_folder, denies, edit_hosts, in_force, start};
-use crate::deployment::{Deployment, eventually};
+use crate::deployment::{Deployment, eventually, ipv4};
 use crate::joining::Registrar;
 
 /// Changes every relay's `publishers`, and waits until that is in force.
@@ -363,15 +363,19 @@ fn an_overruled_relay_that_sets_nothing_aside_gets_the_directory_only_once_its_o
     }
 }
 
-#[test]
-#[should_panic(expected = "the cell's mail is within reach")]
-fn known_issue_a_cell_that_only_overruled_relays_knew_is_dropped() {
+/// Two relays are told of cell 1, whose proxy is the relay with this name, and the third is overruled without them. Returns
+/// the fleet once they are back, and what the next command says.
+fn overrule_a_cell(proxy: &str) -> (Deployment, String) {
     let mut fleet = start(&["london", "paris", "rome"]);
     copy_the_folder(&fleet, "other");
     fleet.stop("rome/0", SIGKILL);
-    let (mut listing, cell) = (fleet.listing(), wire::CellId(1));
-    let proxies = vec![listing.relay("paris/0").unwrap()];
-    listing.directory.cells.insert(cell, wire::Cell { proxies });
+    if fleet.listing().relay(proxy).is_err() {
+        edit_hosts(&fleet, |hosts| format!("{hosts}{} paris\n", ipv4()));
+        fleet.run("fleet hosts");
+    }
+    let mut listing = fleet.listing();
+    let proxies = vec![listing.relay(proxy).unwrap()];
+    listing.directory.cells.insert(wire::CellId(1), wire::Cell { proxies });
     listing.write(&fleet.shared("directory.toml")).unwrap();
     fleet.run("publish");
     RUNNING[..2].iter().for_each(|relay| _ = fleet.stop(relay, SIGKILL));
@@ -380,6 +384,28 @@ fn known_issue_a_cell_that_only_overruled_relays_knew_is_dropped() {
     fleet.run("deny --user mallory --serial 2 --directory other/directory.toml");
     RUNNING.iter().for_each(|relay| fleet.spawn(relay));
     agree(&fleet, &RUNNING);
-    fleet.run("deny --user trudy --directory other/directory.toml");
+    let said = fleet.attempt("deny --user trudy --directory other/directory.toml");
+    assert!(said.status.success(), "{said:?}");
+    (fleet, String::from_utf8(said.stderr).unwrap())
+}
+
+#[test]
+fn a_cell_that_only_overruled_relays_knew_is_kept_as_retiring_until_it_is_taken_out() {
+    let ((fleet, said), cell) = (overrule_a_cell("paris/0"), wire::CellId(1));
     assert!(held(&fleet).cells.contains_key(&cell), "the cell's mail is within reach");
+    assert!(held(&fleet).retiring.contains(&cell) && said.contains("Kept from another directory"), "{said}");
+
+    let path = fleet.folder.path().join("other/directory.toml");
+    let mut listing = Listing::read(&path).unwrap();
+    assert!(listing.directory.cells.remove(&cell).is_some() && listing.directory.retiring.remove(&cell));
+    listing.write(&path).unwrap();
+    fleet.run("publish --wait --directory other/directory.toml");
+    assert!(!held(&fleet).cells.contains_key(&cell));
+}
+
+#[test]
+fn a_command_names_such_a_cell_if_none_of_its_proxies_is_listed() {
+    let (fleet, said) = overrule_a_cell("paris/1");
+    assert!(said.contains("has cell 1, and this one has none of its proxies: paris/1"), "{said}");
+    assert!(!held(&fleet).cells.contains_key(&wire::CellId(1)));
 }

@@ -1,9 +1,9 @@
 //! The cells and numbers that a directory keeps from another. Tokens name them, so mail is out of reach without them.
 
-use wire::{Directory, Renewal};
+use wire::{Cell, CellId, Directory, Renewal};
 
 use super::Edition;
-use crate::Problem;
+use crate::{Listing, Problem};
 
 /// Refuses a `base` that lacks a cell of the `newest` directory since it is older. It lacks that cell's proxies too.
 /// Its head may not show its age, so it must have each cell that is in use whatever that says.
@@ -27,6 +27,38 @@ pub(super) fn check_in_use(old: &Directory, next: &Directory) -> Result<(), Prob
             "first publish it with `retiring = true`, and wait until its calls have ended, its tokens and their mail have expired, and then `memory_s` has passed",
         )),
     }
+}
+
+/// Gives the `next` directory each cell that only an `overruled` one has, if it lists any of its proxies. That cell may have
+/// been taken out meanwhile, so it is retiring: its mail is within reach, and it gets no new call.
+pub(super) fn keep_cells(next: &mut Listing, overruled: &Directory) {
+    for (id, cell) in lacking(&next.directory, overruled) {
+        let proxies = Vec::from_iter(cell.proxies.iter().filter_map(|&it| next.counterpart(overruled, it)));
+        if !proxies.is_empty() {
+            next.directory.cells.insert(id, Cell { proxies });
+            next.directory.retiring.insert(id);
+            next.directory.one_file.extend(overruled.one_file.get(&id));
+        }
+    }
+}
+
+/// In words, each cell of an `overruled` directory that could not be `kept`.
+pub(super) fn out_of_reach(kept: &Directory, overruled: &Directory) -> Vec<String> {
+    let remark = |(id, cell): (CellId, &Cell)| {
+        let proxies = Vec::from_iter(cell.proxies.iter().map(|&it| overruled.relay_name(it))).join(", ");
+        format!(
+            "Another directory has cell {}, and this one has none of its proxies: {proxies}. \
+             Its mail is OUT OF REACH until you list one of them, and the cell, again",
+            id.0
+        )
+    };
+    lacking(kept, overruled).into_iter().map(remark).collect()
+}
+
+/// The cells of the `other` directory whose first numbers name none in this `one`.
+fn lacking<'a>(one: &Directory, other: &'a Directory) -> Vec<(CellId, &'a Cell)> {
+    let all = other.cells.iter().map(|(&id, cell)| (id, cell));
+    all.filter(|&(id, _)| !one.cells.contains_key(&one.cell_named(id).0)).collect()
 }
 
 /// Gives the `next` directory each number that the `other` has for one of its cells.

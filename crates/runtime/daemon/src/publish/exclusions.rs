@@ -19,6 +19,8 @@ pub(super) struct Exclusions<'a> {
     newest: Option<&'a Edition>,
     /// The directories that the next one may not descend from.
     others: Vec<&'a Edition>,
+    /// Those of them that overruled relays have come back with.
+    overruled: &'a [Edition],
     readmitted: &'a [String],
     out: &'a Path,
 }
@@ -29,7 +31,13 @@ impl<'a> Exclusions<'a> {
         let own = change.serial.map(|_| &office.draft).filter(|it| it.is_unedited());
         let replaced = newest.filter(|_| change.serial.is_some() || change.amendment.is_none());
         let others = survey.unmerged.iter().chain(replaced).chain(own).collect();
-        Self { newest, others, readmitted: &change.readmitted, out: document::folder_of(office.path) }
+        Self {
+            newest,
+            others,
+            overruled: &survey.unmerged,
+            readmitted: &change.readmitted,
+            out: document::folder_of(office.path),
+        }
     }
 
     /// Refuses an operator's `draft` that lists a removed key again. To leave its entry out would also remove the relay or
@@ -60,6 +68,7 @@ impl<'a> Exclusions<'a> {
     /// The `edition`, with them all.
     pub fn kept_in(&self, edition: &Edition) -> Edition {
         let (mut listing, mut record) = (edition.listing.clone(), Vec::new());
+        self.overruled.iter().for_each(|it| cells::keep_cells(&mut listing, &it.listing.directory));
         for other in &self.others {
             let (denied, theirs) = (&mut listing.directory.denied, &other.listing.directory.denied);
             denied.calls.extend(&theirs.calls);
@@ -90,11 +99,14 @@ impl<'a> Exclusions<'a> {
         let left = left.map(|name| {
             format!("Another directory has removed {name}. It is STILL listed, since the fleet needs it: take it out")
         });
+        let dropped =
+            self.overruled.iter().flat_map(|it| cells::out_of_reach(&kept.directory, &it.listing.directory));
         (denied != kept.directory.denied)
             .then(|| denials.into())
             .into_iter()
             .chain(removals)
             .chain(left)
+            .chain(dropped)
             .collect()
     }
 
