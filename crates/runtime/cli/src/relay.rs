@@ -12,12 +12,17 @@ pub struct Args {
     /// Only check it, and the files that it names
     #[arg(long)]
     check: bool,
+    /// Only store the directory of a relay that was killed as one file, which every earlier version can read
+    #[arg(long, conflicts_with = "check")]
+    compact: bool,
 }
 
 impl Args {
     pub fn run(self) -> Outcome {
         if self.check {
             daemon::check(&self.config)?;
+        } else if self.compact {
+            daemon::Config::compact_directory(&self.config)?;
         } else {
             daemon::run(&self.config)?;
         }

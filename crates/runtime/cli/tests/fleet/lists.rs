@@ -68,6 +68,23 @@ fn a_denial_or_a_drain_does_not_write_a_large_directory_again_until_its_relay_st
 }
 
 #[test]
+fn the_units_last_step_leaves_a_killed_relays_directory_in_one_file() {
+    let mut fleet = start_with_a_large_directory(&["london"]);
+    let [copy, patch] = ["directory.toml", "directory.toml.patch"].map(|it| fleet.file("london/0", it));
+    eventually("it is stored whole", || fs::read_to_string(&copy).unwrap() == file(&fleet));
+    fleet.run("deny --user eve");
+    let unit =
+        fs::read_to_string(crate::deployment::repository("deploy/debian/meshline-relay.service")).unwrap();
+    let step = unit.lines().find_map(|line| line.strip_prefix("ExecStopPost=-/usr/bin/meshline ")).unwrap();
+    let step = step.replace("/etc/meshline", copy.parent().unwrap().to_str().unwrap());
+    let refusal = String::from_utf8(fleet.attempt(&step).stderr).unwrap();
+    assert!(refusal.contains("a relay is running") && patch.exists(), "{refusal}");
+    fleet.stop("london/0", SIGKILL);
+    fleet.run(&step);
+    assert!(fs::read_to_string(&copy).unwrap() == file(&fleet) && !patch.exists());
+}
+
+#[test]
 fn a_patch_never_rests_on_a_former_publishers_file_and_is_replaced_if_it_is_lost() {
     let fleet = start_with_a_large_directory(&["london"]);
     fleet.run("deny --user eve");

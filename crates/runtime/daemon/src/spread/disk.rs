@@ -3,7 +3,8 @@
 //! A small change of a large directory is stored as a patch beside the file. The two are joined when the relay stops or starts.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
@@ -132,6 +133,20 @@ pub fn write(config: &Config, next: &Published, known: Known) -> Result<Known, P
     let file = patch_file(path);
     document::replace(&file, patch, 0o666).map_err(|error| Problem::io("write", &file, &error))?;
     Ok(Known { stamps: [known.stamps[0], stamp(&file)], ..known })
+}
+
+impl Config {
+    /// Does for the stopped relay whose file is at `path` what it does as it stops, unless it is killed: joins its directory's two files.
+    pub fn compact_directory(path: &Path) -> Result<(), Problem> {
+        let config = Self::read(path)?.anchored(path);
+        // A relay that runs could store a later patch meanwhile. None can start while this has its port.
+        match UdpSocket::bind(config.listen) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => {
+                Err(Problem::new(format!("a relay is running at {}", config.listen), "stop it first"))
+            }
+            _port => compact(&config),
+        }
+    }
 }
 
 /// Joins any patch with its file, so that every version can read what a relay that has stopped leaves.
