@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use daemon::admin::Console;
-use daemon::{Listing, Problem};
-use relay::LinkStatus;
+use daemon::admin::{Client, Console};
+use daemon::{Config, Listing, Problem};
+use relay::{LinkStatus, Policy};
 use wire::{Directory, SiteId, Span};
 
 use crate::operator::Whereabouts;
@@ -26,6 +26,9 @@ pub struct Args {
     /// The delay from a caller to its site, one way
     #[arg(long, value_name = "MS", default_value_t = 10, value_parser = clap::value_parser!(u64).range(..=400))]
     last_mile_ms: u64,
+    /// The relays' `price_ms` [default: that of the running relays with --measured, or else of their folders beside the directory]
+    #[arg(long, value_name = "MS", value_parser = price)]
+    price_ms: Option<f64>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -61,7 +64,8 @@ impl Args {
         }
         let delay = |from, to| delays.get(&(from, to)).copied();
         let last_mile = Span::from_millis(self.last_mile_ms);
-        let plan = ::plan::plan(Arc::new(directory), delay, last_mile, &table.calls);
+        let policies = self.policies(&directory, console.as_ref());
+        let plan = ::plan::plan(Arc::new(directory), delay, last_mile, policies, &table.calls);
         if self.json {
             println!("{}", serde_json::to_string_pretty(&plan)?);
         } else {
@@ -69,6 +73,29 @@ impl Args {
         }
         Ok(Exit::passed(plan.fits()))
     }
+
+    /// The policy of each site, by the first of its relays of which anything is known, or else by the fleet's first.
+    fn policies(&self, directory: &Directory, console: Option<&Console>) -> BTreeMap<SiteId, Policy> {
+        let out = self.whereabouts.directory().with_file_name("");
+        let reports = console.map(|it| it.ask_all(&[], Client::status)).unwrap_or_default();
+        let running = |id| reports.get(&id)?.as_ref().ok()?.price_ms;
+        let written = |id| {
+            Some(Config::read(&daemon::fleet::folder(&out, directory, id).join("relay.toml")).ok()?.policy)
+        };
+        let of_site = |&site: &SiteId| {
+            let price_ms = self.price_ms.or_else(|| directory.relays_at(site).find_map(running));
+            let written = directory.relays_at(site).find_map(written);
+            let priced = price_ms.map(|price_ms| Policy { price_ms, ..written.unwrap_or_default() });
+            Some((site, priced.or(written)?))
+        };
+        let known = BTreeMap::from_iter(directory.sites.keys().filter_map(of_site));
+        let usual = known.values().next().copied().unwrap_or_default();
+        directory.sites.keys().map(|site| (*site, known.get(site).copied().unwrap_or(usual))).collect()
+    }
+}
+
+fn price(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|ms| (0.0..=10_000.0).contains(ms)).ok_or("it must be from 0 to 10000")
 }
 
 /// Every link, by its sites' positions.

@@ -112,6 +112,37 @@ fn a_drained_relay_is_no_standby_and_a_shared_cable_no_backup() {
     });
 }
 
+/// The direct link is the quickest, and costs ten times as much as any other.
+#[test]
+fn it_routes_by_the_price_that_the_relays_have() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |arguments: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meshline"));
+        command.args(arguments.split_whitespace()).current_dir(&folder).output().unwrap()
+    };
+    let hosts =
+        ["london", "paris", "frankfurt"].iter().zip(1..).map(|(site, n)| format!("192.0.2.{n} {site}\n"));
+    std::fs::write(folder.path().join("hosts"), String::from_iter(hosts)).unwrap();
+    std::fs::write(folder.path().join("calls.csv"), "from,to,calls,video_share\nlondon,paris,5,100%")
+        .unwrap();
+    assert!(run("fleet hosts").status.success());
+    let path = folder.path().join("fleet/directory.toml");
+    let mut listing = daemon::Listing::read(&path).unwrap();
+    let [london, paris] = ["london", "paris"].map(|it| listing.directory.site_named(it).unwrap());
+    listing.directory.prices.insert((london.min(paris), london.max(paris)), 10.0);
+    listing.write(&path).unwrap();
+    let plan = |flags| String::from_utf8(run(&format!("plan calls.csv --json {flags}")).stdout).unwrap();
+    let [thrifty, hasty] = ["", "--price-ms 0"].map(plan);
+    assert!(thrifty != hasty && hasty.contains("admitted"), "{hasty}");
+
+    let path = folder.path().join("fleet/london-0/relay.toml");
+    let mut config = daemon::Config::read(&path).unwrap();
+    config.policy.price_ms = 0.0;
+    config.write(&path).unwrap();
+    assert_eq!(["", "--price-ms 48"].map(plan), [hasty, thrifty]);
+    assert!(!run("plan calls.csv --price-ms nan").stderr.is_empty());
+}
+
 /// A fleet with drained relays and a shared cable, and every single failure that it can have.
 fn random_fleet(draw: &mut impl FnMut(u64) -> u64) -> (Vec<&'static str>, String, Vec<String>) {
     let sites = ["london", "paris", "madrid", "frankfurt", "new-york"][..3 + draw(3) as usize].to_vec();

@@ -27,6 +27,7 @@ pub(crate) struct Fleet {
     topology: Topology,
     table: Table,
     last_mile: Span,
+    policies: BTreeMap<SiteId, Policy>,
     sites: BTreeMap<SiteId, Site>,
     offers: u64,
 }
@@ -42,6 +43,7 @@ impl Fleet {
         directory: Arc<Directory>,
         delay: impl Fn(SiteId, SiteId) -> Option<Span>,
         last_mile: Span,
+        policies: BTreeMap<SiteId, Policy>,
     ) -> Self {
         let count = directory.sites.keys().last().map_or(0, |site| site.index() + 1);
         let (topology, mut table, mut sites) =
@@ -57,7 +59,7 @@ impl Fleet {
             let gateways = vec![OnceCell::new(); count];
             sites.insert(site, Site { ledgers: ReservationTable::default(), gateways });
         }
-        Self { directory, topology, table, last_mile, sites, offers: 0 }
+        Self { directory, topology, table, last_mile, policies, sites, offers: 0 }
     }
 
     /// Admits all the `calls` on one route, or none. As an edge does, it tries route after route round what is full.
@@ -100,7 +102,8 @@ impl Fleet {
     }
 
     fn planner(&self, calls: Calls) -> Planner<'_> {
-        let Policy { long_hop_cost_ms, price_ms, .. } = Policy::default();
+        let Policy { long_hop_cost_ms, price_ms, .. } =
+            self.policies.get(&calls.from).copied().unwrap_or_default();
         let [long_hop_cost, price_weight] = [long_hop_cost_ms, price_ms].map(Span::from_millis_f64);
         let Self { table, topology, .. } = self;
         Planner { table, topology, long_hop_cost, price_weight, has_video: calls.video.is_some() }

@@ -8,9 +8,10 @@ mod report;
 mod table;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
+use forward::Policy;
 use wire::{Directory, SiteId, Span, mix};
 
 use crate::fleet::{Fleet, Refusal};
@@ -29,15 +30,16 @@ pub fn delay_by_distance(directory: &Directory, from: SiteId, to: SiteId) -> Opt
 }
 
 /// Offers the `calls` to the fleet of `directory`, whose links and last miles have these one-way delays. A link
-/// that has none is down.
+/// that has none is down. A call is routed by the policy of the site that it is from, or by the default one.
 pub fn plan(
     directory: Arc<Directory>,
     delay: impl Fn(SiteId, SiteId) -> Option<Span>,
     last_mile: Span,
+    policies: BTreeMap<SiteId, Policy>,
     calls: &[Calls],
 ) -> Plan {
     let mut filling = Filling {
-        fleet: Fleet::new(directory, delay, last_mile),
+        fleet: Fleet::new(directory, delay, last_mile, policies),
         rows: calls
             .iter()
             .map(|&calls| Row { calls, admitted: 0, without_backup: 0, refusal: None })

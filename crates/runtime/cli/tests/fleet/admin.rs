@@ -347,3 +347,28 @@ fn the_records_that_61ee3f41_kept_on_disk_are_logged_once() {
         );
     }
 }
+
+/// The direct link is the quickest, and costs ten times as much as any other.
+#[test]
+fn plan_asks_the_running_relays_for_their_price() {
+    let mut fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    // Only its host has that setting.
+    fleet.leave_home();
+    fleet.configure("london/0", |config| config.policy.price_ms = 0.0);
+    fleet.start();
+    let mut listing = fleet.listing();
+    let [london, paris] = ["london", "paris"].map(|it| listing.directory.site_named(it).unwrap());
+    listing.directory.prices.insert((london.min(paris), london.max(paris)), 10.0);
+    fleet.publish(&listing);
+    assert_eq!(fleet.report("london/0").price_ms, Some(0.0));
+    fs::write(fleet.shared("calls.csv"), "from,to,calls,video_share\nlondon,paris,5,100%\n").unwrap();
+    let plan = |flags| fleet.attempt(&format!("plan fleet/calls.csv --measured --json {flags}")).stdout;
+    let traffic = |flags| {
+        serde_json::from_slice::<serde_json::Value>(&plan(flags)).ok().map(|it| it["traffic"].clone())
+    };
+    // On loopback, the ways round are as quick as the direct link.
+    eventually("the plan is by that price", || {
+        let [asked, hasty, thrifty] = ["", "--price-ms 0", "--price-ms 48"].map(traffic);
+        asked.is_some() && asked == hasty && asked != thrifty
+    });
+}

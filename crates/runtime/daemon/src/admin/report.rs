@@ -42,6 +42,9 @@ pub struct Report {
     /// The epoch of each of the others, if it has seen one.
     #[serde(default)]
     pub epochs: Vec<crate::CellEpoch>,
+    /// Its policy's `price_ms`. An earlier version does not say.
+    #[serde(default)]
+    pub price_ms: Option<f64>,
     /// Which of the fleet's shared secrets it has.
     #[serde(default)]
     pub secrets: super::fingerprints::Fingerprints,

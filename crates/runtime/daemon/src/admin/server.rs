@@ -134,6 +134,7 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
         stores_out: cells.iter().map(|(cell, it)| (*cell, it.stores_out())).collect(),
         cells_down: cells.iter().filter(|(_, it)| it.is_down()).map(|(cell, _)| *cell).collect(),
         epochs: crate::proxy::epochs(&node.settings(), &node.services.mailboxes),
+        price_ms: Some(node.settings().config.policy.price_ms),
         secrets: Fingerprints::of(&node.settings()),
     }))
 }
