@@ -75,8 +75,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Cell {{ $labels.cell }} answers no caller" }
 
+      # Before a cell's first loss each proxy judges it by its own clock, so it takes most of those that it answers.
       - alert: MeshlineCellInDoubt
-        expr: max by (cell) (meshline_mailbox_in_doubt) == 1
+        expr: >
+          max by (cell) (meshline_mailbox_in_doubt unless meshline_mailbox_had_loss == 0) == 1
+            or avg by (cell) (meshline_mailbox_in_doubt and meshline_mailbox_down == 0) > 0.5
         labels: { severity: page }
         annotations: { summary: "Cell {{ $labels.cell }} may have lost mail, and acknowledges none until it is renewed" }
 

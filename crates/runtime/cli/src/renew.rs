@@ -16,9 +16,6 @@ use crate::{Exit, Outcome, publish};
 /// New numbers are drawn from here on, and leave the lower ones to the cells that operators add.
 const LOWEST_NUMBER: u16 = 1_000;
 
-/// How the name of a cell's first epoch begins.
-const NO_LOSSES: &str = "0000";
-
 /// How long a cell that has just started is waited for. Its proxies may vote for 10 s.
 const PATIENCE: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(250);
@@ -144,8 +141,7 @@ fn in_doubt(seen: Vec<CellEpoch>) -> BTreeMap<CellId, u64> {
     // Before its first loss, each proxy judges a cell by its own clock. A needless renewal would doubt all running calls.
     let is_outvoted = |doubt: &CellEpoch| {
         let alike = || seen.iter().filter(|it| (it.cell, &it.epoch) == (doubt.cell, &doubt.epoch));
-        doubt.epoch.starts_with(NO_LOSSES)
-            && 2 * alike().filter(|it| it.is_in_doubt).count() <= alike().count()
+        !doubt.follows_a_loss() && 2 * alike().filter(|it| it.is_in_doubt).count() <= alike().count()
     };
     let in_doubt = latest(seen.clone()).into_values().filter(|it| it.is_in_doubt && !is_outvoted(it));
     in_doubt.filter_map(|it| Some((it.cell, u64::from_str_radix(&it.epoch, 16).ok()?))).collect()

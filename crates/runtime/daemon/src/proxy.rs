@@ -24,6 +24,14 @@ pub struct CellEpoch {
     pub age_ms: Option<u64>,
 }
 
+impl CellEpoch {
+    /// Whether the cell has recorded a loss. Until it has, each proxy judges its founding by its own clock.
+    pub fn follows_a_loss(&self) -> bool {
+        // The first four digits count the losses.
+        !self.epoch.starts_with("0000")
+    }
+}
+
 pub(crate) fn open_mailboxes(settings: &Settings) -> Result<BTreeMap<CellId, Mailbox>, Problem> {
     let open = |Proxy { cell, store }: &Proxy| {
         let what = |error| format!("cannot open the mailbox of cell {}: {error}", cell.0);

@@ -1,13 +1,16 @@
 //! A cell that may have lost mail, and `meshline renew`.
 
+use std::process::Command;
+
 use mailbox::store::{Config, LocalCell};
 use nix::sys::signal::Signal::SIGKILL;
 use sdk::{Call, Event};
+use serde_json::json;
 use wire::Claims;
 
 use crate::admin::fetch;
 use crate::amending::{edit, file};
-use crate::deployment::{Deployment, PATIENCE, eventually, ipv4};
+use crate::deployment::{Deployment, PATIENCE, eventually, ipv4, repository, succeed};
 use crate::joining::Registrar;
 
 /// The cell's number in a new call's token, and whether the mailbox acknowledges a message for a party who is away.
@@ -70,6 +73,58 @@ pub fn with_a_cell() -> (Deployment, LocalCell) {
 fn start_stores(cell: &mut LocalCell) {
     (0..3).for_each(|place| cell.start(place).unwrap());
     cell.settle(3 * PATIENCE).unwrap();
+}
+
+#[test]
+fn the_operators_copies_of_the_file_new_go_once_their_cell_has_served() {
+    let (mut fleet, at_home) = with_a_cell();
+    // The stores run on copies of their folders, as on other hosts.
+    let copy = |place| {
+        let (home, host) = (format!("store-0-{place}"), fleet.folder.path().join(format!("host-{place}")));
+        succeed(Command::new("cp").arg("-a").args([&fleet.shared(&home), &host]));
+        Config::read(&host.join("store.toml")).unwrap()
+    };
+    let mut cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), [0, 1, 2].map(copy));
+    let marks = || [0, 1, 2].map(|place| at_home.config(place).new_mark().exists());
+    fleet.start();
+    let said = String::from_utf8(fleet.attempt("publish").stderr).unwrap();
+    assert!(marks() == [true; 3] && said.contains("Once cell 0 has served"), "{said}");
+    start_stores(&mut cell);
+    assert_eq!(ring(&fleet), (0, true));
+    eventually("a proxy has seen it", || !fleet.report("london/0").epochs.is_empty());
+    fleet.run("publish");
+    assert_eq!(marks(), [false; 3]);
+}
+
+#[test]
+fn the_alert_on_doubt_takes_most_proxies_until_the_cell_has_had_a_loss() {
+    let rules = repository("deploy/alerts.yml");
+    // Each proxy's `in_doubt`, `had_loss` and `down`. One of an earlier version has no `had_loss`.
+    let case = |(proxies, fires): (&[[&str; 3]], bool)| {
+        let series = proxies.iter().enumerate().flat_map(|(proxy, values)| {
+            ["in_doubt", "had_loss", "down"].into_iter().zip(values).map(move |(name, values)| {
+                json!({ "series": format!("meshline_mailbox_{name}{{cell='0',instance='{proxy}'}}"), "values": values })
+            })
+        });
+        let query = json!({
+            "expr": "count(ALERTS{alertname='MeshlineCellInDoubt'}) or vector(0)",
+            "exp_samples": [{ "labels": "{}", "value": u8::from(fires) }],
+        });
+        json!({ "name": format!("{proxies:?}"), "input_series": Vec::from_iter(series), "promql_expr_test": [query] })
+    };
+    let [sound, slow, cut_off] = [["0", "0", "0"], ["1", "0", "0"], ["0", "0", "1"]];
+    let cases = [
+        (&[slow, sound][..], false),
+        (&[slow, sound, sound], false),
+        (&[slow, slow, sound], true),
+        (&[slow, cut_off], true),
+        (&[["1", "1", "0"], sound, cut_off], true),
+        (&[["1", "_", "0"], sound, sound], true),
+        (&[["0", "1", "0"], ["0", "1", "0"]], false),
+    ];
+    let tests = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&tests, json!({ "rule_files": [rules], "tests": cases.map(case) }).to_string()).unwrap();
+    succeed(Command::new("promtool").args(["test", "rules"]).arg(tests.path()));
 }
 
 #[test]
@@ -222,6 +277,7 @@ fn a_cell_that_is_down_or_in_doubt_is_shown_while_it_retires_and_not_once_it_is_
     let metrics = format!("{}/metrics", fleet.url("london/0"));
     let shows = |series: &str| fetch("GET", &metrics).contains(&format!("\nmeshline_mailbox_{series}"));
     eventually("the doubt is shown", || shows("in_doubt{cell=\"0\"} 1") && shows("down{cell=\"0\"} 0"));
+    assert!(shows("had_loss{cell=\"0\"} 1"));
     fleet.run("renew --wait");
     assert!(shows("in_doubt{cell=\"0\"} 0"));
 

@@ -58,6 +58,12 @@ pub(super) fn render(
         let is_in_doubt = report.epochs.iter().any(|it| it.cell == *cell && it.is_in_doubt);
         family.with_label_values(&[cell.0.to_string()]).set(is_in_doubt.into());
     }
+    let family =
+        page.family("mailbox_had_loss", "Whether the cell has ever recorded a possible loss.", &["cell"]);
+    for cell in mailboxes.keys() {
+        let had_loss = report.epochs.iter().any(|it| it.cell == *cell && it.follows_a_loss());
+        family.with_label_values(&[cell.0.to_string()]).set(had_loss.into());
+    }
     let family = page.family("mailbox_down", "Whether the cell answers no caller of this proxy.", &["cell"]);
     for (cell, _) in crate::proxy::listed(settings, mailboxes) {
         family.with_label_values(&[cell.0.to_string()]).set(report.cells_down.contains(&cell).into());

@@ -73,10 +73,14 @@ impl Report {
     /// What is wrong with the cells of which it is a proxy, in words.
     pub fn cell_troubles(&self) -> Vec<(wire::CellId, String)> {
         let mut troubles = Vec::new();
-        for cell in self.epochs.iter().filter(|it| it.is_in_doubt).map(|it| it.cell) {
-            let text =
-                format!("cell {} may have lost mail, and acknowledges none: run `meshline renew`", cell.0);
-            troubles.push((cell, text));
+        for doubt in self.epochs.iter().filter(|it| it.is_in_doubt) {
+            let what = match doubt.follows_a_loss() {
+                true => "may have lost mail, and acknowledges none: run `meshline renew`",
+                false => {
+                    "was founded in the future, by this relay's clock: if that is right, run `meshline renew`"
+                }
+            };
+            troubles.push((doubt.cell, format!("cell {} {what}", doubt.cell.0)));
         }
         for &cell in &self.cells_down {
             troubles.push((cell, format!("cell {} answers no caller: read its stores' logs", cell.0)));

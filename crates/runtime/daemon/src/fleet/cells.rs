@@ -416,12 +416,17 @@ impl ListedCell<'_> {
     }
 
     fn name(&self, node: usize) -> String {
-        format!("store-{}-{node}", self.id.0)
+        store_name(self.id, node)
     }
 
     fn folder(&self, out: &Path, node: usize) -> PathBuf {
         out.join(self.name(node))
     }
+}
+
+/// The name of a cell's store, and of its folder.
+pub(super) fn store_name(id: CellId, node: usize) -> String {
+    format!("store-{}-{node}", id.0)
 }
 
 /// A store node's three addresses. A port in the host list is the client port, and the other two follow it.

@@ -17,7 +17,8 @@ fn end_of(log: &Log) -> [u64; 3] {
 }
 
 impl Config {
-    fn new_mark(&self) -> PathBuf {
+    /// The file that [marks the store as new](Self::mark_as_new).
+    pub fn new_mark(&self) -> PathBuf {
         self.data_dir.join("new")
     }
 
