@@ -1,6 +1,6 @@
 # After a restore from `tar` backups of running stores, new acknowledged mail was lost
 
-Status: mended, as far as is possible
+Status: no fix is possible for a tear that leaves no sign. All that were seen are mended
 
 **Found by** a tester.
 
@@ -22,5 +22,8 @@ And a copy of a busy database of 25 MB was torn, yet etcd started from it, with 
 **What is left.** Pages have no checksum and no date, so a tear that leaves a well-formed tree is not seen. One such database is outvoted like any damaged one; two may not be. No run has shown one.
 No check of the file can find them all. A last leaf that is newer than the index [is found with the log, and set right](bug-a-host-that-applied-its-log-twice-hid-a-loss.md), and databases that stay different raise an alert.
 A digest of all keys in each transaction would find the rest. It was not built: etcd can't compute one, so all proxies would have to take turns at one key.
+So this is a limit of etcd's files: a well-formed mix of two states, which its log no longer covers, has the bytes of a database that could be sound. The manual allows only stopped stores and snapshots as backups.
 
 **Tests.** `live_backups.rs` (store), and the cases of `restores/live_backups.py`.
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone). Its sentence is in [the mailbox's page](../../../docs/operate/mailbox.md#what-no-cell-can-promise).

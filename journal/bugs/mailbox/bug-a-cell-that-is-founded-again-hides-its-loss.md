@@ -1,6 +1,6 @@
 # A cell that is founded again from its first files can hide its loss
 
-Status: open
+Status: no fix is possible
 
 **Found by** an attack on paper, in [the design of epochs](../../decisions/mailbox/an-epoch-in-place-of-a-date.md#what-is-left).
 
@@ -16,4 +16,9 @@ That breaks the released procedure, and the promise that a cell needs no separat
 **No rule has both.** If the directory is from the first files too, every input of the second founding is one that a first founding can have. So whatever acknowledges at a first start hides this loss.
 Two rules would make it rarer, and were not built. The proxies' clocks could date the founding too, but one that is ahead would then put a sound cell in doubt. A running registrar could write the first epoch into the directory, which needs a new field there.
 
-**Test.** Expected to fail: `known_issue_a_cell_that_is_founded_as_new_again_with_slow_clocks_and_new_proxies_hides_its_loss` (store).
+**Made rarer.** `meshline fleet` left a copy of each `new` in the operator's folder for good, and so in its backups. `meshline publish` now deletes those, once one of the cell's proxies has seen it serve (`fleet/first_start.rs`).
+To delete them at the first publication, with no such sign, would put a cell in doubt whose folders are copied out afterwards. What is left takes a copy from before that.
+
+**Tests.** `a_cell_that_is_founded_again_with_slow_clocks_and_new_proxies_hides_its_loss_only_with_the_file_new` (store), and `the_operators_copies_of_the_file_new_go_once_their_cell_has_served` (fleet).
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone). Its sentence is in [the mailbox's page](../../../docs/operate/mailbox.md#what-no-cell-can-promise).

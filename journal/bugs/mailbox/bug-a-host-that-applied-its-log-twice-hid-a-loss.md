@@ -1,6 +1,6 @@
 # A host that applied its log twice lost mail, and nobody was told
 
-Status: partly mended
+Status: no fix is possible for a store of 0.2.0. It is mended in later ones
 
 **Found by** a tester.
 
@@ -25,6 +25,7 @@ The cost is a needless doubt if one index is damaged at a cold start amid an upg
 
 **What is left.** A host of 0.2.0 still loses that mail. If only its own copy is torn, no upgraded gate has a sign of that.
 Where the other two have its log or can copy it, they outvote it, and all 14 messages come. Where their backups are older than all of its log, they take its database: 11 came, with no error. So upgrade all three before a restore.
+That is a true limit: the old program can't be changed, and to the other two its torn copy looks like a sound one.
 Nothing is found if the last ledger is older than the log or than 32,768 revisions, or if etcd's own alarm was raised. An index whose name is damaged is not written anew: that host replays its log, and the loss is told.
 
 **Tried.** Each upgraded gate whose disk may be a backup reported that note, torn or not. The loss was then told. But three sound disks also gave "may have lost messages", though every proxy had outlived them.
@@ -32,4 +33,6 @@ A gate reports before it knows who hosts, or whether its log can be continued. S
 
 **Tests.** `a_host_whose_index_is_behind_loses_no_mail_and_the_other_disks_are_kept`, `a_transaction_that_the_last_leaf_has_half_of_is_applied_whole` and
 `a_host_that_applies_entries_twice_vouches_for_no_earlier_call` (store), and the case `databases/replayed.py all`, which now demands all of the mail.
-The cases `databases/replayed.py earlier` and `earlier-alone` have the tear only in a copy of 0.2.0. The second is expected to fail with `PURGED=1`.
+The cases `databases/replayed.py earlier` and `earlier-alone` have the tear only in a copy of 0.2.0. With `PURGED=1` the second shows the limit, and `databases/replayed.py one` shows that an upgraded store loses nothing from the same disks.
+
+**Closed** as a true limit: [old programs](../../decisions/testing/twelve-limits.md#old-programs). Its sentence is in [the mailbox's page](../../../docs/operate/mailbox.md#what-no-cell-can-promise).

@@ -1,6 +1,8 @@
 # A quick loss was dated before a token that was 2 s ahead
 
-Status: mended. At a founding it is a case of [clocks that are behind](bug-a-token-from-the-future-hid-a-loss.md)
+Status: mended
+
+**Since this was written.** A loss begins an epoch, which no clock can hide. Only [a second founding](bug-a-cell-that-is-founded-again-hides-its-loss.md) still goes by the date, and that is a true limit.
 
 **Found by** a tester.
 

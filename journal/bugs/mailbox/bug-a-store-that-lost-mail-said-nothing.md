@@ -1,6 +1,8 @@
 # A store that had lost mail said that there was none
 
-Status: mended, but for [one kind of restore](bug-mail-on-disks-that-are-gone.md)
+Status: mended
+
+**Since this was written.** A restore of any age is told. [A restore of every memory too](bug-mail-on-disks-that-are-gone.md) is a true limit, with an entry of its own.
 
 **How it showed.** Two disks of a cell came back empty, or all were restored from backups, or another store took the cell's number. The receiver of an acknowledged message got nothing, and ended `settled: true`.
 After a restore, a disk of the abandoned history could also win a cold start until the third node had joined.

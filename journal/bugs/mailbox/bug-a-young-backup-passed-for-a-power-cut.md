@@ -1,6 +1,8 @@
 # Files that were copied back within ten minutes passed for a power cut
 
-Status: mended. Snapshots of whole file systems [can't be told](bug-mail-on-disks-that-are-gone.md)
+Status: mended
+
+**Since this was written.** [An epoch](../../decisions/mailbox/an-epoch-in-place-of-a-date.md) has replaced the files' times, so snapshots of disks are told too. Only [a restore of every memory](bug-mail-on-disks-that-are-gone.md) is not.
 
 **Found by** a tester.
 

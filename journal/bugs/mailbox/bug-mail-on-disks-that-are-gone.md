@@ -26,4 +26,6 @@ It reports that mail may be lost, and ends unsettled. Its state keeps what it ha
 So any rule answers the receiver alike in both: either it vouches after the restore, or it refuses to after the power cut. The only choice is for which d it does which, and that is `longest_outage_s`.
 At 0 no restore of disks is missed, and every call that began before a start of all three stores ends unsettled. The default keeps the promise for a power cut of some minutes, which is far more common than a restore of a whole fleet to a backup that young.
 
-**Tests.** `a_party_that_has_seen_its_cell_further_on_does_not_end_settled` and `a_party_whose_state_has_seen_…` (caller), `young_snapshots_that_nothing_outlives_are_noticed` and `a_restore_of_two_disks_…` (store). Expected to fail: `known_issue_mail_that_was_only_on_lost_disks_is_not_delivered` (caller).
+**Tests.** `a_party_that_has_seen_its_cell_further_on_does_not_end_settled` and `a_party_whose_state_has_seen_…` (caller), `young_snapshots_that_nothing_outlives_are_noticed` and `a_restore_of_two_disks_…` (store). The limit itself: `mail_that_was_only_on_lost_disks_is_lost_and_its_receiver_is_told` (caller).
+
+**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone). Its sentence is in [the mailbox's page](../../../docs/operate/mailbox.md#what-no-cell-can-promise).

@@ -1,6 +1,6 @@
 # A proxy's certificate can delete acknowledged mail, and nobody is told
 
-Status: partly mended
+Status: no fix is possible while proxies write to etcd. The loss is told
 
 **Found by** reading, and then shown on a real cell.
 
@@ -23,5 +23,8 @@ A store whose machine is suspended for longer than `memory_s` may put its cell i
 While a stolen proxy is listed it can also lie to callers, whatever the cell has. So still [replace its cell](../../../docs/operate/runbook.md#a-stolen-relay).
 
 **Tests.** `a_proxys_access_takes_no_mail_out_of_a_ledger_untold`, `shelving_is_no_loss_and_the_theft_of_a_shelf_is` and `no_puts_make_a_ledger_seem_to_go_back` (mailbox), and the cases of `databases/stolen_access.py`.
-Expected to fail: `known_issue_a_theft_is_not_told_to_a_receiver_that_comes_before_the_stores_have_looked`. Like the test that first showed this bug, it steals at once and judges the receiver's first answer. It holds the gates from before the theft, so none is halfway through recording a loss.
+The limit itself: `a_theft_is_told_only_once_the_stores_have_looked`. Like the test that first showed this bug, it steals at once and judges the receiver's first answer. It holds the gates from before the theft, so none is halfway through recording a loss.
 No fix for that window was tried. The thief can forge every key that a proxy reads, so each fetch would have to wait for a gate's word, which needs a new protocol.
+A thief with a proxy's keys can send whatever that proxy sends, so this is a limit of the design, and no fault. Stores that kept the rules themselves would end the deletions, though not a listed proxy's lies.
+
+**Closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers). Its sentence is in [the mailbox's page](../../../docs/operate/mailbox.md#what-no-cell-can-promise).

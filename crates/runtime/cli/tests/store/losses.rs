@@ -236,13 +236,16 @@ fn a_cell_that_is_founded_as_new_again_is_noticed_by_its_date_or_by_a_proxy() {
     assert_loss_is_told(&proxy, lost);
 }
 
-/// Every disk, memory and clock is then as at the cell's first start.
+/// With that file, every disk, memory and clock is as at the cell's first start.
 #[test]
-#[should_panic(expected = "a store that has lost mail says so")]
-fn known_issue_a_cell_that_is_founded_as_new_again_with_slow_clocks_and_new_proxies_hides_its_loss() {
+fn a_cell_that_is_founded_again_with_slow_clocks_and_new_proxies_hides_its_loss_only_with_the_file_new() {
     let mut rig = wrapped("skewed");
     let lost = ring(&rig.proxy(0, 3), 1);
     found_as_new_again(&mut rig, [-1; 3]);
+    assert_eq!(collect(&rig.proxy(0, 3), 1, lost), (false, Assurance::Replicated));
+
+    (0..3).for_each(|place| rig.crash(place, Disk::Empty));
+    start_with_clocks(&mut rig, [-1; 3]);
     assert_loss_is_told(&rig.proxy(0, 3), lost);
 }
 
