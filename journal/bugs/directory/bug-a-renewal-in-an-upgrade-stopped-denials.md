@@ -12,4 +12,4 @@ Status: mended
 
 **What it cost.** A cell that falls into doubt during that upgrade stays so until it is over.
 
-**Tests.** `a_renewed_cell_needs_upgraded_relays` (daemon).
+**Its test** was deleted with [the code for running beside that release](../../decisions/operations/upgrade-only-from-0-2-0.md).

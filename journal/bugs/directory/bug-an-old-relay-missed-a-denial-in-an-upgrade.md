@@ -14,4 +14,4 @@ A listed relay that never answers therefore keeps commands as slow as they were 
 
 **What is left,** from reading the code. New LSAs name no directory. So an old relay keeps its lease behind a path that passes LSAs and no announcements. And after a relay is put back to the old program, commands wait longer only once one has heard from it.
 
-**Test.** The case `fleet/cut_in_an_upgrade.py`. It failed at `161ee140`.
+**Its case** failed at `161ee140`. It was deleted with [the code for running beside that release](../../decisions/operations/upgrade-only-from-0-2-0.md).

@@ -16,4 +16,4 @@ The date was not put in the epoch's own key, since a proxy of 0.2.0 compares tha
 
 **Not covered.** A backup from before any proxy had this fix has no such note. A proxy of 0.2.0 answers as before, until a later one has looked at the cell.
 
-**Tests.** `a_loss_that_is_recorded_only_by_its_date_ends_a_renewal` (mailbox), and the case `upgrades/going_back.py renewed`.
+**Tests.** `a_loss_that_is_recorded_only_by_its_date_ends_a_renewal` (mailbox). Its case on real processes was deleted with [the code for running beside that release](../../decisions/operations/upgrade-only-from-0-2-0.md).

@@ -13,4 +13,4 @@ A proxy of `61ee3f41` does not know of checks, and goes on answering.
 **Fix.** A gate that opens a check also writes the date so that such a proxy [records the loss itself](../../decisions/mailbox/an-epoch-in-place-of-a-date.md#proxies-that-dont-vote), before it answers anybody.
 The case also held with only one store upgraded, and with two (once each).
 
-**Tests.** `an_open_check_is_a_loss_to_a_released_proxy_and_one_that_has_passed_is_none`, and `restores/half_upgraded.py` among [the findings' cases](../../../tests/outside/findings/README.md).
+**This fix,** with its test and its case, was deleted with [the code for running beside that release](../../decisions/operations/upgrade-only-from-0-2-0.md).

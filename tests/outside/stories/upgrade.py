@@ -20,7 +20,7 @@ from stories.runbook import directory, publish, unheard
 from world import Skipped
 
 ROOT = Path(__file__).parents[3]
-RELEASED = "61ee3f41"  # The commit of `--earlier`. Its web package and its backend come from the repository's history.
+RELEASED = "cc437d93"  # The commit of `--earlier`. Its web package and its backend come from the repository's history.
 SETTLE_S = 5  # The runbook's wait after `/readyz`.
 WEB_PORT = 7443
 

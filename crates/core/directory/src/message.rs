@@ -58,12 +58,12 @@ pub struct Status {
     /// Unused. Fields are known by their place, and `61ee3f41` counts voters here.
     #[serde(default)]
     unused: BTreeMap<SiteId, (u8, u8)>,
-    /// In an announcement, a time by the sender's clock that has passed. A reply repeats it, and so shows that it is later.
+    /// Unused.
     #[serde(default)]
-    pub asked: Option<Instant>,
-    /// Whether it answers subscriptions and polls. A relay of `61ee3f41` does not.
+    asked: Option<Instant>,
+    /// Always true. Without it a relay of 0.2.0 would send this one no subscription and no poll.
     #[serde(default)]
-    pub grants_leases: bool,
+    grants_leases: bool,
 }
 
 impl Status {

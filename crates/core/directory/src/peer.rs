@@ -51,11 +51,6 @@ impl Peer {
         self.status.as_ref().is_some_and(|it| it.stage == Stage::Serving && it.head.version >= version)
     }
 
-    /// Whether it runs `61ee3f41`.
-    pub fn is_of_first_release(&self) -> bool {
-        self.status.as_ref().is_some_and(|it| !it.grants_leases)
-    }
-
     /// Notes the version that a message about a lease has `named`. If that is not the one `held` here, the two must talk.
     pub fn note_version(&mut self, named: Version, held: Version) {
         if named != held {

@@ -37,8 +37,6 @@ pub struct Proposal {
     pub reachable: BTreeSet<RelayId>,
     /// The relays that must have it in force, or else have lost their leases.
     pub awaited: BTreeSet<RelayId>,
-    /// How long after the confirmation they have lost them. It is [`LEASES_END`], except during an upgrade.
-    pub leases_end: Span,
     /// The keys of those who may outbid it.
     pub publishers: Vec<PublicKey>,
 }
@@ -188,19 +186,19 @@ impl Proposer {
     }
 
     fn count_relays(&mut self, waited: Span, votes: &Votes) -> Step {
-        let Proposal { ref ballot, ref mut awaited, leases_end, .. } = self.proposal;
+        let Proposal { ref ballot, ref mut awaited, .. } = self.proposal;
         for vote in votes.iter().filter(|vote| vote.in_force.max(vote.kept) >= ballot.version) {
             awaited.remove(&vote.relay);
         }
         // One that holds it and can't read it starts no calls, but the operator must hear of that.
         let is_refused = votes.count(awaited, |vote| vote.has_caught_up && vote.held >= ballot.version) > 0;
-        if awaited.is_empty() || waited >= leases_end && !is_refused {
+        if awaited.is_empty() || waited >= LEASES_END && !is_refused {
             return Step::Done(std::mem::take(awaited));
         }
-        if waited >= leases_end + PATIENCE {
+        if waited >= LEASES_END + PATIENCE {
             return Step::Failed(Failure::Refused(awaited.len()));
         }
-        let longest = if waited < leases_end { leases_end - waited } else { PATIENCE };
+        let longest = if waited < LEASES_END { LEASES_END - waited } else { PATIENCE };
         self.give(waited, votes).unwrap_or_else(|| self.ask(pause_after(waited).min(longest)))
     }
 

@@ -202,12 +202,12 @@ impl Replica {
         }
     }
 
-    fn told_status(&self, now: Instant, asked: Option<Instant>) -> Status {
+    fn told_status(&self, now: Instant) -> Status {
         let mut status = self.status.clone();
         if status.stage == Stage::Serving && now >= self.current_until {
             status.stage = Stage::Doubting;
         }
-        (status.promised, status.asked) = (self.standing().promised, asked);
+        status.promised = self.standing().promised;
         status
     }
 
@@ -347,16 +347,10 @@ impl Replica {
         }
         match message {
             Message::Announce(status) => {
-                let asked = status.asked;
                 self.handle_status(from, status);
-                self.send(from, &Message::Reply(self.told_status(now, asked)));
+                self.send(from, &Message::Reply(self.told_status(now)));
             }
-            Message::Reply(status) => {
-                if !status.grants_leases {
-                    self.handle_reply_of_first_release(now, from, &status);
-                }
-                self.handle_status(from, status)
-            }
+            Message::Reply(status) => self.handle_status(from, status),
             Message::Want(names) => self.handle_want(now, from, &names),
             Message::SetsAside => self.peers.entry(from).or_default().sets_aside = true,
             Message::Piece(piece) => match self.fetch.as_mut().is_some_and(|it| it.handle_piece(&piece)) {
@@ -412,7 +406,7 @@ impl Replica {
                 self.send(from, &Message::Piece(piece.to_vec()));
             }
         } else if peer.holds.is_none() {
-            self.send(from, &Message::Announce(self.told_status(now, Some(now))));
+            self.send(from, &Message::Announce(self.told_status(now)));
         }
     }
 
@@ -448,29 +442,10 @@ impl Replica {
         }
     }
 
-    /// A relay of `61ee3f41` answers only announcements, so during an upgrade its reply stands for the answer to a poll. It
-    /// also stands for a grant, if it holds a lease by its own rules. Those count this relay's vote even before it has
-    /// caught up, so a voter does not catch up by them if it can ask every voter itself.
-    fn handle_reply_of_first_release(&mut self, now: Instant, from: RelayId, status: &Status) {
-        let (held, asked) = (status.head.version, status.asked.unwrap_or_default());
-        let has_caught_up = matches!(status.stage, Stage::Serving | Stage::Doubting);
-        self.lease.handle_answer(now, from, asked, Standing { held, has_caught_up, promised: None });
-        let is_near = |id: &RelayId| *id == self.me || self.peers.get(id).is_some_and(|it| it.is_neighbour);
-        let asks_all = self.is_voter() && self.voters().sets().flatten().all(is_near);
-        if status.stage == Stage::Serving && (self.status.stage == Stage::Serving || !asks_all) {
-            self.lease.handle_grant(now, from, asked, held);
-        }
-    }
-
     fn keep_lease(&mut self, now: Instant) -> Instant {
         let mut messages = Vec::new();
         let next = self.lease.advance(now, &self.standing(), &mut messages);
-        for (to, message) in messages {
-            match self.peers.get(&to).is_some_and(Peer::is_of_first_release) {
-                true => self.send(to, &Message::Announce(self.told_status(now, Some(now)))),
-                false => self.send(to, &message),
-            }
-        }
+        messages.into_iter().for_each(|(to, message)| self.send(to, &message));
         next
     }
 
@@ -489,8 +464,7 @@ impl Replica {
         for (id, peer) in lacking {
             let count = &mut chosen[usize::from(id.site == self.me.site)];
             *count += 1;
-            peer.is_to_be_told |=
-                *count <= FAN_OUT || self.lease.voters.contains(*id) || peer.is_of_first_release();
+            peer.is_to_be_told |= *count <= FAN_OUT || self.lease.voters.contains(*id);
         }
         for id in self.lease.partners() {
             self.peers.entry(id).and_modify(|peer| peer.is_to_be_told = true);
@@ -635,7 +609,7 @@ impl Replica {
             peer.note_announcement(now);
             self.burst_at = self.burst_at.max(now) + ANNOUNCEMENT_SPACING;
             self.announcement_pace.charge(now, cost, SPREAD_RATE, Span(u64::MAX));
-            self.send(id, &Message::Announce(self.told_status(now, Some(now))));
+            self.send(id, &Message::Announce(self.told_status(now)));
         }
     }
 

@@ -63,13 +63,13 @@ pub struct Vote {
     /// The newest directory that is in force, whether or not it is on its disk.
     #[serde(default)]
     pub in_force: Version,
-    /// Which secrets it has. A relay of `61ee3f41` names none.
+    /// Which secrets it has.
     #[serde(default)]
     pub secrets: Fingerprints,
-    /// A number that differs each time the relay starts. A relay of `61ee3f41` gives 0.
+    /// A number that differs each time the relay starts.
     #[serde(default)]
     pub incarnation: u64,
-    /// How many lanes it runs, whatever the directory says. A relay of `61ee3f41` gives 0.
+    /// How many lanes it runs, whatever the directory says.
     #[serde(default)]
     pub lanes: u8,
 }

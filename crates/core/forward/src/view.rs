@@ -18,8 +18,6 @@ pub struct View {
     pub is_catching_up: bool,
     /// After this it starts no call, since it may have missed a directory.
     pub current_until: Instant,
-    /// The voters at this site. A relay of `61ee3f41` keeps its lease while link state shows half of all within reach.
-    pub voters: Vec<RelayId>,
     pub policy: Policy,
     pub table: Table,
     /// What this lane may send in all: its share of the relay's rate.
@@ -55,7 +53,6 @@ impl View {
             directory,
             is_catching_up: false,
             current_until: Instant::NEVER,
-            voters: Vec::new(),
             policy,
             table,
             rate,

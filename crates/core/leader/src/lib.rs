@@ -99,7 +99,6 @@ struct Term {
     next_lsa: Instant,
     has_news: bool,
     has_published: bool,
-    silent_voters: u8,
     transit: transit::TransitShedding,
     next_sweep: Instant,
 }
@@ -438,12 +437,11 @@ impl Leader {
                 _ => {}
             }
         }
-        if (term.silent_voters > 0 || term.transit.percent > 0) && lsa.links.len() <= site.index() {
+        if term.transit.percent > 0 && lsa.links.len() <= site.index() {
             lsa.links.resize(site.index() + 1, LinkMetrics::default());
         }
         if let Some(own) = lsa.links.get_mut(site.index()) {
-            *own = LinkMetrics::of_own_site(term.silent_voters);
-            own.shed = term.transit.percent;
+            *own = LinkMetrics::of_own_site(term.transit.percent);
         }
         // If the fault is this relay's own, its siblings have another site leader, which knows better. The LSA is not
         // even stored, since a sibling's next digest would fetch it.
@@ -495,7 +493,6 @@ impl Term {
             next_lsa: now + HESITATION,
             has_news: false,
             has_published: false,
-            silent_voters: 0,
             transit: Default::default(),
             next_sweep: now,
         }
@@ -518,11 +515,6 @@ impl Term {
             _ if gateway == cx.view.me && cx.neighbours.is_slow_itself() => Some(1),
             tier => Some(u8::from(!tier.is_sound())),
         };
-        let silent_voters =
-            cx.view.voters.iter().filter(|&&it| now >= cx.neighbours.given_up_at(it)).count() as u8;
-        if std::mem::replace(&mut self.silent_voters, silent_voters) != silent_voters {
-            self.hurry(now);
-        }
         let (site, idle_review) = (cx.view.me.site, cx.view.idle_review());
         // When one of many sites goes dark, every leader would otherwise tell every other at once.
         let needed =

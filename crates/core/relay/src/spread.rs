@@ -34,12 +34,6 @@ impl Relay {
         self.parts.view.current_until = until;
     }
 
-    /// Takes the fleet's `voters`.
-    pub fn set_voters(&mut self, voters: impl IntoIterator<Item = RelayId>) {
-        let view = &mut self.parts.view;
-        view.voters = voters.into_iter().filter(|it| it.site == view.me.site).collect();
-    }
-
     /// Sends `message` to a relay. There it becomes an [`crate::Event::Directory`].
     pub fn send_directory_message(&mut self, now: Instant, to: RelayId, channel: Channel, message: Vec<u8>) {
         let crate::Parts { out, neighbours, .. } = &mut self.parts;

@@ -58,10 +58,10 @@ impl LinkMetrics {
         }
     }
 
-    /// A site has no link to itself. That entry of its LSA tells relays of `61ee3f41` how many voters there are silent.
-    /// Its `shed` is for the calls that [pass through](crate::Table::transit_shed) the site.
-    pub fn of_own_site(silent_voters: u8) -> Self {
-        Self { half_percents: silent_voters >> 5, twenty_fifths: silent_voters & 31, ..Self::default() }
+    /// A site has no link to itself. That entry of its LSA has the percentage to `shed` of the calls that
+    /// [pass through](crate::Table::transit_shed) the site.
+    pub fn of_own_site(shed: u8) -> Self {
+        Self { shed, ..Self::default() }
     }
 
     /// These metrics as they will be when the hold-down has ended.

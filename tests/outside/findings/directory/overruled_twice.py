@@ -1,6 +1,6 @@
 """twice: while most voters are down, the operator gives --serial to two commands. Those relays then fail, the others return, and are
 brought up with --serial. A denial is confirmed there. The first two return. Control: the first side was given --serial once.
-old-relays: the overruled voters still run $RELEASED when they return. Control: they run this program.
+old-relays: the overruled voters still run $V0_2_0 when they return. Control: they run this program.
 closed-ports: the same, but they have no seeds, nobody reaches their admin ports, and they are upgraded ten seconds later."""
 import os
 import re
@@ -50,7 +50,7 @@ def twice(fleet):
 
 
 def overrule_old_relays(fleet):
-    fleet.programs = {} if CONTROL else dict.fromkeys(MOST, os.environ["RELEASED"])
+    fleet.programs = {} if CONTROL else dict.fromkeys(MOST, os.environ["V0_2_0"])
     colleague = begin(fleet)
     fleet.stop(*FEW)
     fleet.run("deny", "--user", "mallory", at=colleague)

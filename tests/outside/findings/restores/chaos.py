@@ -1,4 +1,4 @@
-"""Stores and proxies are killed, paused, emptied (one at a time) and switched between $RELEASED and $MESHLINE (unless --pure) under ringing calls. No loss may be told. SEED picks the faults.
+"""Stores and proxies are killed, paused, emptied (one at a time) and switched between $V0_2_0 and $MESHLINE (unless --pure) under ringing calls. No loss may be told. SEED picks the faults.
 Only a cold start of two versions may end in doubt. All acknowledged mail must still come, and a renewal must end the doubt. A new fleet then goes on."""
 from rig.stores import *
 def chaos():
@@ -6,7 +6,7 @@ def chaos():
     while not (outcome := one_fleet(dice, end))[0] and time.time() < end: say(outcome[1])
     return outcome
 def one_fleet(dice, end):
-    before, mix, may_doubt = os.environ.get("RELEASED"), "--pure" not in sys.argv, False
+    before, mix, may_doubt = os.environ.get("V0_2_0"), "--pure" not in sys.argv, False
     with Fleet(store_keys={"election_ms": 300}) as fleet:
         def start(*names):
             for name in names: fleet.start(name, program=dice.choice([before, None]) if mix else None)

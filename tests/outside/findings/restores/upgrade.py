@@ -1,9 +1,8 @@
-"""A cell and its proxies are upgraded from $RELEASED.
+"""A cell and its proxies are upgraded from $V0_2_0.
 
 under-calls  One host at a time, while calls talk and leave mail. Every acknowledged message must come once and in order.
-straggler    The cell has shelved a call's ledger, and then all relays are rolled back. They must not take the call for a new one.
 
-Control: nothing is upgraded, or rolled back.
+Control: nothing is upgraded.
 """
 
 import os
@@ -32,7 +31,7 @@ def talk(senders: list[Any], stop: threading.Event, said: list[str]) -> None:
 
 
 def under_calls() -> tuple[bool, str]:
-    released = os.environ["RELEASED"]
+    released = os.environ["V0_2_0"]
     with Fleet() as fleet:
         fleet.start(*fleet.address, program=released)
         need(fleet.serving(), "the fleet did not start")
@@ -60,23 +59,4 @@ def under_calls() -> tuple[bool, str]:
         return not is_whole or min(acked) < len(said) or bool(errors) or earlier != WELL, seen
 
 
-def straggler() -> tuple[bool, str]:
-    with Fleet(store_keys={"shelve_above": 0}) as fleet:
-        fleet.start_all()
-        bodies, credential = leave_mail(fleet)
-        need(until(lambda: fleet.keys(fleet.stores[0], b"s"), 60, 1), "nothing was shelved")
-        early = 0, False
-        if not CONTROL:
-            replace(fleet, fleet.relays, os.environ["RELEASED"])
-            receiver = fleet.join(credential)
-            time.sleep(5)
-            ended = receiver.hang_up(10)
-            early = len(receiver.got()), bool(ended and ended["settled"])
-            receiver.kill()
-            replace(fleet, fleet.relays, None)
-        outcome, later = collect(fleet, bodies, credential), collect(fleet, *leave_mail(fleet))
-        seen = f"messages and settled through released relays: {early}; then: {outcome}; a later call: {later}"
-        return early != (0, False) or outcome != WELL or later != WELL, seen
-
-
-main({"under-calls": under_calls, "straggler": straggler})
+main({"under-calls": under_calls})

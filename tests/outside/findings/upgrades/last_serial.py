@@ -1,4 +1,4 @@
-"""Relays of $RELEASED have a serial above the ceiling. After --sign-only and a restart with this program, a user is denied.
+"""Relays of $V0_2_0 have a serial above the ceiling. After --sign-only and a restart with this program, a user is denied.
 
 theft:       it is a thief's. The operator changes the key, and first tries `publish --serial`. --control leaves out that try.
 high-serial: the key stays. --large makes the directory long enough for a patch. --control deletes each promise and patch.
@@ -13,7 +13,7 @@ import time
 from rig.base import CONTROL
 from rig.operators import OPTIONS, main
 
-OLD = os.path.abspath(os.environ.get("RELEASED", "no-such-program"))
+OLD = os.path.abspath(os.environ.get("V0_2_0", "no-such-program"))
 
 
 def theft(f):

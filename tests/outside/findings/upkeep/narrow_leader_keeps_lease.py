@@ -1,6 +1,6 @@
 """Only small datagrams pass between london's leader and every other relay, and its admin port is out of reach. A user is denied.
 CASE is the relays per site, and the largest UDP payload: 22,48. With `,in` the limit is only towards that relay.
-REST=RELEASED runs the others on that version. With --control nothing passes."""
+REST=V0_2_0 runs the others on that version. With --control nothing passes."""
 from rig.upkeep import *
 def story(folder):
     shape,most,*rest=(CASE or "22,48,in").split(",")

@@ -1,7 +1,7 @@
-"""From $RELEASED to this program and back and forth, one host at a time, and then a crash of all stores, while ringing calls talk. No loss may be reported.
+"""From $V0_2_0 to this program and back and forth, one host at a time, and then a crash of all stores, while ringing calls talk. No loss may be reported.
 Last come cold starts into the other version, and one with the proxies. Each may end in doubt, but all mail must still come, and a renewal must end the doubt."""
 from rig.upkeep import *
-RELEASED = os.environ["RELEASED"]
+RELEASED = os.environ["V0_2_0"]
 def story(folder):
     fleet = Fleet(folder, RELEASED)
     for name in ("london/0", "london/1", "paris/0", "paris/1"):

@@ -1,4 +1,4 @@
-"""A fleet of $RELEASED is upgraded one relay at a time, under a call. After each, both programs deny a user.
+"""A fleet of $V0_2_0 is upgraded one relay at a time, under a call. After each, both programs deny a user.
 
 No relay may lose its lease, and each denial must be in force at every relay. With --control no relay is upgraded.
 In the case `large` most relays are not neighbours, and only the new program denies.
@@ -22,7 +22,7 @@ def lacks_lease(fleet, name):
 
 
 def story(folder):
-    released = os.environ["RELEASED"]
+    released = os.environ["V0_2_0"]
     fleet, wrong = Fleet(folder, released), []
     for name in NAMES:
         fleet.add(name)

@@ -16,7 +16,6 @@ fn a_quorum_confirms_only_in_two_rounds_with_no_restart_between() {
         basis: None,
         reachable: all.into(),
         awaited: BTreeSet::new(),
-        leases_end: directory::LEASES_END,
         publishers: Vec::new(),
     });
     assert_eq!(proposer.next(START, Some(Votes::default())), Step::Deliver);

@@ -47,14 +47,6 @@ impl Listing {
         named.filter(|&it| self.directory.unique_name(it) == other.unique_name(id))
     }
 
-    /// Whether it has any key that a relay of `61ee3f41` would refuse it for.
-    pub(crate) fn needs_upgraded_relays(&self) -> bool {
-        let mut members = self.directory.sites.values().flat_map(|site| site.relays.values());
-        self.directory.drained != Default::default()
-            || !self.directory.renewals.is_empty()
-            || members.any(|it| it.is_ephemeral || it.generation > 0)
-    }
-
     /// Reads and checks a directory file, but not its signature.
     pub fn read(path: &Path) -> Result<Self, Problem> {
         check::listing(&Document::read(path)?)

@@ -159,9 +159,3 @@ fn an_edit_of_one_site_leaves_the_text_of_the_others() {
         assert_eq!(parse(&edited).unwrap().edited_into(&file, &old), edited);
     }
 }
-
-#[test]
-fn a_renewed_cell_needs_upgraded_relays() {
-    let renewed = FILE.replace("id = 0\n", "id = 1000\nformer = [0]\nepoch = \"0000000000000001\"\n");
-    assert_eq!([FILE, &renewed].map(|it| parse(it).unwrap().needs_upgraded_relays()), [false, true]);
-}

@@ -11,18 +11,7 @@ pub(super) fn check(old: &Edition, next: &Edition, votes: &Votes) -> Result<(), 
     keeps_cells(&old.listing.directory, &next.listing.directory)?;
     keeps_trunks(&old.listing.directory, &next.listing.directory, votes)?;
     keeps_quorum(old, next, votes)?;
-    keeps_names(&old.listing.directory, &next.listing.directory)?;
-    let outdated = votes.iter().find(|vote| vote.incarnation == 0 && next.key(vote.relay).is_some());
-    match outdated.filter(|_| next.listing.needs_upgraded_relays() && !old.listing.needs_upgraded_relays()) {
-        None => Ok(()),
-        Some(vote) => Err(Problem::new(
-            format!(
-                "nothing was published: {} knows nothing of drains, renewed cells, ephemeral relays or numbers that are used again",
-                next.listing.directory.relay_name(vote.relay)
-            ),
-            "upgrade every relay first",
-        )),
-    }
+    keeps_names(&old.listing.directory, &next.listing.directory)
 }
 
 /// Refuses to give a relay's name to a host with another key and another address. The admin token goes by the name.

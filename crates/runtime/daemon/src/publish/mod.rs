@@ -12,7 +12,6 @@
 //! - `rotation`: which secrets the fleet has
 //! - `unconfirmed`: the directories that were sent from the file since
 //! - `last_valid`: a copy of the file from before any typo
-//! - `upgrade`: how long to wait for relays of the first release
 //! - `preamble`: what a directory says of the one before it, and of who votes
 
 mod cells;
@@ -26,7 +25,6 @@ mod proposal;
 pub(crate) mod rotation;
 mod survey;
 mod unconfirmed;
-mod upgrade;
 mod voting;
 
 use std::collections::BTreeSet;

@@ -24,10 +24,9 @@ const RECORD_TABLES: [&str; 6] = ["cell", "former_publisher", "options", "remove
 /// What the keys for the fleet's [secrets](super::rotation) begin with.
 pub(super) const SECRET: &str = "secret.";
 
-/// The record's key for the fact that every voter keeps a lease. All do, but the commands of `61ee3f41` look for it.
+/// The record's keys for two facts that always hold: every voter keeps a lease, and no relay is older than 0.2.0. The
+/// commands and relays of that release look for them.
 const HAVE_LEASES: &str = "voters.have_leases";
-
-/// The record's key for whether every relay has been upgraded from `61ee3f41`.
 const UPGRADED: &str = "voters.are_upgraded";
 
 /// The record's key for the voters that were overruled, and have not answered since. They may have a quorum by an older
@@ -111,14 +110,8 @@ pub(super) fn recorded_removals(file: &str) -> impl Iterator<Item = (String, Str
 }
 
 /// The `file`, with [`HAVE_LEASES`] and [`UPGRADED`] in its record.
-pub(crate) fn with_leases(file: &str, is_upgraded: bool) -> String {
-    with_record(file, [(HAVE_LEASES.into(), "true".into()), (UPGRADED.into(), is_upgraded.to_string())])
-}
-
-/// What [`UPGRADED`] says. The commands of `61ee3f41` wrote [`HAVE_LEASES`] without it.
-pub(crate) fn is_upgraded(file: &str) -> bool {
-    let record = record(split(file).0);
-    record.get(UPGRADED).map_or(!record.contains_key(HAVE_LEASES), |it| it == "true")
+pub(crate) fn with_leases(file: &str) -> String {
+    with_record(file, [HAVE_LEASES, UPGRADED].map(|key| (key.into(), "true".into())))
 }
 
 /// The record's key for a publisher's `key` that has been replaced.
@@ -228,7 +221,7 @@ pub(crate) fn with_few_voters(file: &str, directory: &Directory, mut earlier: Vo
     unconfirmed(&file).into_iter().fold(head.to_owned() + &text, |file, it| with_unconfirmed(&file, it))
 }
 
-/// The relays whose disks count. The file names the others, since that is what `61ee3f41` reads.
+/// The relays whose disks count. The file names the others.
 pub(crate) fn voters(file: &str, directory: &Directory) -> Voters {
     let left_out: BTreeSet<_> = fields(file, NON_VOTERS).flat_map(|it| it.split(' ')).collect();
     let present: BTreeSet<_> =

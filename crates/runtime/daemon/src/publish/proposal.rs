@@ -12,7 +12,7 @@ use super::exclusions::Exclusions;
 use super::survey::{FILE_TIMEOUT, Office, Survey, VOTE_TIMEOUT};
 use super::voting::Poll;
 use super::{
-    Change, Confirmed, Edition, Unreached, eras, guards, last_valid, preamble, rotation, unconfirmed, upgrade,
+    Change, Confirmed, Edition, Unreached, eras, guards, last_valid, preamble, rotation, unconfirmed,
 };
 use crate::admin::{Client, in_parallel};
 use crate::{Listing, Problem, document};
@@ -109,7 +109,7 @@ impl<'a> Proposal<'a> {
         let demotes = must_demote_first(&voters, newest, &next);
         let mut next = self.noting_the_former_key(if demotes { newest.clone() } else { next }, newest);
         let overruled = self.survey.overruled(&next, overrules);
-        next.file = preamble::with_leases(&next.file, upgrade::is_over(newest, &next, votes));
+        next.file = preamble::with_leases(&next.file);
         if next.listing.directory.relays().any(|id| !voters.present.contains(&id)) {
             next.file = preamble::with_overruled(&next.file, &overruled);
         }
@@ -131,7 +131,6 @@ impl<'a> Proposal<'a> {
             }),
             reachable: votes.relays(),
             awaited: running.filter(|_| waits).collect(),
-            leases_end: upgrade::leases_end(newest).max(upgrade::leases_end(&next)),
             publishers: self.office.keys.clone(),
             voters,
         };

@@ -193,10 +193,6 @@ impl Survey {
 /// replacement is most likely to be wanted there.
 fn sample(edition: &Edition, salt: u64) -> BTreeSet<RelayId> {
     let (voters, directory) = (edition.voters().all(), &edition.listing.directory);
-    // An upgrade is known to be over only when every relay has answered.
-    if !super::preamble::is_upgraded(&edition.file) {
-        return directory.relays().chain(voters).collect();
-    }
     // They are under suspicion until they have answered.
     let overruled = super::preamble::overruled(&edition.file, directory).into_iter().take(SAMPLE);
     let mut ranked = Vec::new();

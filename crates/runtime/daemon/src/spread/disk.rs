@@ -59,7 +59,7 @@ impl Known {
     }
 
     /// The patch for `next`, if a restart could read that, also as 0.2.0. The file under it must be sound, and have the same
-    /// publisher, since any other may be taken out. `61ee3f41` reads no patch, so a fleet that has such relays gets none.
+    /// publisher, since any other may be taken out.
     fn patch_for(&self, next: &Published, config: &Config) -> Option<Vec<u8>> {
         let (path, base) = (&config.directory, &self.base);
         let signs_both =
@@ -68,8 +68,7 @@ impl Known {
             && stamps(path) == self.stamps
             && head_of(path).as_ref() == Some(base.head())
             && config.publishers.iter().any(signs_both)
-            && eras::of(next.top()) <= base.version().serial
-            && preamble::is_upgraded(next.top());
+            && eras::of(next.top()) <= base.version().serial;
         can_patch.then(|| next.patch_for(base)).filter(|it| it.len() <= base.text_len() / PATCH_DIVISOR)
     }
 }

@@ -13,7 +13,7 @@ use tonic::Status;
 use tracing::{info, warn};
 
 use super::Client;
-use super::history::{self, History, Recorded};
+use super::history::History;
 use super::proto::{Compare, Delete, Operation, Put, Range, Txn};
 use crate::keys;
 use crate::rules::{checked, with_checksum};
@@ -90,10 +90,6 @@ impl Check {
 
 /// Has a gate open a check, while it keeps proxies out.
 pub async fn open(client: &Client) -> Result<(), Status> {
-    // If this node's history is damaged, the other gate of the cold start does this.
-    if let Recorded::History(history) = history::read(client).await? {
-        client.transact(history.question_date(client).await?).await?;
-    }
     let check = Check { id: rand::random(), ..Check::default() };
     client.transact(Txn::new(None, [check.put()])).await.map(drop)
 }
@@ -107,20 +103,19 @@ pub async fn vote(client: &Client, history: History, voter: Voter) -> Result<(),
     }
     let has_voted = check.votes.insert(voter.name, voter.says_yes) == Some(voter.says_yes);
     let unchanged = Compare::holds(keys::CHECK.into(), entry.value);
-    let changes = match check.outcome(voter.proxies, voter.waited) {
+    let change = match check.outcome(voter.proxies, voter.waited) {
         Outcome::Open if has_voted => return Ok(()),
-        Outcome::Open => vec![check.put()],
+        Outcome::Open => check.put(),
         Outcome::Passed => {
             info!("all proxies find that the cell has lost nothing in its cold start");
-            let close = Operation::Delete(Delete { key: keys::CHECK.into() });
-            vec![close, Operation::Txn(history.confirm_date(client).await?)]
+            Operation::Delete(Delete { key: keys::CHECK.into() })
         }
         Outcome::Failed => {
             warn!("not all proxies remember the cell from before its cold start, so it may have lost mail");
             return history.end(client, history.epoch, Some(unchanged)).await;
         }
     };
-    client.transact(Txn::new(Some(unchanged), changes).or_else([super::level()])).await.map(drop)
+    client.transact(Txn::new(Some(unchanged), [change]).or_else([super::level()])).await.map(drop)
 }
 
 #[cfg(test)]

@@ -9,10 +9,9 @@
 //!
 //! The cell also keeps a *date*, before which it knows nothing of calls under its first number. That can only add doubt.
 //! It is how `61ee3f41` recorded a loss, and it shows a cell that was founded as new for a second time.
-//! Gates of that release begin no epoch. So the proxies note each epoch's first date, and one that has moved since is a loss.
+//! The proxies note each epoch's first date, and one that has moved since is a loss.
 //!
-//! The date's key also says whether the cell may have [shelves](super::shelf), in a way that `61ee3f41` can't parse. A proxy
-//! of that release would take a shelved call for a new one, and answers nobody while it can't read the date.
+//! The date's key also says whether the cell may have [shelves](super::shelf).
 
 use tonic::Status;
 use wire::Numbering;
@@ -26,7 +25,7 @@ use crate::{keys, unix_time};
 /// How many seconds a backend's clock may be ahead.
 pub const SKEW_S: u64 = 2;
 
-/// Comes before the date in a cell that may have shelves. `61ee3f41` would repair two numbers that rise, and leaves these.
+/// Comes before the date in a cell that may have shelves.
 const WITH_SHELVES: &str = "shelves 0 ";
 
 /// The date of a loss that is found at `now`: later than any call from before can claim to have begun.
@@ -171,27 +170,12 @@ impl History {
         [always(epoch), always(date), copy, always(close_check)]
     }
 
-    /// A proxy of `61ee3f41` goes by the date alone. A disk's label needs it to change with each loss.
+    /// A disk's label needs the date to change with each loss.
     fn date_after_loss(self) -> u64 {
         date_of_loss(unix_time()).max(self.date + 1)
     }
 
-    /// What makes the date read as a loss to a proxy of `61ee3f41`, which ignores a check, and to no later one.
-    ///
-    /// Such a proxy answers nobody until it has replaced the first two numbers by its own time, kept between them.
-    /// Later ones read the last number. The copy is left alone, since that proxy may act before it could be written.
-    pub(super) async fn question_date(self, client: &Client) -> Result<Txn, Status> {
-        let shelves = if self.has_shelves { WITH_SHELVES } else { "" };
-        let value = format!("{shelves}{} {} {}", self.date_after_loss(), u64::MAX, self.date).into();
-        self.if_date_stands(client, [Operation::Put(Put { key: keys::DATE.into(), value })]).await
-    }
-
-    /// What undoes that, unless such a proxy has recorded its loss.
-    pub(super) async fn confirm_date(self, client: &Client) -> Result<Txn, Status> {
-        self.if_date_stands(client, put_date(self.date, self.has_shelves)).await
-    }
-
-    /// Lets the cell have shelves from now on, and so shuts out the proxies of `61ee3f41`.
+    /// Lets the cell have shelves from now on.
     pub(crate) async fn allow_shelves(self, client: &Client) -> Result<(), Status> {
         client.transact(self.if_date_stands(client, put_date(self.date, true)).await?).await.map(drop)
     }
@@ -224,7 +208,7 @@ impl History {
     }
 }
 
-/// The last number counts. `61ee3f41` wrote two while its stores' clocks differed, and an open check has three.
+/// The last number counts. `61ee3f41` wrote two while its stores' clocks differed, and 0.2.0 three at a cold start.
 fn parse_date(entry: &KeyValue) -> Option<u64> {
     std::str::from_utf8(&entry.value).ok()?.rsplit(' ').next()?.parse().ok()
 }

@@ -65,7 +65,7 @@ impl Lifetimes {
         Self { ledger_s: mail_s + limits.memory_s, mail_s, collection_s: 0 }
     }
 
-    /// For how long its mail may be collected, and no store drops it, even if a proxy of `61ee3f41` writes it again.
+    /// For how long its mail may be collected, and no store drops it.
     pub fn surely_kept_s(self) -> u64 {
         let spare_s =
             self.collection_s.saturating_add(expiry::window(Duration::from_secs(self.mail_s)).as_secs());
@@ -106,7 +106,7 @@ impl Kept {
         let Some(shelf) = shelf else { return Ok(None) };
         let shelf = Shelf::at(&keys::shelf(sender.call), shelf.found.first()).ok_or_else(damaged)?;
         let shelved = shelf.get(sender).ok_or_else(damaged)?;
-        // A proxy of `61ee3f41` answers nobody once there are shelves, but may still write a ledger without reading them.
+        // A ledger in an earlier form was written without a look at the shelf, which may have more.
         Ok(Some(match own.filter(|it| it.ledger.follows(&shelved.ledger)) {
             Some(own) => Self { is_forgotten: shelved.is_forgotten, ..own },
             None => shelved,

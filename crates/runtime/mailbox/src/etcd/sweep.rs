@@ -113,8 +113,6 @@ struct Census {
     ledgers: u64,
     /// How often the clock must tick for them, if at all.
     tick: Option<Duration>,
-    /// A proxy of `61ee3f41` may have written a ledger lately.
-    has_earlier_proxy: bool,
 }
 
 impl Census {
@@ -137,7 +135,7 @@ async fn pass(own: &Client, shelve_above: u64) -> Result<Census, Status> {
     let Recorded::History(history) = in_time(history::read(own)).await? else { return Ok(census) };
     if history.has_shelves && (has_shelves || census.ledgers > 0) {
         census.tick_every(if census.ledgers > 0 { TICK_WITH_SHELVES } else { TICK / 10 });
-    } else if has_shelves || census.ledgers > shelve_above && !census.has_earlier_proxy {
+    } else if has_shelves || census.ledgers > shelve_above {
         info!("the cell is crowded, so it shelves idle ledgers from now on");
         in_time(history.allow_shelves(own)).await?;
     }
@@ -234,7 +232,6 @@ impl<'a> Sweep<'a> {
         let (kept, written) = (Kept::decode(sender, &entry.value)?, self.clock.date(entry.mod_revision));
         let age = written.map_or(0, |written| self.clock.now() - written);
         census.ledgers += 1;
-        census.has_earlier_proxy |= kept.lifetimes.is_none() && age < IDLE_S;
         let lifetime_s = kept.lifetimes?.ledger_s;
         census.tick_every(expiry::window(Duration::from_secs(lifetime_s / 2)));
         let is_idle = self.may_shelve && (age >= IDLE_S || kept.ledger.has_goodbye());

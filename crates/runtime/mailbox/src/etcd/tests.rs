@@ -204,7 +204,7 @@ async fn a_use_of_a_memory_counts_if_either_of_two_nodes_has_it() {
 }
 
 #[tokio::test]
-async fn an_open_check_is_a_loss_to_a_released_proxy_and_one_that_has_passed_is_none() {
+async fn a_check_that_has_passed_leaves_the_history_as_it_was() {
     let dir = tempfile::tempdir().unwrap();
     let stores = store::Config::local(dir.path());
     let client = Client::new(&endpoints(&[stores[0].nodes[0].client.clone()], None).unwrap()[0]);
@@ -213,30 +213,23 @@ async fn an_open_check_is_a_loss_to_a_released_proxy_and_one_that_has_passed_is_
         Ok(Recorded::History(history)) => Some(history),
         _ => None,
     };
-    let stored_date = async || -> Vec<u64> {
-        let entry = insist(async || client.range(Range::of(keys::DATE)).await.ok()?.found.pop()).await;
-        str::from_utf8(&entry.value).unwrap().split(' ').map(|it| it.parse().unwrap()).collect()
-    };
     let open = async || insist(async || check::open(&client).await.ok()).await;
     let pass = async || {
         let voter = || check::Voter { name: 1, says_yes: true, proxies: 1, waited: Duration::ZERO };
         insist(async || check::vote(&client, recorded().await?, voter()).await.ok()).await;
         insist(recorded).await
     };
-    let (founded, last_call) = (insist(recorded).await, unix_time() + SKEW_S);
-
-    // A proxy of `61ee3f41` takes its own time, but no earlier than the first number and no later than the second.
+    let founded = insist(recorded).await;
     open().await;
-    let date = stored_date().await;
-    assert!(matches!(date[..], [earliest, u64::MAX, _] if earliest > last_call), "{date:?}");
-    assert_eq!(insist(recorded).await.date, founded.date);
-    assert_eq!((pass().await, stored_date().await), (founded, vec![founded.date]));
+    assert!(insist(recorded).await.check.is_some());
+    assert_eq!(pass().await, founded);
 
-    // A loss that it has recorded stays.
+    // A gate of 0.2.0 also puts two numbers before the date.
+    let value = format!("{} {} {}", founded.date + 9, u64::MAX, founded.date).into();
+    let questioned = Operation::Put(Put { key: keys::DATE.into(), value });
+    insist(async || client.transact(Txn::new(None, [questioned.clone()])).await.ok()).await;
     open().await;
-    let decided = Operation::Put(Put { key: keys::DATE.into(), value: date[0].to_string().into() });
-    insist(async || client.transact(Txn::new(None, [decided.clone()])).await.ok()).await;
-    assert_eq!(pass().await, History { date: date[0], ..founded });
+    assert_eq!(pass().await, founded);
 }
 
 /// The request that never succeeds is a fetch of a ledger that no node can read.

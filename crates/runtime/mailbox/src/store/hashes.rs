@@ -7,7 +7,7 @@ use tokio::task::JoinSet;
 use tonic::Status;
 
 use crate::etcd::proto::{Hashed, Txn};
-use crate::etcd::{Client, is_full, level};
+use crate::etcd::{Client, level};
 use crate::job::REQUEST_TIMEOUT;
 
 /// A compaction at this revision does nothing, but ends only after those before it.
@@ -22,11 +22,7 @@ pub async fn of<const N: usize>(nodes: [&Client; N]) -> Option<[u32; N]> {
         keep_hashes &= !status.version.starts_with("3.4.");
     }
     if keep_hashes {
-        match of_a_compaction(nodes).await {
-            // A store of `61ee3f41` has etcd refuse all writes in a full cell.
-            Err(status) if is_full(&status) => {}
-            answers => return if_level(&answers.ok()?),
-        }
+        return if_level(&of_a_compaction(nodes).await.ok()?);
     }
     // An idle cell has compacted its latest revision. etcd hashes that afresh only as revision 0.
     if let Ok(answers) = ask(nodes, latest).await {

@@ -27,12 +27,6 @@ const LOOK: Duration = Duration::from_millis(100);
 /// Maintains the node that `own` connects to, for ever.
 pub async fn tend(own: Client, config: Config, gates: [String; 2], tls: Option<GateTls>) {
     let (second, quota) = (SecondClock::default(), config.quota_bytes());
-    let reopening = async {
-        loop {
-            sleep(REST).await;
-            _ = timeout(REST, reopen(&own)).await;
-        }
-    };
     let limiting = async {
         loop {
             sleep(LOOK).await;
@@ -41,14 +35,7 @@ pub async fn tend(own: Client, config: Config, gates: [String; 2], tls: Option<G
     };
     let following = follow_clock(&gates, tls.as_ref(), &second);
     let sweeping = sweep::run(&own, &second, config.shelve_above.unwrap_or(SHELVE_ABOVE));
-    tokio::join!(
-        expiry::count_down(&own, &second),
-        sweeping,
-        following,
-        compact(&own, quota),
-        reopening,
-        limiting
-    );
+    tokio::join!(expiry::count_down(&own, &second), sweeping, following, compact(&own, quota), limiting);
 }
 
 /// Advances `second` by the clock of one of the other `gates` for as long as that answers, and then by the next.
@@ -118,13 +105,7 @@ async fn needs_space(own: &Client, quota: u64) -> Result<(), Status> {
     Ok(())
 }
 
-/// Clears etcd's own no-space alarm, which a store of `61ee3f41` may have left in the cell.
-async fn reopen(own: &Client) -> Result<(), Status> {
-    let status = own.status().await?;
-    if status.is_serving() && !status.complaints.is_empty() { disarm(own).await } else { Ok(()) }
-}
-
-/// Clears the no-space alarms, also of other members, which may be gone.
+/// Clears etcd's own no-space alarms, which the disks of `61ee3f41` may have. Those of other members count too, who may be gone.
 pub async fn disarm(own: &Client) -> Result<(), Status> {
     for Alarm { member, kind } in own.alarm(AlarmRequest::default()).await? {
         if kind == Alarm::NO_SPACE {

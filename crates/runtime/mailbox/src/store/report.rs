@@ -1,4 +1,4 @@
-//! What a gate tells the others about itself. Gates of `61ee3f41` read it too, so fields are only added.
+//! What a gate tells the others about itself. Gates of earlier releases read it too, so a new field needs a default.
 
 use serde::{Deserialize, Serialize};
 
@@ -31,9 +31,6 @@ pub struct Report {
     /// Whether its disk was slow as it came to the gate.
     #[serde(default)]
     pub is_slow: bool,
-    /// Always true. A gate of `61ee3f41` would else take this one for an older one.
-    #[serde(default)]
-    pub can_salvage: bool,
     /// Whether its disk is [marked as new](super::Config::mark_as_new).
     #[serde(default)]
     pub is_new: bool,

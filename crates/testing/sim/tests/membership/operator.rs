@@ -104,7 +104,6 @@ impl Operator {
             basis: Some(Basis { version: newest, voters: old, has_followers }),
             reachable: votes.relays(),
             awaited: world.hosts.keys().copied().collect(),
-            leases_end: directory::LEASES_END,
             publishers,
         };
         Some((Proposer::new(proposal), ballot))
