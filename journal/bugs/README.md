@@ -10,12 +10,12 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
 | [Failover](failover/README.md) | 2 | 13 | 0 | 30 |
-| [Mailbox](mailbox/README.md) | 1 | 6 | 2 | 118 |
+| [Mailbox](mailbox/README.md) | 0 | 2 | 5 | 120 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 3 | 4 | 6 | 129 |
-| [Records](records/README.md) | 1 | 0 | 1 | 64 |
-| [Security](security/README.md) | 0 | 1 | 9 | 34 |
-| [Tests](tests/README.md) | 5 | 4 | 1 | 25 |
+| [Records](records/README.md) | 1 | 0 | 1 | 65 |
+| [Security](security/README.md) | 0 | 0 | 10 | 34 |
+| [Tests](tests/README.md) | 5 | 4 | 1 | 26 |
 | [TURN](turn/README.md) | 1 | 3 | 4 | 36 |
 | [WebRTC](webrtc/README.md) | 5 | 13 | 6 | 49 |
 
@@ -36,7 +36,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
 - [A dark site costs 1.4 s if the fallback site is far, and a relay there has just restarted](failover/bug-a-far-fallback-that-has-restarted.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
-- [A cell that is founded again from its first files can hide its loss](mailbox/bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](packet-age/bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](packet-age/bug-sparse-senders-are-silent-on-long-last-miles.md)

@@ -1,26 +1,20 @@
 # Bugs: Mailbox
 
-## Open
-
-- [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
-
 ## Partly mended
 
-- [A database with a flipped revision takes itself for the best](bug-a-flipped-revision-outranks-two-sound-stores.md)
-- [A host that applied its log twice lost mail, and nobody was told](bug-a-host-that-applied-its-log-twice-hid-a-loss.md)
 - [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)
-- [One file that had gone back handed out old messages, and said nothing](bug-a-restored-file-said-nothing.md)
-- [One proxy with a slow clock called a new cell in doubt](bug-a-slow-proxy-had-a-new-cell-renewed.md)
 - [Mail that had been collected was kept for a day](bug-collected-mail-was-kept-for-a-day.md)
 
 ## No fix is possible
 
+- [After a restore from `tar` backups of running stores, new acknowledged mail was lost](bug-a-backup-of-running-stores-lost-later-mail.md)
+- [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A cell that has had two nodes down waits for all three](bug-a-cell-waits-for-all-three.md)
+- [A host that applied its log twice lost mail, and nobody was told](bug-a-host-that-applied-its-log-twice-hid-a-loss.md)
 - [Mail that was only on disks that are gone](bug-mail-on-disks-that-are-gone.md)
 
 ## Mended
 
-- [After a restore from `tar` backups of running stores, new acknowledged mail was lost](bug-a-backup-of-running-stores-lost-later-mail.md)
 - [A cell that is far beyond its quota hands out no mail](bug-a-cell-far-beyond-its-quota-hands-out-no-mail.md)
 - [A cell that answered nobody looked well, and `renew` believed an old reading](bug-a-cell-that-was-down-looked-well.md)
 - [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
@@ -51,6 +45,7 @@
 - [One flipped bit overruled two sound logs, beside a store that had been off for long](bug-a-flipped-bit-overruled-two-sound-logs.md)
 - [One flipped bit in one database made the cell report a loss](bug-a-flipped-index-passed-for-a-loss.md)
 - [A flipped index overruled a sound disk, while the third store could not start](bug-a-flipped-index-won-beside-an-unfit-store.md)
+- [A database with a flipped revision takes itself for the best](bug-a-flipped-revision-outranks-two-sound-stores.md)
 - [A former proxy hid a cell that answered no caller](bug-a-former-proxy-hid-a-cell-that-was-down.md)
 - [A witness that could not be written hid a restore](bug-a-frozen-witness-hid-a-restore.md)
 - [A cell beyond etcd's quota never came back from a long power cut](bug-a-full-cell-could-not-record-a-loss.md)
@@ -88,7 +83,9 @@
 - [A renewed cell ignored a loss that stores of `61ee3f41` had recorded](bug-a-renewal-ignored-an-earlier-gates-loss.md)
 - [A restore in the middle of an upgrade goes untold](bug-a-restore-amid-an-upgrade-goes-untold.md)
 - [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
+- [One file that had gone back handed out old messages, and said nothing](bug-a-restored-file-said-nothing.md)
 - [A short power cut of young stores was reported as a loss](bug-a-short-power-cut-passed-for-a-restore.md)
+- [One proxy with a slow clock called a new cell in doubt](bug-a-slow-proxy-had-a-new-cell-renewed.md)
 - [A snapshot of a damaged date or stamp passed for a loss](bug-a-snapshot-of-a-damaged-date-passed-for-a-loss.md)
 - [A snapshot copied a flipped bit, and the two copies outvoted the sound one](bug-a-snapshot-spread-damage.md)
 - [A sound store steps out for a damaged one](bug-a-sound-copy-gives-way-to-damage.md)

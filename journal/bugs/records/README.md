@@ -54,6 +54,7 @@
 - [No alert, and no line of `status`, showed a store that was out](bug-nothing-showed-a-store-that-was-out.md)
 - [`plan --measured` believed a relay that was cut off](bug-plan-believed-a-relay-that-was-cut-off.md)
 - [`plan` dropped a column or a row without a word](bug-plan-dropped-a-column-or-a-row.md)
+- [`plan` ignored the relays' `price_ms`](bug-plan-ignored-the-relays-price.md)
 - [`plan` took two links on one cable for a path and a backup](bug-plan-took-one-cable-for-two-paths.md)
 - [`plan --measured` went by an old folder's directory](bug-plan-went-by-an-old-file.md)
 - [`quality` and `over_rate` give untrue figures](bug-quality-and-over-rate-are-untrue.md)

@@ -35,6 +35,7 @@
 - [Late packets under overload](bug-late-packets-under-overload.md)
 - [The pages' seeded tests did not repeat from run to run](bug-page-tests-did-not-repeat.md)
 - [The test rigs did not notice a machine that spins](bug-spins-went-unnoticed.md)
+- [Tests passed without checking anything where root or namespaces were missing](bug-tests-passed-without-root.md)
 - [The relay benchmark counted calls that were placed, not packets that arrived](bug-the-benchmark-counted-calls-placed.md)
 - [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)
 - [The judge let a packet that reached a WebRTC party twice pass](bug-the-judge-let-webrtc-copies-pass.md)
