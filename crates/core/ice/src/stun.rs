@@ -92,6 +92,8 @@ pub struct ChallengeSigner {
     pub signs_all: bool,
     username: Username,
     key: IntegrityKey,
+    /// That key is from the password that its page gave.
+    is_own_key: bool,
 }
 
 impl ChallengeSigner {
@@ -99,6 +101,13 @@ impl ChallengeSigner {
     pub fn fresh(&self) -> Box<Self> {
         let (username, key) = (self.username.clone(), self.key.clone());
         Box::new(Self { owed_answer: None, nominates: false, username, key, ..*self })
+    }
+
+    /// What another relay needs to make one like it. Its key may be from the party's `own` password.
+    pub fn signing(&self, own: Option<&OwnPassword>) -> party::Signing {
+        let own_password = own.filter(|_| self.is_own_key).map(|it| it.password.clone());
+        let (username, is_controlled) = (self.username.username().into(), self.is_controlled);
+        party::Signing { username, own_password, is_controlled, signs_all: self.signs_all }
     }
 
     /// A check in the role that the party has not. Unless it nominates, it is no longer than the party's own, so one
@@ -172,6 +181,7 @@ impl<'a> Check<'a> {
             signs_all: self.shares_password,
             username: Username::new(&format!("{theirs}:{ours}")).ok()?,
             key,
+            is_own_key: !self.shares_password && !self.is_sidecar,
         }))
     }
 

@@ -34,6 +34,11 @@ impl Floor {
         (in_force.unwrap_or(self.highest), is_due.then_some(floor))
     }
 
+    /// As the edge: the latest that it has named.
+    pub fn named(&self) -> Option<Span> {
+        self.named.map(|(floor, ..)| floor)
+    }
+
     /// The `standby` has confirmed this `floor`.
     pub fn confirm(&mut self, standby: RelayId, floor: Span) {
         self.confirmed = Some(lowest(self.confirmed, standby, floor));

@@ -7,6 +7,7 @@
 //!
 //! - `record`: the [`MediaRecord`], and a packet's way through it in each direction
 //! - `terms`: what control has decided for it
+//! - `state`, `grants`: what another relay needs in order to carry the party on
 //! - `last_mile`: how long one of the party's addresses takes to reach, by its echoes
 //! - `rate`, `shaper`: reserving the rate that a party sends, and shaping it to that rate
 //! - `downlink`, `resequencer`: sending the party each packet once, and in order
@@ -15,16 +16,20 @@
 mod audio_clock;
 mod downlink;
 mod floor;
+mod grants;
 mod last_mile;
 mod rate;
 mod record;
 mod resequencer;
 mod shaper;
+mod state;
 mod terms;
 
 pub use self::audio_clock::{AudioClock, ClockReading};
 pub use self::floor::Floor;
+pub use self::grants::{Grants, MOST_PEERS, Ungranted};
 pub use self::last_mile::{AWAY_INTERVAL, LastMile};
 pub use self::rate::Follower;
 pub use self::record::{DTLS_LIFETIME, Dated, MOST_HELD, Media, MediaRecord, News, Sending, Verdict};
+pub use self::state::{Carried, IceProof, Proof, Signing, State};
 pub use self::terms::Terms;

@@ -3,7 +3,7 @@
 
 use ice::{Action, Message, Source, Watched};
 use trunk::{Health, Peer};
-use wire::{Address, Instant, RelayId, SiteId};
+use wire::{Address, Instant, Leg, RelayId, SiteId};
 
 use crate::{Ending, Relay};
 use forward::load::Chore;
@@ -12,6 +12,11 @@ use forward::signal::Signal;
 use forward::view::View;
 
 impl Relay {
+    /// What another relay would need in order to carry on the WebRTC party of `leg`, if this is its edge.
+    pub fn party_state(&self, now: Instant, leg: Leg) -> Option<party::State> {
+        self.parts.webrtc.agent.state(now, leg)
+    }
+
     pub(super) fn handle_webrtc_datagram(
         &mut self,
         now: Instant,

@@ -31,6 +31,11 @@ impl Paths {
         Some(&mut self.all[index])
     }
 
+    /// The same, only to be read.
+    pub fn peek_best(&self, now: Instant) -> Option<&Path> {
+        Some(&self.all[self.best_index(now)?])
+    }
+
     pub(super) fn best_index(&self, now: Instant) -> Option<usize> {
         if let [only] = &self.all[..] {
             return only.has_consent(now).then_some(0);

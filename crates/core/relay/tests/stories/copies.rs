@@ -398,6 +398,20 @@ fn lone_agent(world: &World, credential: &wire::Credential, address: Handle) -> 
     agent
 }
 
+/// A batch of datagrams is looked up before any of it is read.
+#[test]
+fn a_datagram_is_not_taken_for_the_party_that_had_its_address_when_its_batch_began() {
+    let mut world = World::new(directory(&[3, 3], 100.0));
+    let [credential, _] = world.mint_ice(VideoRate::NONE, [0, 1]);
+    let party = address(relay(0, 200));
+    let mut agent = lone_agent(&world, &credential, party);
+    let source = agent.source(party);
+    assert!(agent.accepts(source, &[0x80; 40]));
+    agent.close(agent.leg_at(party).unwrap());
+    assert!(!agent.accepts(source, &[0x80; 40]));
+    assert_eq!(agent.handle_datagram(world.now, world.now, source, &[0x80; 40]), None);
+}
+
 /// Only something short, such as an echo, shows the shell that a connection has no backlog.
 #[test]
 fn a_party_on_tcp_is_challenged_while_its_input_counts_as_a_backlog() {

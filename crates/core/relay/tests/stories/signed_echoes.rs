@@ -11,7 +11,7 @@ use crate::webrtc::{call, edge_of, lost, media_for_a_newcomer};
 use crate::{ms, three_sites};
 
 /// A call whose first party has given its edge its own password, as a page does.
-fn page_call(world: &mut World, is_muted: bool) -> (Credential, [Handle; 2]) {
+pub fn page_call(world: &mut World, is_muted: bool) -> (Credential, [Handle; 2]) {
     settled_call(world, true, is_muted)
 }
 

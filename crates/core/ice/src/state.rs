@@ -1,0 +1,40 @@
+//! A party's [`State`], read from its session.
+
+use party::{Carried, Grants, IceProof, Proof, State};
+use wire::{Instant, Leg};
+
+use crate::{Admission, Agent};
+
+impl Agent {
+    /// The state of the party of `leg`, if it is admitted and this relay is its edge.
+    ///
+    /// There is none while its address may be another's, or if it has shown more users than a message can name.
+    pub fn state(&self, now: Instant, leg: Leg) -> Option<State> {
+        let session = &self.sessions[self.sessions.of(leg)?];
+        let lead = session.election.lead().filter(|_| session.election.is_edge() && !session.is_denied)?;
+        let Admission::Admitted(ticket, video) = lead.admission.clone() else { return None };
+        let path = session.paths.peek_best(now).filter(|it| !it.may_be_anothers(now) && !it.is_claimed())?;
+        let proof = IceProof {
+            ufrag: session.claims.ufrag(),
+            password: session.key.password.clone(),
+            issuer: session.signer,
+            users: session.shown.users_beside(session.claims.user)?,
+            generation: path.origin.generation,
+            priority: path.origin.priority,
+            follows_media: session.follows_media,
+            is_sidecar: session.is_sidecar,
+            signing: path.signer.as_ref().map(|it| it.signing(session.own_password.as_deref())),
+        };
+        let mut streams = session.media.classifier.streams();
+        streams.sort_unstable();
+        let (epoch, repeats_within, least_age) =
+            (lead.epoch, lead.repeats_within, session.media.floor.named());
+        Some(State {
+            address: path.address,
+            proof: Proof::Ice(proof),
+            least_round_trip: path.last_mile.least()?,
+            calls: vec![Carried { leg, epoch, ticket, video, least_age, streams, repeats_within }],
+            grants: Grants::default(),
+        })
+    }
+}
