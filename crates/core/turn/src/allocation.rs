@@ -1,11 +1,10 @@
 //! TURN allocations (RFC 8656): each client's relayed port, permissions and channels.
 
-use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
+use party::Grants;
 use rustc_hash::FxHashMap;
-use stun_types::attribute::ErrorCode;
 use stun_types::message::TransactionId;
 use wire::prefetch::Pass;
 use wire::{Instant, Span, UserId};
@@ -13,18 +12,11 @@ use wire::{Instant, Span, UserId};
 use crate::Client;
 use crate::authenticator::Login;
 use crate::by_port::{ByPort, PortTimers};
-use crate::message::{Code, Question};
+use crate::message::Question;
 use crate::overlay::Near;
 use crate::ports::Grant;
 use crate::presence::Presence;
 use crate::users::{Permit, User};
-
-/// RFC 8656, sections 9 and 12.
-const PERMISSION_LIFETIME: Span = Span::from_secs(300);
-const CHANNEL_LIFETIME: Span = Span::from_secs(600);
-
-/// An expired channel is not bound to another peer for this long (section 12).
-const CHANNEL_REST: Span = Span::from_secs(300);
 
 /// The longest that an allocation lasts, however often it is refreshed. As with a call's token, a credential is then
 /// useless a day after it expires.
@@ -32,9 +24,6 @@ const LONGEST_LIFETIME: Span = Span::from_secs(24 * 3_600);
 
 /// A longer RTT of a nonce may include a retransmission.
 const DOUBTFUL: Span = Span::from_millis(200);
-
-/// The most permissions, and channels, for one allocation. ICE checks at most 100 pairs in all, over several.
-pub const MOST_PEERS: usize = 64;
 
 pub struct Allocation {
     pub client: Client,
@@ -63,8 +52,7 @@ pub struct Allocation {
     /// Its units of the user's quota of allocations, and of the server's.
     _permits: [Permit; 2],
     pub held: Vec<Held>,
-    permissions: Vec<(IpAddr, Instant)>,
-    channels: Vec<Channel>,
+    pub peers: Grants,
 }
 
 /// The ChannelBind of a client without ICE, whose answer waits for the overlay to admit or refuse a call.
@@ -74,12 +62,6 @@ pub struct Held {
     /// The channel that it bound, which is unbound if the call is refused.
     pub channel: u16,
     pub until: Instant,
-}
-
-struct Channel {
-    number: u16,
-    peer: SocketAddr,
-    expires: Instant,
 }
 
 impl Allocation {
@@ -111,8 +93,7 @@ impl Allocation {
             user,
             _permits: permits,
             held: Vec::new(),
-            permissions: Vec::new(),
-            channels: Vec::new(),
+            peers: Grants::default(),
         }
     }
 
@@ -162,56 +143,6 @@ impl Allocation {
             owner: self.owner,
         }
     }
-
-    /// Whether data may pass to and from `peer`. A live channel permits its peer, as in coturn, though RFC 8656 gives
-    /// that permission half of the channel's lifetime. aiortc and werift renew only the channel.
-    pub fn permits(&self, now: Instant, peer: SocketAddr) -> bool {
-        self.channel_of(now, peer).is_some()
-            || self.permissions.iter().any(|&(ip, expires)| ip == peer.ip() && now < expires)
-    }
-
-    /// Permits all of `peers`, or none.
-    pub fn permit(&mut self, now: Instant, peers: &[SocketAddr]) -> Result<(), Code> {
-        let named: BTreeSet<_> = peers.iter().map(SocketAddr::ip).collect();
-        let others =
-            self.permissions.iter().copied().filter(|(ip, expires)| now < *expires && !named.contains(ip));
-        let all: Vec<_> = named.iter().map(|&ip| (ip, now + PERMISSION_LIFETIME)).chain(others).collect();
-        if all.len() > MOST_PEERS {
-            return Err(ErrorCode::INSUFFICIENT_CAPACITY);
-        }
-        self.permissions = all;
-        Ok(())
-    }
-
-    /// Binds a channel or renews it, and permits its peer.
-    pub fn bind(&mut self, now: Instant, number: u16, peer: SocketAddr) -> Result<(), Code> {
-        self.channels.retain(|channel| now < channel.expires + CHANNEL_REST);
-        if self.channels.iter().any(|channel| (channel.number == number) != (channel.peer == peer)) {
-            return Err(ErrorCode::BAD_REQUEST);
-        } else if self.channels.iter().filter(|channel| channel.number != number).count() == MOST_PEERS {
-            return Err(ErrorCode::INSUFFICIENT_CAPACITY);
-        }
-        self.permit(now, &[peer])?;
-        self.unbind(number);
-        self.channels.insert(0, Channel { number, peer, expires: now + CHANNEL_LIFETIME });
-        Ok(())
-    }
-
-    pub fn unbind(&mut self, number: u16) {
-        self.channels.retain(|channel| channel.number != number);
-    }
-
-    pub fn peer_of(&self, now: Instant, number: u16) -> Option<SocketAddr> {
-        self.live_channels(now).find(|channel| channel.number == number).map(|channel| channel.peer)
-    }
-
-    pub fn channel_of(&self, now: Instant, peer: SocketAddr) -> Option<u16> {
-        self.live_channels(now).find(|channel| channel.peer == peer).map(|channel| channel.number)
-    }
-
-    fn live_channels(&self, now: Instant) -> impl Iterator<Item = &Channel> {
-        self.channels.iter().filter(move |channel| now < channel.expires)
-    }
 }
 
 /// Every allocation, found by its port or by its client.
@@ -244,7 +175,7 @@ impl Allocations {
         let entry = self.by_port.get(port)?;
         let (pass, allocation) = (pass.follow(entry)?, entry.as_deref()?);
         let pass = pass.follow(allocation)?;
-        pass.fetch(&allocation.channels[..]);
+        allocation.peers.prefetch(pass);
         pass.receives().then(|| pass.fetch(&allocation.user.traffic))
     }
 

@@ -24,7 +24,11 @@ impl Server {
         data: &ChannelData,
         sockets: &mut dyn Sockets,
     ) {
-        match self.allocations.of(client).and_then(|it| Some((it.grant.port, it.peer_of(now, data.id())?))) {
+        match self
+            .allocations
+            .of(client)
+            .and_then(|it| Some((it.grant.port, it.peers.peer_of(now, data.id())?)))
+        {
             Some((port, peer)) => {
                 self.forward(now, Some(port), peer, Packet { sent_at, payload: data.data() }, sockets)
             }
@@ -61,7 +65,7 @@ impl Server {
         sockets: &mut dyn Sockets,
     ) {
         let Some(allocation) =
-            port.and_then(|port| self.allocations.at(port)).filter(|it| it.permits(now, peer))
+            port.and_then(|port| self.allocations.at(port)).filter(|it| it.peers.permits(now, peer))
         else {
             self.counters.unpermitted += 1;
             return;
@@ -118,7 +122,7 @@ impl Server {
                 self.overlay.handle_hello(now, allocation.near(), far, datagram, &mut self.counters)
             }
             Way::Forbidden => self.counters.forbidden += 1,
-            Way::Direct if !allocation.permits(now, peer) || allocation.presence.is_absent() => {
+            Way::Direct if !allocation.peers.permits(now, peer) || allocation.presence.is_absent() => {
                 self.counters.unpermitted += 1
             }
             Way::Direct => {
@@ -215,14 +219,14 @@ impl Server {
         sockets: &mut dyn Sockets,
     ) {
         let Some(allocation) =
-            self.allocations.at(port).filter(|it| !it.is_in_doubt && it.permits(now, peer))
+            self.allocations.at(port).filter(|it| !it.is_in_doubt && it.peers.permits(now, peer))
         else {
             self.counters.unpermitted += 1;
             return;
         };
         let (client, expires) = (allocation.client, sent_at + allocation.login.terms.deadline.max_age());
         self.counters.delivered += 1;
-        if let Some(channel) = allocation.channel_of(now, peer) {
+        if let Some(channel) = allocation.peers.channel_of(now, peer) {
             let (head, padding) =
                 message::channel_framing(channel, payload.len(), client.connection.is_some());
             sockets.relay_to_client(client, &[&head, payload, padding], expires);
