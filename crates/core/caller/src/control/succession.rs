@@ -4,6 +4,7 @@
 //! writing its party's record. Only a fresh start may replace whichever incarnation it finds there: see [`Standing`].
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use wire::sightings::{Rival, Sightings};
 use wire::{Instant, Span};
@@ -60,6 +61,8 @@ pub struct Succession {
     started: Option<(Instant, Span)>,
     /// The other incarnations that its relays have seen.
     pub sightings: Sightings,
+    /// Those of them that are sure to have started before it.
+    earlier: BTreeSet<MessageStreamId>,
     /// The writer of a record that it may replace, and until when it waits for the relays to say which of them is the later.
     undated: Option<(MessageStreamId, Instant)>,
     /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
@@ -89,6 +92,7 @@ impl Succession {
             generation,
             started: options.unix_time.map(|time| (now, time)),
             sightings: Sightings::default(),
+            earlier: BTreeSet::new(),
             undated: None,
             is_saved: !options.durable,
             is_accepted: false,
@@ -107,14 +111,14 @@ impl Succession {
         Some(self.sightings.get(mark)?.started_ms?.cmp(&0))
     }
 
-    /// Whether a relay shows that this incarnation started after that one, by more than a delay on the way can explain.
-    fn is_surely_after(&self, mark: MessageStreamId) -> bool {
-        self.sightings.get(mark).and_then(|it| it.started_ms).is_some_and(|it| it <= -millis(LEASE))
-    }
-
-    /// Handles a relay's word of other incarnations.
-    pub fn handle_rivals(&mut self, rivals: Vec<Rival>) {
+    /// Handles a relay's word of other incarnations, in answer to an introduction that was sent at this `age`.
+    pub fn handle_rivals(&mut self, now: Instant, age: Span, rivals: Vec<Rival>) {
+        // The relay may have dated this one's start too late, by at most the round trip.
+        let error_ms = self.started.map_or(i64::MAX, |(at, _)| millis(now - (at + age)) + 1);
+        let surely_earlier = rivals.iter().filter(|it| it.started_ms.is_some_and(|at| at < -error_ms));
+        self.earlier.extend(surely_earlier.map(|it| it.incarnation));
         rivals.into_iter().for_each(|it| self.sightings.merge(it));
+        self.earlier.retain(|&mark| self.sightings.get(mark).is_some());
         let is_later = self.undated.and_then(|it| self.order_by_relays(it.0)) == Some(Ordering::Greater);
         if is_later && !self.was_recorded() && self.yielded().is_none() {
             self.give_way(EndReason::Superseded);
@@ -230,7 +234,7 @@ impl Succession {
             }
             // If the order is wrong, no message must come out of order, and no call be hung up.
             let may_go_on = if holds_messages {
-                self.is_surely_after(record.mark)
+                self.earlier.contains(&record.mark)
             } else {
                 shown.is_some() || !has_hung_up
             };

@@ -82,7 +82,9 @@ fn nor_does_one_that_was_offline() {
 #[test]
 fn one_that_starts_offline_and_says_something_goes_on_if_a_relay_shows_that_it_is_the_later() {
     for (has_word, ending, acked) in [(true, None, 1), (false, Some(EndReason::Lost), 0)] {
-        let mut world = World::talking(2);
+        let mut world = World::new(2, true, 1);
+        [A, B].into_iter().for_each(|party| world.join(party));
+        world.run(ms(250));
         if !has_word {
             world.ignore_introductions();
         }
