@@ -106,3 +106,12 @@ fn a_run_with_video_and_several_lanes_is_the_same_on_any_number_of_threads() {
     assert!(figure(&alone, "video.delivered_share") > 0.7, "{alone}");
     assert_eq!(alone.to_string(), shared.to_string());
 }
+
+/// Permissions last five minutes, and channels and allocations ten.
+#[test]
+fn a_long_call_refreshes_what_it_has() {
+    let mut scenario = scenario("", "duration_s = 620");
+    scenario.groups[0].count = 1;
+    let report = judge(&scenario, 1);
+    assert_eq!((report.all.calls.admitted, figure(&report, "media.lost")), (1, 0.0), "{report}");
+}

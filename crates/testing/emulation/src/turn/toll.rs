@@ -79,3 +79,45 @@ impl Toll {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tcp::Connection;
+    use crate::webrtc::srtp::Srtp;
+
+    /// What is noted of three packets, sent 20 ms apart, of which the first is lost and sent again after a second.
+    fn holds(is_lost_on_last_mile: bool) -> Vec<(u8, Option<Span>)> {
+        let at = |millis| Instant(0) + Span::from_millis(millis);
+        let (mut tcp, mut srtp, mut segments) = (Connection::default(), Srtp::new(1), Vec::new());
+        for number in 0..3 {
+            let (now, mut packet) = (at(20 * u64::from(number)), Vec::new());
+            srtp.seal(now, caller::Stream::Audio, &[number], &mut packet);
+            tcp.write(now, framing::on_channel(0x4000, &packet, true), Instant::NEVER);
+            tcp.advance(now, |it| segments.push(it.to_vec()));
+        }
+        tcp.advance(at(1_000), |it| segments.push(it.to_vec()));
+        let (mut toll, mut notes) = (Toll::default(), Vec::new());
+        let crossings =
+            [(0, None), (20, Some(Span::ZERO)), (40, Some(Span::ZERO)), (1_000, Some(Span::ZERO))];
+        for (datagram, (millis, held)) in segments.into_iter().zip(crossings) {
+            let remote = ([10, 0, 0, 1], 3_478).into();
+            let crossing = Crossing { remote, datagram, held: Span::ZERO, entered: at(millis) };
+            if held.is_some() || is_lost_on_last_mile {
+                toll.watch(at(millis), (&crossing, false), held, |payload, held| {
+                    notes.push((payload[0], held))
+                });
+            }
+        }
+        notes.sort();
+        notes
+    }
+
+    #[test]
+    fn a_wait_for_a_retransmission_is_the_last_miles_only_if_the_loss_was() {
+        let notes =
+            |millis: [u64; 3]| Vec::from_iter((0..).zip(millis.map(|it| Some(Span::from_millis(it)))));
+        assert_eq!(holds(true), notes([1_000, 980, 960]));
+        assert_eq!(holds(false), notes([0, 0, 0]));
+    }
+}
