@@ -44,6 +44,11 @@ impl Dice {
         Self { key: mix(mix(seed, kind as u64), index), count: 0 }
     }
 
+    /// Another stream, which depends on `index` and not on what has been drawn from this one.
+    pub fn fork(&self, index: u64) -> Self {
+        Self { key: mix(!self.key, index), count: 0 }
+    }
+
     /// 64 random bits.
     pub fn bits(&mut self) -> u64 {
         self.count += 1;

@@ -234,3 +234,38 @@ fn an_mtu_counts_the_headers() {
     let passes = |mtu| cross(&mut degraded(Degradation { mtu: Some(mtu), ..<_>::default() }), ms(0)).len();
     assert_eq!([1_000, 999].map(passes), [1, 0]);
 }
+
+/// Each kind of noise, on a link that nothing queues at.
+fn noisy() -> SiteNet {
+    let mut net = net(LONDON, "loss_percent = 5\njitter_ms = 5");
+    let bursts = Degradation { loss: 0.1, burst: Span::from_millis(20), ..<_>::default() };
+    begin(&mut net, ms(0), 0, LinkHarm::Degrade(bursts));
+    begin(
+        &mut net,
+        ms(0),
+        1,
+        LinkHarm::Degrade(Degradation { reorder: 0.1, duplicate: 0.1, ..<_>::default() }),
+    );
+    net.apply(ms(0), &Change::Begin(2, Harm::Relay(RelayId { site: PARIS, index: 0 }, 0.1), Instant::NEVER));
+    net
+}
+
+#[test]
+fn one_more_datagram_changes_the_fate_of_none_that_is_sent_20_ms_later() {
+    let mut busier = noisy();
+    cross(&mut busier, ms(0));
+    assert_eq!(stream(&mut busier)[10..], stream(&mut noisy())[10..]);
+}
+
+#[test]
+fn datagrams_that_are_sent_at_one_instant_or_reported_out_of_order_are_lost_independently() {
+    for times in [[0, 0, 0], [0, 20, 0]] {
+        let mut net = net(LONDON, "loss_percent = 50");
+        let mut patterns = [0; 8];
+        for n in 0..8_000 {
+            let fates = times.map(|at| cross(&mut net, ms(40 * n + at)).len());
+            patterns[fates[0] + 2 * fates[1] + 4 * fates[2]] += 1;
+        }
+        patterns.into_iter().for_each(|count| assert_near(count, 1_000, 10));
+    }
+}

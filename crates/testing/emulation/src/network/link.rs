@@ -5,7 +5,7 @@ use scenario::{Buffer, Capacity, Degradation, LinkHarm, Scenario};
 use wire::{IP_UDP_OVERHEAD, Instant, Rate, SiteId, Span, mix};
 
 use super::gauge::{Gauge, Load};
-use super::noise::{Jitter, Loss};
+use super::noise::{Jitter, Loss, Luck};
 use super::{Change, Flow, Queue};
 use crate::{Dice, Use};
 
@@ -62,7 +62,9 @@ pub struct Link {
     troubles: Vec<Trouble>,
     queue: Queue,
     jitter: Jitter,
-    dice: Dice,
+    luck: Luck,
+    /// Each fault's bursts are a fork of these.
+    bursts: Dice,
     gauge: Gauge,
     load: Load,
     /// What is sent into it as a rate.
@@ -75,14 +77,17 @@ impl Link {
     /// The link from one site to another, unharmed.
     pub fn new(scenario: &Scenario, from: SiteId, to: SiteId) -> Self {
         let unharmed = *scenario.world.link(from, to);
+        let dice = Dice::new(scenario.seed, Use::Link, u64::from(from.0) << 8 | u64::from(to.0));
+        let [jitter, luck, bursts] = [0, 1, 2].map(|index| dice.fork(index));
         Self {
             ends: [from, to],
             seed: scenario.seed,
             unharmed,
             troubles: Vec::new(),
             queue: Queue::new(unharmed.rate, unharmed.buffer),
-            jitter: Jitter::default(),
-            dice: Dice::new(scenario.seed, Use::Link, u64::from(from.0) << 8 | u64::from(to.0)),
+            jitter: Jitter::new(jitter),
+            luck: Luck::new(luck),
+            bursts,
             gauge: Gauge::default(),
             load: Load::default(),
             stream: Rate::ZERO,
@@ -118,7 +123,8 @@ impl Link {
                     *capacity = Capacity::Rate(rate);
                     self.fell_to.push((fault, rate));
                 }
-                self.troubles.push(Trouble { fault, harm, until, loss: Loss::new(now) });
+                let loss = Loss::new(now, self.bursts.fork(fault as u64));
+                self.troubles.push(Trouble { fault, harm, until, loss });
             }
             Change::Undo(fault) => self.troubles.retain(|trouble| trouble.fault != fault),
         }
@@ -158,20 +164,20 @@ impl Link {
         };
         self.load.add(now, bytes);
 
-        let leaves = now + wait;
-        let mut lost = self.dice.chance(self.unharmed.loss);
+        let (leaves, mut dice) = (now + wait, self.luck.next(now));
+        let mut lost = dice.chance(self.unharmed.loss);
         let (mut delay, mut jitter, mut copies) = (self.unharmed.delay, self.unharmed.jitter, 1);
         for trouble in &mut self.troubles {
             let LinkHarm::Degrade(worse) = &trouble.harm else { continue };
-            lost |= trouble.loss.loses(leaves, worse.loss, worse.burst, &mut self.dice);
+            lost |= trouble.loss.loses(leaves, worse.loss, worse.burst, &mut dice);
             jitter = jitter.max(worse.jitter);
-            delay += worse.add_delay + HELD_BACK * self.dice.chance(worse.reorder).into();
-            copies = copies.max(1 + u8::from(self.dice.chance(worse.duplicate)));
-            if self.dice.chance(worse.corrupt) && !datagram.is_empty() {
-                datagram[self.dice.below(datagram.len())] ^= 1 << self.dice.below(8);
+            delay += worse.add_delay + HELD_BACK * dice.chance(worse.reorder).into();
+            copies = copies.max(1 + u8::from(dice.chance(worse.duplicate)));
+            if dice.chance(worse.corrupt) && !datagram.is_empty() {
+                datagram[dice.below(datagram.len())] ^= 1 << dice.below(8);
             }
         }
-        let at = self.jitter.shake(leaves, jitter, &mut self.dice) + delay;
+        let at = self.jitter.shake(leaves, jitter) + delay;
         if lost { Arrivals::NEVER } else { Arrivals { at, copies } }
     }
 

@@ -106,7 +106,7 @@ impl SiteNet {
         let mut wait = Span::ZERO;
         if let Host::Relay(relay) = from {
             match self.ports[usize::from(relay.index)].send(now, datagram) {
-                Some(queued) if !self.lossy.loses(relay) => wait = queued,
+                Some(queued) if !self.lossy.loses(now, relay) => wait = queued,
                 _ => return Arrivals::NEVER,
             }
         }
@@ -119,7 +119,7 @@ impl SiteNet {
             _ => Arrivals::once(now + INSIDE_SITE),
         };
         match to {
-            Host::Relay(relay) if self.lossy.loses(relay) => Arrivals::NEVER,
+            Host::Relay(relay) if self.lossy.loses(now, relay) => Arrivals::NEVER,
             _ => arrivals.later(wait),
         }
     }

@@ -5,13 +5,14 @@ use scenario::{Buffer, Scenario, Severance};
 use wire::{IP_UDP_OVERHEAD, Instant, Rate, RelayId, Span};
 
 use super::gauge::Gauge;
+use super::noise::Luck;
 use super::{Change, Harm, Queue};
 use crate::{Dice, Use};
 
 /// The relays that faults have made lossy or have isolated.
 #[derive(Debug)]
 pub struct LossyRelays {
-    troubles: Vec<(usize, RelayId, f64)>,
+    troubles: Vec<(usize, RelayId, f64, Luck)>,
     severed: Vec<(usize, RelayId, Severance)>,
     dice: Dice,
 }
@@ -25,7 +26,9 @@ impl LossyRelays {
     /// Begins or undoes a fault, if it is on a relay.
     pub fn apply(&mut self, change: &Change) {
         match *change {
-            Change::Begin(fault, Harm::Relay(relay, share), _) => self.troubles.push((fault, relay, share)),
+            Change::Begin(fault, Harm::Relay(relay, share), _) => {
+                self.troubles.push((fault, relay, share, Luck::new(self.dice.fork(fault as u64))));
+            }
             Change::Begin(fault, Harm::Sever(relay, how), _) => self.severed.push((fault, relay, how)),
             Change::Begin(..) => {}
             Change::Undo(fault) => {
@@ -36,7 +39,7 @@ impl LossyRelays {
     }
 
     pub(super) fn is_isolated(&self, relay: RelayId) -> bool {
-        self.troubles.iter().any(|&(_, lossy, share)| lossy == relay && share >= 1.0)
+        self.troubles.iter().any(|&(_, lossy, share, _)| lossy == relay && share >= 1.0)
     }
 
     pub(super) fn is_severed(&self, from: RelayId, to: RelayId) -> bool {
@@ -44,8 +47,10 @@ impl LossyRelays {
     }
 
     /// Whether a datagram to or from `relay` is lost.
-    pub fn loses(&mut self, relay: RelayId) -> bool {
-        self.troubles.iter().any(|&(_, lossy, share)| lossy == relay && self.dice.chance(share))
+    pub fn loses(&mut self, now: Instant, relay: RelayId) -> bool {
+        self.troubles
+            .iter_mut()
+            .any(|(_, lossy, share, luck)| *lossy == relay && luck.next(now).chance(*share))
     }
 }
 

@@ -11,7 +11,7 @@ use bottleneck::Bottleneck;
 use scenario::{Bandwidth, Profile, ProfileId, World};
 use wire::{IP_UDP_OVERHEAD, Instant, Span};
 
-use super::noise::{Jitter, Loss};
+use super::noise::{Jitter, Loss, Luck};
 use crate::{Dice, Use};
 
 /// A party starts anywhere in so long a stretch of its traces, which is many rounds of any recording.
@@ -71,7 +71,7 @@ struct Direction {
     wire: VecDeque<(Instant, Crossing)>,
     loss: Loss,
     jitter: Jitter,
-    dice: Dice,
+    luck: Luck,
 }
 
 impl LastMile {
@@ -95,7 +95,7 @@ impl LastMile {
         for (index, direction) in [&mut self.up, &mut self.down].into_iter().enumerate() {
             direction.advance(now, before[index]);
             direction.bottleneck.restart(now, after[index]);
-            direction.loss = Loss::new(now);
+            direction.loss.restart(now);
         }
     }
 
@@ -166,8 +166,10 @@ impl Conditions<'_> {
 
 impl Direction {
     fn new(now: Instant, dice: Dice) -> Self {
-        let (bottleneck, wire, jitter) = Default::default();
-        Self { bottleneck, wire, loss: Loss::new(now), jitter, dice }
+        let (bottleneck, wire) = Default::default();
+        let [jitter, luck, bursts] = [0, 1, 2].map(|index| dice.fork(index));
+        let (jitter, luck, loss) = (Jitter::new(jitter), Luck::new(luck), Loss::new(now, bursts));
+        Self { bottleneck, wire, loss, jitter, luck }
     }
 
     fn enter(&mut self, now: Instant, remote: SocketAddr, datagram: &[u8], conditions: Conditions) {
@@ -189,11 +191,11 @@ impl Direction {
     fn advance(&mut self, now: Instant, conditions: Conditions) {
         let Profile { loss, burst, jitter, .. } = *conditions.profile;
         while let Some((left, mut crossing)) = self.bottleneck.pop(now, conditions) {
-            if self.loss.loses(left, loss, burst, &mut self.dice) {
+            if self.loss.loses(left, loss, burst, &mut self.luck.next(crossing.entered)) {
                 self.bottleneck.lost.push(crossing);
                 continue;
             }
-            let shaken = self.jitter.shake(left, jitter, &mut self.dice);
+            let shaken = self.jitter.shake(left, jitter);
             crossing.held = shaken - crossing.entered;
             self.wire.push_back((shaken + conditions.delay, crossing));
         }
