@@ -3,6 +3,7 @@
 //! The same scenario and seed give the same records, byte for byte, on any number of threads.
 
 mod cell;
+pub mod compare;
 mod engine;
 pub mod fault_table;
 mod fluid_model;

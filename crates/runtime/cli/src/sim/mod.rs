@@ -1,5 +1,6 @@
 //! `meshline sim`
 
+mod compare;
 mod faults;
 mod progress;
 mod run;
@@ -21,6 +22,8 @@ pub enum Args {
     Sweep(sweep::Args),
     /// Measure how many calls stay usable, for each kind of fault and of call
     Faults(faults::Args),
+    /// Compare two builds, or two policies, on the same seeds, and say which differences are beyond noise
+    Compare(compare::Args),
     /// Measure probes, link state, convergence and memory in ever larger worlds
     Scale(scale::Args),
 }
@@ -31,6 +34,7 @@ impl Args {
             Self::Run(args) => args.run(),
             Self::Sweep(args) => args.run(),
             Self::Faults(args) => args.run(),
+            Self::Compare(args) => args.run(),
             Self::Scale(args) => args.run(),
         }
     }

@@ -126,7 +126,7 @@ pub fn sweep(
 }
 
 /// Has so many `threads` each take the next job, until none is left.
-pub(crate) fn on_threads<T>(jobs: impl Iterator<Item = T> + Send, threads: usize, work: impl Fn(T) + Sync) {
+pub fn on_threads<T>(jobs: impl Iterator<Item = T> + Send, threads: usize, work: impl Fn(T) + Sync) {
     let jobs = Mutex::new(jobs);
     let next = || jobs.lock().expect("taking a job does not panic").next();
     let worker = || std::iter::from_fn(next).for_each(&work);
