@@ -20,7 +20,6 @@ use super::phase::{Phase, Prospect};
 use super::rejoining::Inheritance;
 use super::route_state::RouteState;
 use super::{CallLeg, Context};
-use forward::Steering;
 use forward::signal::Signal;
 use forward::signal::leg_state::{LegState, Stage};
 
@@ -244,14 +243,10 @@ impl CallLeg {
     fn try_a_route(&mut self, cx: &mut Context, trip: Trip) {
         let is_out_of_time = cx.now >= *self.requests.first_try.get_or_insert(cx.now) + PATIENCE;
         let (video, far) = (self.video(), Some(self.rates.far).filter(|_| !self.is_returning()));
-        let route = match cx.view.policy.steering {
-            Steering::Reserved if self.requests.denials >= MOST_ROUTES => Err(Reason::Capacity),
-            Steering::Reserved => self.plan(cx, trip, video, far),
-            Steering::Naive | Steering::Direct => {
-                return super::failover::unreserved_route(cx, trip)
-                    .into_iter()
-                    .for_each(|route| self.admit(cx, Reservation { route, video }));
-            }
+        let route = if self.requests.denials >= MOST_ROUTES {
+            Err(Reason::Capacity)
+        } else {
+            self.plan(cx, trip, video, far)
         };
         let (stream, back) = (Stream { video, held: None }, far.map(|video| Stream { video, held: None }));
         match route {

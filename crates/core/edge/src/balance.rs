@@ -15,7 +15,6 @@ use wire::{CallId, EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate
 
 use super::phase::Phase;
 use super::{CallLeg, Context};
-use forward::Steering;
 use forward::flow::Access;
 use forward::load::{LOAD_STEP, Work};
 use forward::neighbours::Tier;
@@ -69,8 +68,7 @@ pub(super) fn is_full(cx: &Context, call: CallId, video: VideoRate) -> bool {
         in_use().all(|&sibling| is_ready(cx, sibling))
             && (cx.neighbours.siblings.is_empty() || named().any(|relay| in_use().any(|&it| it == relay)))
     };
-    cx.view.policy.steering == Steering::Reserved
-        && (cx.load.own.is_full() || is_strained(cx) || !(fits || can_move()))
+    cx.load.own.is_full() || is_strained(cx) || !(fits || can_move())
 }
 
 /// The phase in which a leg of such a call begins here.
@@ -83,7 +81,7 @@ pub(super) fn first_phase(cx: &Context, call: CallId, video: VideoRate) -> Phase
 pub(super) fn is_strained(cx: &Context) -> bool {
     let is_repairing =
         cx.now < cx.edge_state.lossy_until && cx.load.bandwidth_used(cx.view) >= MOST_WHILE_LOSSY;
-    cx.view.policy.steering == Steering::Reserved && (is_repairing || cx.load.lacks_time(cx.now, cx.view))
+    is_repairing || cx.load.lacks_time(cx.now, cx.view)
 }
 
 pub(super) fn price(cx: &Context, video: VideoRate) -> Rate {
@@ -103,7 +101,6 @@ impl CallLeg {
         cx.report_load();
         // A move is a small risk, so only a new caller is moved, or one for which there is no capacity.
         if self.route_state.is_some()
-            && cx.view.policy.steering == Steering::Reserved
             && (self.load.is_surplus || cx.now < self.load.since + SETTLING)
             && self.load.asked.is_none_or(|(_, at)| cx.now >= at + REQUEST_AGAIN)
             && let Some((sibling, moved)) = self.better_edge(cx)

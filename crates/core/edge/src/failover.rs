@@ -10,7 +10,7 @@ use wire::{Instant, LIFETIME, Path, Route, Span, VideoRate};
 use super::phase::{Prospect, Tenure};
 use super::route_state::{RouteState, STAY};
 use super::{CallLeg, Context};
-use forward::{Protection, Steering};
+use forward::Protection;
 
 /// An unusable primary is left when its cost has risen by `WORSENED`, and the backup's is lower by `CLEARLY_BETTER`.
 const WORSENED: Span = Span::from_millis(25);
@@ -36,15 +36,6 @@ const LOOK_AGAIN: Span = Span::from_millis(1_500);
 /// A detour causes no audible gap if the hop's RTT plus the detour's extra latency is less than this: 200 ms, less 20
 /// between audio packets and about 50 to detect the failure.
 const UNHEARD: Span = Span::from_millis(130);
-
-/// The route of the policies that reserve nothing.
-pub(super) fn unreserved_route(cx: &Context, trip: Trip) -> Option<Route> {
-    let primary = match cx.view.policy.steering {
-        Steering::Direct if trip.from != trip.to => Path::new([trip.from, trip.to]),
-        _ => cx.view.planner().any_path(trip),
-    };
-    primary.map(|primary| Route { primary, backup: None })
-}
 
 impl CallLeg {
     /// Starts a newly admitted leg on what it was granted.
@@ -81,8 +72,7 @@ impl CallLeg {
         self.update_refresh(cx);
         self.fail_over(cx);
         self.seek_increase(cx);
-        if cx.view.policy.steering == Steering::Reserved
-            && !self.pass.is_stray
+        if !self.pass.is_stray
             && self.requests.is_free(cx)
             && let Some((route_state, trip)) = self.route_and_trip(cx)
         {
@@ -193,11 +183,6 @@ impl CallLeg {
     /// Fails over at once if the primary is bad, without waiting for a grant: to the backup, or else to any path.
     fn fail_over(&mut self, cx: &mut Context) {
         let Some((route_state, trip)) = self.route_and_trip(cx) else { return };
-        if cx.view.policy.steering != Steering::Reserved {
-            return unreserved_route(cx, trip)
-                .into_iter()
-                .for_each(|route| self.follow(cx, route_state, route));
-        }
         let planner = cx.view.planner();
         let Route { primary, backup } = route_state.route;
         let cost = |path: &Path| planner.cost_of_staying(path, trip.call);
@@ -418,7 +403,6 @@ fn doubles_audio(cx: &Context, route: &Route) -> bool {
     let (primary, backup) = (table.delay(&route.primary), table.delay(&route.backup.unwrap_or_default()));
     match cx.view.policy.protection {
         Protection::Detour => false,
-        Protection::DualAudio => true,
         // With a much quicker backup the call would come to depend on the copies, and those are the
         // first to be dropped.
         Protection::Mixed => longest_hop * 2 + backup > primary + UNHEARD && primary < backup + UNHEARD,

@@ -13,7 +13,6 @@ use wire::{Instant, Party, Route, VideoRate};
 use super::admission::{MOST_ROUTES, PATIENCE};
 use super::route_state::RouteState;
 use super::{CallLeg, Context};
-use forward::Steering;
 use forward::signal::leg_state::{JointReply, JointRequest, RemoteIncrease};
 
 /// What a leg knows of its call's rates, apart from its own reservation, which is in its [`RouteState`].
@@ -168,7 +167,7 @@ impl CallLeg {
             self.requests.abandon(cx);
         }
 
-        if video <= route_state.video || cx.view.policy.steering != Steering::Reserved {
+        if video <= route_state.video {
             self.set_route_state(cx, Some(route_state.at(video)));
             self.end_increase(cx);
         } else if let Some(JointReply { route, .. }) = joint_reply {

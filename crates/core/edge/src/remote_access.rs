@@ -14,7 +14,6 @@ use super::phase::Phase;
 use super::place_at_home::PlaceAtHome;
 use super::ticket::TicketContents;
 use super::{CallLeg, Context};
-use forward::Steering;
 use forward::signal::Signal;
 
 /// How soon a request is repeated, whether it was denied or not answered.
@@ -100,7 +99,7 @@ impl RemoteAccess {
         } else {
             Some(Path::at(here))
         };
-        let primary = primary.filter(|_| crosses_a_link && cx.view.policy.steering == Steering::Reserved)?;
+        let primary = primary.filter(|_| crosses_a_link)?;
         let (route, held) =
             (Route { primary, backup: None }, Route { primary: Path::at(home), backup: None });
         let stream = Stream { video, held: Some(Reservation { route: held, video: VideoRate::MOST }) };

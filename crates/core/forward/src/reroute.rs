@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use trunk::{Health, Payloads, Peer, Repair};
+use trunk::{Health, Payloads, Peer};
 use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span, Timestamp};
 
 use crate::switch::{Packet, SIGNAL_PATIENCE, Switch};
@@ -138,29 +138,27 @@ impl Reroute {
         let avoids = avoids.or(Some(relay.site).filter(|&far| is_queued && far != switch.view.me.site));
         let mut unanswered = Payloads::default();
         switch.neighbours.endpoint.reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);
-        if switch.view.policy.repair != Repair::Off {
-            let (Self { packets, per_turn, next_turn, .. }, View { table, me, .. }) = (self, &*switch.view);
-            *next_turn = now.max(*next_turn);
-            packets.extend(unanswered.iter().map(|(sent_at, bytes)| Unanswered {
-                sent_at,
-                bytes: bytes.to_vec(),
-                avoids,
-            }));
-            // Newest first: they end every call's gap, and are the surest to be lost. Of the
-            // oldest, often only the acknowledgement is.
-            packets.make_contiguous().sort_by_key(|packet| Reverse(packet.sent_at.at));
-            let patience =
-                packets.iter().rev().take(SAMPLE).filter_map(|Unanswered { sent_at, bytes, .. }| {
-                    let (header, body) = Header::decode(bytes).ok()?;
-                    Some(
-                        Packet { header, sent_at: *sent_at, body, via: *me }.deadline(now, table, 0)
-                            - COMFORT
-                            - now,
-                    )
-                });
-            let turns = (patience.min().unwrap_or_default().0 / TURN.0) as usize;
-            *per_turn = packets.len().max(LEAST_PER_TURN * TURNS) / turns.clamp(TURNS, MOST_TURNS);
-        }
+        let (Self { packets, per_turn, next_turn, .. }, View { table, me, .. }) = (self, &*switch.view);
+        *next_turn = now.max(*next_turn);
+        packets.extend(unanswered.iter().map(|(sent_at, bytes)| Unanswered {
+            sent_at,
+            bytes: bytes.to_vec(),
+            avoids,
+        }));
+        // Newest first: they end every call's gap, and are the surest to be lost. Of the
+        // oldest, often only the acknowledgement is.
+        packets.make_contiguous().sort_by_key(|packet| Reverse(packet.sent_at.at));
+        let patience =
+            packets.iter().rev().take(SAMPLE).filter_map(|Unanswered { sent_at, bytes, .. }| {
+                let (header, body) = Header::decode(bytes).ok()?;
+                Some(
+                    Packet { header, sent_at: *sent_at, body, via: *me }.deadline(now, table, 0)
+                        - COMFORT
+                        - now,
+                )
+            });
+        let turns = (patience.min().unwrap_or_default().0 / TURN.0) as usize;
+        *per_turn = packets.len().max(LEAST_PER_TURN * TURNS) / turns.clamp(TURNS, MOST_TURNS);
     }
 
     /// Takes the replay's next turn, if it is due.

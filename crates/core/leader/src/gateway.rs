@@ -9,7 +9,6 @@ use trunk::Quality;
 use wire::{Instant, Rate, RelayId, SiteId, Span};
 
 use crate::transit::TransitReport;
-use forward::Steering;
 use forward::links::{Bandwidth, Link};
 use forward::parts::Control;
 use forward::signal::{Local, Signal};
@@ -122,12 +121,7 @@ impl Gateway {
         let uncongested = self.reported.get(&far).filter(|before| before.works() && is_congested);
         let bandwidth = link.bandwidth.as_deref();
         let read = |trunk: Quality| {
-            let queue = if cx.view.policy.steering == Steering::Naive {
-                trunk.queueing_delay / 2
-            } else {
-                Span::ZERO
-            };
-            let delay = trunk.rtt / 2 + queue + (trunk.age_error - USUAL_ERROR);
+            let delay = trunk.rtt / 2 + (trunk.age_error - USUAL_ERROR);
             // Congestion can't lower a link's delay, so such a fall is reported even then.
             let mut link_metrics = match uncongested {
                 Some(before) if delay + QUICKER < before.delay() => {

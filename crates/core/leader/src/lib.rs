@@ -40,7 +40,7 @@ use forward::outputs::Outputs;
 use forward::parts::Control;
 use forward::signal::{Local, Signal};
 use forward::view::View;
-use forward::{Ledger, Notice, Steering};
+use forward::{Ledger, Notice};
 
 /// The resync time, in which every edge can refresh twice. Until then a new leader grants only by [`GracefulRestart`].
 const RESYNC: Span = Span(REFRESH.0 * 11 / 5);
@@ -431,9 +431,6 @@ impl Leader {
                 // Nor one whose gateways are all gone. Part of a site that is cut off would seem to reach the whole fleet.
                 _ if link.works() && has_no_gateway(now, cx, far) => *link = LinkMetrics::DOWN,
                 LinkStatus::Unknown => *link = cx.view.table.said(site, far),
-                LinkStatus::Unsettled if cx.view.policy.steering == Steering::Naive => {
-                    link.link_status = LinkStatus::Up
-                }
                 _ => {}
             }
         }

@@ -6,7 +6,7 @@
 #[path = "../tests/stories/rig/mod.rs"]
 mod rig;
 
-use meshline_trunk::{Health, Repair, Settings};
+use meshline_trunk::{Health, Settings};
 use rig::*;
 use wire::{Rate, Span};
 
@@ -38,24 +38,24 @@ fn median_and_worst(mut times: Vec<Span>) -> String {
 }
 
 fn repair((calls, video): (u64, u64), seed: u64) {
-    println!("\n{calls} calls, {video} with video. Lost % / p99 ms / bytes for each byte of payload.\n");
-    println!("| round trip | loss | off | resend | FEC | mixed |\n|---|---|---|---|---|---|");
+    println!("\n{calls} calls, {video} with video.\n");
+    println!(
+        "| round trip | loss | lost, % | p99, ms | bytes for each byte of payload |\n|---|---|---|---|---|"
+    );
     let losses = [(0.001, 0), (0.01, 0), (0.05, 0), (0.1, 0), (0.2, 0), (0.05, 15)];
     let cases: Vec<_> =
         [20, 72, 145, 290].into_iter().flat_map(|rtt| losses.map(|loss| (rtt, loss))).collect();
     print_rows(&cases, |&(rtt, (loss, burst))| {
         let conditions = Conditions { loss, burst: ms(burst), jitter: ms(2), ..path(rtt) };
-        let cells = [Repair::Off, Repair::Resend, Repair::Fec, Repair::Mixed].map(|repair| {
-            let mut rig = Rig::relays_with(conditions, Settings { repair, ..Settings::default() }, seed);
-            let (since, before) = (rig.now, rig.bytes());
-            rig.start_calls(calls, video);
-            rig.run(Span::from_secs(if calls > 1 { 15 } else { 600 }));
-            let tally = rig.finish(since);
-            let ratio = (rig.bytes() - before) as f64 / tally.payload as f64;
-            format!("{:.3} / {:.0} / {ratio:.2}", tally.lost * 100.0, tally.p99.as_millis_f64())
-        });
+        let mut rig = Rig::relays(conditions, seed);
+        let (since, before) = (rig.now, rig.bytes());
+        rig.start_calls(calls, video);
+        rig.run(Span::from_secs(if calls > 1 { 15 } else { 600 }));
+        let tally = rig.finish(since);
+        let (lost, p99) = (tally.lost * 100.0, tally.p99.as_millis_f64());
+        let ratio = (rig.bytes() - before) as f64 / tally.payload as f64;
         let bursts = if burst > 0 { " in bursts" } else { "" };
-        format!("{rtt} | {}%{bursts} | {}", loss * 100.0, cells.join(" | "))
+        format!("{rtt} | {}%{bursts} | {lost:.3} | {p99:.0} | {ratio:.2}", loss * 100.0)
     });
 }
 
@@ -70,8 +70,7 @@ fn detection(seed: u64) {
         [40, 1].into_iter().flat_map(|calls| [5, 10, 25, 50, 100].map(|m| (calls, m))).collect();
     print_rows(&cases, |&(calls, margin)| {
         let working = |conditions: Conditions, seed| {
-            let mut rig =
-                Rig::relays_with(clean, Settings { margin: ms(margin), ..Settings::default() }, seed);
+            let mut rig = Rig::relays_with(clean, Settings { margin: ms(margin) }, seed);
             rig.start_calls(calls, 0);
             rig.run(ms(10_000));
             rig.flattery = ms(15);

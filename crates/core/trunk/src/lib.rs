@@ -75,32 +75,9 @@ impl AccessId {
     }
 }
 
-/// How a trunk recovers from loss.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Repair {
-    /// No recovery.
-    /// It takes the fewest bytes, but callers hear all of a hop's loss, so it is only for comparisons. See
-    /// `journal/decisions/one-hop/resend-parity-or-both.md`.
-    Off,
-    /// Retransmission only (ARQ).
-    /// It saves parity's bytes, but can't repair a long hop in time. Use it only where all hops are short. See
-    /// `journal/decisions/one-hop/resend-parity-or-both.md`.
-    Resend,
-    /// Parity only (forward error correction).
-    /// It repairs a round trip sooner, but takes more bytes and fails in bursts, so it is only for comparisons. See
-    /// `journal/decisions/one-hop/resend-parity-or-both.md`.
-    Fec,
-    /// Retransmission, plus parity where a retransmission would arrive too late.
-    #[default]
-    Mixed,
-}
-
 /// The operator's settings for all trunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Settings {
-    /// How loss is recovered.
-    pub repair: Repair,
     /// The liveness margin: how late an acknowledgement must be, at least, to make a trunk [`Health::Silent`].
     pub margin: Span,
 }
@@ -108,7 +85,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         // See journal/decisions/failover/detection-time-against-false-alarms.md.
-        Self { repair: Repair::default(), margin: Span::from_millis(25) }
+        Self { margin: Span::from_millis(25) }
     }
 }
 

@@ -36,11 +36,7 @@ pub struct Script {
 impl Script {
     /// The script of `scenario`, whose time 0 is `zero`, with callers set up to match the relays' `policy`.
     pub fn new(scenario: &Scenario, policy: &Policy, zero: Instant) -> Arc<Self> {
-        let options = Options {
-            trunk: policy.trunk_settings(),
-            always_store: policy.always_store,
-            ..Options::default()
-        };
+        let options = Options { trunk: policy.trunk_settings(), ..Options::default() };
         Arc::new(Self {
             end: zero + scenario.duration,
             options,

@@ -29,7 +29,6 @@ use self::bandwidth::Situation;
 pub use self::link::{DETOURS, Link};
 pub use self::liveness::Trust;
 pub use self::report::Report;
-use crate::Steering;
 use crate::layout::LinkLayout;
 use crate::load::LoadReport;
 use crate::neighbours::Neighbours;
@@ -230,9 +229,6 @@ impl Links {
             return false;
         }
         self[far].next_check = now + CHECK_INTERVAL;
-        if view.policy.steering != Steering::Reserved {
-            return false;
-        }
         let backlog = self[far].backlog(now, neighbours);
         if !self.has_way_round(view, far) {
             return backlog.is_overdue;

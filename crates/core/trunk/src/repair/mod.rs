@@ -53,13 +53,13 @@ pub struct ParityNeed {
 impl ParityNeed {
     /// The need of a bundle that will arrive `time_left` before its deadline if it is not lost, where each
     /// retransmission takes a further `round`. `None` if retransmissions are enough, or nothing can help.
-    pub fn of(loss: f32, in_bursts: bool, time_left: Span, round: Option<Span>) -> Option<Self> {
+    pub fn of(loss: f32, in_bursts: bool, time_left: Span, round: Span) -> Option<Self> {
         let loss = if in_bursts { loss.max(LEAST_IN_BURSTS) } else { loss };
         if loss < TOLERABLE_LATE || time_left < LEAST_SLACK {
             return None;
         }
         let resends_fail = |within: Span| {
-            let resends = round.map_or(0, |round| (within.0 / round.0).min(8));
+            let resends = (within.0 / round.0).min(8);
             (0..resends).fold(1.0, |chance, _| chance * loss)
         };
         let mut need =

@@ -6,9 +6,9 @@ use wire::{Instant, Outbox, Span};
 
 use super::transmit::Load;
 use super::{Session, Shared};
+use crate::Counters;
 use crate::format::DATAGRAM_OVERHEAD;
 use crate::measure::RoundTrip;
-use crate::{Counters, Repair};
 
 /// An acknowledgement that is less late than this shows no loss.
 pub(super) const LEAST_LOSS_MARGIN: Span = Span::from_millis(4);
@@ -29,14 +29,14 @@ impl Session {
     }
 
     /// Queues the bundles that loss detection reports for retransmission.
-    pub(super) fn find_losses(&mut self, now: Instant, repair: Repair, counters: &mut Counters) {
+    pub(super) fn find_losses(&mut self, now: Instant, counters: &mut Counters) {
         let is_excused = self.is_peer_overloaded();
         // On a silent trunk everything looks lost. The owner may reclaim it, or it waits for recovery.
         while self.liveness.silent_since.is_none()
             && let Some(index) =
                 self.flight.poll_lost(now, self.loss_timeout(), self.loss.share(), &mut self.mtu, is_excused)
         {
-            if let (Some(outflow), Repair::Resend | Repair::Mixed) = (&mut self.outflow, repair) {
+            if let Some(outflow) = &mut self.outflow {
                 outflow.lost.push_back(index);
             }
         }

@@ -3,9 +3,9 @@
 use wire::{Instant, MAX_DATAGRAM, Outbox, Rate, Span, TrafficClass};
 
 use super::{Challenge, DOWN_AFTER, Outflow, REST_AFTER, Session, Shared, Side, observed};
+use crate::LinkId;
 use crate::format::{BodyKind, DATAGRAM_OVERHEAD, MAX_BUNDLE, SessionHeader};
 use crate::repair::{Encoder, ParityNeed};
-use crate::{LinkId, Repair};
 
 /// The least time between piggybacked acknowledgements.
 const ACK_SPACING: Span = Span::from_millis(2);
@@ -60,7 +60,7 @@ impl Session {
         }
         self.review_strain(now, shared.stall);
         self.review(now, shared);
-        self.find_losses(now, shared.settings.repair, &mut shared.counters);
+        self.find_losses(now, &mut shared.counters);
         // Long acknowledgements mean heavy loss. They go first then, since a full queue drops the tail of a batch.
         if self.side.is_relay() && self.receipts.last_ack_len() > ACK_SPACE && self.wants_ack(now) {
             self.emit(now, Load::Nothing, true, out, shared);
@@ -201,23 +201,22 @@ impl Session {
             outflow.flushed = now;
         }
         for left in (0..count).rev() {
-            let Some(index) = self.take_bundle(now, shared.settings.repair) else { break };
+            let Some(index) = self.take_bundle(now) else { break };
             // The acknowledgement goes in the last one, where a different size does not break the GSO batch.
             self.emit(now, Load::Bundle { index, pad_to }, left == 0, out, shared);
         }
     }
 
     /// Takes the next unsent bundle, and has parity cover it if it needs that.
-    fn take_bundle(&mut self, now: Instant, repair: Repair) -> Option<u32> {
+    fn take_bundle(&mut self, now: Instant) -> Option<u32> {
         let (number, loss, arrival) = (self.flight.next_number(), self.loss_to_cover(), now + self.one_way());
-        let round = (repair == Repair::Mixed).then(|| self.loss_timeout() + self.flight.reordering);
+        let round = self.loss_timeout() + self.flight.reordering;
         let (may_send, bursts) = (self.may_send(), self.flight.bursts.is_so(now));
         let has_capacity = self.has_capacity_for_parity(now) && !self.is_strained;
         let outflow = self.outflow.as_mut().filter(|_| may_send)?;
         let (index, bundle) = outflow.store.take_unsent(number);
         let (fresh, mut in_bursts) = (usize::from(bundle.len) + DATAGRAM_OVERHEAD, false);
-        if matches!(repair, Repair::Fec | Repair::Mixed)
-            && has_capacity
+        if has_capacity
             && !bundle.only_link_state
             && bundle.class != TrafficClass::BestEffort
             && self.liveness.silent_since.is_none()

@@ -1,6 +1,6 @@
 //! Paths that drop long datagrams, and paths with a dead route among parallel ones.
 
-use meshline_trunk::{Counters, Event, Health, Repair, Settings};
+use meshline_trunk::{Counters, Event, Health, Settings};
 use wire::{MAX_PAYLOAD, MAX_TOKEN, Span};
 
 use crate::rig::*;
@@ -72,18 +72,24 @@ fn the_longest_token_is_greeted_over_the_narrowest_path() {
     assert!(rig.ends[FAR].events.iter().any(|(_, event)| is_greeted(event)));
 }
 
+/// The short hop needs no parity, and the long one has no time for a resend.
 #[test]
 fn resends_and_parity_each_repair_halves() {
     for seed in seeds() {
-        for repair in [Repair::Resend, Repair::Fec] {
-            let conditions = Conditions { loss: 0.02, reorder: 0.02, duplicate: 0.02, ..narrow(40, 1_200) };
-            let mut rig = Rig::relays_with(conditions, Settings { repair, ..Settings::default() }, seed);
+        for rtt in [20, 290] {
+            let conditions = Conditions { loss: 0.02, reorder: 0.02, duplicate: 0.02, ..narrow(rtt, 1_200) };
+            let mut rig = Rig::relays(conditions, seed);
             rig.start_calls(10, 10);
             rig.run(ms(2_000));
             let began = rig.now;
             rig.run(ms(3_000));
             let lost = rig.finish(began).lost;
-            assert!(lost < 0.003, "{repair:?} left {lost} lost");
+            assert!(lost < 0.003, "{rtt} ms: {lost} lost");
+            let Counters { split, resent, recovered, .. } = counters(&rig);
+            assert!(
+                split > 0 && [resent, recovered].map(|it| it > 0) == [rtt == 20, rtt == 290],
+                "{rtt} ms: {resent} {recovered}"
+            );
         }
     }
 }

@@ -1,6 +1,5 @@
 //! Loss is made up for, in time and at a bounded cost.
 
-use meshline_trunk::{Repair, Settings};
 use wire::Purpose;
 
 use crate::rig::*;
@@ -70,19 +69,20 @@ fn the_last_packet_is_resent_though_nothing_follows_it() {
 fn repair_is_nearly_free_on_a_clean_link_however_it_jitters() {
     for (seed, rtt) in seeds().flat_map(|seed| [(seed, 72), (seed, 290)]) {
         let clean = Conditions { loss: 0.001, jitter: ms(5), ..path(rtt) };
-        let off = Settings { repair: Repair::Off, ..Settings::default() };
-        let (_, bare) = carry(&mut Rig::relays_with(clean, off, seed), 150, 37);
+        let mut perfect = Rig::relays(path(rtt), seed);
+        let (tally, ratio) = carry(&mut perfect, 150, 37);
+        let links = perfect.ends.iter().flat_map(|end| end.endpoint.bytes_by_link());
+        let bare = ratio - links.map(|(_, bytes)| bytes.repair).sum::<u64>() as f64 / tally.payload as f64;
         let (_, repaired) = carry(&mut Rig::relays(clean, seed), 150, 37);
         assert!(repaired < bare * 1.02, "{rtt}: {repaired} against {bare}");
     }
 }
 
 #[test]
-fn with_repair_off_what_is_lost_stays_lost_but_is_measured() {
-    let off = Settings { repair: Repair::Off, ..Settings::default() };
-    let mut rig = Rig::relays_with(Conditions { loss: 0.1, ..path(72) }, off, 1);
+fn loss_is_measured_although_it_is_repaired() {
+    let mut rig = Rig::relays(Conditions { loss: 0.1, ..path(72) }, 1);
     let (tally, _) = carry(&mut rig, 150, 0);
-    assert!((0.09..0.11).contains(&tally.lost) && (0.07..0.13).contains(&rig.quality(NEAR).loss));
+    assert!(tally.lost < 0.01 && (0.07..0.13).contains(&rig.quality(NEAR).loss));
 }
 
 #[test]
