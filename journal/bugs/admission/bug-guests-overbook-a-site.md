@@ -30,4 +30,5 @@ The link's capacity still stands at 6.7 or 7.5 Mbit/s of 9.8 five seconds later,
 
 **Tests.** `what_is_sent_to_a_caller_from_another_site_is_counted_once`, `callers_go_home_at_once_if_they_overbook_the_site_that_they_fled_to` and `backups_that_no_longer_fit_on_a_lossy_link_are_revoked`,
 in `sim/tests/found/admission.rs`. `a_link_that_was_lossy_gets_its_capacity_back` is in `sim/tests/degraded`. Beside it, `known_issue_a_link_that_was_lossy_stays_overbooked` and `known_issue_video_has_a_gap_seconds_after_…` are expected to fail.
+Both now use `lossy-relay-on-thin-links`, a smaller world that ends overbooked in about one run of six, and cuts an admitted call's video seconds after the loss in two of five. That video was not traced, so its cause may be another.
 The relay's stories in `guests.rs` show that nobody is sent home over a lossy link or on another site's word, and that such a caller holds as much of a site's relays as one who is at home there.

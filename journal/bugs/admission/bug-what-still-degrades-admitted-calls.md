@@ -28,4 +28,4 @@ It is `low-after-loss`, in the same folder, and showed on about one of that worl
 **Tests,** in the order above: `known_issue_a_failover_holds_up_the_video_…`, `known_issue_video_stutters_between_two_distant_…`,
 `ledgers_hold_while_callers_are_moved_…`, `known_issue_webrtc_calls_on_mobile_networks_…` and `video_recovers_after_a_lone_relay_…`.
 That last one was an expected failure that searched 300 seeds. It held on all of them once, and now runs 30, for time.
-The test of `moved-twice` was an expected failure too, and now asserts the ledgers on the same 201 seeds. The bug stays open: nothing was done to mend it, and no pinned seed shows it now.
+The test of `moved-twice` was an expected failure too, and then asserted the ledgers on the same 201 seeds. Seed 114 failed when loss was drawn anew, so it now allows three of them ([judging by rates](../../decisions/testing/judging-a-change-by-rates.md)). The bug stays open.

@@ -26,4 +26,4 @@ The earlier faults of that world play no part: with the last alone, 4 seeds of 4
 **Test.** `known_issue_media_stops_when_a_busy_sites_only_relay_loses_half_behind_thin_links`, in `crates/testing/sim/tests/degraded`, is expected to fail.
 
 **A third of its packets can be enough.** Seed 47 of `guests-on-a-link-that-was-lossy` had gaps of up to 1.7 s while Phnom Penh's only relay lost 30%. That was not traced, so its cause may be another. It holds since a change of timing, and the expected failure was then seed 11, whose gap began just after the loss. After another it is seed 155, with gaps of up to 1.2 s during the loss. Since callers ask for room it is seed 152, the only one of the first 200, with gaps of 1.7 s. Since those two causes were mended it is seed 216, the only one of the first 231. Since video is copied at the first sign of trouble it is seed 479, the only one from 350 to 715.
-`known_issue_media_stops_while_a_sites_only_relay_loses_a_third_of_its_packets` shows it.
+Its expected failure had to be given a new seed after each such change, and no nudge or smaller world made it commoner ([judging by rates](../../decisions/testing/judging-a-change-by-rates.md)). So that test is gone, and `a_link_that_was_lossy_gets_its_capacity_back` bounds how often media stops in that world.

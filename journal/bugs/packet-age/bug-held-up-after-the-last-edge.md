@@ -18,6 +18,6 @@ So the package tries a worker as it is imported, and `failOverTurn` makes a filt
 **Cost.** 11 bytes in each packet of audio, a worker for each call and one for a moment at import, and a key frame after each such hold-up. When a path grows much shorter, a packet that was overtaken can be dropped though it is in time.
 A page's clock that stops, as in a computer's sleep, can silence it for up to 10 s more. The package wraps the connection's `addTrack` and `addTransceiver`.
 
-**Test.** `known_issue_a_packet_that_is_held_up_after_the_last_edge_is_delivered_late`, for a bare client. For pages, `clients/js/test/age.test.mjs`, and "a page drops and counts…" "a TURN call drops and counts…" and "a TURN call is heard though its worker does not load…" in `calls.test.mjs`.
+**Test.** `a_packet_that_is_held_up_after_the_last_edge_is_late_only_for_a_stock_client`, for a bare client. For pages, `clients/js/test/age.test.mjs`, and "a page drops and counts…" "a TURN call drops and counts…" and "a TURN call is heard though its worker does not load…" in `calls.test.mjs`.
 
 **Closed** as a true limit: [late where no relay sees](../../decisions/testing/twelve-limits.md#late-where-no-relay-sees).

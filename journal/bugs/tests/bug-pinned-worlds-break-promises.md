@@ -23,3 +23,5 @@ It breaks promise 1 on 55 of its first 100 seeds at `161ee140`, and on 62 at `62
 
 **Test.** `every_pinned_world_is_valid_and_keeps_all_four_promises_except_for_just_the_known_issues`, in `crates/testing/sim/tests/promises`.
 `known_issue_a_call_is_degraded_beside_that_replay` and `known_issue_media_stops_on_that_long_backup` try the seeds of the last two worlds until one fails, whatever their own seeds do.
+
+A world that breaks a promise in only some runs is now listed with a rate, whatever its own seed does: see [judging by rates](../../decisions/testing/judging-a-change-by-rates.md).

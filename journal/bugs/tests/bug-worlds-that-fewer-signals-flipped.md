@@ -17,5 +17,5 @@ The second column of figures is of programs that also had other changes made sin
 
 **Tried.** Nothing. The first world is on the list of known issues. The next two pass on their own seeds again and have left it, but their bugs stay open.
 
-**Tests.** `video_flows_behind_that_gate_on_the_worlds_own_seed` passes only by luck, so beside it is `known_issue_video_stops_for_a_second_behind_that_gate`.
+**Tests.** `video_mostly_flows_behind_that_gate` is a [test of a rate](../../decisions/testing/judging-a-change-by-rates.md), since a third of that world's nudges fail. Beside it is `known_issue_video_stops_for_a_second_behind_that_gate`.
 That test, `known_issue_a_call_is_slowed_on_some_seeds_of_that_world` and the two of the last world now try other seeds if their first passes, so that a change of timing does not flip them.

@@ -40,7 +40,7 @@ fn run(faults: &str) -> (Scenario, Leaders) {
     let scenario =
         Scenario::parse(&[LATE_HOSTS, faults].concat(), Path::new("test"), Atlas::built_in()).unwrap();
     let mut leaders = Leaders::default();
-    meshline_sim::run(&scenario, Policy::default(), 2, &mut leaders);
+    meshline_sim::run(&scenario, Policy::default(), 1, &mut leaders);
     (scenario, leaders)
 }
 

@@ -18,7 +18,7 @@ fn run(fault: &str) -> Report {
     );
     let scenario = Scenario::parse(&text, Path::new("plain"), Atlas::built_in()).unwrap();
     let (run, recordings) =
-        meshline_sim::run(&Scenario { plain: true, ..scenario }, Policy::default(), 2, &mut ());
+        meshline_sim::run(&Scenario { plain: true, ..scenario }, Policy::default(), 1, &mut ());
     check::judge(&run, &recordings)
 }
 

@@ -12,7 +12,7 @@ fn run(calls: u32, faults: &str) -> Report {
          [[calls]]\nname = 'local'\ncount = {calls}\nfrom = 'london'\nto = 'london'\nramp_s = 4"
     );
     let scenario = Scenario::parse(&text, "real-lanes.toml".as_ref(), Atlas::built_in()).unwrap();
-    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
     check::judge(&run, &recordings)
 }
 

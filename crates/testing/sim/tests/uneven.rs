@@ -20,7 +20,7 @@ fn two_hubs(mbps: f64, fault: &str) -> Report {
         links.join(", "),
     );
     let scenario = Scenario::parse(&text, Path::new("two-hubs"), Atlas::built_in()).unwrap();
-    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 2, &mut ());
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
     check::judge(&run, &recordings)
 }
 

@@ -4,7 +4,7 @@
 
 use std::path::Path;
 
-use check::Report;
+use check::{Report, Verdict};
 use relay::Policy;
 use scenario::{Atlas, Scenario};
 
@@ -31,6 +31,11 @@ pub fn failures(scenario: &Scenario) -> Vec<String> {
 /// A world as it is written, and then each of its nudges: the same calls and faults, with other luck.
 pub fn nudges(scenario: Scenario) -> impl Iterator<Item = Scenario> {
     (0..).map(move |nth| meshline_sim::nudged(&scenario, nth))
+}
+
+/// The outcome of a run that had to keep one promise.
+pub fn held(verdict: Verdict, report: &Report) -> Outcome {
+    outcome(verdict == Verdict::Held, report)
 }
 
 /// What became of one run. An error is bad luck, of which a test allows some. What must never happen is asserted.

@@ -15,7 +15,7 @@ mod webrtc;
 mod webrtc_recovery;
 
 use check::{Report, Verdict};
-use pinned::{fails_at_most, outcome};
+use pinned::{fails_at_most, held, outcome};
 use scenario::Scenario;
 
 fn run(text: &str) -> Report {
@@ -44,6 +44,11 @@ fn on_more_seeds(text: &str, seeds: u64) -> impl Iterator<Item = Report> {
 
 fn nudges(text: &str) -> impl Iterator<Item = Scenario> + use<> {
     pinned::nudges(pinned::parse("found", text))
+}
+
+/// The reports of a world and of its nudges, without end.
+fn runs(text: &str) -> impl Iterator<Item = Report> + use<> {
+    nudges(text).map(|world| pinned::run(&world))
 }
 
 fn failures(text: &str) -> Vec<String> {

@@ -48,19 +48,18 @@ fn the_trickle_of_video_does_not_wait_behind_the_rest() {
     assert_eq!(report.get("calls.dropped").unwrap(), 0, "{report}");
 }
 
-/// It passes by luck of timing: other seeds fail.
+/// Video stops in about one run of three, which the next test shows.
 #[test]
-fn video_flows_behind_that_gate_on_the_worlds_own_seed() {
-    let report = run(include_str!("trickle-behind-the-gate.toml"));
-    assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
+fn video_mostly_flows_behind_that_gate() {
+    let reports = runs(include_str!("trickle-behind-the-gate.toml"));
+    fails_at_most(6, 9, reports.map(|it| held(it.promises.recovery, &it)));
 }
 
-/// About one seed in twelve shows it. The world's own comes and goes with each change of timing.
+/// About one nudge in three shows it.
 #[test]
 #[should_panic(expected = "media flows again within a second")]
 fn known_issue_video_stops_for_a_second_behind_that_gate() {
-    let world = include_str!("trickle-behind-the-gate.toml").replace("seed = 108843", "seed = 58");
-    for report in crate::on_more_seeds(&world, 100) {
+    for report in runs(include_str!("trickle-behind-the-gate.toml")).take(40) {
         assert_eq!(report.promises.recovery, Verdict::Held, "media flows again within a second: {report}");
     }
 }

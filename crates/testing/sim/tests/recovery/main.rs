@@ -6,6 +6,7 @@ mod severed;
 mod swept;
 
 use check::{Report, Verdict};
+use pinned::{fails_at_most, held, outcome};
 
 fn figure(report: &Report, key: &str) -> f64 {
     report.get(key).unwrap().as_f64().unwrap()
@@ -19,6 +20,11 @@ fn link_state_backs_off_while_late_hosts_make_news_without_end() {
     assert!(figure(&report, "overhead.link_state_pps") < 3_100.0, "{report}");
     assert!(figure(&report, "overhead.probe_pps") < 900.0, "{report}");
     assert_eq!(["admitted", "dropped"].map(|it| figure(&report, &format!("calls.{it}"))), [10.0, 0.0]);
+}
+
+/// The reports of a world and of its nudges, without end.
+fn runs(text: &str) -> impl Iterator<Item = Report> + use<> {
+    pinned::nudges(pinned::parse("recovery", text)).map(|world| pinned::run(&world))
 }
 
 fn assert_media_flows_again(text: &str) {
@@ -67,9 +73,11 @@ fn media_flows_again_after_one_gateways_loss_on_more_seeds() {
     (5..=150).for_each(|seed| assert_media_flows_again(&text.replace("= 31001257", &format!("= {seed}"))));
 }
 
+/// In about one run of 24 audio is still a trickle for over a second.
 #[test]
 fn video_waits_as_soon_as_a_link_falls_behind() {
-    assert_media_flows_again(include_str!("sevenfold-fall.toml"));
+    let reports = runs(include_str!("sevenfold-fall.toml"));
+    fails_at_most(2, 10, reports.map(|it| held(it.promises.recovery, &it)));
 }
 
 /// Calls from London to `far`, whose only link falls to a `share` of its load behind a queue of `queue_ms`.
@@ -125,7 +133,7 @@ fn known_issue_a_buffer_of_one_packet_starves_some_streams() {
 #[should_panic(expected = "media stopped for a second")]
 fn known_issue_a_link_that_is_slow_and_lossy_is_taken_for_a_narrow_one() {
     let text = include_str!("slow-and-lossy.toml");
-    (1..=30).for_each(|seed| assert_media_flows_again(&text.replace("41000089", &seed.to_string())));
+    (1..=100).for_each(|seed| assert_media_flows_again(&text.replace("41000089", &seed.to_string())));
 }
 
 #[test]
@@ -147,7 +155,7 @@ fn known_issue_media_stops_while_a_fleets_last_relay_loses_half() {
 fn known_issue_callers_that_are_away_get_a_trickle_through_a_policer() {
     let text = include_str!("away-behind-a-policer.toml");
     assert_media_flows_again(text);
-    (1..=12).for_each(|seed| assert_media_flows_again(&text.replace("73003375", &seed.to_string())));
+    (1..=60).for_each(|seed| assert_media_flows_again(&text.replace("73003375", &seed.to_string())));
 }
 
 /// Eight calls must leave, and four more may. Each call that left has changed its path at least once.

@@ -17,7 +17,7 @@ fn lose_an_edge(share: f64) -> Report {
 /// The relays admit all that comes before it, so that what they do when overloaded can be seen.
 fn lose_an_edge_with(share: f64, more_calls: &str, seed: u64) -> Report {
     let policy = Policy { most_busy: 10.0, ..Policy::default() };
-    let (run, recordings) = meshline_sim::run(&scenario(share, more_calls, seed), policy, 2, &mut ());
+    let (run, recordings) = meshline_sim::run(&scenario(share, more_calls, seed), policy, 1, &mut ());
     check::judge(&run, &recordings)
 }
 
