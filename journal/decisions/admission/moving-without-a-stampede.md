@@ -1,7 +1,7 @@
 # Moving without a stampede
 
 **The problem, shown.** In `scenarios/herd.toml` a thousand calls share an ocean link, which loses half its capacity and
-later flaps. No other path can take half of them. The naive policy is kept as `steering=naive`: everyone takes the best
+later flaps. No other path can take half of them. The naive policy was `steering=naive`, until `6a4c57e6`: everyone takes the best
 path by the latest link state, and nothing is reserved. Simulated at `e03f685`, on measured round trips:
 
 | | naive | reserved |

@@ -6,7 +6,7 @@
 At 200,000 messages a second that makes the store as important as the relays, and puts every live call's control
 channel at its mercy. The design sends directly first; this is what that buys and costs.
 
-**How it was measured.** Both are built: `--policy always_store=true` makes a scenario's callers store each letter
+**How it was measured.** Both were built: until `6a4c57e6`, `--policy always_store=true` made a scenario's callers store each letter
 before sending it on. The simulator ran `control-chaos.toml` on the measured world (500 calls, two messages a second
 from each party, 1% loss, one cell in Europe), with its faults and with them removed, on seeds 101 to 103. Requests
 were counted where they reach the cell, retries included, with a temporary counter. Ranges are over the three seeds.

@@ -41,3 +41,5 @@ trip that the call does not have. So for that round trip the gateway sends each 
 round the link, and stops whichever proves needless. The receiver drops the duplicates.
 
 The "no overlay" row charges relay faults with the losses of the same run's cuts. [A fair comparison](../testing/a-stricter-judge.md#no-overlay) came later.
+
+`6a4c57e6` is the last release with that script, and with `dual-audio`, `steering` and `repair`. [`meshline sim compare`](../testing/judging-a-change-by-rates.md) has replaced the script.

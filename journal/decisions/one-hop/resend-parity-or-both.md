@@ -5,7 +5,7 @@
 **The problem.** A call bears 1% loss, and needs 99% of its packets within 300 ms. A resend costs only what was
 lost, but takes a round trip; parity costs bytes whether or not anything is lost. The `off` column shows what doing nothing gives.
 
-**The options** are the four values of `Repair`, all of which remain a setting. One trunk in virtual time, with 2 ms of jitter
+**The options** are the four values of `Repair`, all of which were a setting until `6a4c57e6`. One trunk in virtual time, with 2 ms of jitter
 and 10 ms of access on either side; bursts last 15 ms on average; video has key frames. Each cell is one run: 15 s of the busy
 trunk, or 10 minutes of the lone call. From `cargo run --release -p meshline-trunk --example trade_offs -- repair 3000`,
 a seed that was not used while tuning.

@@ -20,3 +20,8 @@ These had no entry that gave the reason. The others name their own.
 
 **Not counted as switches:** flags that choose what a command does or prints (`--undo`, `--wait`, `--check`, `--json`, `--explain`, `--replace`, `--sign-only`), facts about a call or a host
 (`--video`, `--pages`, `retiring`, a certificate), and the choices of the test rigs.
+
+**Later, three of those four were deleted.** `steering`, `repair` and the policy's `always_store` went, with `protection = "dual-audio"`. `6a4c57e6` is the last release that has them.
+No release ever wrote them to a file, and every manual said to leave them out, so nothing that was stored is lost. A relay refuses such a key by name.
+They were some 20 branches, several for each packet. `--plain` needed none of them, since it runs forwarders and not relays.
+One switch came in their place: `detours = false`, which a relay refuses too. It is the known harm by which [the comparison of builds](../testing/judging-a-change-by-rates.md) is tested.

@@ -183,9 +183,10 @@ mod tests {
 
     #[test]
     fn one_row_that_has_lost_five_points_is_found_among_twenty() {
-        let mut expected = [Verdict::Noise; 20];
-        expected[0] = Verdict::Worse;
-        assert_eq!(verdicts(&made_up(0, 20, 200, 0.05)), expected);
+        let trials: Vec<_> = (0..40).map(|trial| verdicts(&made_up(trial, 20, 200, 0.05))).collect();
+        assert!(trials.iter().all(|rows| rows[0] == Verdict::Worse));
+        let alarms = trials.iter().filter(|rows| rows[1..] != [Verdict::Noise; 19]).count();
+        assert!(alarms <= 6, "another row seemed to differ in {alarms} of 40");
     }
 
     fn failures(seeds: u64, [base, new]: Pair<f64>) -> Comparison {
