@@ -138,7 +138,7 @@ async def whole_upgrade(testbed):
     needs_browsers()
     new, testbed.program = str(testbed.program), testbed.earlier
     sites = ["london", "paris", "amsterdam"]
-    async with testbed.fleet("--turn", kind=ReleasedFleet, sites=sites, relays_per_site=3, stores=3) as (fleet, loadgen):
+    async with testbed.fleet("--turn", "--unsigned-names", kind=ReleasedFleet, sites=sites, relays_per_site=3, stores=3) as (fleet, loadgen):
         fleet.unpack_release()
         await fleet.start_all()
         upgrade = Upgrade(testbed, fleet, loadgen, new)
