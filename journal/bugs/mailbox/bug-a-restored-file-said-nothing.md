@@ -22,7 +22,9 @@ There is no error, since a file acknowledges nothing and so has lost nothing. A 
 **Turned down.** To tell every earlier call of a loss at each start would put an error in all calls at each restart of that relay.
 To mark only for receivers without state would miss a state that was restored with the file, as on one machine. To mark always for one file, as pages do, would mark the first messages of every call in a small fleet.
 
-**Its cost.** One byte in the answer to each fetch, and needless marks on waiting messages after a restart. A call counts as earlier until 3 s after the start, for its backend's clock. The proxy, the edge and the app must all be upgraded.
+**Its cost.** Two bytes in such an answer, and needless marks on waiting messages after a restart. A call counts as earlier until 3 s after the start, for its backend's clock. The proxy, the edge and the app must all be upgraded.
+A first form made every answer one byte longer. That alone flipped the pinned world `requests-arrive-twice.toml`, which so rests on luck.
 
 **Tests.** `a_file_that_has_gone_back_tells_earlier_calls_and_one_that_was_only_closed_does_not` and `a_file_that_goes_back_with_its_note_has_earlier_calls_mark_their_old_mail` (mailbox),
 `old_mail_of_a_file_that_was_opened_again_is_marked_and_later_messages_are_not` (caller), and the cases of `databases/restored_file.py`.
+With `WHOLE=1` the note goes back too: 20 of 20 messages came again unmarked before this fix, and none after it.

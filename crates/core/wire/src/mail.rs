@@ -141,7 +141,7 @@ impl Record {
 }
 
 /// Both parties' records, as they were when a fetch's fragments were read.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Records {
     /// The requester's.
     pub own: Option<Record>,
@@ -153,8 +153,27 @@ pub struct Records {
     #[serde(default)]
     pub source: Option<Source>,
     /// The store is one file, and was opened after the call began. It may be an old copy, whose records lack any number of receipts.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub is_reopened: bool,
+}
+
+/// Fields are known by their place, so one that has its default is left out only if all after it are.
+impl Serialize for Records {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_source = self.source.is_some() || self.is_reopened;
+        let count = 3 + usize::from(has_source) + usize::from(self.is_reopened);
+        let mut fields = serializer.serialize_struct("Records", count)?;
+        fields.serialize_field("own", &self.own)?;
+        fields.serialize_field("theirs", &self.theirs)?;
+        fields.serialize_field("next", &self.next)?;
+        if has_source {
+            fields.serialize_field("source", &self.source)?;
+        }
+        if self.is_reopened {
+            fields.serialize_field("is_reopened", &true)?;
+        }
+        fields.end()
+    }
 }
 
 /// Names the copy of a fragment that a fetch has read.
@@ -307,4 +326,18 @@ pub enum Rejection {
     /// The writer of this [`Claim::stream`] has a void token, and the record is another [`Holder`]'s.
     #[error("this token is void, and its party has joined with another since")]
     Barred(u32),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn records_are_read_back_whichever_fields_they_leave_out() {
+        let sources = [None, Some(Source { node: 1, digest: 2 })];
+        for (source, is_reopened) in sources.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let records = Records { next: 7, source, is_reopened, ..Records::default() };
+            assert_eq!(crate::decode(&crate::encode(&records)), Ok(records));
+        }
+    }
 }
