@@ -126,6 +126,14 @@ pub enum Message {
         /// Its SSRC, its timestamp now, and its ticks in a second.
         clock: [u32; 3],
     },
+    /// From the edge to the party's candidates: "It has begun a stream." They would otherwise hear of it from the next lead.
+    Streams {
+        /// The party.
+        leg: Leg,
+        /// The SSRCs of all its streams, by which the reader can tell it from the former owner of an address.
+        /// They are no proof of it, since the newest may be from the next owner of its own.
+        streams: Vec<u32>,
+    },
 }
 
 /// What an edge knows of where its party is.

@@ -9,7 +9,7 @@ use wire::{Instant, Span};
 
 use crate::Agent;
 use crate::rebinding::MOST_MISSING;
-use crate::session::STOPPED;
+use crate::session::{STOPPED, Session};
 
 /// Bounds the search among sessions that use one SSRC.
 const MOST_SENDERS: usize = 64;
@@ -39,6 +39,14 @@ fn distance(one: Option<Position>, other: Option<Position>) -> Option<u16> {
 #[inline]
 pub fn is_in_step(packet: &[u8], position: Option<Position>) -> bool {
     distance(rtp::position(packet), position).is_none_or(|step| step <= MOST_MISSING)
+}
+
+impl Session {
+    /// Whether a `packet` is of a stream that has come here from its party, or that its edge has named.
+    fn may_have_sent(&self, packet: &[u8]) -> bool {
+        self.media.classifier.knows(packet)
+            || rtp::sender(packet).is_some_and(|it| self.named_streams.contains(&it))
+    }
 }
 
 impl Agent {
@@ -81,7 +89,7 @@ impl Agent {
             }
             (None, None) => None,
         };
-        let is_newcomers = newcomer.is_some_and(|it| self.sessions[it.slot].media.classifier.knows(packet));
+        let is_newcomers = newcomer.is_some_and(|it| self.sessions[it.slot].may_have_sent(packet));
         // If the party's own stream goes on from there, it has added the other one. A few packets may only be overtaken.
         if let Some((ssrc, _)) = known.map(|it| it.latest).filter(|_| is_near(step) && its_step.is_none()) {
             let owner = &mut self.sessions[slot];
@@ -104,9 +112,10 @@ impl Agent {
     pub(crate) fn review_newcomer(&mut self, slot: usize, from: SocketAddr) {
         self.sessions[slot].confirm_new_streams(from);
         let newcomer = self.sessions[slot].newcomer.take_if(|it| it.address == from);
-        let streams =
-            newcomer.and_then(|it| self.sessions.get(it.slot)).map(|other| other.media.classifier.streams());
-        self.sessions[slot].media.classifier.learn(&streams.unwrap_or_default());
+        if let Some(other) = newcomer.and_then(|it| self.sessions.get(it.slot)) {
+            let (named, streams) = (other.named_streams.clone(), other.media.classifier.streams());
+            [named, streams].iter().for_each(|it| self.sessions[slot].media.classifier.learn(it));
+        }
     }
 
     /// The sessions whose stream had got to just before this position.
@@ -121,8 +130,9 @@ impl Agent {
     fn named_for(&self, slot: usize, ssrc: u32) -> Option<usize> {
         let own = self.sessions[slot].media.classifier.streams();
         self.sessions.named(ssrc).take(MOST_SENDERS).find(|&other| {
-            !own.is_empty()
-                && self.sessions[other].media.classifier.streams().iter().all(|it| !own.contains(it))
+            let other = &self.sessions[other];
+            let streams = other.media.classifier.streams();
+            !own.is_empty() && streams.iter().chain(&other.named_streams).all(|it| !own.contains(it))
         })
     }
 }

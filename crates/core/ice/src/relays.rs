@@ -31,6 +31,7 @@ impl Agent {
                 });
             }
             Message::Lead { leg, lead, hands_over, party, password } => {
+                let has_named_all = party.is_some();
                 self.with(self.sessions.of(leg), |it, shared| {
                     it.on_lead(now, shared, from, lead, hands_over);
                     it.on_whereabouts(now, from, party);
@@ -38,7 +39,7 @@ impl Agent {
                         it.own_password = password;
                     }
                 });
-                self.sessions.note_names(leg);
+                self.sessions.note_names(leg, has_named_all);
             }
             Message::UnknownPassword { leg, ufrag } => self.tell_password(from, leg, ufrag),
             Message::Password { ufrag, password, .. } => self.take_password(now, &ufrag, password),
@@ -51,7 +52,14 @@ impl Agent {
             }
             Message::Absent { leg, streams } => {
                 self.with(self.sessions.of(leg), |it, _| it.on_absence(now, from, &streams));
-                self.sessions.note_names(leg);
+                self.sessions.note_names(leg, true);
+            }
+            Message::Streams { leg, streams } => {
+                let is_edge =
+                    |&slot: &usize| self.sessions[slot].election.lead().is_some_and(|it| it.edge == from);
+                if let Some(slot) = self.sessions.of(leg).filter(is_edge) {
+                    self.sessions.set_names(slot, streams);
+                }
             }
             // The party that is known at an address would answer there too.
             Message::Moved { leg, address, .. }

@@ -14,6 +14,9 @@ use crate::Handle;
 use crate::carrier::Carrier;
 use crate::session::Session;
 
+/// The most streams that are indexed for one session: twice as many as a message names.
+const MOST_NAMES: usize = 20;
+
 /// The address that a datagram has come from, and whose that was when it was looked up.
 #[derive(Clone, Copy, Debug)]
 pub struct Source {
@@ -112,14 +115,20 @@ impl Table {
         self.by_name.range((ssrc, 0)..=(ssrc, usize::MAX)).map(|&(_, slot)| slot)
     }
 
-    /// Indexes the streams of the session of `leg`, after its edge may have named some.
-    pub fn note_names(&mut self, leg: Leg) {
+    /// Indexes the streams of the session of `leg`, after a message from its edge. Unless that `has_named_all`, earlier names stay.
+    pub fn note_names(&mut self, leg: Leg, has_named_all: bool) {
         if let Some(slot) = self.of(leg) {
-            self.set_names(slot, self[slot].media.classifier.streams());
+            let mut streams = self[slot].media.classifier.streams();
+            let earlier =
+                self[slot].named_streams.iter().filter(|it| !has_named_all && !streams.contains(it));
+            streams.extend(Vec::from_iter(earlier));
+            self.set_names(slot, streams);
         }
     }
 
-    fn set_names(&mut self, slot: usize, streams: Vec<u32>) {
+    /// Indexes these `streams` for the session in `slot`. That does not make them proof of its party.
+    pub fn set_names(&mut self, slot: usize, mut streams: Vec<u32>) {
+        streams.truncate(MOST_NAMES);
         for old in std::mem::take(&mut self[slot].named_streams) {
             self.by_name.remove(&(old, slot));
         }

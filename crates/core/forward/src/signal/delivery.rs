@@ -174,6 +174,7 @@ fn audience_of_ice(message: &Message) -> Audience {
         | Message::Absent { leg, .. }
         | Message::Floor { leg, .. }
         | Message::Moved { leg, .. }
+        | Message::Streams { leg, .. }
         | Message::AudioClock { leg, .. } => Audience::Call(*leg),
         Message::Ping(_) => Audience::FirstFacing,
         Message::Pong(_)
@@ -186,7 +187,7 @@ fn audience_of_ice(message: &Message) -> Audience {
 
 fn is_ice_assured(message: &Message) -> bool {
     match message {
-        Message::UnknownPassword { .. } => false,
+        Message::UnknownPassword { .. } | Message::Streams { .. } => false,
         Message::Offer { .. }
         | Message::Lead { .. }
         | Message::Ping(_)

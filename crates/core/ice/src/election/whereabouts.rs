@@ -29,7 +29,7 @@ const NEXT_PACKET: Span = Span::from_secs(10);
 /// An edge announces a party's new address this many times, since a message or its challenge may be lost.
 const ANNOUNCEMENTS: u8 = 3;
 
-/// It makes one announcement a second, after a burst for two moves. Each is charged as one byte.
+/// It makes one announcement a second, after a burst for two moves, and as many of new streams. Each is charged as one byte.
 const ANNOUNCING: (Rate, Span) = (Rate(8), Span::from_secs(5));
 
 #[derive(Default)]
@@ -49,6 +49,9 @@ pub(super) struct Whereabouts {
     /// As the edge: where the party last sent from, and how often it has yet to announce that.
     source: Option<(SocketAddr, u8)>,
     announced: Bucket,
+    /// The party has begun a stream that its candidates have not been told of.
+    has_unnamed_stream: bool,
+    named: Bucket,
 }
 
 /// Makes `set` these `items`, sorted and each once. It keeps its memory, since every edge does this ten times a second.
@@ -93,6 +96,23 @@ impl Session {
             let firsts = self.election.lead.iter().flat_map(|lead| lead.first_successors());
             let moved = Message::Moved { leg, address, streams: self.media.classifier.streams(), users };
             firsts.for_each(|to| shared.tell(to, moved.clone()));
+        }
+    }
+
+    /// Notes that the party has sent a packet of a stream that this relay did not know.
+    pub fn note_unnamed_stream(&mut self) {
+        self.election.whereabouts.has_unnamed_stream = true;
+    }
+
+    /// Names a new stream to the candidates. If a NAT gave the party another call's address, they would
+    /// otherwise take that stream for the other call's.
+    pub(super) fn name_streams(&mut self, now: Instant, shared: &mut Shared) {
+        let leg = self.leg();
+        let Whereabouts { has_unnamed_stream, named, .. } = &mut self.election.whereabouts;
+        if *has_unnamed_stream && named.take(now, 1, ANNOUNCING.0, ANNOUNCING.1) {
+            *has_unnamed_stream = false;
+            let message = Message::Streams { leg, streams: self.media.classifier.streams() };
+            self.election.offers.iter().for_each(|offer| shared.tell(offer.from, message.clone()));
         }
     }
 

@@ -24,6 +24,9 @@ pub struct NewStreams {
 impl Session {
     /// Notes a `packet` that was taken for the party's. One of an earlier stream shows that the new ones are its own.
     pub(super) fn note_stream(&mut self, arrived: Instant, from: SocketAddr, packet: &[u8], is_known: bool) {
+        if !is_known && rtp::position(packet).is_some() {
+            self.note_unnamed_stream();
+        }
         if is_known {
             self.new_streams.take_if(|it| rtp::sender(packet).is_none_or(|ssrc| !it.ssrcs.contains(&ssrc)));
         } else if let Some((ssrc, _)) = rtp::position(packet).filter(|_| arrived >= self.expects_media_until)

@@ -1341,26 +1341,38 @@ fn known_issue_it_gets_none_if_the_other_party_has_just_changed_edge() {
 /// The newcomer follows the media that still comes to its new port, and so sends to a relay that is not its own edge.
 #[test]
 fn a_newcomer_that_follows_another_calls_media_does_not_pass_for_its_party() {
-    follow_another_calls_media(false);
+    follow_another_calls_media(false, false);
 }
 
 #[test]
 fn nor_does_it_if_it_overtakes_that_partys_last_packet() {
-    follow_another_calls_media(true);
+    follow_another_calls_media(true, false);
 }
 
-fn follow_another_calls_media(overtakes: bool) {
+#[test]
+fn nor_if_its_stream_has_only_just_begun() {
+    follow_another_calls_media(false, true);
+}
+
+fn follow_another_calls_media(overtakes: bool, is_new: bool) {
     let mut world = three_sites(100.0);
     let (_, [party, other]) = call(&mut world, VideoRate::NONE);
     let edge = edge_of(&mut world, party);
-    let newcomer = loop {
-        let (_, [newcomer, _]) = call(&mut world, VideoRate::NONE);
-        if edge_of(&mut world, newcomer) != edge {
-            break newcomer;
+    let [newcomer, its_peer] = loop {
+        let (_, parties) = call(&mut world, VideoRate::NONE);
+        if edge_of(&mut world, parties[0]) != edge {
+            break parties;
         }
     };
     world.run(Span::from_secs(10));
     let mut packet = next_audio(&mut world, newcomer);
+    if is_new {
+        packet[8] ^= 1;
+        let own_edge = address(edge_of(&mut world, newcomer));
+        world.browser(its_peer).is_judged = false;
+        world.inject(newcomer, own_edge, &packet);
+        world.run(ms(200));
+    }
     let last = overtakes.then(|| next_audio(&mut world, party));
     world.browser(other).is_judged = false;
     [party, newcomer].into_iter().for_each(|it| world.kill(it));
