@@ -7,12 +7,10 @@ use super::{Session, Shared};
 use crate::Message;
 
 impl Session {
-    /// Tells the standby, if that is due or the clock has fallen behind. Between two sites the other party's edge drops
-    /// the copy, since no one failure changes both.
+    /// Tells the standby, if that is due or the clock has fallen behind.
     pub fn tell_audio_clock(&mut self, now: Instant, shared: &mut Shared) {
         let standby = self.election.lead().and_then(|lead| lead.successors.first().copied());
-        if self.claims.homes[0] == self.claims.homes[1]
-            && let Some(to) = standby
+        if let Some(to) = standby
             && let Some(clock) = self.media.audio_clock_at(now)
             && self.told_clock.is_none_or(|(whom, told)| whom != to || told.is_stale(now, clock))
         {

@@ -320,6 +320,27 @@ fn a_first_repeat_that_a_newer_packet_has_overtaken_is_not_passed_on_by_the_next
     assert_eq!([40, 41, 42, 43].map(|steps| repeated_across_a_change_of_edge(true, 101, steps).1), [0; 4]);
 }
 
+/// The call is between two sites, and both its edges die.
+#[test]
+fn nor_is_the_first_packet_there_if_the_other_party_changes_its_edge_too() {
+    let mut world = three_sites(100.0);
+    let (_, [a, b]) = call(&mut world, VideoRate::NONE);
+    let [edge, far_edge] = [a, b].map(|party| edge_of(&mut world, party));
+    world.tap = Some(Vec::new());
+    world.run(ms(20));
+    world.browser(a).is_muted = true;
+    world.run(ms(30));
+    let packet = world.tap.iter().flatten().find(|it| it.0 == a && is_rtp(&it.2)).unwrap().2.clone();
+    assert!(world.tap.iter().flatten().any(|it| it.1 == b && it.2 == packet), "it has come once");
+    [edge, far_edge].into_iter().for_each(|it| world.kill(address(it)));
+    world.run(ms(280));
+    assert!(edge_of(&mut world, a) != edge && edge_of(&mut world, b) != far_edge);
+    let next = world.browser(a).client.edge().unwrap();
+    world.inject(a, next, &packet);
+    world.run(ms(100));
+    assert_eq!(sent_to(&mut world, &[b]).1, 0, "each packet is sent to a party at most once");
+}
+
 #[test]
 fn nor_is_one_that_is_the_first_packet_there() {
     let mut world = three_sites(100.0);
