@@ -1,6 +1,6 @@
 # A WebRTC party is sent packets twice as its edge changes
 
-Status: partly mended
+Status: no fix is possible for what is left
 
 **Found by** a tester.
 
@@ -31,4 +31,18 @@ A first repeat still passes if it is under 40 ms late, in a call's first second,
 **Only for calls within a site.** At first every call had that message, and three pinned worlds then broke the fourth promise. All three held with only the message taken out.
 `away-from-a-full-home` and `late-on-a-long-backup` also broke if it was sent and ignored, so it shifted their timing. `late-behind-a-replay` broke only if packets were dropped by it.
 On 30 other seeds the first two failed 0 and 11 times, against 0 and 10 before. The message now goes only where one failure or drain can change both edges, and the three hold again. Nothing in those worlds was mended.
-Between two sites, a first repeat still passes if both edges change at once.
+Between two sites, a first repeat then still passed if both edges changed at once.
+
+**For every call after all.** That was luck in three seeds, and no reason to leave a repeat. The condition is gone. It costs one message of about 30 bytes for each party in 8 s, inside its site as a rule.
+The test is `nor_is_the_first_packet_there_if_the_other_party_changes_its_edge_too`. This and [the naming of new streams](bug-a-newcomer-followed-another-calls-media.md) were measured together, on 200 paired seeds of the sweep with WebRTC from 8,100,000:
+
+| | before | after | difference, ± 2 standard errors |
+|---|---|---|---|
+| usable of the calls hit, % | 51.0 | 50.5 | −0.6 ± 1.8 |
+| usable of all calls, % | 76.1 | 75.8 | −0.3 ± 0.5 |
+| seeds that failed, % | 10.0 | 10.0 | 0 ± 1.4 |
+| cost of the bytes between sites | 2.305 | 2.309 | +0.004 ± 0.005 |
+
+A first repeat still passes in the three cases above: under 40 ms late, in a call's first second, or at a next edge that was not told.
+
+**Closed** as a true limit: [what is not media](../../decisions/testing/twelve-limits.md#what-is-not-media).

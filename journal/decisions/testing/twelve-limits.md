@@ -24,7 +24,7 @@ Each limit has [one sentence in the manual](../../../docs/limits.md), and plain 
 ## The review
 
 A second reader, who had no part in the triage, read all 59 entries and tried to refute each argument. The test was: does the node that errs have, or could it cheaply be told, something that separates the two histories?
-All twelve arguments stand. Two entries were covered only in part, and went back on the list:
+All twelve arguments stand. Two entries were covered only in part, and those parts have been mended:
 
 | entry | what the argument missed |
 |---|---|
