@@ -17,7 +17,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Security](security/README.md) | 0 | 0 | 10 | 34 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 26 |
 | [TURN](turn/README.md) | 1 | 3 | 4 | 36 |
-| [WebRTC](webrtc/README.md) | 5 | 13 | 6 | 49 |
+| [WebRTC](webrtc/README.md) | 5 | 11 | 8 | 49 |
 
 ## Open
 
