@@ -6,6 +6,6 @@ Status: mended
 
 **How it showed.** A client sent before its call was admitted, and its server held those packets. The record counted them as slow on that client's uplink.
 
-**Fix** (`forward/src/flow/uplink.rs`). The uplink's meter counts no time before the first packet was let go. They still count as slow where they arrive, since they were.
+**Fix** (`forward/src/flow/uplink.rs`). The uplink's meter counts no time before the first packet was let go. At first they still counted as slow where they arrived, and five of them made a call of a few seconds unusable. Now that meter does the same (`Meter::of_held`).
 
-**Test.** `packets_that_waited_for_admission_are_not_slow_on_their_last_mile` (TURN stories).
+**Tests.** `packets_that_waited_for_admission_are_not_slow_on_their_last_mile` and `packets_that_waited_for_admission_are_not_slow_where_they_arrive` (TURN stories).

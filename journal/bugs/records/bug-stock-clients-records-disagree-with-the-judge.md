@@ -1,6 +1,6 @@
 # Some stock clients' records disagree with the judge
 
-Status: open
+Status: partly mended
 
 **Found by** `tests/outside/records_agree.py`, on seed 940903 with a development build. Of 952 calls, 906 agreed: all 324 by the library, 286 of 292 by WebRTC, and 296 of 336 by TURN.
 
@@ -12,6 +12,11 @@ Status: open
 | 3 by TURN | the overlay | usable | each had five slow packets in under 5 s, as those that wait for admission are. The judge begins after them |
 | 37 by TURN | `unknown` | usable | as in [an earlier run](../../decisions/operations/records-without-keepers.md#what-is-left), where a server crashed within the minute that it waits for a silent client |
 
-**Fix.** None has been tried. A stock client's call could be `unknown` if an edge has failed and its loss is near the bar. That would miss two of the six, whose records show no loss at all.
+**Fix.** [The evidence that there is](../../decisions/operations/evidence-where-no-meter-is.md) now decides, and a verdict that one packet would change is `unknown`.
+A TURN call's packets that waited for admission are not slow where they arrive. A TURN call that has been silent for a second is logged provisionally, so its server's crash in the next minute costs nothing.
+That is one more line for each leg. The checks of a pair that ICE keeps in reserve would make one every 25 s, so a line needs ten new packets.
 
-**Tests.** Expected to fail: `known_issue_the_estimate_of_a_failovers_loss_decides_a_verdict_at_the_bar`, for the first row. Only that check shows the others.
+**What is left.** Loss on a downlink that is near the bar, and an edge that is lossy and not dead. The decision has the figures.
+
+**Tests.** `the_estimate_of_a_failovers_loss_decides_no_verdict_at_the_bar`, and the stories of `record_evidence.rs` (relay) and `records.rs` (TURN).
+In Chromium: `a_record_has_the_gap_and_the_loss_that_the_page_had_when_its_edge_was_killed_on_a_long_path`.

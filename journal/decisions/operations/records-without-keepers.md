@@ -73,6 +73,8 @@ What the check found, and what each fix was for:
 
 ## What is left
 
+[A later decision](evidence-where-no-meter-is.md) mends the estimate, the call that is still connecting, the wait for admission and the `unknown` of TURN calls.
+
 - A call's record [says only that it was admitted](../../bugs/records/bug-a-call-whose-relays-died-had-no-record.md) if every relay that knows of it dies: both TURN servers, or the shared edge of two library parties that die with it.
 - A TURN call whose far server dies, and whose client releases its allocation within 1.2 s, is recorded as usable. No note is overdue by then.
 - If a WebRTC party leaves, the other talks on for a second, and the first one's edge dies within about 2 s, the call is recorded as having died with it.

@@ -40,7 +40,7 @@ impl Edge {
             (ToEdge::Refused(user, trouble), _) => parts.out.note_trouble(now, leg, user, trouble),
             (ToEdge::Echoes(echoes), Some(id)) => {
                 self.with(now, parts, id, |client, _| {
-                    client.call_leg.iter_mut().for_each(|it| it.recorder.note_echoes(echoes));
+                    client.call_leg.iter_mut().for_each(|it| it.recorder.note_echoes(now, echoes));
                 });
             }
             (ToEdge::Expect { edge, last_mile, deadline }, Some(_)) => {

@@ -3,23 +3,21 @@
 //! It travels in the ticket, so it outlives any edge, less what happened after that edge's last ticket. `stretch_end`
 //! logs it when the edge ceases to carry the leg.
 
-use wire::reception::{Echoes, PACKET_MS, Packed, Reception, Tally};
+use wire::reception::{Echoes, Meter, PACKET_MS, Packed, Reception};
 use wire::{Instant, Path, RelayId, STALL, Span};
 
+use super::failover_loss::LOSS_COUNTED_AFTER;
 use super::route_state::RouteState;
-use super::stretch_end::{Signs, as_ms};
+use super::stretch_end::Signs;
 use super::{CallLeg, Context};
-use record::{Cause, History, Media, Move, RoundTripMeter};
+use forward::flow::{Access, DownlinkMeter};
+use record::{Cause, Downlink, History, Media, Move, RoundTripMeter};
 
 /// A ticket holds the first move and the latest few.
 const MOVES_KEPT: usize = 5;
 
 /// The least time in which another site takes over a WebRTC party whose edge has died.
 const SITE_TAKEOVER: Span = Span::from_millis(300);
-
-/// What a failover has lost is counted this long after it. With more packets missing, the sender has paused.
-const LOSS_COUNTED_AFTER: Span = Span::from_secs(1);
-const MOST_LOST: u32 = 15;
 
 /// A caller whose ticket is this old has missed two renewals.
 const OUT_OF_TOUCH: Span = Span::from_secs(25);
@@ -37,14 +35,14 @@ pub(super) struct Recorder {
     pub history: History,
     /// Why this edge took the leg.
     pub cause: Cause,
-    /// When it did, also in seconds since 1970.
-    taken: Option<(Instant, u64)>,
+    /// When it did, and how long after the leg's admission that was.
+    pub taken: (Instant, Span),
     /// What the party says has reached it. A WebRTC party says nothing.
     pub at_party: Option<Reception>,
     /// Whether the leg was hit, and whether its media was unusable, when it was last reviewed.
-    reviewed: [bool; 3],
+    reviewed: [bool; 4],
     /// When the party's failed edge was last heard, until what was lost since then has been counted.
-    lost_since: Option<Instant>,
+    pub lost_since: Option<Instant>,
     /// The leg has just come from a drained edge.
     has_left_drain: bool,
     /// How a stock party has answered this edge's challenges.
@@ -68,8 +66,11 @@ impl Recorder {
         }
     }
 
-    pub fn note_echoes(&mut self, echoes: Echoes) {
+    pub fn note_echoes(&mut self, now: Instant, echoes: Echoes) {
         self.echoes = self.echoes.then(echoes);
+        if echoes.answered > 0 {
+            self.signs.note_answer(now);
+        }
     }
 
     /// Notes that the last change of edge was for a failure.
@@ -84,29 +85,35 @@ impl Recorder {
         }
     }
 
-    /// By how many seconds the date has been stepped forward since this edge took the leg. One can be rounding.
-    pub fn clock_step(&self, cx: &Context) -> Option<i64> {
-        let (at, date) = self.taken?;
-        let step = cx.unix_time().checked_signed_diff(date + u64::from(as_ms(cx.now - at) / 1_000))?;
-        (step.abs() > 1).then_some(step)
+    /// How long the leg has lasted, by its edges' monotonic clocks.
+    pub fn age(&self, now: Instant) -> Span {
+        self.taken.1 + (now - self.taken.0)
+    }
+
+    /// See [`History::ahead_s`]. One second can be rounding.
+    fn date_ahead_s(&self, cx: &Context) -> i64 {
+        let date = self.history.began.saturating_add(whole_seconds(self.age(cx.now)));
+        cx.unix_time().checked_signed_diff(date).filter(|it| it.abs() > 1).unwrap_or(0)
     }
 
     fn note_move(&mut self, cx: &Context, cause: Cause, path: Path) {
-        self.taken.get_or_insert((cx.now, cx.unix_time()));
-        let history = &mut self.history;
         if cause == Cause::Admitted {
-            history.began = cx.unix_time();
+            (self.history.began, self.taken) = (cx.unix_time(), (cx.now, Span::ZERO));
         } else {
-            history.move_count += 1;
+            self.history.move_count += 1;
         }
+        let (after_s, history) = (whole_seconds(self.age(cx.now)), &mut self.history);
         history.is_hit |= matches!(cause, Cause::EdgeFailed | Cause::PathFailed);
         if history.moves.len() >= MOVES_KEPT {
             history.moves.remove(1);
         }
-        let after_s = cx.unix_time().saturating_sub(history.began);
         history.moves.reserve_exact(1);
         history.moves.push(Move { after_s, cause, edge: cx.view.me, path });
     }
+}
+
+fn whole_seconds(span: Span) -> u64 {
+    span.0 / Span::from_secs(1).0
 }
 
 impl CallLeg {
@@ -148,9 +155,11 @@ impl CallLeg {
         let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
         if let Some(trunk) = trunk.filter(|_| self.is_webrtc(cx)) {
             history.for_party.0.audio.note_gap(cx.now - trunk.heard + Span::from_millis(PACKET_MS.into()));
-            // With a third relay as their witness, the standby delivers what was sent to the failed edge.
+            // With a third relay as their witness, the standby delivers what comes for the failed edge before it takes over.
             let has_witness = cx.view.directory.relays_at(here).nth(2).is_some();
-            self.recorder.lost_since = Some(trunk.heard).filter(|_| !has_witness);
+            let delivered = cx.flows.get(&self.pass.leg).filter(|it| has_witness && it.packets > 0);
+            self.recorder.lost_since =
+                Some(delivered.map_or(trunk.heard, |it| it.last_packet.max(trunk.heard)));
         }
         // No standby at home has timed the silence. A site that drains hands its parties over while it still answers.
         let is_dark = || cx.view.directory.relays_at(before.site).filter_map(is_silent).all(|it| it);
@@ -167,6 +176,7 @@ impl CallLeg {
         {
             history.from_party.0.audio.note_gap(age);
         }
+        self.recorder.taken = (cx.now, Span::from_secs(history.age_s(cx.unix_time_at(Some(before)))));
         self.recorder.history = history;
         self.recorder.cause = if has_failed { Cause::EdgeFailed } else { Cause::EdgeChanged };
         self.recorder.note_move(cx, self.recorder.cause, path);
@@ -189,7 +199,8 @@ impl CallLeg {
             None => {
                 // A standby sees only scraps of the media, so the meter starts afresh.
                 if let Some(flow) = cx.flows.get_mut(&self.pass.leg) {
-                    flow.meter = Some(Default::default());
+                    let meter = if flow.access == Access::Turn { Meter::of_held() } else { Meter::default() };
+                    flow.meter = Some(DownlinkMeter { meter, ..Default::default() });
                 }
                 self.recall_silent_run(cx);
                 if !self.recorder.history.moves.is_empty() {
@@ -213,8 +224,10 @@ impl CallLeg {
     }
 
     pub fn history(&self, cx: &Context) -> History {
-        let (from_party, for_party, is_hit) = self.measure(cx);
+        let (Media { from_party, for_party, echoes }, is_hit) = self.measure(cx);
         History {
+            ahead_s: self.recorder.date_ahead_s(cx),
+            echoes: Some(echoes).filter(|it| !it.is_empty()),
             from_party: Packed(from_party),
             for_party: Packed(for_party),
             is_hit,
@@ -237,48 +250,44 @@ impl CallLeg {
         Media {
             from_party: self.uplink(cx.flows).map(|it| it.meter.reception()).unwrap_or_default(),
             for_party,
+            echoes: self.recorder.echoes,
         }
     }
 
     /// The media from the party and for it since its admission, and whether it was hit.
-    pub fn measure(&self, cx: &Context) -> (Reception, Reception, bool) {
+    pub fn measure(&self, cx: &Context) -> (Media, bool) {
         let (history, carried) = (&self.recorder.history, self.carried(cx));
         let flow = cx.flows.get(&self.pass.leg).and_then(|flow| flow.meter.as_ref());
         // While a WebRTC party moves, relays pass on its packets to each other, as they do after a failure.
         let is_moving = (cx.view.is_drained() || self.recorder.has_left_drain) && self.is_webrtc(cx);
-        (
-            history.from_party.0.then(carried.from_party),
-            history.for_party.0.then(carried.for_party),
-            history.is_hit || flow.is_some_and(|it| it.is_rerouted && !is_moving),
-        )
+        (history.media().then(carried), history.is_hit || flow.is_some_and(|it| it.is_rerouted && !is_moving))
     }
 
-    /// Counts the audio for a WebRTC party that went to its failed edge. No meter saw the packet before that gap, so the
-    /// time shows how many there were.
-    fn count_failover_loss(&mut self, cx: &Context) -> Option<()> {
-        let since = self.recorder.lost_since.take_if(|_| cx.now >= self.started + LOSS_COUNTED_AFTER)?;
-        let meter = &cx.flows.get(&self.pass.leg)?.meter.as_ref()?.meter;
-        let (span, Tally { received, lost, .. }) =
-            (cx.now - meter.idle(cx.now)? - since, meter.reception().audio);
-        let missing =
-            (as_ms(span) / meter.packet_ms()).checked_sub(received + lost).filter(|&it| it <= MOST_LOST)?;
-        let audio = &mut self.recorder.history.for_party.0.audio;
-        audio.lost = audio.lost.saturating_add(missing);
-        audio.note_gap(Span::from_millis(((missing + 1) * meter.packet_ms()).into()));
-        Some(())
+    /// Takes a WebRTC party's answers from the ICE agent. Those from before its admission, or from a time when this relay
+    /// was paused or cut off, say nothing of its call.
+    pub fn collect_echoes(&mut self, cx: &mut Context) {
+        let echoes = cx.webrtc.agent.take_echoes(cx.now, self.pass.leg);
+        if self.route_state.is_some() && !self.recorder.signs.was_interrupted(cx) {
+            self.recorder.note_echoes(cx.now, echoes);
+        }
     }
 
     /// Gives the caller a new ticket as soon as there is trouble to remember, and not at its next refresh.
     pub fn review_history(&mut self, cx: &mut Context) {
         self.review_signs(cx);
         self.recorder.round_trips.note_last_mile(self.access_delay(cx) * 2);
-        self.count_failover_loss(cx);
+        self.collect_echoes(cx);
+        if cx.now >= self.started + LOSS_COUNTED_AFTER {
+            self.count_failover_loss(cx);
+        }
         if cx.now >= self.started + LOSS_COUNTED_AFTER && std::mem::take(&mut self.recorder.has_left_drain) {
             let flow = cx.flows.get_mut(&self.pass.leg).and_then(|flow| flow.meter.as_mut());
             flow.into_iter().for_each(|it| it.is_rerouted = false);
         }
-        let (from_party, for_party, is_hit) = self.measure(cx);
-        let trouble = [is_hit, from_party.harm() >= 1.0, for_party.harm() >= 1.0];
+        let (media, is_hit) = self.measure(cx);
+        let is_unusable = |it: Reception| it.harm() >= 1.0;
+        let is_suspect = media.downlink() != Downlink::Unsuspected;
+        let trouble = [is_hit, is_unusable(media.from_party), is_unusable(media.for_party), is_suspect];
         self.has_news |= std::mem::replace(&mut self.recorder.reviewed, trouble) != trouble;
     }
 }

@@ -51,6 +51,7 @@ mod early_audio;
 mod edge_state;
 mod embedded;
 mod failover;
+mod failover_loss;
 mod fallback_site;
 mod flow;
 mod goodbyes;

@@ -12,7 +12,7 @@ use super::stretch_end::as_ms;
 use super::{Context, Edge};
 use forward::Event;
 use forward::parts::Parts;
-use record::{Ending, Stretch};
+use record::{Ending, Stretch, Timing};
 
 /// A party's checks of one candidate can be this far apart, so its edge may wait for it so much longer than a standby.
 const CHECKS_APART: Span = Span::from_secs(12);
@@ -61,13 +61,19 @@ fn log_if_orphaned(cx: &mut Context, forgotten: Instant, claims: IceClaims, lead
     let mut earlier = [&lead.edge].into_iter().chain(candidates.iter().take_while(|&&it| it != me));
     (cx.edge_state.isolation == Isolation::None && earlier.all(|&it| is_gone(cx, it, written))).then(|| {
         let (directory, end) = (&cx.view.directory, (Ending::Vanished, cx.unix_time()));
+        let (gone, history) = (cx.now - forgotten + FORGOTTEN, &ticket.history);
+        let age_s = history.age_s(cx.unix_time_at(Some(lead.edge)));
         cx.out.events.push_back(Event::Stretch(Box::new(Stretch {
+            timing: Some(Timing {
+                after_ms: 0,
+                lasted_ms: (age_s * 1_000).saturating_sub(as_ms(gone).into()),
+            }),
             user: claims.user.map(|it| it.to_string()),
             edge: directory.relay_name(lead.edge),
             written_by: Some(directory.relay_name(me)),
-            gone_ms: as_ms(cx.now - forgotten + FORGOTTEN),
+            gone_ms: as_ms(gone),
             deadline: claims.deadline,
-            ..Stretch::of_history(claims.leg, lead.epoch, &ticket.history, end, directory)
+            ..Stretch::of_history(claims.leg, lead.epoch, history, end, directory)
         })));
     })
 }

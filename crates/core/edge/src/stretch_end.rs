@@ -16,7 +16,7 @@ use forward::Event;
 use forward::flow::{Access, Flow};
 use forward::parts::Parts;
 use forward::signal::Signal;
-use record::{Cause, Ending, Stretch, Unheard};
+use record::{Cause, Ending, Stretch, Timing, Unheard};
 
 /// The other party sends something each second, and a failover takes less. So after this long its edge is pinged.
 const SILENT: Span = Span::from_millis(1_500);
@@ -45,6 +45,13 @@ const LAST_PACKETS: Span = Span::from_secs(2);
 /// A change of the far edge with such a gap was a failover. A planned move leaves none, and an absence a longer one.
 const FAILOVER_GAP_MS: Range<u32> = 3 * PACKET_MS..3_000;
 
+/// A TURN call is logged provisionally once it has been silent for this long, after so many packets. Its server waits for
+/// a minute, and may die meanwhile. The checks of a pair that ICE only keeps in reserve come too seldom for many lines.
+const IDLE: (Span, u32) = (Span::from_secs(1), 10);
+
+/// A party has shown how often it answers once so many reviews have found answers.
+const PACE_SHOWN: u8 = 3;
+
 /// How many [`SilentRuns`] an edge keeps. Each is needed only until its party is admitted again.
 const SILENT_RUNS_KEPT: usize = 64;
 
@@ -67,6 +74,10 @@ pub(super) struct Signs {
     far_silence: FarSilence,
     /// The longest that the party has talked on after the overlay had cut off the other's media.
     unanswered: Span,
+    /// When a stock party last answered a challenge, the longest time between two answers, and how many times it has.
+    answers: (Instant, Span, u8),
+    /// The packets that the leg had carried at its last provisional line.
+    logged: u32,
 }
 
 /// Why nothing comes from the other party.
@@ -133,6 +144,32 @@ impl CallLeg {
         }
         self.recorder.signs.far_silence = self.explain_far_silence(cx);
         self.recorder.signs.unanswered = self.unanswered(cx);
+        // A relay that is short of time sends no challenges.
+        if cx.load.cpu_overload.wait_if_overloaded(cx.now).is_some() {
+            self.recorder.signs.answers = Default::default();
+        }
+        self.log_if_idle(cx);
+    }
+
+    /// Logs what a TURN call has carried so far, if it has just fallen silent.
+    fn log_if_idle(&mut self, cx: &mut Context) -> Option<()> {
+        let flow = cx.flows.get(&self.pass.leg).filter(|it| it.access == Access::Turn)?;
+        let meters = [&flow.meter.as_ref()?.meter, &self.uplink(cx.flows)?.meter];
+        let packets = meters.iter().fold(0u32, |sum, it| sum.saturating_add(it.reception().audio.received));
+        let is_idle = meters.iter().all(|it| it.idle(cx.now).is_none_or(|idle| idle >= IDLE.0));
+        if is_idle && packets >= self.recorder.signs.logged.saturating_add(IDLE.1) {
+            let stretch = self.stretch(cx, Ending::Vanished)?;
+            let stretch = Stretch { is_provisional: true, ending: Ending::Interrupted, ..stretch };
+            cx.out.events.push_back(Event::Stretch(stretch.into()));
+            self.recorder.signs.logged = packets;
+        }
+        Some(())
+    }
+
+    /// For how long a stock party has gone on sending since an answer to a challenge was due, by its own pace.
+    fn deafness(&self, cx: &Context) -> Span {
+        let (last, longest, count) = self.recorder.signs.answers;
+        if count < PACE_SHOWN { Span::ZERO } else { self.last_sent(cx) - (last + longest * 2 + TALKS_ON) }
     }
 
     /// The packets of audio that had come for the party before it was last heard.
@@ -226,6 +263,8 @@ impl CallLeg {
 
     /// Stops measuring, and logs the stretch.
     pub fn end_stretch(&mut self, cx: &mut Context, ending: Ending) {
+        self.collect_echoes(cx);
+        self.count_failover_loss(cx);
         if let Some(stretch) = self.take_stretch(cx, ending) {
             if let Some(unheard) = stretch.unheard.filter(|_| !stretch.ending.is_final()) {
                 let runs = &mut cx.edge_state.silent_runs;
@@ -239,9 +278,15 @@ impl CallLeg {
     }
 
     fn take_stretch(&self, cx: &mut Context, ending: Ending) -> Option<Stretch> {
+        let stretch = self.stretch(cx, ending)?;
+        cx.flows.get_mut(&self.pass.leg)?.meter = None;
+        Some(stretch)
+    }
+
+    fn stretch(&self, cx: &Context, ending: Ending) -> Option<Stretch> {
         let flow = cx.flows.get(&self.pass.leg).filter(|_| self.route_state.is_some())?;
         let (recorder, far_idle) = (&self.recorder, flow.meter.as_ref()?.meter.idle(cx.now));
-        let (mut carried, (.., mut is_hit)) = (self.carried(cx), self.measure(cx));
+        let (mut carried, (_, mut is_hit)) = (self.carried(cx), self.measure(cx));
         let audio = &mut carried.for_party.audio;
         let talked =
             Span::from_millis(u64::from(audio.received) * u64::from(flow.meter.as_ref()?.meter.packet_ms()));
@@ -263,13 +308,20 @@ impl CallLeg {
         let may_be_far_failover =
             recorder.signs.has_far_edge_changed && FAILOVER_GAP_MS.contains(&audio.worst_gap_ms);
 
+        if ending.is_final() {
+            carried.echoes.worst_delay_ms = carried.echoes.worst_delay_ms.max(as_ms(self.deafness(cx)));
+        }
+
         let missed = recorder.at_party.unwrap_or_default().final_silence();
         let (end, directory) = ((ending, cx.unix_time()), &cx.view.directory);
-        let stretch = Stretch {
+        Some(Stretch {
             user: self.pass.user.map(|it| it.to_string()),
             edge: directory.relay_name(cx.view.me),
             began: cx.unix_time().saturating_sub(u64::from(as_ms(cx.now - self.started) / 1_000)),
-            stepped_s: recorder.clock_step(cx),
+            timing: Some(Timing {
+                after_ms: recorder.taken.1.0 / 1_000,
+                lasted_ms: (left - recorder.taken.0).0 / 1_000,
+            }),
             cause: recorder.cause,
             gone_ms: as_ms(cx.now - left),
             idle_ms: self.uplink(cx.flows).and_then(|it| it.meter.idle(cx.now)).map(as_ms),
@@ -278,6 +330,8 @@ impl CallLeg {
             unheard: self.unheard(cx).filter(|_| matches!(ending, Ending::Moved | Ending::Vanished)),
             unheard_before: recorder.signs.unheard_before,
             packet_ms: self.uplink(cx.flows).map(|it| it.meter.packet_ms()).filter(|&it| it > PACKET_MS),
+            has_paused: self.uplink(cx.flows).is_some_and(|it| it.meter.has_paused()),
+            has_far_paused: flow.meter.as_ref()?.meter.has_paused(),
             is_hit,
             may_be_far_failover,
             is_far_silent: far_idle.is_none_or(|it| it >= SILENT),
@@ -287,9 +341,7 @@ impl CallLeg {
             carried,
             at_party: recorder.at_party.map(|it| wire::reception::Reception { final_silence_ms: 0, ..it }),
             ..Stretch::of_history(self.pass.leg, self.epoch, &recorder.history, end, directory)
-        };
-        cx.flows.get_mut(&self.pass.leg)?.meter = None;
-        Some(stretch)
+        })
     }
 
     /// When the party's page hung up, unless it has gone on sending.
@@ -305,9 +357,7 @@ impl CallLeg {
         is_stranded: bool,
         is_turn: bool,
     ) -> (Ending, Instant) {
-        let (signs, heard) = (&self.recorder.signs, self.last_heard(cx));
-        let was_interrupted =
-            signs.is_out_of_touch(cx) || signs.interrupted.is_some_and(|at| cx.now < at + CATCHING_UP);
+        let (was_interrupted, heard) = (self.recorder.signs.was_interrupted(cx), self.last_heard(cx));
         match (ending, self.page_goodbye(cx)) {
             (Ending::Vanished | Ending::Interrupted | Ending::Denied, Some(at)) => (Ending::HungUp, at),
             // Another relay has said that it has the party.
@@ -321,6 +371,18 @@ impl CallLeg {
 }
 
 impl Signs {
+    /// Notes that a stock party has answered challenges.
+    pub fn note_answer(&mut self, now: Instant) {
+        let (last, longest, count) = self.answers;
+        let wait = if count > 0 { now - last } else { Span::ZERO };
+        self.answers = (now, longest.max(wait), count.saturating_add(1));
+    }
+
+    /// Whether the relay is out of touch, or has only just come back.
+    pub fn was_interrupted(&self, cx: &Context) -> bool {
+        self.is_out_of_touch(cx) || self.interrupted.is_some_and(|at| cx.now < at + CATCHING_UP)
+    }
+
     /// Whether the relay is cut off, or has been paused since the last review.
     fn is_out_of_touch(&self, cx: &Context) -> bool {
         cx.edge_state.isolation != Isolation::None || self.reviewed.is_some_and(|at| cx.now >= at + PAUSED)

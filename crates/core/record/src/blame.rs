@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 use wire::reception::{Reception, TOLERABLE_LOSS, Tally};
 use wire::{Party, STALL, Span};
 
-use super::PartyRecord;
 use super::merge::LegTotals;
-use crate::Ending;
+use crate::{Downlink, Ending, Media, PartyRecord, Unmeasured};
 
 /// How many packets of audio an edge may have sent since its party last counted: those of a second.
 const UNDER_WAY: u64 = 50;
@@ -22,7 +21,7 @@ pub enum Blame {
     Overlay,
     /// This party's own network or device.
     LastMile(Party),
-    /// Only a stretch that is missing could tell whether there was harm, or whose it was.
+    /// What was measured does not tell whether there was harm, or whose it was.
     Unknown,
 }
 
@@ -59,6 +58,48 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     }
     let at_party = at_party.map(|it| it.then(receiver.lost_while_down));
 
+    // The least, the likeliest and the most harm. They differ only where a stock client's edge has failed.
+    let is_stock = at_party.is_none();
+    let is_estimate = is_stock && receiver.has_lost_edge;
+    let estimates = match is_estimate {
+        true => receiver.failovers.applied(at_edge, receiver.pace_of(sender)),
+        false => [at_edge; 3],
+    };
+    let [least, blame, most] = estimates.map(|it| blame_of((&receiver, sender), at_far_edge, it, at_party));
+    let at_edge = estimates[1];
+    let downlink = Media { for_party: at_edge, ..receiver.media }.downlink();
+    let blame = match (if least.is_some() == most.is_some() { blame } else { Some(Blame::Unknown) }, downlink)
+    {
+        // A failed edge misses echoes too, so as with the library its party's last mile is not blamed.
+        (None | Some(Blame::Unknown), Downlink::Unusable) if receiver.has_lost_edge => Some(Blame::Overlay),
+        (None | Some(Blame::Unknown), Downlink::Unusable) => Some(Blame::LastMile(last.party)),
+        (None, Downlink::InDoubt) => Some(Blame::Unknown),
+        (blame, _) => blame,
+    };
+    let unmeasured = [is_stock.then_some(Unmeasured::Downlink), is_estimate.then_some(Unmeasured::Failover)];
+    PartyRecord {
+        party: last.party,
+        user: receiver.user.cloned(),
+        ending: if last.is_provisional { Ending::Idle } else { last.ending },
+        placements: receiver.placements,
+        moves: receiver.moves,
+        round_trips: receiver.round_trips,
+        at_far_edge,
+        at_edge,
+        at_party,
+        echoes: receiver.media.echoes,
+        not_measured: unmeasured.into_iter().flatten().collect(),
+        blame,
+    }
+}
+
+/// What made the media for the `receiver` unusable, if it was, by what came to each point.
+fn blame_of(
+    (receiver, sender): (&LegTotals, Option<&LegTotals>),
+    at_far_edge: Option<Reception>,
+    at_edge: Reception,
+    at_party: Option<Reception>,
+) -> Option<Blame> {
     let all_arrived = Some(at_edge).filter(|_| !receiver.has_lost_edge);
     let all_sent =
         at_far_edge.filter(|_| sender.is_some_and(|it| !it.has_lost_edge && it.last.ending.is_final()));
@@ -70,21 +111,10 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         let video = &mut at_receivers.video;
         video.received = video.received.max(sent.video.received.saturating_sub(video.lost));
     }
-    let blame = worst_part(&receiver, at_senders.unwrap_or_default(), at_receivers, at_party);
+    let blame = worst_part(receiver, at_senders.unwrap_or_default(), at_receivers, at_party);
     // Without the sender's stretch, only a failure tells the overlay's harm from that of the sender's last mile.
     let is_guess = sender.is_none() && !receiver.is_hit && blame == Some(Blame::Overlay);
-    PartyRecord {
-        party: last.party,
-        user: receiver.user.cloned(),
-        ending: last.ending,
-        placements: receiver.placements,
-        moves: receiver.moves,
-        round_trips: receiver.round_trips,
-        at_far_edge,
-        at_edge,
-        at_party,
-        blame: if is_guess { Some(Blame::Unknown) } else { blame },
-    }
+    if is_guess { Some(Blame::Unknown) } else { blame }
 }
 
 /// Adds what the `sender` lost on its last mile as it changed edge, which neither edge saw both ends of. The receiver's edge

@@ -20,11 +20,13 @@ pub enum Ending {
     Stranded,
     /// The relay stopped, or was paused or cut off, and so does not know what became of the party.
     Interrupted,
+    /// A TURN call has fallen silent, and its server has logged nothing since. Only a merged record has this.
+    Idle,
 }
 
 impl Ending {
     /// Whether the party has left the call, unless it comes back.
     pub fn is_final(self) -> bool {
-        !matches!(self, Self::Moved | Self::Interrupted)
+        !matches!(self, Self::Moved | Self::Interrupted | Self::Idle)
     }
 }

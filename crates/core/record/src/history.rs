@@ -1,10 +1,10 @@
 //! A leg's history, in the form that its ticket carries from edge to edge.
 
 use serde::{Deserialize, Serialize};
-use wire::reception::Packed;
+use wire::reception::{Echoes, Packed, Reception};
 use wire::{Path, RelayId};
 
-use crate::Cause;
+use crate::{Cause, Failovers, Media};
 
 /// What has happened to a leg since its admission.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,6 +23,32 @@ pub struct History {
     pub from_party: Packed,
     /// The other party's media as it reached them.
     pub for_party: Packed,
+    /// By how many seconds its writer's date is ahead of `began` plus the time that the leg has lasted.
+    #[serde(default)]
+    pub ahead_s: i64,
+    /// How a stock party has answered its edges' challenges.
+    #[serde(default)]
+    pub echoes: Option<Echoes>,
+    /// What a WebRTC party missed when its edges failed.
+    #[serde(default)]
+    pub failovers: Option<Failovers>,
+}
+
+impl History {
+    /// How long the leg has lasted, when its writer's clock shows this `date`.
+    pub fn age_s(&self, date: u64) -> u64 {
+        date.saturating_sub_signed(self.ahead_s).saturating_sub(self.began).min(u32::MAX.into())
+    }
+
+    /// Its totals.
+    pub fn media(&self) -> Media {
+        let totals = |Packed(it)| Reception { final_silence_ms: 0, ..it };
+        Media {
+            from_party: totals(self.from_party),
+            for_party: totals(self.for_party),
+            echoes: self.echoes.unwrap_or_default(),
+        }
+    }
 }
 
 /// The leg's taking of an edge or of a path.

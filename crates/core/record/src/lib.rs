@@ -5,26 +5,34 @@
 //! - `round_trips`: those that an edge measures
 //! - `merge`: from any edges' stretches to the call's record
 //! - `blame`: which part of the way did the harm
+//! - `downlink`, `failover`: the evidence of what a stock client missed where no meter is
+//! - `length`: how long a leg lasted
 //! - `report`: every kind of line in a log, and each call's record together with its refusals
 //! - `half`: the form in which release `61ee3f41` sent and stored a stretch
 
 mod blame;
+mod downlink;
 mod ending;
+mod failover;
 mod half;
 mod history;
+mod length;
 mod merge;
 mod report;
 mod round_trips;
 mod stretch;
 
 use serde::{Deserialize, Serialize};
-use wire::reception::Reception;
+use wire::reception::{Echoes, Reception};
 use wire::{Deadline, Party};
 
 pub use self::blame::Blame;
+pub use self::downlink::Downlink;
 pub use self::ending::Ending;
+pub use self::failover::Failovers;
 pub use self::half::Half;
 pub use self::history::{History, Move};
+pub use self::length::Timing;
 pub use self::merge::merge;
 pub use self::report::{AdmissionRecord, CallReport, Line, RefusalRecord, reports};
 pub use self::round_trips::{RoundTripMeter, RoundTrips};
@@ -76,8 +84,24 @@ pub struct PartyRecord {
     pub at_edge: Reception,
     /// As it reached this party, unless that is a WebRTC client, which does not say.
     pub at_party: Option<Reception>,
+    /// How a stock client answered its edges' challenges, which is the only evidence of its downlink.
+    #[serde(default, skip_serializing_if = "Echoes::is_empty")]
+    pub echoes: Echoes,
+    /// The parts of that media's way that no meter saw.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub not_measured: Vec<Unmeasured>,
     /// What made that media unusable, if it was.
     pub blame: Option<Blame>,
+}
+
+/// A part of the way to a party that no meter saw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Unmeasured {
+    /// From its edge to the party. Only the library reports what it receives.
+    Downlink,
+    /// From the failure of a stock client's edge until the next had taken over. That gap and loss are estimates.
+    Failover,
 }
 
 impl PartyRecord {

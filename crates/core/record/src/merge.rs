@@ -8,7 +8,11 @@ use wire::reception::{PACKET_MS, Reception, TOLERABLE_LOSS, Tally};
 use wire::{Party, Span};
 
 use super::blame::{judge, packets, was_silenced};
-use super::{Blame, CallRecord, Cause, Media, PartyRecord, Placement, RoundTrips, Stretch, Unheard};
+use super::failover::Pace;
+use super::length::Length;
+use super::{
+    Blame, CallRecord, Cause, Failovers, Media, PartyRecord, Placement, RoundTrips, Stretch, Unheard,
+};
 use crate::Ending;
 
 /// A name that has had no leg for this many seconds is another call's when it comes again. No ticket lasts longer.
@@ -42,7 +46,11 @@ pub fn merge<'a>(stretches: impl IntoIterator<Item = &'a Stretch>) -> Vec<CallRe
                 .at_far_edge
                 .is_some_and(|sent| packets(sent) > packets(it.at_edge) + u64::from(TOLERABLE_LOSS))
     };
-    for record in records.iter_mut().filter(|it| it.parties.len() < 2 || it.parties.iter().any(is_unseen)) {
+    // If both servers of a silent call have died, it may have gone on.
+    let is_open = |it: &CallRecord| it.parties.iter().all(|it| it.ending == Ending::Idle);
+    let is_partial =
+        |it: &CallRecord| it.parties.len() < 2 || it.parties.iter().any(is_unseen) || is_open(it);
+    for record in records.iter_mut().filter(|it| is_partial(it)) {
         record.blame.get_or_insert(Blame::Unknown);
     }
     records
@@ -60,14 +68,11 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
     let (legs, parties): (Vec<_>, Vec<_>) = directions
         .filter_map(|(own, other)| own.as_ref().map(|own| (own, judge(own.clone(), other.as_ref()))))
         .unzip();
-    let finals = || legs.iter().filter(|it| it.last.ending.is_final());
-    let left = |it: &&LegTotals| it.last.left().saturating_sub_signed(it.stepped_s);
-    let ended = finals().map(left).min().or(legs.iter().map(left).max());
     CallRecord {
         call: stretches[0].call.clone(),
         began,
-        seconds: ended.unwrap_or_default().saturating_sub(began),
-        is_complete: finals().count() == 2,
+        seconds: seconds(&legs, began),
+        is_complete: legs.iter().filter(|it| it.last.ending.is_final()).count() == 2,
         is_hit: legs.iter().zip(&parties).any(|(leg, party)| leg.is_hit || was_silenced(leg, party)),
         blame: parties.iter().filter_map(|party| party.blame).min(),
         deadline: stretches.iter().map(|it| it.deadline).max().unwrap_or_default(),
@@ -75,9 +80,30 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
     }
 }
 
+/// From when a call `began` until the first of its `legs` had left for good.
+fn seconds(legs: &[&LegTotals], began: u64) -> u64 {
+    let until = |it: &&LegTotals| it.last.admitted.saturating_sub(began).saturating_add(it.length.seconds);
+    // A hang-up ends both legs at once, so the one that is better known serves for both.
+    if let [a, b] = legs
+        && a.length.is_sure != b.length.is_sure
+        && legs.iter().all(|it| it.last.ending == Ending::HungUp && it.admissions == 1)
+    {
+        return if a.length.is_sure { a } else { b }.length.seconds;
+    }
+    let finals = legs.iter().filter(|it| it.last.ending.is_final());
+    finals.map(until).min().or(legs.iter().map(until).max()).unwrap_or_default()
+}
+
 /// The stretches of one `party` that tell something new, earliest first.
 fn in_order<'a>(stretches: &[&'a Stretch], party: Party) -> Vec<&'a Stretch> {
     let mut stretches = Vec::from_iter(stretches.iter().copied().filter(|it| it.party == party));
+    let all = stretches.clone();
+    let progress = |it: &Stretch| (!it.is_provisional, it.timing.map(|it| it.lasted_ms));
+    let replaces = |new: &Stretch, old: &Stretch| {
+        (new.epoch.incarnation, &new.edge) == (old.epoch.incarnation, &old.edge)
+            && progress(new) > progress(old)
+    };
+    stretches.retain(|old| !old.is_provisional || !all.iter().any(|new| replaces(new, old)));
     // Only the time orders two incarnations.
     let mut spans = BTreeMap::new();
     for Stretch { epoch, began, ended, ending, .. } in &stretches {
@@ -122,8 +148,14 @@ pub(super) struct LegTotals<'a> {
     pub has_changed_edge: bool,
     /// The longest time between a sound edge's giving it up for its silence, and its return.
     pub absence: Span,
-    /// By how many seconds its edges' clocks were stepped forward while they had it.
-    pub stepped_s: i64,
+    /// How often it was admitted, and the length of the admission in which it was last there.
+    admissions: usize,
+    length: Length,
+    pub failovers: Failovers,
+    /// Whether it paused its audio, if an edge saw all of that.
+    has_paused: Option<bool>,
+    /// The other party's audio was seen to pause.
+    has_far_paused: bool,
     pub is_hit: bool,
     pub has_lost_edge: bool,
     pub placements: Vec<Placement>,
@@ -146,8 +178,11 @@ impl<'a> LegTotals<'a> {
             .map(|pair| pair[1].began.saturating_sub(pair[0].left()));
         let absence = absences.filter(|&it| it >= ABSENT_S).max().unwrap_or(0);
         let accounts = admissions().filter_map(|it| it.iter().rev().find_map(|it| it.at_party));
+        let latest = admissions().max_by_key(|it| it.last().map(|it| it.left()))?;
+        let is_whole = matches!(stretches, [only] if only.cause == Cause::Admitted && only.timing.is_some() && only.written_by.is_none());
+        let has_paused = stretches.iter().any(|it| it.has_paused);
         Some(Self {
-            last: ends().max_by_key(|it| it.left())?,
+            last: latest.last()?,
             user: stretches.iter().rev().find_map(|it| it.user.as_ref()),
             round_trips: RoundTrips::over(stretches),
             media: admissions().map(media_of).fold(Media::default(), Media::then),
@@ -156,7 +191,11 @@ impl<'a> LegTotals<'a> {
             packet_ms: stretches.iter().filter_map(|it| it.packet_ms).fold(PACKET_MS, u32::max),
             has_changed_edge: stretches.iter().any(|it| it.cause.is_of_edge()),
             absence: Span::from_secs(absence.min(u32::MAX.into())),
-            stepped_s: stretches.iter().filter_map(|it| it.stepped_s).fold(0, i64::saturating_add),
+            admissions: admissions().count(),
+            length: Length::of(latest),
+            failovers: ends().filter_map(|it| it.failovers).fold(Failovers::default(), Failovers::then),
+            has_paused: (has_paused || is_whole).then_some(has_paused),
+            has_far_paused: stretches.iter().any(|it| it.has_far_paused),
             is_hit: stretches.iter().any(|it| it.is_hit),
             has_lost_edge: stretches.iter().any(|it| it.has_lost_edge),
             placements: ends().flat_map(placements).collect(),
@@ -167,14 +206,22 @@ impl<'a> LegTotals<'a> {
     /// What was `measured` at its edges, with the audio that a failed one had received since its last ticket. Without that,
     /// a few lost packets would be too large a share. No more were sent than were `counted` at another point, if any has them all.
     pub fn in_full(&self, mut measured: Reception, counted: Option<Reception>) -> Reception {
-        let left = self.last.left().saturating_sub_signed(self.stepped_s);
-        let seconds = left.saturating_sub(self.last.admitted).min(u16::MAX.into()) as u32;
+        let seconds = self.length.seconds.min(u16::MAX.into()) as u32;
         if self.has_lost_edge {
             let sent = u64::from(seconds * (1_000 / PACKET_MS)).min(counted.map_or(u64::MAX, packets));
             let expected = (sent as u32).saturating_sub(measured.audio.lost);
             measured.audio.received = measured.audio.received.max(expected);
         }
         measured
+    }
+
+    /// What is known of the audio that the `sender` sent to this party.
+    pub fn pace_of(&self, sender: Option<&Self>) -> Pace {
+        match sender.and_then(|it| Some((it.has_paused?, it.media.from_party.audio))) {
+            Some((false, audio)) => Pace::Steady(audio.received.saturating_add(audio.lost)),
+            None if !self.has_far_paused => Pace::Unknown,
+            _ => Pace::Pausing,
+        }
     }
 
     /// The longest for which the party may have sent nothing, at that second since 1970.
@@ -213,6 +260,7 @@ fn media_of(stretches: &[&Stretch]) -> Media {
     for (index, Stretch { before, carried, .. }) in stretches.iter().enumerate() {
         total.from_party = fuller(total.from_party, before.from_party);
         total.for_party = fuller(total.for_party, before.for_party);
+        total.echoes = std::cmp::max_by_key(before.echoes, total.echoes, |it| it.answered);
         // An edge that was paused or cut off went on measuring after its party had left, and took that for loss.
         if stretches.get(index + 1).is_none_or(|next| next.cause != Cause::EdgeFailed) {
             total = total.then(*carried);

@@ -52,6 +52,11 @@ impl RoundTripMeter {
         self.overlay = round_trip;
     }
 
+    /// That round trip.
+    pub fn overlay(&self) -> Span {
+        self.overlay
+    }
+
     /// The totals, if the last mile was ever measured.
     pub fn totals(&self) -> Option<RoundTrips> {
         let ms = |span: Span| span.as_millis_f64().ceil() as u32;

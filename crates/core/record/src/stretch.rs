@@ -4,10 +4,10 @@
 
 use serde::{Deserialize, Serialize};
 use wire::access::Epoch;
-use wire::reception::Reception;
+use wire::reception::{Echoes, Reception};
 use wire::{Deadline, Directory, Leg, Party};
 
-use super::{CallRecord, Cause, Placement, RoundTrips};
+use super::{CallRecord, Cause, Failovers, Placement, RoundTrips, Timing};
 use crate::Ending;
 use crate::History;
 
@@ -34,13 +34,19 @@ pub struct Stretch {
     pub began: u64,
     /// When it wrote this.
     pub ended: u64,
-    /// By how many seconds this edge's clock was stepped forward meanwhile.
+    /// Its place in the leg, by monotonic clocks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
+    /// In a line that has no `timing`: by how many seconds this edge's clock was stepped forward meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stepped_s: Option<i64>,
     /// Why it took the leg.
     pub cause: Cause,
     /// Why it ceased to carry it.
     pub ending: Ending,
+    /// The edge still had the leg, which had fallen silent. A later line of the same stretch replaces this one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_provisional: bool,
     /// For how long before `ended` the party had been gone.
     pub gone_ms: u32,
     /// For how long it had sent no media, if it ever did.
@@ -58,6 +64,12 @@ pub struct Stretch {
     /// The time between two packets of the party's audio, if that is more than the usual 20 ms.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub packet_ms: Option<u32>,
+    /// The party paused its audio.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_paused: bool,
+    /// The other party did.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_far_paused: bool,
     /// A failure in the overlay has touched the leg since its admission.
     pub is_hit: bool,
     /// The other party changed edge, and there was a gap. It counts as a hit only where that party's stretches are missing.
@@ -74,6 +86,9 @@ pub struct Stretch {
     pub deadline: Deadline,
     /// One of its edges has failed.
     pub has_lost_edge: bool,
+    /// What a WebRTC party missed then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failovers: Option<Failovers>,
     /// Its first edge and path, and its latest few.
     pub placements: Vec<Placement>,
     /// How often it has changed either.
@@ -105,6 +120,9 @@ pub struct Media {
     pub from_party: Reception,
     /// Over the overlay.
     pub for_party: Reception,
+    /// How a stock party answered challenges.
+    #[serde(default, skip_serializing_if = "Echoes::is_empty")]
+    pub echoes: Echoes,
 }
 
 impl Media {
@@ -113,6 +131,7 @@ impl Media {
         Self {
             from_party: self.from_party.then(later.from_party),
             for_party: self.for_party.then(later.for_party),
+            echoes: self.echoes.then(later.echoes),
         }
     }
 }
@@ -132,7 +151,6 @@ impl Stretch {
             edge: directory.relay_name(it.edge),
             path: it.path.sites().iter().map(|&site| directory.site_name(site).to_owned()).collect(),
         }));
-        let totals = |it: Reception| Reception { final_silence_ms: 0, ..it };
         Self {
             call: leg.call.to_string(),
             party: leg.party,
@@ -143,9 +161,11 @@ impl Stretch {
             admitted: history.began,
             began: history.began,
             ended,
+            timing: None,
             stepped_s: None,
             cause: history.moves.iter().map(|it| it.cause).rfind(|it| it.is_of_edge()).unwrap_or_default(),
             ending,
+            is_provisional: false,
             gone_ms: 0,
             idle_ms: None,
             missed_ms: 0,
@@ -153,19 +173,19 @@ impl Stretch {
             unheard: None,
             unheard_before: None,
             packet_ms: None,
+            has_paused: false,
+            has_far_paused: false,
             is_hit: history.is_hit,
             may_be_far_failover: false,
             is_far_silent: false,
             expires: 0,
             deadline: Deadline::USUAL,
             has_lost_edge: history.has_lost_edge,
+            failovers: history.failovers,
             placements,
             moves: history.move_count,
             round_trips: None,
-            before: Media {
-                from_party: totals(history.from_party.0),
-                for_party: totals(history.for_party.0),
-            },
+            before: history.media(),
             carried: Media::default(),
             at_party: None,
         }

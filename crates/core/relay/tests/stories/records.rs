@@ -609,11 +609,11 @@ fn a_call_is_not_known_to_be_usable_if_media_was_sent_after_a_partys_last_stretc
 
 /// These are the counts of a real call, which had lost 7 of its 693 packets.
 #[test]
-#[should_panic(expected = "an unusable call was recorded as usable")]
-fn known_issue_the_estimate_of_a_failovers_loss_decides_a_verdict_at_the_bar() {
+fn the_estimate_of_a_failovers_loss_decides_no_verdict_at_the_bar() {
     let edit = |a: &mut Stretch, b: &mut Stretch| {
         let audio = &mut a.carried.for_party.audio;
         (a.has_lost_edge, a.ended, audio.received, audio.lost) = (true, a.admitted + 15, 439, 6);
+        a.timing.iter_mut().for_each(|it| it.lasted_ms = 15_000);
         b.carried.from_party.audio.received = 693;
     };
     assert!(blame_after(edit).is_some(), "an unusable call was recorded as usable");
@@ -741,6 +741,7 @@ fn loss_in_a_call_that_was_mostly_muted_is_not_weighed_against_its_length_when_a
             let audio = &mut a.carried.for_party.audio;
             (a.has_lost_edge, audio.received, audio.lost) = (true, 280, 20);
             (a.ended, b.ended) = (a.ended + 60, b.ended + 60);
+            a.timing.iter_mut().chain(&mut b.timing).for_each(|it| it.lasted_ms += 60_000);
             b.carried.from_party.audio.received = sent;
         };
         assert_eq!(blame_after(edit), blame);

@@ -8,4 +8,5 @@ mod load;
 mod overlay;
 mod protocol;
 mod quotas;
+mod records;
 mod world;

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::millis;
-use crate::Span;
+use crate::{Instant, Span};
 
 /// Challenges that are missed in a row show an outage if there are so many, and they were at most this far apart.
 const OUTAGE: (u32, Span) = (3, Span::from_millis(200));
@@ -36,9 +36,17 @@ impl Echoes {
         }
     }
 
-    /// Whether no challenge has been answered.
+    /// Of challenges that were `sent` then, and whose echoes are overdue. They may yet be counted, so this has only their outage.
+    pub fn of_overdue(sent: impl Iterator<Item = Instant>) -> Self {
+        let (count, first, last) = sent
+            .fold((0, Instant::NEVER, Instant(0)), |(count, first, _), it| (count + 1, it.min(first), it));
+        let is_outage = count >= OUTAGE.0 && last - first <= OUTAGE.1 * u64::from(count - 1);
+        Self { worst_outage_ms: if is_outage { millis(last - first) } else { 0 }, ..Self::default() }
+    }
+
+    /// Whether it shows nothing.
     pub fn is_empty(&self) -> bool {
-        self.answered == 0
+        *self == Self::default()
     }
 
     /// The total of this period and a `later` one.

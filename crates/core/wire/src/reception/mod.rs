@@ -5,6 +5,8 @@
 mod echoes;
 mod series;
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::echoes::Echoes;
@@ -12,7 +14,7 @@ use self::series::Series;
 use crate::{Instant, Kind, LIFETIME, Span};
 
 /// A stream is usable if it had no gap this long, lost at most 1% or 5 packets, and had at most 1% take `SLOW`.
-const AUDIBLE_GAP_MS: u32 = 200;
+pub const AUDIBLE_GAP_MS: u32 = 200;
 const SLOW: Span = Span::from_millis(300);
 
 /// So many packets may be lost of however short a stream.
@@ -45,11 +47,15 @@ pub struct Tally {
 impl Tally {
     /// The worst of its gap, loss and delay, each as a share of what makes a stream unusable.
     fn harm(&self) -> f32 {
-        let tolerable_loss = (self.received.saturating_add(self.lost) / 100).max(TOLERABLE_LOSS);
         let share = |part: u32, limit: u32| part as f32 / limit as f32;
         share(self.worst_gap_ms, AUDIBLE_GAP_MS)
-            .max(share(self.lost, tolerable_loss + 1))
+            .max(share(self.lost, self.least_unusable_loss()))
             .max(share(self.slow, self.received / 100 + 1))
+    }
+
+    /// The fewest lost packets that make a stream of this length unusable.
+    pub fn least_unusable_loss(&self) -> u32 {
+        (self.received.saturating_add(self.lost) / 100).max(TOLERABLE_LOSS) + 1
     }
 
     /// Notes a gap that no meter saw both ends of.
@@ -201,12 +207,24 @@ pub struct Meter {
     /// When audio last came after a pause, and how many packets of it had come before.
     resumed: (Instant, u32),
     final_silence: Span,
+    /// When the first audio came.
+    first_audio: Option<Instant>,
+    /// The sender of its audio has paused.
+    has_paused: bool,
+    /// See [`Self::of_held`].
+    was_held: bool,
 }
 
 impl Meter {
     /// A meter that goes on from the totals of an `earlier` one.
     pub fn after(earlier: Reception) -> Self {
         Self { tallies: [earlier.audio, earlier.video], ..Self::default() }
+    }
+
+    /// A meter for packets that their sender's TURN server has held until the call was admitted. That wait was part of the
+    /// call's set-up, so no time before the first audio came makes a packet slow.
+    pub fn of_held() -> Self {
+        Self { was_held: true, ..Self::default() }
     }
 
     /// Notes an arrival. Returns whether it counted, which a duplicate or a late packet does not.
@@ -224,7 +242,12 @@ impl Meter {
         if !sample.is_video() && now >= std::mem::replace(&mut self.last_audio, now) + PAUSE {
             self.resumed = (now, tally.received);
         }
-        let slow = u32::from(now - sample.sent_at >= SLOW);
+        if !sample.is_video() {
+            self.first_audio.get_or_insert(now);
+            self.has_paused |= self.latest[0].has_paused;
+        }
+        let released = self.first_audio.filter(|_| self.was_held);
+        let slow = u32::from(now - sample.sent_at.max(released.unwrap_or_default()) >= SLOW);
         *tally = tally.then(Tally { bytes: sample.bytes as u64, received: 1, slow, ..Tally::default() });
         self.last_arrival = Some(now);
         true
@@ -278,6 +301,16 @@ impl Meter {
     /// For how long nothing has counted, if anything has.
     pub fn idle(&self, now: Instant) -> Option<Span> {
         self.last_arrival.map(|at| now - at)
+    }
+
+    /// From when the first audio came to when the last did.
+    pub fn audio_time(&self) -> Option<RangeInclusive<Instant>> {
+        Some(self.first_audio?..=self.last_audio)
+    }
+
+    /// Whether the sender has paused its audio, as one does that is muted or sends no silence.
+    pub fn has_paused(&self) -> bool {
+        self.has_paused
     }
 
     /// The time between two packets of the latest audio, while it is being sent.
@@ -346,6 +379,11 @@ mod tests {
     fn a_reordered_packet_counts_once_and_a_late_one_is_lost() {
         assert_eq!(audio(&[(65_535, 0, 50), (1, 40, 90), (0, 20, 95), (0, 20, 99), (1, 40, 99)]), [3, 0, 40]);
         assert_eq!(audio(&[(1, 0, 50), (2, 20, 421), (3, 40, 430)]), [2, 1, 380]);
+    }
+
+    #[test]
+    fn a_packet_from_before_the_first_counts_and_hides_no_loss() {
+        assert_eq!(audio(&[(5, 80, 100), (7, 120, 140), (4, 60, 145), (4, 60, 146)]), [3, 1, 40]);
     }
 
     #[test]

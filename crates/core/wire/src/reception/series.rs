@@ -1,6 +1,6 @@
 //! A series: the packets that one sender has numbered in a row. Each stream is one, and begins another if it is renumbered.
 
-use super::{PACKET_MS, Sample, Tally, millis};
+use super::{PACKET_MS, PAUSE, Sample, Tally, millis};
 use crate::Instant;
 
 /// A larger step in the numbers is a loss only if there was time to send so many: RFC 3550's `MAX_DROPOUT`.
@@ -22,6 +22,8 @@ pub(super) struct Series {
     pub is_video: bool,
     /// Its timestamps have gone back, as those of resent video do, or its packets have been taken for both kinds.
     may_be_probes: bool,
+    /// Its sender has paused it.
+    pub has_paused: bool,
     source: u32,
     /// The highest number seen, and how many of its bits are known.
     highest: u32,
@@ -46,12 +48,13 @@ impl Series {
         Self {
             is_video: sample.is_video(),
             may_be_probes: false,
+            has_paused: false,
             source: sample.source,
             highest: sample.sequence,
             bits: sample.bits,
             clock: sample.clock.unwrap_or_default().0,
             made_ms: wrapping_ms(sample.made),
-            window: !0,
+            window: 1,
             arrived: now,
             advance: 0,
             lasted_ms: 0,
@@ -111,13 +114,15 @@ impl Series {
             sending_ms.saturating_sub(distance.saturating_mul(self.packet_ms()))
         } else if self.window >> distance & 1 == 0 {
             self.window |= 1 << distance;
-            tally.lost = tally.lost.saturating_sub(1);
+            // One from before the first, as a failover replays, was never taken for lost.
+            tally.lost = tally.lost.saturating_sub((distance < self.advance).into());
             0
         } else {
             return false;
         };
         tally.worst_gap_ms = tally.worst_gap_ms.max(idle_ms.saturating_sub(pause_ms));
         self.arrived = now;
+        self.has_paused |= pause_ms.saturating_add(self.packet_ms()) >= millis(PAUSE);
         self.lasted_ms = self.lasted_ms.saturating_add(idle_ms.saturating_sub(pause_ms));
         true
     }

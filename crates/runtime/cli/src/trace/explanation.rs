@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
-use relay::{Blame, CallRecord, CallReport, Cause, Ending, PartyRecord, RefusalRecord, RoundTrips};
+use relay::{
+    Blame, CallRecord, CallReport, Cause, Ending, PartyRecord, RefusalRecord, RoundTrips, Unmeasured,
+};
 use wire::Party;
-use wire::reception::Tally;
+use wire::reception::{Echoes, Tally};
 
 pub const INCOMPLETE: &str = "A party's last stretch is missing. The call goes on, that stretch is in another relay's log, or its relays died.";
 
@@ -42,6 +44,7 @@ pub fn explain(report: &CallReport, name: impl Fn(&str) -> String) -> String {
             received(party),
             ending(party.ending)
         ));
+        lines.extend(not_measured(party).map(|it| format!("      not measured: {it}")));
         lines.push(format!("      {}", placements(party)));
         lines.extend(party.round_trips.map(|RoundTrips { last_mile_ms, last_mile_worst_ms, overlay_ms }| {
             format!("      round trips: {last_mile_ms} ms to its edge ({last_mile_worst_ms} at worst), {overlay_ms} ms across the overlay")
@@ -65,15 +68,52 @@ fn verdict(record: &CallRecord) -> String {
         return "admitted, and not known to have ended".into();
     }
     let outcome = match record.blame {
+        None if record.parties.iter().any(|it| it.at_party.is_none()) => {
+            "usable as far as was measured".into()
+        }
         None => "usable".into(),
         Some(Blame::Overlay) => "unusable because of the overlay".into(),
         Some(Blame::LastMile(party)) => format!("unusable because of {party:?}'s own network or device"),
         Some(Blame::Unknown) if record.parties.iter().all(|it| it.blame.is_none()) => {
             "usable as far as is known, but a stretch is missing".into()
         }
-        Some(Blame::Unknown) => "unusable because of the overlay, or of the sender's own network".into(),
+        Some(Blame::Unknown) if record.parties.iter().any(is_surely_unusable) => {
+            "unusable because of the overlay, or of the sender's own network".into()
+        }
+        Some(Blame::Unknown) => "perhaps unusable, which what was measured does not settle".into(),
     };
     format!("{} s, {outcome}{}", record.seconds, if record.is_hit { "; a failure hit it" } else { "" })
+}
+
+/// Whether a meter saw that what came for `party` was unusable.
+fn is_surely_unusable(party: &PartyRecord) -> bool {
+    party.blame.is_some()
+        && party.received().harm() >= 1.0
+        && !party.not_measured.contains(&Unmeasured::Failover)
+}
+
+/// What no meter saw of the media for `party`, and the evidence that there is of it.
+fn not_measured(party: &PartyRecord) -> impl Iterator<Item = String> {
+    let downlink = party.at_party.is_none().then(|| format!("its downlink; {}", answers(party.echoes)));
+    let failover = party.not_measured.contains(&Unmeasured::Failover);
+    downlink.into_iter().chain(failover.then(|| "its edge's failure; that gap and loss are estimates".into()))
+}
+
+/// How a stock client has answered its edges' challenges.
+pub fn answers(Echoes { answered, missed, worst_outage_ms, worst_delay_ms }: Echoes) -> String {
+    if answered == 0 {
+        return "it answered no challenge that could show loss".into();
+    }
+    let all = u64::from(answered) + u64::from(missed);
+    let percent = 100.0 * f64::from(missed) / all as f64;
+    let mut words = format!("{missed} of {all} challenges or their answers were lost ({percent:.0}%)");
+    if worst_outage_ms > 0 {
+        words += &format!(", all of them for {worst_outage_ms} ms");
+    }
+    if worst_delay_ms >= wire::reception::AUDIBLE_GAP_MS {
+        words += &format!(", and an answer was {worst_delay_ms} ms overdue");
+    }
+    words
 }
 
 fn reason(RefusalRecord { reason, age_ms, .. }: &RefusalRecord) -> String {
@@ -101,7 +141,8 @@ fn received(party: &PartyRecord) -> String {
     };
     let streams = [("audio", party.received().audio), ("video", party.received().video)];
     let streams = Vec::from_iter(streams.into_iter().filter_map(stream));
-    format!("received {}", if streams.is_empty() { "no media".into() } else { streams.join(" and ") })
+    let media = if streams.is_empty() { "no media".into() } else { streams.join(" and ") };
+    if party.at_party.is_some() { format!("received {media}") } else { format!("had {media} at its edge") }
 }
 
 fn ending(ending: Ending) -> &'static str {
@@ -111,6 +152,7 @@ fn ending(ending: Ending) -> &'static str {
         Ending::Vanished => "it fell silent",
         Ending::Denied => "it was denied",
         Ending::Stranded => "it did not follow to its next edge",
+        Ending::Idle => "its call had fallen silent when it was last logged",
         Ending::Moved => "it was last seen leaving for another edge",
         Ending::Interrupted => "it was last seen when its edge stopped or was cut off",
     }

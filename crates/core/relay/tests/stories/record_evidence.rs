@@ -1,0 +1,166 @@
+//! What a record says where no meter is, beside what the party itself had: a stock client's downlink and failovers, and
+//! the time across edges whose clocks differ.
+
+use attack::{Handle, World, address, directory, relay};
+use meshline_relay::{Blame, CallRecord, Unmeasured, merge};
+use wire::{Party, SiteId, Span, VideoRate};
+
+use crate::webrtc::edge_of;
+
+/// Two sites of so many `relays`, with this `round_trip_ms` between them.
+fn fleet(relays: u8, round_trip_ms: u64) -> World {
+    let mut world = World::empty(directory(&[relays; 2], 100.0));
+    let extra = Span::from_millis(round_trip_ms / 2 - 10);
+    for (near, far) in
+        (0..relays).flat_map(|near| (0..relays).map(move |far| (relay(0, near), relay(1, far))))
+    {
+        world.slow_paths.extend([[near, far], [far, near]].map(|it| (it.map(address), extra)));
+    }
+    world.directory.clone().relays().for_each(|it| world.start(it));
+    world.run(Span::from_secs(8));
+    world
+}
+
+fn webrtc_call(world: &mut World) -> [Handle; 2] {
+    let parties = world.mint_ice(VideoRate::NONE, [0, 1]).map(|it| world.browse(&it));
+    world.run(Span::from_secs(6));
+    parties
+}
+
+fn record(mut world: World, parties: [Handle; 2]) -> CallRecord {
+    parties.into_iter().for_each(|it| world.kill(it));
+    world.run(Span::from_secs(25));
+    let [record] = merge(&world.stretches).try_into().unwrap();
+    record
+}
+
+/// The packets of audio that the first party has missed, once those under way have come.
+fn missed(world: &mut World, [a, b]: [Handle; 2]) -> u64 {
+    world.browser(b).said[0] - world.browser(a).heard[0]
+}
+
+#[test]
+fn a_record_has_the_gap_and_the_loss_of_a_party_whose_edge_is_killed_on_a_path_of_300_ms() {
+    let mut unusable = 0;
+    for (relays, earlier_calls) in [(2, 0), (2, 1), (2, 2), (3, 0), (3, 1), (3, 2)] {
+        let mut world = fleet(relays, 300);
+        (0..earlier_calls).for_each(|_| drop(world.mint(VideoRate::NONE, [0, 1])));
+        let parties @ [a, _] = webrtc_call(&mut world);
+        let (edge, before) = (edge_of(&mut world, a), missed(&mut world, parties));
+        world.kill(address(edge));
+        world.run(Span::from_secs(4));
+        let (lost, gap_ms) = (missed(&mut world, parties) - before, world.browser(a).longest_gap.0 / 1_000);
+        let party = &record(world, parties).parties[0];
+        let (audio, story) =
+            (party.at_edge.audio, format!("it lost {lost} in a gap of {gap_ms} ms: {party:?}"));
+        assert!(
+            lost.abs_diff(audio.lost.into()) <= 1 && gap_ms.abs_diff(audio.worst_gap_ms.into()) <= 30,
+            "{story}"
+        );
+        assert_eq!(party.not_measured, [Unmeasured::Downlink, Unmeasured::Failover]);
+        if gap_ms > 250 {
+            assert_eq!(party.blame, Some(Blame::Overlay), "{story}");
+            unusable += 1;
+        }
+    }
+    assert!(unusable > 0, "no call had the gap of a round trip");
+}
+
+#[test]
+fn a_silence_at_a_failover_is_no_gap_if_the_sender_was_muted() {
+    for (muted_ms, blames) in [(3_000, [None; 2]), (300, [None, Some(Blame::Unknown)])] {
+        let mut world = fleet(2, 300);
+        let parties @ [a, b] = webrtc_call(&mut world);
+        world.browser(b).is_muted = true;
+        world.run(Span::from_secs(2));
+        let edge = edge_of(&mut world, a);
+        world.kill(address(edge));
+        world.run(Span::from_millis(muted_ms));
+        world.browser(b).is_muted = false;
+        world.run(Span::from_secs(4));
+        let party = &record(world, parties).parties[0];
+        assert!(blames.contains(&party.blame), "{party:?}");
+    }
+}
+
+/// The record of a WebRTC call in which A's uplink or else its downlink is cut for `cut_ms` in every `period_ms`, for 12 s.
+fn with_cuts(is_uplink: bool, cut_ms: u64, period_ms: u64) -> CallRecord {
+    let mut world = fleet(2, 20);
+    let parties @ [a, _] = webrtc_call(&mut world);
+    let way = |it| if is_uplink { [a, address(it)] } else { [address(it), a] };
+    let paths = Vec::from_iter(world.directory.relays().map(way));
+    for _ in 0..12_000 / period_ms {
+        world.broken_paths.extend(&paths);
+        world.run(Span::from_millis(cut_ms));
+        world.broken_paths.clear();
+        world.run(Span::from_millis(period_ms - cut_ms));
+    }
+    record(world, parties)
+}
+
+#[test]
+fn harm_on_a_webrtc_partys_downlink_shows_in_its_challenges() {
+    let blames = |record: CallRecord| [record.parties[0].blame, record.parties[1].blame];
+    let its_own = Some(Blame::LastMile(Party::A));
+    assert_eq!(blames(with_cuts(false, 17, 83)), [its_own, None], "a fifth was lost");
+    assert_eq!(blames(with_cuts(false, 800, 12_000)), [its_own, None], "all was lost for a while");
+    assert_eq!(blames(with_cuts(true, 17, 83)), [None, its_own], "only its uplink lost a fifth");
+}
+
+#[test]
+fn a_clean_webrtc_call_is_usable_and_says_that_its_downlinks_were_not_measured() {
+    let record = with_cuts(false, 0, 12_000);
+    assert_eq!(record.blame, None);
+    for party in record.parties {
+        assert!(party.echoes.answered > 50 && party.echoes.missed == 0, "{party:?}");
+        assert_eq!(party.not_measured, [Unmeasured::Downlink]);
+    }
+}
+
+#[test]
+fn a_webrtc_party_that_hears_nothing_more_and_talks_on_is_not_recorded_as_usable() {
+    let mut world = fleet(2, 20);
+    let parties @ [a, _] = webrtc_call(&mut world);
+    world.deafen(a);
+    world.run(Span::from_secs(6));
+    assert!(record(world, parties).parties[0].blame.is_some());
+}
+
+#[test]
+fn a_move_to_an_edge_whose_clock_is_wrong_is_no_part_of_a_calls_length() {
+    for (fault, error_s) in
+        ["killed", "drained", "site dark", "site drained"].into_iter().flat_map(|it| [(it, 40), (it, -40)])
+    {
+        let mut world = World::new(directory(&[2, 2, 2], 100.0));
+        let homes = if fault == "site dark" { [0, 2] } else { [0, 0] };
+        let credentials = world.mint(VideoRate::NONE, homes);
+        let edge = credentials[0].edges[0].id;
+        let is_wrong =
+            |it: &wire::RelayId| if fault.starts_with("site") { it.site == SiteId(1) } else { *it != edge };
+        let phones = credentials.each_ref().map(|it| world.join(it, VideoRate::NONE));
+        world.run(Span::from_secs(1));
+        for relay in world.directory.clone().relays() {
+            let (now, date) = (world.now, world.unix_time());
+            world
+                .relay(relay)
+                .set_wall_clock(now, date.saturating_add_signed(if is_wrong(&relay) { error_s } else { 0 }));
+        }
+        world.run(Span::from_secs(7));
+        let (now, site) = (world.now, [0, 1].map(|index| relay(0, index)));
+        match fault {
+            "killed" => world.kill(address(edge)),
+            "drained" => world.relay(edge).drain(now),
+            "site dark" => site.into_iter().for_each(|it| world.kill(address(it))),
+            _ => site.into_iter().for_each(|it| world.relay(it).drain(now)),
+        }
+        world.run(Span::from_secs(50));
+        let now = world.now;
+        phones.into_iter().for_each(|it| world.phone(it).caller.hang_up(now));
+        world.run(Span::from_secs(2));
+        let [record] = merge(&world.stretches).try_into().unwrap();
+        assert!(
+            record.parties[0].moves > 0 && record.seconds.abs_diff(58) <= 2,
+            "{fault} {error_s}: {record:#?}"
+        );
+    }
+}
