@@ -30,6 +30,22 @@ const LOSSY_ABOVE: f32 = 9.0;
 const GOOD_BELOW: f32 = 3.0;
 const MOST_EVIDENCE: f32 = 16.0;
 
+/// Routing avoids a link that loses more than this, which leaves its trunks idle. They would then take ten minutes to fill
+/// their average.
+const HARMFUL: f32 = 0.02;
+
+/// So such a trunk is sampled once it has lost nothing for this long. Its loss is over when the second number of datagrams
+/// would have been lost meanwhile. Chance does that after one loss in 400.
+const CLEAN_RUN: (Span, f32) = (Span::from_secs(5), 6.0);
+
+/// What a trunk has carried since it last lost a datagram, and its share lost then.
+#[derive(Default)]
+struct CleanRun {
+    length: Span,
+    sent: f32,
+    share: f32,
+}
+
 /// What a lossy trunk has carried since its evidence was at its peak, which is most likely when the loss ended.
 #[derive(Default)]
 struct Recovery {
@@ -62,6 +78,7 @@ pub struct Loss {
     lossy: bool,
     is_relay: bool,
     recovery: Recovery,
+    clean: CleanRun,
 }
 
 impl Loss {
@@ -108,6 +125,8 @@ impl Loss {
         self.ever_sent = self.ever_sent * kept + sent;
         self.ever_lost = (self.ever_lost * kept + lost).min(1.0 + self.ever_sent * MOST_REMEMBERED);
 
+        self.follow_clean_run(length, sent, lost);
+
         let weight = (lost * IF_LOST + arrived * IF_ARRIVED).clamp(-MOST_PER_SLOT, MOST_PER_SLOT);
         self.evidence = (self.evidence + weight).clamp(0.0, MOST_EVIDENCE);
         let was_lossy = self.lossy;
@@ -121,6 +140,21 @@ impl Loss {
             // Once it is no longer lossy, an idle link is probed so seldom that its average would stay for minutes.
             (self.sent, self.lost) = (it.sent, it.lost);
         }
+    }
+
+    fn follow_clean_run(&mut self, length: Span, sent: f32, lost: f32) {
+        if lost > 0.0 {
+            return self.clean = CleanRun { share: self.proven(), ..CleanRun::default() };
+        }
+        let run = &mut self.clean;
+        (run.length, run.sent) = (run.length + length, run.sent + sent);
+        if run.sent * run.share >= CLEAN_RUN.1 && self.may_be_mended() {
+            (self.sent, self.lost) = (self.clean.sent.min(self.sent), 0.0);
+        }
+    }
+
+    fn may_be_mended(&self) -> bool {
+        self.is_relay && self.clean.length >= CLEAN_RUN.0 && self.proven() > HARMFUL
     }
 
     /// The share lost. One loss among a trunk's first few probes is not taken for a large share.
@@ -150,9 +184,9 @@ impl Loss {
         self.lossy
     }
 
-    /// Whether more samples are needed to decide if the trunk is lossy.
+    /// Whether more samples are needed to decide if the trunk is lossy, or to see its loss end.
     pub fn needs_samples(&self) -> bool {
-        self.evidence > GOOD_BELOW
+        self.evidence > GOOD_BELOW || self.may_be_mended()
     }
 }
 

@@ -11,6 +11,9 @@ const STALE: Span = Span::from_millis(240);
 /// A rise worth a few extra probes, since it could change a route.
 const NOTABLE: Span = Span::from_millis(20);
 
+/// A rise that has stood for this long is the path's own. A host's next stall would otherwise undo it, and make its link flap.
+const SETTLES: Span = Span::from_secs(2);
+
 /// The minimum RTT rises by one part in this many of the elapsed time, since paths change.
 const FORGETTING: u64 = 100;
 
@@ -26,6 +29,8 @@ pub struct RoundTrip {
     pub spread: Span,
     /// What `path` was when it last held steady.
     before_queue: Span,
+    /// When `path` rose above that.
+    rose: Instant,
     rise: Option<Rise>,
     /// The minimum of the last several seconds, and when it was updated.
     floor: (Span, Instant),
@@ -48,6 +53,7 @@ impl RoundTrip {
             latest: bound,
             spread: Span::ZERO,
             before_queue: bound,
+            rose: Instant(0),
             rise: None,
             floor: (bound, Instant(0)),
         }
@@ -58,6 +64,9 @@ impl RoundTrip {
     pub fn sample(&mut self, now: Instant, sent: Instant, rtt: Span, queued: bool) -> bool {
         self.floor = (rtt.min(self.floor.0 + (now - self.floor.1) / FORGETTING), now);
         self.latest = rtt;
+        if now >= self.rose + SETTLES {
+            self.before_queue = self.path;
+        }
         if rtt <= self.path {
             self.usual -= self.path - rtt;
             (self.path, self.before_queue, self.rise) = (rtt, self.before_queue.min(rtt), None);
@@ -104,6 +113,9 @@ impl RoundTrip {
         rise.samples += 1;
         let lasted = (sent - rise.first_sent).min(now - rise.first_answered);
         if lasted >= PERSISTENCE && rise.samples >= PERSISTENT_SAMPLES {
+            if self.before_queue == self.path {
+                self.rose = now;
+            }
             // A rise under 1 ms is steady, and one beyond `STALE` is too large to be a queue.
             if rise.least < self.path + Span::from_millis(1) || rise.least > self.path + STALE {
                 self.before_queue = rise.least;
@@ -113,4 +125,19 @@ impl RoundTrip {
             self.rise = None;
         }
     }
+}
+
+#[test]
+fn a_stall_undoes_a_new_rise_and_not_one_that_has_stood() {
+    let path_after_a_stall = |risen_for_ms: u64| {
+        let mut rtt = RoundTrip::at_most(Span::from_millis(76));
+        for ms in (0..=risen_for_ms).step_by(125) {
+            // Jitter keeps the RTT from ever holding steady.
+            let (now, sample) = (Instant((10_000 + ms) * 1_000), Span::from_micros(236_000 + ms * 6));
+            rtt.sample(now, now - sample, sample, ms == risen_for_ms);
+        }
+        rtt.path.0 / 1_000
+    };
+    assert_eq!(path_after_a_stall(1_000), 76);
+    assert!(path_after_a_stall(5_000) >= 236);
 }
