@@ -21,12 +21,12 @@ use super::ticket::TicketContents;
 use super::way_back::WayBack;
 use super::way_in::WayIn;
 use forward::CallStatus;
-use forward::flow::{Flows, StartupCopies};
+use forward::flow::{Access, Flows, StartupCopies};
 use forward::ice_agent::WebRtc;
 use forward::neighbours::Neighbours;
 use forward::signal::leg_state::{LegState, Stage};
 use forward::view::View;
-use record::Ending;
+use record::{Ending, Media};
 
 /// Every leg is reviewed about this often, even if nothing happens to it.
 const REVIEW: Span = Span::from_secs(1);
@@ -369,8 +369,12 @@ impl CallLeg {
         let hops = |path: Path| path.links().map(|(from, to)| forward::hop(view, from, to)).collect();
         let access = neighbours.endpoint.quality(Peer::Access(self.id));
         let access_rtt = access.map(|trunk| trunk.rtt).or(webrtc.agent.round_trip(now, self.pass.leg));
+        let of_turn = || Some(Span::from_millis(self.recorder.round_trips.totals()?.last_mile_ms.into()));
+        let Media { from_party, for_party, echoes } = self.recorder.history.media().then(self.carried(flows));
+        let tallies = [from_party.audio, from_party.video, for_party.audio, for_party.video];
         let stage = match self.phase {
             Phase::Waiting | Phase::EdgeFull => "waiting",
+            Phase::Admitted(_) if self.recorder.signs.has_page_hung_up() => "hung-up",
             Phase::Admitted(_) => "admitted",
             Phase::Refusing(_) | Phase::Refused(_) => "refused",
             Phase::HungUp => "hung-up",
@@ -386,8 +390,12 @@ impl CallLeg {
             path: self.route_state.map(|route_state| hops(route_state.route.primary)).unwrap_or_default(),
             backup: self.route_state.and_then(|route_state| route_state.route.backup).map(hops),
             seconds: (now - self.started).as_millis_f64() / 1e3,
-            access_rtt_ms: access_rtt.unwrap_or_default().as_millis_f64(),
+            access_rtt_ms: access_rtt.or_else(of_turn).unwrap_or_default().as_millis_f64(),
             access_loss: access.map_or(0.0, |trunk| trunk.loss),
+            echoes: (!flows.has_access(self.id, Access::Trunk)).then_some(echoes),
+            silent_s: self.recorder.signs.silence().as_millis_f64() / 1e3,
+            packets: tallies.iter().map(|it| u64::from(it.received)).sum(),
+            has_changed_edge: self.recorder.cause.is_of_edge(),
             packets_up: self.uplink(flows).map_or(0, |uplink| uplink.packets),
             packets_down: flows.get(&self.pass.leg).map_or(0, |flow| flow.packets),
             packets_policed: self.uplink(flows).map_or(0, |uplink| uplink.policed),

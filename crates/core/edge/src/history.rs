@@ -10,7 +10,7 @@ use super::failover_loss::LOSS_COUNTED_AFTER;
 use super::route_state::RouteState;
 use super::stretch_end::Signs;
 use super::{CallLeg, Context};
-use forward::flow::{Access, DownlinkMeter};
+use forward::flow::{Access, DownlinkMeter, Flows};
 use record::{Cause, Downlink, History, Media, Move, RoundTripMeter};
 
 /// A ticket holds the first move and the latest few.
@@ -244,11 +244,11 @@ impl CallLeg {
     }
 
     /// What this edge has measured.
-    pub fn carried(&self, cx: &Context) -> Media {
-        let flow = cx.flows.get(&self.pass.leg).and_then(|flow| flow.meter.as_ref());
+    pub fn carried(&self, flows: &Flows) -> Media {
+        let flow = flows.get(&self.pass.leg).and_then(|flow| flow.meter.as_ref());
         let for_party = flow.map(|it| it.meter.reception()).unwrap_or_default();
         Media {
-            from_party: self.uplink(cx.flows).map(|it| it.meter.reception()).unwrap_or_default(),
+            from_party: self.uplink(flows).map(|it| it.meter.reception()).unwrap_or_default(),
             for_party,
             echoes: self.recorder.echoes,
         }
@@ -256,7 +256,7 @@ impl CallLeg {
 
     /// The media from the party and for it since its admission, and whether it was hit.
     pub fn measure(&self, cx: &Context) -> (Media, bool) {
-        let (history, carried) = (&self.recorder.history, self.carried(cx));
+        let (history, carried) = (&self.recorder.history, self.carried(cx.flows));
         let flow = cx.flows.get(&self.pass.leg).and_then(|flow| flow.meter.as_ref());
         // While a WebRTC party moves, relays pass on its packets to each other, as they do after a failure.
         let is_moving = (cx.view.is_drained() || self.recorder.has_left_drain) && self.is_webrtc(cx);

@@ -61,7 +61,7 @@ pub(super) struct Signs {
     reviewed: Option<Instant>,
     /// When the edge was last found to be cut off, or to have been paused.
     interrupted: Option<Instant>,
-    /// When the party was last heard, as of the last review at which it sent no media.
+    /// When the party was last heard, as of the last review.
     heard: Instant,
     /// The packets of audio that had come for the party at the last review: before it was last heard, and in all.
     sent_down: [u32; 2],
@@ -128,7 +128,7 @@ impl Edge {
 impl CallLeg {
     pub fn review_signs(&mut self, cx: &mut Context) {
         self.recorder.signs.sent_down =
-            [self.sent_while_there(cx), self.carried(cx).for_party.audio.received];
+            [self.sent_while_there(cx), self.carried(cx.flows).for_party.audio.received];
         let (signs, far_edge) = (&mut self.recorder.signs, self.contact.peer.map(|it| it.location.edge));
         if signs.is_out_of_touch(cx) {
             signs.interrupted = Some(cx.now);
@@ -139,9 +139,8 @@ impl CallLeg {
         }
         let before = std::mem::replace(&mut signs.far_edge, far_edge);
         signs.has_far_edge_changed |= before.is_some() && before != far_edge;
-        if cx.now >= self.last_sent(cx) + PAUSE {
-            self.recorder.signs.heard = self.last_heard(cx);
-        }
+        let last_sent = self.last_sent(cx);
+        self.recorder.signs.heard = if cx.now >= last_sent + PAUSE { self.last_heard(cx) } else { last_sent };
         self.recorder.signs.far_silence = self.explain_far_silence(cx);
         self.recorder.signs.unanswered = self.unanswered(cx);
         // A relay that is short of time sends no challenges.
@@ -286,7 +285,7 @@ impl CallLeg {
     fn stretch(&self, cx: &Context, ending: Ending) -> Option<Stretch> {
         let flow = cx.flows.get(&self.pass.leg).filter(|_| self.route_state.is_some())?;
         let (recorder, far_idle) = (&self.recorder, flow.meter.as_ref()?.meter.idle(cx.now));
-        let (mut carried, (_, mut is_hit)) = (self.carried(cx), self.measure(cx));
+        let (mut carried, (_, mut is_hit)) = (self.carried(cx.flows), self.measure(cx));
         let audio = &mut carried.for_party.audio;
         let talked =
             Span::from_millis(u64::from(audio.received) * u64::from(flow.meter.as_ref()?.meter.packet_ms()));
@@ -371,6 +370,16 @@ impl CallLeg {
 }
 
 impl Signs {
+    /// For how long the party had been silent at the last review.
+    pub fn silence(&self) -> Span {
+        self.reviewed.filter(|_| self.heard > Instant(0)).map_or(Span::ZERO, |at| at - self.heard)
+    }
+
+    /// Whether the party's page has hung up, and had not gone on sending by the last review.
+    pub fn has_page_hung_up(&self) -> bool {
+        self.goodbye.is_some_and(|at| self.heard <= at + LAST_PACKETS)
+    }
+
     /// Notes that a stock party has answered challenges.
     pub fn note_answer(&mut self, now: Instant) {
         let (last, longest, count) = self.answers;

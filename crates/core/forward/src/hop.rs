@@ -13,6 +13,7 @@ pub fn hop(view: &View, from: SiteId, to: SiteId) -> Hop {
         to: name(to),
         link_status: link.link_status,
         delay_ms: link.delay().as_millis_f64(),
+        slower_ms: 0,
         loss: link.loss(),
         load: link.load(),
         shed: link.shed,

@@ -79,8 +79,20 @@ pub struct CallStatus {
     pub seconds: f64,
     /// The RTT to the caller.
     pub access_rtt_ms: f64,
-    /// The share of datagrams to the caller that are lost before repair.
+    /// The share of datagrams to the caller that are lost before repair. It is 0 where there are `echoes`.
     pub access_loss: f32,
+    /// How a stock client has answered challenges since its admission. Its loss is not measured.
+    #[serde(default)]
+    pub echoes: Option<wire::reception::Echoes>,
+    /// For how long nothing has come from the caller.
+    #[serde(default)]
+    pub silent_s: f64,
+    /// The packets of media in both directions since its admission.
+    #[serde(default)]
+    pub packets: u64,
+    /// The leg has changed edge, so those after that edge's last ticket are not among them.
+    #[serde(default)]
+    pub has_changed_edge: bool,
     /// Media packets from the caller.
     pub packets_up: u64,
     /// Packets to the caller.
@@ -108,6 +120,9 @@ pub struct Hop {
     pub link_status: LinkStatus,
     /// The one-way latency.
     pub delay_ms: f64,
+    /// How much of that it has gained within the hour, if that is notable. It is 0 in a call's path.
+    #[serde(default)]
+    pub slower_ms: u32,
     /// The share of packets lost before repair.
     pub loss: f32,
     /// The share of its capacity in use.
@@ -121,13 +136,35 @@ pub struct Hop {
 #[serde(tag = "kind", rename_all = "kebab-case")]
 #[allow(missing_docs, reason = "the Display text says what each field is")]
 pub enum Notice {
-    Trunk { peer: String, health: String },
-    Link { to: String, link_status: LinkStatus, shed: u8 },
-    Leader { leading: bool },
-    Rerouted { calls: u64 },
-    Resumed { calls: u64 },
-    Full { bandwidth_percent: u8, processor_percent: u8 },
-    CpuOverloaded { behind_ms: u32 },
+    Trunk {
+        peer: String,
+        health: String,
+    },
+    Link {
+        to: String,
+        link_status: LinkStatus,
+        shed: u8,
+        #[serde(default)]
+        slower_ms: u32,
+        #[serde(default)]
+        loss_percent: u8,
+    },
+    Leader {
+        leading: bool,
+    },
+    Rerouted {
+        calls: u64,
+    },
+    Resumed {
+        calls: u64,
+    },
+    Full {
+        bandwidth_percent: u8,
+        processor_percent: u8,
+    },
+    CpuOverloaded {
+        behind_ms: u32,
+    },
     Draining,
 }
 
@@ -135,8 +172,14 @@ impl fmt::Display for Notice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Trunk { peer, health } => write!(f, "the trunk to {peer} is {health}"),
-            Self::Link { to, link_status, shed } => {
+            Self::Link { to, link_status, shed, slower_ms, loss_percent } => {
                 write!(f, "the link to {to} is {}", format!("{link_status:?}").to_lowercase())?;
+                if *slower_ms > 0 {
+                    write!(f, ", and {slower_ms} ms slower than usual")?;
+                }
+                if *loss_percent > 0 {
+                    write!(f, ", and loses {loss_percent}%")?;
+                }
                 if *shed > 0 { write!(f, ", and sheds {shed}% of calls") } else { Ok(()) }
             }
             Self::Leader { leading: true } => f.write_str("became its site's leader"),
@@ -247,6 +290,9 @@ pub struct Status {
     pub uptime_s: f64,
     /// Whether calls can be placed.
     pub ready: bool,
+    /// It is not ready only because it has just become its site's leader, and awaits the reservations. It carries calls.
+    #[serde(default)]
+    pub taking_over: bool,
     /// Whether it is draining before it stops.
     pub draining: bool,
     /// Whether it is its site's leader.

@@ -20,13 +20,13 @@ pub(super) const LONGEST_WARM_UP: Span = Span::from_secs(15);
 impl Relay {
     /// Whether calls can be placed through this relay. The first lane answers for what they all share.
     pub fn is_ready(&self) -> bool {
+        self.is_serving() && !self.leader.is_resync(self.now)
+    }
+
+    /// The same, but for the time that a new site leader needs to learn the reservations.
+    fn is_serving(&self) -> bool {
         let (uptime, parts) = (self.now - self.started, &self.parts);
-        let is_warm = || {
-            uptime >= WARM_UP
-                && !self.leader.is_resync(self.now)
-                && !self.leader.is_cold()
-                && self.knows_every_link()
-        };
+        let is_warm = || uptime >= WARM_UP && !self.leader.is_cold() && self.knows_every_link();
         self.draining_since.is_none()
             && !parts.view.is_drained()
             && self.is_in_touch()
@@ -69,6 +69,7 @@ impl Relay {
             name: directory.relay_name(*me),
             uptime_s: (now - self.started).as_millis_f64() / 1e3,
             ready: self.is_ready(),
+            taking_over: self.is_serving() && !self.is_ready(),
             draining: self.draining_since.is_some() || view.is_drained(),
             leader: self.leader.is_leading(),
             callers,
@@ -133,7 +134,8 @@ impl Relay {
 
     /// One link, as this relay knows it. One that is cut off knows of none that works, whatever it remembers.
     pub fn link(&self, from: SiteId, to: SiteId) -> Hop {
-        let mut hop = hop(&self.parts.view, from, to);
+        let slower_ms = self.link_watch.slower_ms(self.now, &self.parts.view.table, from, to);
+        let mut hop = Hop { slower_ms, ..hop(&self.parts.view, from, to) };
         if !self.is_in_touch() && hop.link_status != routing::LinkStatus::Down {
             hop.link_status = routing::LinkStatus::Unknown;
         }

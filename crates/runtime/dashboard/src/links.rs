@@ -37,6 +37,7 @@ struct Link {
     ends: [String; 2],
     link_status: LinkStatus,
     delay_ms: f64,
+    slower_ms: u32,
     loss: f32,
     load: f32,
     shed: u8,
@@ -76,12 +77,20 @@ fn sees_out_of(site: &str, hops: &[Hop]) -> bool {
 
 fn pair_up(hops: Vec<Hop>) -> Vec<Link> {
     let mut links = BTreeMap::new();
-    for Hop { from, to, link_status, delay_ms, loss, load, shed } in hops {
+    for Hop { from, to, link_status, delay_ms, slower_ms, loss, load, shed } in hops {
         let ends = if from < to { [from, to] } else { [to, from] };
-        let link =
-            links.entry(ends.clone()).or_insert(Link { ends, link_status, delay_ms, loss, load, shed });
+        let link = links.entry(ends.clone()).or_insert(Link {
+            ends,
+            link_status,
+            delay_ms,
+            slower_ms,
+            loss,
+            load,
+            shed,
+        });
         link.link_status = std::cmp::max_by_key(link.link_status, link_status, gravity);
         link.delay_ms = link.delay_ms.max(delay_ms);
+        link.slower_ms = link.slower_ms.max(slower_ms);
         link.loss = link.loss.max(loss);
         link.load = link.load.max(load);
         link.shed = link.shed.max(shed);
@@ -103,7 +112,16 @@ mod tests {
     use super::*;
 
     fn hop(from: &str, to: &str, link_status: LinkStatus, loss: f32, load: f32) -> Hop {
-        Hop { from: from.into(), to: to.into(), link_status, delay_ms: 9.0, loss, load, shed: 0 }
+        Hop {
+            from: from.into(),
+            to: to.into(),
+            link_status,
+            delay_ms: 9.0,
+            slower_ms: 0,
+            loss,
+            load,
+            shed: 0,
+        }
     }
 
     #[test]
@@ -111,7 +129,10 @@ mod tests {
         let hops =
             vec![hop("b", "a", LinkStatus::Up, 0.1, 0.2), hop("a", "b", LinkStatus::Unsettled, 0.0, 0.8)];
         let (ends, link_status) = (["a".into(), "b".into()], LinkStatus::Unsettled);
-        assert_eq!(pair_up(hops), [Link { ends, link_status, delay_ms: 9.0, loss: 0.1, load: 0.8, shed: 0 }]);
+        assert_eq!(
+            pair_up(hops),
+            [Link { ends, link_status, delay_ms: 9.0, slower_ms: 0, loss: 0.1, load: 0.8, shed: 0 }]
+        );
     }
 
     #[test]

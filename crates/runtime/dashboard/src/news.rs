@@ -28,6 +28,8 @@ pub enum Topic {
     TrunksLossy(String),
     LinksDown,
     LinksCongested,
+    LinksSlow,
+    LinksLossy,
     LinksBack,
     LinksWell,
     Rerouted,
@@ -64,7 +66,7 @@ impl News {
     pub fn hear(&mut self, now_ms: u64, teller: &str, bulletins: &[Bulletin]) {
         for (index, bulletin) in bulletins.iter().enumerate() {
             let (earlier, later) = (&bulletins[..index], &bulletins[index + 1..]);
-            if !is_first_sight(bulletin, earlier) && !is_blip(now_ms, bulletin, later) {
+            if !is_known(bulletin, earlier) && !is_blip(now_ms, bulletin, later) {
                 self.file(teller, bulletin.clone());
             }
         }
@@ -80,12 +82,9 @@ impl News {
             Notice::Trunk { health, .. } if health == "good" => return,
             Notice::Trunk { peer, health } if health == "lossy" => (Topic::TrunksLossy(peer), 0),
             Notice::Trunk { peer, .. } => (Topic::TrunksSilent(peer), 0),
-            Notice::Link { link_status, shed, .. } => match (link_status, shed) {
-                (LinkStatus::Unknown, _) => return,
-                (LinkStatus::Down, _) => (Topic::LinksDown, 0),
-                (_, 1..) => (Topic::LinksCongested, 0),
-                (LinkStatus::Unsettled, 0) => (Topic::LinksBack, 0),
-                (LinkStatus::Up, 0) => (Topic::LinksWell, 0),
+            Notice::Link { .. } => match state_of_link(&notice) {
+                Some((_, topic)) => (topic, 0),
+                None => return,
             },
             Notice::Rerouted { calls } => (Topic::Rerouted, calls),
             Notice::Resumed { calls } => (Topic::Resumed, calls),
@@ -132,11 +131,29 @@ impl News {
     }
 }
 
-/// Whether this notice only says that a link is up, with no earlier notice about that link.
-fn is_first_sight(bulletin: &Bulletin, earlier: &[Bulletin]) -> bool {
-    let Notice::Link { to, link_status: LinkStatus::Up, shed: 0 } = &bulletin.notice else { return false };
-    let was_unwell = |notice: &Notice| matches!(notice, Notice::Link { to: same, .. } if same == to);
-    !earlier.iter().any(|other| other.lane == bulletin.lane && was_unwell(&other.notice))
+/// The far site and the worst that is true of the link, if this is a notice of a link whose state is known.
+fn state_of_link(notice: &Notice) -> Option<(&str, Topic)> {
+    let Notice::Link { to, link_status, shed, slower_ms, loss_percent } = notice else { return None };
+    let topic = match link_status {
+        LinkStatus::Unknown => return None,
+        LinkStatus::Down => Topic::LinksDown,
+        _ if *shed > 0 => Topic::LinksCongested,
+        _ if *slower_ms > 0 => Topic::LinksSlow,
+        _ if *loss_percent > 0 => Topic::LinksLossy,
+        LinkStatus::Unsettled => Topic::LinksBack,
+        LinkStatus::Up => Topic::LinksWell,
+    };
+    Some((to, topic))
+}
+
+/// Whether this notice says of a link what the last did, or only that it is well with no notice before.
+fn is_known(bulletin: &Bulletin, earlier: &[Bulletin]) -> bool {
+    let Some((to, topic)) = state_of_link(&bulletin.notice) else { return false };
+    let states =
+        earlier.iter().filter(|it| it.lane == bulletin.lane).filter_map(|it| state_of_link(&it.notice));
+    let last = states.rev().find(|(far, _)| *far == to).map_or(Topic::LinksWell, |(_, topic)| topic);
+    // A site leader that was not the leader in between may have missed the link's return.
+    last == topic && topic != Topic::LinksDown
 }
 
 /// Whether a trunk's outage was too short to show, or is too recent to tell.
@@ -168,6 +185,8 @@ fn headline(event: &[&Item]) -> Headline {
         Topic::TrunksLossy(peer) => of_relay("warn", peer, format!("{who} lost packets to {peer}")),
         Topic::LinksDown => of_links("bad", event, "went down"),
         Topic::LinksCongested => of_links("warn", event, "had to shed calls"),
+        Topic::LinksSlow => of_links("warn", event, "became slower"),
+        Topic::LinksLossy => of_links("warn", event, "began to lose packets"),
         Topic::LinksBack => of_links("good", event, "came back, on trial"),
         Topic::LinksWell => of_links("good", event, "returned to full use"),
         Topic::Rerouted => of_move(format!("{who} moved {callers} to another path")),
@@ -213,11 +232,27 @@ mod tests {
         Notice::Trunk { peer: peer.into(), health: health.into() }
     }
 
+    fn link(to: &str, link_status: LinkStatus, slower_ms: u32, loss_percent: u8) -> Notice {
+        Notice::Link { to: to.into(), link_status, shed: 0, slower_ms, loss_percent }
+    }
+
+    #[test]
+    fn a_link_that_is_still_slow_or_lossy_has_not_come_back() {
+        for (slower_ms, loss_percent, words) in [(80, 0, "became slower"), (0, 9, "began to lose packets")] {
+            let story = told(&[
+                (1_000, "rome/0", link("oslo", LinkStatus::Unsettled, slower_ms, loss_percent)),
+                (7_000, "rome/0", link("oslo", LinkStatus::Up, slower_ms, loss_percent)),
+                (21_000, "rome/0", link("oslo", LinkStatus::Up, 0, 0)),
+            ]);
+            assert_eq!(story, [words, "returned to full use"].map(|it| format!("oslo – rome {it}")));
+        }
+    }
+
     #[test]
     fn what_many_relays_notice_is_told_once() {
-        let down = |to: &str| Notice::Link { to: to.into(), link_status: LinkStatus::Down, shed: 0 };
+        let down = |to| link(to, LinkStatus::Down, 0, 0);
         let story = told(&[
-            (10, "rome/0", Notice::Link { to: "oslo".into(), link_status: LinkStatus::Up, shed: 0 }),
+            (10, "rome/0", link("oslo", LinkStatus::Up, 0, 0)),
             (100, "rome/0", trunk("oslo/0", "silent")),
             (120, "oslo/1", trunk("rome/1", "silent")),
             (300, "rome/0", down("oslo")),

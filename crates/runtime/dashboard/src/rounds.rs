@@ -76,6 +76,7 @@ impl Seen {
 #[derive(Default, Serialize)]
 struct Tally {
     seen: u32,
+    /// Those that carry calls, as a new site leader does.
     ready: u32,
     callers: u64,
     mbps: f64,
@@ -121,13 +122,15 @@ impl Rounds {
         let settled_ms = (now_ms + SETTLING_MS).saturating_sub((report.status.uptime_s * 1e3) as u64);
         notices.retain(|bulletin| bulletin.unix_ms > settled_ms);
         self.news.hear(now_ms, &report.status.name, &notices);
+        let hung_up = calls.iter().filter(|leg| leg.stage == "hung-up").count() as u64;
         for leg in calls.into_iter().filter(|leg| leg.party == Party::A && leg.stage == "admitted") {
             self.calls.insert(leg.call.clone(), (id, leg));
             if self.calls.len() > CALLS_KEPT {
                 self.calls.pop_last();
             }
         }
-        Seen::of(&report)
+        // An edge keeps a leg for a while after it has hung up.
+        Seen { callers: report.status.callers.saturating_sub(hung_up), ..Seen::of(&report) }
     }
 
     /// The whole fleet in brief.
@@ -142,7 +145,7 @@ impl Rounds {
             }
             let tally = sites.entry(console.listing.directory.site_name(id.site)).or_default();
             tally.seen += 1;
-            tally.ready += u32::from(relay.state == "ready");
+            tally.ready += u32::from(matches!(relay.state, "ready" | "electing"));
             tally.callers += relay.callers;
             tally.mbps += relay.mbps;
         }

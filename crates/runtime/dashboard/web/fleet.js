@@ -15,10 +15,17 @@ export const works = (link) => link.link_status === "up" || link.link_status ===
 export const delayOf = (hops) => hops.reduce((sum, hop) => sum + hop.delay_ms, 0);
 export const sitesOf = (leg) => [siteOf(leg.edge), ...leg.path.map((hop) => hop.to)];
 
+/** Even a muted caller is heard more often than this. */
+const SILENT_S = 3;
+
+/** @type {(leg: { silent_s: number }) => string | false} For how long a leg's party has been silent, if it is. */
+export const silence = (leg) => leg.silent_s >= SILENT_S && `silent for ${Math.round(leg.silent_s)} s`;
+
 /** What is wrong with a link or a hop, if anything. */
 export function trouble(link) {
   if (link.link_status === "down") return { tone: "bad", text: "down" };
   if (link.shed) return { tone: "warn", text: `sheds ${link.shed}%` };
+  if (link.slower_ms) return { tone: "warn", text: `${link.slower_ms} ms slower` };
   if (link.loss > HARMLESS_LOSS) return { tone: "warn", text: `loses ${Math.round(link.loss * 100)}%` };
   if (link.link_status === "unsettled") return { tone: "move", text: "on trial" };
 }
@@ -81,7 +88,7 @@ export class Fleet {
   /** The links in trouble, worst first. A site that is down stands for all of its links. */
   troubled() {
     const isLit = (link) => !link.ends.some((name) => this.sites.get(name).isDark);
-    const gravity = (link) => (link.link_status === "down" ? 1000 : link.shed + link.loss * 100);
+    const gravity = (link) => (link.link_status === "down" ? 1000 : link.shed + link.loss * 100 + link.slower_ms / 5);
     return top(
       this.links.filter((link) => trouble(link) && isLit(link)),
       MOST_TROUBLED,

@@ -83,7 +83,10 @@ async function askCall(chosen) {
   // A party that has just moved is at two edges for a moment, and the newer is right.
   chosen.legs = legs.sort((a, b) => a.party.localeCompare(b.party) || a.seconds - b.seconds);
   chosen.leg = chosen.legs[0];
-  // A search for a record asks every relay, so it is repeated only while the last report may be on its way.
+  // Each edge counts both directions, and one that has had its party all along has them all.
+  chosen.packets = Math.max(chosen.packets ?? 0, ...legs.map((leg) => leg.packets));
+  // A search for a record asks every relay, so it is repeated only just after a leg has ended.
+  if (legs.length !== chosen.legCount) Object.assign(chosen, { searches: 0, legCount: legs.length });
   if (legs.some((leg) => leg.stage !== "hung-up")) Object.assign(chosen, { searches: 0, record: null });
   else if (!chosen.record?.is_complete && (chosen.searches = (chosen.searches ?? 0) + 1) <= SEARCHES)
     chosen.record = await get(`records/${encodeURIComponent(chosen.call)}`);

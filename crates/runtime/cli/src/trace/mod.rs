@@ -194,7 +194,11 @@ fn print_leg(leg: &CallStatus) {
     let or_none = |relay: &Option<String>| relay.clone().unwrap_or("none".into());
     println!("party {:?} of call {}: {}, {:.0} s at this edge", leg.party, leg.call, leg.stage, leg.seconds);
     println!("  edge {}, standby {}, far edge {}", leg.edge, or_none(&leg.standby), or_none(&leg.far_edge));
-    println!("  access: {:.1} ms round trip, {:.1}% loss", leg.access_rtt_ms, leg.access_loss * 100.0);
+    let loss = match leg.echoes {
+        Some(echoes) => format!("loss not measured; {}", explanation::answers(echoes)),
+        None => format!("{:.1}% loss", leg.access_loss * 100.0),
+    };
+    println!("  access: {:.1} ms round trip, {loss}", leg.access_rtt_ms);
     if !leg.deadline.is_usual() {
         println!("  deadline: {} ms", leg.deadline.millis());
     }

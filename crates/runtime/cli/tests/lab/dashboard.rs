@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::chromium::Browser;
 use crate::harness::{Lab, Party, Running, eventually, meshline, read_json, take_turn};
@@ -142,4 +142,116 @@ fn a_call_that_was_sought_too_early_is_found_and_a_link_between_dark_sites_is_no
         })"#,
     );
     assert_eq!(counted, "1/3 links up");
+}
+
+#[test]
+fn a_slow_link_stays_among_the_troubles_and_a_leaders_death_leaves_its_site_up() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let mut page = open(&lab);
+    let leader = "fetch('api/sites/paris', { headers: { 'x-meshline-dashboard': '1' } })
+        .then((answer) => answer.json()).then((relays) => relays.find((it) => it.leader)?.name)";
+    let leader = eventually("a leader", || page.evaluate(leader).as_str().map(str::to_owned));
+
+    lab.fault(r#"kind = "degrade", target = ["london", "new-york"], add_delay_ms = 80"#);
+    page.await_text("#inspector", "ms slower");
+    lab.fault(&format!(r#"kind = "crash", target = "{leader}""#));
+    eventually("the next leader to be ready", || {
+        let site = page.evaluate(
+            "Promise.all(['sites/paris', 'overview'].map((path) => fetch(`api/${path}`, { headers: { 'x-meshline-dashboard': '1' } })
+                .then((answer) => answer.json()))).then(([relays, { sites }]) => ({ relays, ready: sites.paris.ready }))",
+        );
+        assert!(site["ready"] != 0, "{site}");
+        let is_heir = |it: &Value| it["leader"] == true && it["state"] == "ready" && it["name"] != leader;
+        site["relays"].as_array().unwrap().iter().any(is_heir).then_some(())
+    });
+    page.await_text("#inspector", "ms slower");
+    assert_eq!(page.errors, [json!(null); 0]);
+}
+
+/// Two sites that are 300 ms apart, there and back.
+const FAR_APART: &str = r#"
+    [world]
+    sites = ["london", "sydney"]
+    relays_per_site = 2
+    relay_mbps = 1000
+    link_mbps = 100
+    access_ms = 5
+    link = [{ between = ["london", "sydney"], rtt_ms = 300 }]
+"#;
+
+/// Keeps the page's connections, and gives the audio that the first has lost, by its own statistics.
+const COUNT_LOSS: &str = "
+    window.peers = [];
+    window.RTCPeerConnection = class extends RTCPeerConnection { constructor(it) { super(it); peers.push(this); } };
+    window.audio = async () => [...(await peers[0].getStats()).values()].find((it) => it.type === 'inbound-rtp' && it.kind === 'audio');
+    null";
+
+/// The relay's stories hold the two to within a packet. Here the page's figures also have what a busy machine adds.
+#[test]
+fn a_record_has_the_gap_and_the_loss_that_the_page_had_when_its_edge_was_killed_on_a_long_path() {
+    let _turn = take_turn();
+    let lab = Lab::start_world(FAR_APART, &["--redb"]);
+    let mut page = Browser::open(lab.cluster()["dashboard"].as_str().unwrap(), &[]);
+    page.await_text("#totals", "4 relays ready");
+    page.evaluate(COUNT_LOSS);
+    page.click("#phone [name=camera]");
+    page.click("#phone [name=dial]");
+    let audio = |page: &mut Browser, key: &str| {
+        page.evaluate(&format!("peers[0] && audio().then((it) => it?.{key})")).as_u64()
+    };
+    let await_packets = |page: &mut Browser, more| {
+        let least = audio(page, "packetsReceived").unwrap_or(0) + more;
+        eventually("audio", || audio(page, "packetsReceived").filter(|&it| it >= least));
+    };
+    let packets = |page: &mut Browser| {
+        let tile = page.text("#inspector .tiles div:last-child b");
+        tile.replace(',', "").parse::<u64>().unwrap()
+    };
+    await_packets(&mut page, 200);
+    page.await_text("#inspector", "loss not measured");
+
+    let (edge, counted) = (page.text("#phone .edge b"), packets(&mut page));
+    page.click("#phone .edge button");
+    page.await_text("#phone .felt", &format!("left {edge}"));
+    eventually("another edge", || Some(page.text(".way .station b")).filter(|now| *now != edge));
+    assert!(packets(&mut page) >= counted);
+    await_packets(&mut page, 150);
+    let (felt, lost) = (page.text("#phone .felt"), audio(&mut page, "packetsLost").unwrap());
+    let words = felt.split_once("audio was ").unwrap().1;
+    let gap_ms: u64 = words.split(' ').find_map(|word| word.parse().ok()).unwrap();
+
+    page.click("#phone [name=dial]");
+    page.await_text("#inspector", "It has hung up");
+    page.await_text("#inspector", "are estimates");
+    page.await_text("#inspector", "not measured");
+    let record =
+        "fetch(`api/records/${location.hash.split('/')[1]}`, { headers: { 'x-meshline-dashboard': '1' } })
+        .then((answer) => answer.json())";
+    let record =
+        eventually("the record", || Some(page.evaluate(record)).filter(|it| it["is_complete"] == true));
+    let of_parties =
+        |key: &str| [0, 1].map(|it| record["parties"][it]["at_edge"]["audio"][key].as_u64().unwrap());
+    let (gap, loss) = (of_parties("worst_gap_ms").into_iter().max().unwrap(), of_parties("lost")[0]);
+    let is_near = |said: u64, had: u64, slack: u64| said.abs_diff(had) <= slack + said.max(had) / 2;
+    assert!(is_near(gap, gap_ms, 40) && is_near(loss, lost, 2), "{felt} It lost {lost}. {record:#}");
+    assert!(gap_ms < 300 || !record["blame"].is_null(), "{felt} {record:#}");
+
+    let story = page.evaluate(
+        r#"import("./phone/felt.js").then(async ({ Felt }) => {
+            const [handlers, now] = [{}, performance.now];
+            const felt = new Felt([{ on: (name, handler) => (handlers[name] = handler) }], ["london"]);
+            handlers.admitted({ edge: "london/0", path: [] });
+            handlers.gap({ gapMs: 352 });
+            handlers.route({ edge: "london/1", path: [] });
+            performance.now = () => now.call(performance) + 20_000;
+            handlers.route({ edge: "london/0", path: [] });
+            return felt.story().flat(9).map((it) => it.textContent ?? it).join("");
+        })"#,
+    );
+    assert!(
+        ["was 352 ms. Later", "under 60 ms"].iter().all(|it| story.as_str().unwrap().contains(it)),
+        "{story}"
+    );
+    assert_eq!(page.errors, [json!(null); 0]);
 }

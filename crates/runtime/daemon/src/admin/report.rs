@@ -91,11 +91,12 @@ impl Report {
         troubles
     }
 
-    /// `ready`, `draining` or `starting`.
+    /// `ready`, `draining`, `electing` or `starting`.
     pub fn state(&self) -> &'static str {
         match (self.status.ready, self.status.draining) {
             (true, _) => "ready",
             (false, true) => "draining",
+            (false, false) if self.status.taking_over => "electing",
             (false, false) => "starting",
         }
     }

@@ -1,17 +1,19 @@
 // One call: its path and its backup, hop by hop.
 
 import { h } from "../dom.js";
-import { delayOf, siteOf, trouble, works } from "../fleet.js";
+import { delayOf, silence, siteOf, trouble, works } from "../fleet.js";
 import { count, millis, percent } from "../metrics.js";
-import { address, harm, section, tiles, title } from "./parts.js";
+import { address, challenges, harm, section, tiles, title } from "./parts.js";
 import { recordPanel } from "./record.js";
 
-export function callPanel({ fleet, call, legs, leg, record }) {
+export function callPanel({ fleet, call, legs, leg, record, packets }) {
   if (record) return recordPanel(record);
   if (!leg) return title(call, record === null ? "No relay has this call, or its record." : "Looking…");
   const far = legs.find((other) => other.party !== leg.party && other.edge === leg.far_edge);
   const ends = [leg.edge, leg.far_edge].filter(Boolean).map(siteOf);
   const heading = title(ends.join(" ⇄ "), `${leg.video_kbps > 0 ? "Video" : "Audio"} call ${leg.call}`);
+  if (legs.some((it) => it.stage === "hung-up"))
+    return [heading, h("p.verdict", h("b", "It has hung up."), " Its record follows within half a minute.")];
   if (leg.stage !== "admitted") return [heading, h("p.warn", `At ${leg.edge}, it is ${leg.stage}.`)];
 
   const access = (leg.access_rtt_ms + (far?.access_rtt_ms ?? 0)) / 2;
@@ -29,10 +31,11 @@ export function callPanel({ fleet, call, legs, leg, record }) {
     h("div.way.backup", station(ends[0]), onward(leg.backup), station(leg.backup.at(-1).to));
   return [
     heading,
+    [leg, far].map((it) => it && silence(it) && h("p.warn", `Party ${it.party.toUpperCase()} has been ${silence(it)}.`)),
     tiles({
       "one way": millis(access + delayOf(leg.path)),
       moves: count(leg.moves + (far?.moves ?? 0)),
-      packets: count(leg.packets_up + leg.packets_down),
+      [legs.every((it) => it.has_changed_edge) ? "packets, or more" : "packets"]: count(packets),
     }),
     section("Path", millis(delayOf(leg.path)), h("div.way", primary)),
     section("Backup", backup ? millis(delayOf(leg.backup)) : "", backup || h("p", "It has none.")),
@@ -57,11 +60,16 @@ const accessRow = (leg) =>
   h(
     "div.row.hop.access",
     h("span.figure", millis(leg.access_rtt_ms / 2)),
-    h("span.wide", `party ${leg.party.toUpperCase()}'s last mile · ${percent(leg.access_loss)} loss`),
+    h(
+      "span.wide",
+      { title: leg.echoes ? challenges(leg.echoes) : "" },
+      `party ${leg.party.toUpperCase()}'s last mile · `,
+      leg.echoes ? "loss not measured" : `${percent(leg.access_loss)} loss`,
+    ),
   );
 
 function hopRow(fleet, hop, withHarm) {
-  const wrong = trouble(hop);
+  const wrong = trouble({ ...hop, slower_ms: fleet.link(hop.from, hop.to)?.slower_ms });
   return h(
     "div.row.hop",
     h("span.figure", millis(hop.delay_ms)),

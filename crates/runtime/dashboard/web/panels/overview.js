@@ -38,7 +38,7 @@ export function legend({ metric }) {
     h("div.segments", Object.entries(METRICS).map(choice)),
     h("span.scale", "0", h("span.ramp", { style: `background: ${GRADIENT}` }), metric.write(metric.worst)),
     h("span.dashed.bad", "down"),
-    h("span.dashed.warn", "lossy or congested"),
+    h("span.dashed.warn", "slow, lossy or congested"),
     h("span.dashed.move", "on trial"),
   ];
 }

@@ -1,8 +1,8 @@
 // Pieces that several panels use.
 
 import { h } from "../dom.js";
-import { delayOf, sitesOf, trouble, works } from "../fleet.js";
-import { colour, millis } from "../metrics.js";
+import { delayOf, silence, sitesOf, trouble, works } from "../fleet.js";
+import { colour, count, millis } from "../metrics.js";
 
 /** How long a fault lasts: enough to look around before it ends by itself. */
 export const FAULT_S = 20;
@@ -32,6 +32,12 @@ export function harm(fleet, label, keys, disabled = false) {
   );
 }
 
+/** @type {(echoes?: { answered: number, missed: number }) => string} The only evidence of a stock client's downlink. */
+export const challenges = (echoes) =>
+  echoes?.answered
+    ? `${count(echoes.missed)} of ${count(echoes.answered + echoes.missed)} challenges unanswered`
+    : "no challenge answered";
+
 export function linkRow(link, metric, name = link.ends.join(" – ")) {
   const wrong = trouble(link);
   return h(
@@ -55,6 +61,7 @@ export function callRow(leg, chosen) {
       sites.length > 1 ? `${sites[0]} ⇄ ${sites.at(-1)}` : `within ${sites[0]}`,
       transit.length > 0 && h("span.dim", ` via ${transit.join(", ")}`),
     ),
+    silence(leg) && h("span.warn", silence(leg)),
     leg.moves > 0 && h("span.move", `moved ${leg.moves}×`),
     leg.video_kbps > 0 && h("span.tag", "video"),
     h("span.figure", millis(delayOf(leg.path))),

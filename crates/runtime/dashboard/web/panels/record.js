@@ -3,26 +3,22 @@
 import { h } from "../dom.js";
 import { siteOf } from "../fleet.js";
 import { count, percent } from "../metrics.js";
-import { section, tiles, title } from "./parts.js";
+import { challenges, section, tiles, title } from "./parts.js";
 
 const name = (party) => `party ${party.toUpperCase()}`;
-const CULPRITS = { overlay: "the overlay", unknown: "the overlay or a last mile" };
-const culprit = (blame) => CULPRITS[blame] ?? `${name(blame["last-mile"])}'s last mile`;
+const culprit = (blame) => (blame === "overlay" ? "the overlay" : `${name(blame["last-mile"])}'s last mile`);
 const received = (party) => party.at_party ?? party.at_edge;
 
 export function recordPanel(record) {
-  const { call, began, seconds, is_complete, is_hit, blame, parties } = record;
+  const { call, began, seconds, is_complete, is_hit, parties } = record;
   const sum = (figure) => parties.reduce((total, party) => total + figure(party), 0);
   const bytes = sum((party) => received(party).audio.bytes + received(party).video.bytes);
   const sites = parties.map((party) => siteOf(party.placements[0].edge));
-  const verdict = parties.some((party) => party.blame)
-    ? h("b.bad", `Unusable, because of ${culprit(blame)}.`)
-    : h("b", blame ? "Not known to have been usable both ways." : "Usable.");
   return [
     title(sites.join(" ⇄ "), `Call ${call}, from ${new Date(began * 1000).toLocaleString()}`),
     h(
       "p.verdict",
-      verdict,
+      verdict(record),
       is_hit && " A failure hit it.",
       !is_complete && " A party's last edge has not reported.",
     ),
@@ -33,19 +29,27 @@ export function recordPanel(record) {
         "worst gap, and loss",
         receptionRow("at the sender's edge", party.at_far_edge),
         receptionRow("at its own edge", party.at_edge),
+        party.not_measured?.includes("failover") && h("p", "Its edge failed. That gap and loss are estimates."),
         receptionRow("at the party", party.at_party),
+        !party.at_party && h("p", `Of its downlink only this is known: ${challenges(party.echoes)}.`),
       ),
       section(`From ${name(party.party)}`, party.ending, party.placements.map(placementRow)),
     ]),
   ];
 }
 
+/** @param {{ blame: string | object | null, parties: { at_party: object | null }[] }} record */
+function verdict({ blame, parties }) {
+  if (blame === "unknown") return h("b.warn", "Not known to have been usable both ways.");
+  if (blame) return h("b.bad", `Unusable, because of ${culprit(blame)}.`);
+  return h("b", parties.every((party) => party.at_party) ? "Usable." : "Usable as far as was measured.");
+}
+
 function receptionRow(point, reception) {
   const describe = ([stream, { received, lost, worst_gap_ms }]) =>
     received > 0 && h("div", `${stream} ${worst_gap_ms} ms · ${percent(lost / (received + lost))}`);
-  return (
-    reception && h("div.row", h("span.wide", point), h("div", Object.entries(reception).map(describe)))
-  );
+  const figures = reception ? Object.entries(reception).map(describe) : h("span.dim", "not measured");
+  return h("div.row", h("span.wide", point), h("div", figures));
 }
 
 const placementRow = ({ after_s, cause, edge, path }) =>

@@ -5,7 +5,7 @@ import { trouble } from "../fleet.js";
 import { count, rate } from "../metrics.js";
 import { harm, linkRow, section, tiles, title } from "./parts.js";
 
-const TONES = { ready: "good", starting: "move", draining: "warn", silent: "bad" };
+const TONES = { ready: "good", electing: "move", starting: "move", draining: "warn", silent: "bad" };
 
 export function sitePanel({ fleet, metric, site, relays }) {
   const links = site.links.toSorted((a, b) => !trouble(a) - !trouble(b));

@@ -1,4 +1,4 @@
-// The media gap in the browser's call at its last reroute, as its two parties report it.
+// The media gap in the browser's call at its worst reroute and at its last, as its two parties report it.
 
 import { h } from "../dom.js";
 import { millis } from "../metrics.js";
@@ -14,7 +14,7 @@ const LEAST_MS = 60;
 
 export class Felt {
   #gaps = [];
-  #move;
+  #moves = [];
   #silent = new Set();
 
   constructor(calls, sites) {
@@ -23,7 +23,7 @@ export class Felt {
       call.on("admitted", (route) => (before = route));
       call.on("route", (route) => {
         const what = change(sites[party], before, route);
-        if (what) this.#move = { at: performance.now(), what };
+        if (what) this.#moves.push({ at: performance.now(), what });
         before = route;
       });
       call.on("gap", ({ gapMs }) => this.#gaps.push({ at: performance.now(), gapMs }));
@@ -34,16 +34,23 @@ export class Felt {
 
   story() {
     if (this.#silent.size > 0) return h("b.bad", "The audio has stopped.");
-    if (!this.#move) return ["Turn the sound on, and ", h("b", "kill an edge"), " of this call."];
-    const gaps = this.#gaps.filter(({ at }) => Math.abs(at - this.#move.at) < NEAR_MS);
-    const longest = Math.max(0, ...gaps.map(({ gapMs }) => gapMs));
-    const figure = h(
-      longest < NOTICED_MS ? "b.good" : "b.warn",
-      longest ? millis(longest) : `under ${LEAST_MS} ms`,
-    );
-    return [this.#move.what, " The longest gap in its audio was ", figure, "."];
+    if (!this.#moves.length) return ["Turn the sound on, and ", h("b", "kill an edge"), " of this call."];
+    const moves = this.#moves.map((move) => {
+      const gaps = this.#gaps.filter(({ at }) => Math.abs(at - move.at) < NEAR_MS);
+      return { ...move, longest: Math.max(0, ...gaps.map(({ gapMs }) => gapMs)) };
+    });
+    const worst = moves.reduce((worst, move) => (move.longest > worst.longest ? move : worst));
+    const last = moves.at(-1);
+    return [
+      [worst.what, " The longest gap in its audio was ", figure(worst.longest), "."],
+      last.at >= worst.at + NEAR_MS && [" Later: ", last.what, " That gap was ", figure(last.longest), "."],
+    ];
   }
 }
+
+/** @type {(gapMs: number) => Element} */
+const figure = (gapMs) =>
+  h(gapMs < NOTICED_MS ? "b.good" : "b.warn", gapMs ? millis(gapMs) : `under ${LEAST_MS} ms`);
 
 function change(site, before, { edge, path }) {
   if (edge !== before.edge) return ["The call left ", h("b", before.edge), " for ", h("b", edge), "."];
