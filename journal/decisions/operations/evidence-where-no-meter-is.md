@@ -47,6 +47,9 @@ Simulated calls of 12 s on average, between four sites of two or three relays. T
 
 The last two rows are the honest limit. Two last miles of 0.5% put every call at the bar, and 70 challenges can't tell 0.5% from nothing. Those records say "usable as far as was measured". Only the client's own count would settle them.
 
+**On real processes** (`records_agree.py`, seed 860119, a development build on a busy machine), all 1,305 calls had one record, and 1,298 agreed with the judge: 480 of 480 by the library, 466 of 471 by WebRTC, and 352 of 354 by TURN.
+Five of the seven were usable and `unknown`. One TURN call of 2 s was recorded as usable, though its server failed in its last second. The last run before this had 95%, and 296 of 336 by TURN.
+
 ## What is left
 
 - An edge that is lossy and not dead can lose a party and get it back, and then counts what another delivered as lost. A dead edge's counts since its last ticket are still missing.
