@@ -13,7 +13,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Mailbox](mailbox/README.md) | 0 | 2 | 5 | 120 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 3 | 4 | 6 | 129 |
-| [Records](records/README.md) | 1 | 0 | 1 | 65 |
+| [Records](records/README.md) | 0 | 1 | 1 | 68 |
 | [Security](security/README.md) | 0 | 0 | 10 | 34 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 26 |
 | [TURN](turn/README.md) | 1 | 3 | 4 | 36 |
@@ -45,7 +45,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
 - [A TURN call between Chromium and Firefox can stay silent after a failover](pages/bug-crossed-restarts-leave-a-turn-call-silent.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
-- [Some stock clients' records disagree with the judge](records/bug-stock-clients-records-disagree-with-the-judge.md)
 - [A test's count of copied bytes grows with the machine's load](tests/bug-a-count-of-copied-bytes-grows-with-load.md)
 - [Two tests failed on an overloaded machine](tests/bug-two-tests-failed-on-an-overloaded-machine.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)

@@ -1,6 +1,6 @@
 # Bugs: Records
 
-## Open
+## Partly mended
 
 - [Some stock clients' records disagree with the judge](bug-stock-clients-records-disagree-with-the-judge.md)
 
@@ -26,6 +26,7 @@
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
 - [A finished WebRTC call was recorded as `moved`](bug-a-finished-call-was-recorded-as-moved.md)
 - [A link between two dark sites was shown as up](bug-a-link-between-dark-sites-stayed-up.md)
+- [A mended link stayed lossy, or on trial, for over a minute](bug-a-mended-link-stayed-lossy-or-on-trial.md)
 - [A WebRTC call that failed over past a live sibling was recorded as usable](bug-a-move-past-a-live-sibling-left-no-gap.md)
 - [A muted WebRTC sender was recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)
 - [A call that lost most of its video was recorded as usable](bug-a-record-misses-lost-video.md)
@@ -69,6 +70,8 @@
 - [The dashboard kept an old admin secret](bug-the-dashboard-kept-an-old-admin-secret.md)
 - [The dashboard stayed empty, for want of a file of the package](bug-the-dashboard-lacked-a-file-of-the-package.md)
 - [The dashboard stayed blank after the package for pages gained a file](bug-the-dashboard-lacked-a-file.md)
+- [The dashboard misled about a live call, and about a site whose leader had died](bug-the-dashboard-misled-about-a-call-and-a-site.md)
+- [The dashboard said that a slow link had come back](bug-the-dashboard-said-a-slow-link-had-come-back.md)
 - [The dashboard's verdict missed a cell, and counted a site that had left](bug-the-dashboards-verdict-was-wrong.md)
 - [The last calls that `plan` says fit can be refused at first](bug-the-last-calls-of-a-plan-are-refused-at-first.md)
 - [`status` and `trace` left out relays that the file lacked](bug-the-status-left-out-new-relays.md)
