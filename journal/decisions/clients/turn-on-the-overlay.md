@@ -41,6 +41,8 @@ browser's estimate of bandwidth reads the delays of audio and video as one serie
 
 ## The answer waits for admission
 
+*For clients of ICE this was [replaced](admitting-a-turn-call-when-it-is-used.md).*
+
 TURN can refuse only a request, and an Allocate names no peer. So CreatePermission and ChannelBind are held
 until the overlay has decided, and get 508 if it refuses. A ChannelBind took 36, 118 and 418 ms at round trips
 of 10, 70 and 270 ms. ICE's early checks wait in a short queue.

@@ -193,7 +193,7 @@ impl CallLeg {
         }
         let Some(peer) = peer else { return };
         let is_compatible = self.is_compatible(cx);
-        // A TURN server asks for no video until its call is admitted, and is then told what it has inherited.
+        // A TURN server does not know what its call may inherit, and is told.
         let (is_turn, wanted) = (self.is_turn(cx), self.video());
         let wanted = if is_turn { self.pass.video_limit } else { wanted };
         match (self.phase, peer.stage) {
@@ -208,7 +208,10 @@ impl CallLeg {
             }
             (_, Stage::Refused(refusal)) => self.refuse(cx, refusal.reason),
             _ if self.bar.is_some() => {}
-            _ if self.inheritance.is_some() && self.contact.is_hearsay() => self.requests.abandon(cx),
+            // A TURN server claims nothing until it has heard from the other.
+            _ if self.inheritance.is_some() && self.contact.is_hearsay() && !is_turn => {
+                self.requests.abandon(cx)
+            }
             _ if let Some(Inheritance { own, far, .. }) = self.inheritance => {
                 self.rates.far = if is_turn && !peer.is_admitted() { far } else { self.rates.far.min(far) };
                 self.admit(cx, Reservation { video: own.video.min(wanted), ..own });
@@ -480,6 +483,10 @@ impl CallLeg {
         cx.out.counters.admitted += 1;
         self.rates.increase.take_if(|wanted| wanted.video <= granted.video);
         self.enter(cx, Phase::Admitted(granted.route));
+        // The end of a call on another pair may have yet to let go of it.
+        if self.is_turn(cx) {
+            self.take_over(cx);
+        }
         self.start_route(cx, granted);
         if let Some(backup) = &granted.route.backup {
             self.startup_copies = super::startup_copies::begin(cx, granted.video, backup);

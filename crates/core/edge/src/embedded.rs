@@ -43,15 +43,14 @@ impl Edge {
                     client.call_leg.iter_mut().for_each(|it| it.recorder.note_echoes(now, echoes));
                 });
             }
-            (ToEdge::Expect { edge, last_mile, deadline }, Some(_)) => {
-                self.on_leg_state(now, parts, expected(leg.other(), edge, last_mile, deadline), false)
+            (ToEdge::Expect { edge, last_mile, deadline, video }, Some(_)) => {
+                let expected = expected(leg.other(), edge, (last_mile, deadline), video.min(VideoRate::MOST));
+                self.on_leg_state(now, parts, expected, false)
             }
             (ToEdge::Yield { heir, edge }, Some(id)) => {
                 self.with_call_leg(now, parts, id, |call_leg, cx| call_leg.yield_to(cx, heir, edge))
             }
-            (ToEdge::Reclaim, Some(id)) => self.with_call_leg(now, parts, id, |call_leg, _| {
-                call_leg.requests.not_before = now + RECLAIM_WAIT
-            }),
+            (ToEdge::Reclaim, Some(id)) => self.with_call_leg(now, parts, id, CallLeg::reclaim),
             (ToEdge::Denied, Some(id)) => self.on_closed(now, parts, id, Ending::Denied),
             (ToEdge::Signal(signal), Some(id)) => {
                 if self.with(now, parts, id, |client, cx| client.on_message(cx, signal)) == Some(Stay::No) {
@@ -64,8 +63,8 @@ impl Edge {
 
     pub fn on_embedded_packet(&mut self, now: Instant, parts: &mut Parts, packet: Packet, body: &[u8]) {
         if packet.kind == Kind::Signal {
-            let Some((Postmark { relay, worker }, post)) = Postmark::split(body) else { return };
-            parts.out.tell(relay, Signal::Turn { worker, post: post.into() });
+            let Some((Postmark { relay, worker, is_assured }, post)) = Postmark::split(body) else { return };
+            parts.out.tell(relay, Signal::Turn { worker, post: post.into(), is_assured });
         } else if let Some(id) = session_of(parts, packet.leg) {
             let Packet { kind, sent_at, .. } = packet;
             self.on_packet(
@@ -87,17 +86,31 @@ impl CallLeg {
             reservations.settle(self.pass.leg, held);
         }
         reservations.hand_over(heir, held);
+        self.tenure = Tenure::Lapsed;
+        self.stop_refreshing(cx);
+        self.set_route_state(cx, Some(RouteState { is_reserved: false, ..route_state }));
+        // The site leaders must hear of this before anything that the heir's edge says of it.
+        for site in held.route.sites() {
+            let refreshes = cx.edge_state.local_reservations.refreshes(site);
+            refreshes.into_iter().for_each(|refresh| cx.out.tell_leader(site, Signal::Refresh(refresh)));
+        }
         let (far, lasts) = (self.rates.far, routing::GRANT_LIFETIME);
         cx.out.tell(edge, Signal::Audit(Audit::Kept { leg: heir, held, far, lasts }));
-        self.requests.abandon(cx);
-        self.tenure = Tenure::Lapsed;
-        self.set_route_state(cx, Some(RouteState { is_reserved: false, ..route_state }));
-        self.requests.not_before = Instant::NEVER;
+    }
+
+    fn reclaim(&mut self, cx: &mut Context) {
+        if self.refresh_from == Instant::NEVER {
+            self.take_over(cx);
+            self.requests.not_before = cx.now + RECLAIM_WAIT;
+        }
     }
 
     /// Takes what another leg has yielded, when this one is already admitted. The site leaders keep only that for it.
     pub(super) fn take_yielded(&mut self, cx: &mut Context, yielded: Reservation) {
         let has_as_much = self.route_state.is_some_and(|it| it.is_reserved && it.video >= yielded.video);
+        if let Some(held) = self.refreshed.filter(|_| has_as_much) {
+            return cx.edge_state.local_reservations.settle(self.pass.leg, held);
+        }
         self.take_over(cx);
         self.update_refresh(cx);
         if !has_as_much {
@@ -110,7 +123,7 @@ impl CallLeg {
 }
 
 /// What a rendezvous point would say of a `leg` that has just joined at `edge`.
-fn expected(leg: Leg, edge: RelayId, last_mile: Span, deadline: Deadline) -> LegState {
+fn expected(leg: Leg, edge: RelayId, (last_mile, deadline): (Span, Deadline), video: VideoRate) -> LegState {
     let last_mile_delay = last_mile.min(Deadline::LONGEST.span() * 2) / 2;
     let age_error_ms = last_mile_delay.0.div_ceil(1_000) as u16;
     LegState {
@@ -118,7 +131,7 @@ fn expected(leg: Leg, edge: RelayId, last_mile: Span, deadline: Deadline) -> Leg
         location: Location { edge, standby: None },
         epoch: Epoch { incarnation: 0, moves: 0 },
         stage: Stage::Waiting,
-        video: VideoRate::NONE,
+        video,
         peer_video: VideoRate::NONE,
         receivable: None,
         joint_request: None,

@@ -15,7 +15,7 @@ use wire::access::Reason;
 use wire::{Bucket, Directory, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
 use crate::message::{Answer, Code, Question, required};
-use crate::{Settings, Terms};
+use crate::{Settings, Terms, terms};
 
 /// A nonce is valid for between one and two of these periods. RFC 8656 asks for a new one at least every hour.
 const NONCE_PERIOD: Span = Span::from_secs(1_800);
@@ -55,7 +55,7 @@ pub struct Login {
 impl Login {
     /// The user whose quota it uses. Without a name, each expiry counts as a user.
     pub fn user(&self) -> &str {
-        self.username.split_once(':').map_or(&self.username, |(_, name)| name)
+        terms::split(&self.username).and_then(|(_, name)| name).unwrap_or(&self.username)
     }
 }
 
@@ -137,7 +137,7 @@ impl Authenticator {
         if let Some(held) = held.filter(|held| held.username == username && is_signed_by(&held.key)) {
             return Ok(held.clone());
         }
-        let terms = Terms::of(username).ok_or(Denial::BadCredential)?;
+        let (terms, name) = terms::split(username).ok_or(Denial::BadCredential)?;
         let realm = realm.realm();
         if ![self.realm.as_str(), self.realm_of(held)].contains(&realm) {
             return Err(Denial::BadCredential);
@@ -147,7 +147,7 @@ impl Authenticator {
                 .make_key(IntegrityAlgorithm::Sha1)
         });
         let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
-        let user_id = username.split_once(':').map(|(_, name)| UserId::named(name));
+        let user_id = name.map(UserId::named);
         let login =
             Login { username: username.into(), key, realm: realm.into(), signer: None, terms, user_id };
         if terms.expires < unix_time {

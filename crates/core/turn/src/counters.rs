@@ -46,7 +46,7 @@ pub struct Counters {
     pub late_dropped: u64,
     /// Further copies of a packet.
     pub duplicates_dropped: u64,
-    /// Packets dropped because the listening socket, a queue to or from a lane, or that of a connection was full.
+    /// Packets dropped because a socket, a queue to or from a lane, or that of a connection was full.
     #[serde(default)]
     pub overflows: u64,
     /// Allocations on TCP ended because all their packets seemed late, and their clients answered nothing.
@@ -55,7 +55,7 @@ pub struct Counters {
     /// Checks of ICE, and first packets of handshakes, sent over the overlay before a call was admitted.
     #[serde(default)]
     pub sent_unreserved: u64,
-    /// Its ends of overlay calls that gave their reservation to another pair of the same call.
+    /// Ends of overlay calls that gave their reservation to another pair of the same call.
     #[serde(default)]
     pub calls_yielded: u64,
 }

@@ -75,6 +75,10 @@ pub struct Client {
 pub trait Sockets {
     /// Starts to listen at a relayed port, unless another program has it.
     fn open(&mut self, port: u16) -> bool;
+    /// Has a port that is open listen at the relay's second address too, which is of IPv6.
+    fn open_second(&mut self, _port: u16) -> bool {
+        false
+    }
     /// Stops listening at a relayed port.
     fn close(&mut self, port: u16);
     /// Sends one whole message to a client.

@@ -8,6 +8,7 @@ use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use rustc_hash::{FxHashMap, FxHashSet};
 use wire::{Shared, Site, SiteId};
 
+use crate::ports::Grant;
 use crate::{Settings, Terms};
 
 /// What is not on the public Internet, by IANA's registry of special-purpose addresses, and the address at
@@ -45,6 +46,8 @@ const fn v6(first: u16, prefix: u8) -> Ipv6Net {
 pub enum Way {
     /// It is a relayed address of a relay at this site.
     Overlay(SiteId),
+    /// It is a lane of a relay, where a party of ICE has its edge. It is reached directly, but only with [WebRTC](is_webrtc).
+    Edge,
     /// Straight from the relayed port.
     Direct,
     Forbidden,
@@ -56,7 +59,11 @@ pub struct Peers {
     /// The sites from which the next two were made.
     sites: Shared<BTreeMap<SiteId, Site>>,
     fleet: FxHashMap<IpAddr, SiteId>,
-    /// The relays' private and IPv6 addresses, which have no relayed ports.
+    /// Each second address of a relay with its first, and each first with its second.
+    twins: FxHashMap<IpAddr, IpAddr>,
+    /// Each relay's first lane at each of its public addresses, and how many it has.
+    lanes: BTreeMap<SocketAddr, u8>,
+    /// The relays' private addresses, which have no relayed ports.
     others: FxHashSet<IpAddr>,
     ports: RangeInclusive<u16>,
     allowed: Vec<IpNet>,
@@ -65,9 +72,18 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(settings: &Settings) -> Self {
-        let (sites, fleet, others, allowed, denied) = Default::default();
-        let mut this =
-            Self { own: Ipv4Addr::UNSPECIFIED.into(), sites, fleet, others, ports: 0..=0, allowed, denied };
+        let (sites, fleet, twins, lanes, others, allowed, denied) = Default::default();
+        let mut this = Self {
+            own: Ipv4Addr::UNSPECIFIED.into(),
+            sites,
+            fleet,
+            twins,
+            lanes,
+            others,
+            ports: 0..=0,
+            allowed,
+            denied,
+        };
         this.follow(settings);
         this
     }
@@ -81,11 +97,18 @@ impl Peers {
             return;
         }
         self.fleet.clear();
+        self.twins.clear();
+        self.lanes.clear();
         self.others.clear();
         for (&id, site) in &self.sites {
             for member in site.relays.values() {
-                self.fleet.insert(member.address.ip(), id);
-                self.others.extend(member.private.into_iter().chain(member.ipv6.map(IpAddr::V6)));
+                let (first, second) = (member.address.ip(), member.ipv6.map(IpAddr::V6));
+                for ip in second.into_iter().chain([first]) {
+                    self.fleet.insert(ip, id);
+                    self.lanes.insert((ip, member.address.port()).into(), member.lanes);
+                }
+                self.twins.extend(second.into_iter().flat_map(|second| [(first, second), (second, first)]));
+                self.others.extend(member.private);
             }
         }
     }
@@ -94,7 +117,12 @@ impl Peers {
         match self.fleet.get(&peer.ip()) {
             Some(&site) if self.ports.contains(&peer.port()) => Way::Overlay(site),
             // The relays' other ports would take a client's packets for another relay's, or loop them.
-            Some(_) if !self.is_allowed(peer.ip()) => Way::Forbidden,
+            Some(_) if !self.is_allowed(peer.ip()) => {
+                match self.is_lane(peer) && !self.is_denied(peer.ip()) {
+                    true => Way::Edge,
+                    false => Way::Forbidden,
+                }
+            }
             None if self.others.contains(&peer.ip()) && !self.is_allowed(peer.ip()) => Way::Forbidden,
             _ if self.is_open(peer.ip()) => Way::Direct,
             _ => Way::Forbidden,
@@ -108,15 +136,54 @@ impl Peers {
         is_in_reach && (self.is_open(peer.ip()) || self.way_to(peer) != Way::Forbidden)
     }
 
+    /// The relayed address of a `grant`.
+    pub fn relayed(&self, grant: Grant) -> SocketAddr {
+        self.as_seen_from(grant, (self.own, grant.port).into())
+    }
+
+    pub fn has_second(&self) -> bool {
+        self.twins.contains_key(&self.own)
+    }
+
+    /// A relayed address of the fleet as the overlay knows it: at its relay's first address.
+    pub fn canonical(&self, peer: SocketAddr) -> SocketAddr {
+        self.in_family(true, peer)
+    }
+
+    /// The address at which the holder of `grant` knows such a `peer`.
+    pub fn as_seen_from(&self, grant: Grant, peer: SocketAddr) -> SocketAddr {
+        self.in_family(self.own.is_ipv4() && !grant.is_second, peer)
+    }
+
+    /// Only a relay whose first address is IPv4 has a second.
+    fn in_family(&self, is_ipv4: bool, peer: SocketAddr) -> SocketAddr {
+        let twin = (peer.is_ipv4() != is_ipv4).then(|| self.twins.get(&peer.ip())).flatten();
+        twin.map_or(peer, |&ip| (ip, peer.port()).into())
+    }
+
+    fn is_lane(&self, peer: SocketAddr) -> bool {
+        let first = self.lanes.range(..=peer).next_back().filter(|(first, _)| first.ip() == peer.ip());
+        first.is_some_and(|(first, &count)| peer.port() - first.port() < count.into())
+    }
+
     fn is_open(&self, ip: IpAddr) -> bool {
         let is_mapped = ip.to_canonical() != ip;
-        let is_denied = self.denied.iter().any(|network| network.contains(&ip));
-        !is_mapped && !is_denied && (is_public(ip) || self.is_allowed(ip))
+        !is_mapped && !self.is_denied(ip) && (is_public(ip) || self.is_allowed(ip))
+    }
+
+    fn is_denied(&self, ip: IpAddr) -> bool {
+        self.denied.iter().any(|network| network.contains(&ip))
     }
 
     fn is_allowed(&self, ip: IpAddr) -> bool {
         self.allowed.iter().any(|network| network.contains(&ip))
     }
+}
+
+/// Whether `packet` is STUN, a record of DTLS, or RTP. A lane takes none of those for the start of a trunk's handshake, of
+/// which it rations this relay's address.
+pub fn is_webrtc(packet: &[u8]) -> bool {
+    rtp::is_stun(packet) || matches!(packet, [20..=23 | 32..=63 | 128..=191, ..])
 }
 
 fn is_public(ip: IpAddr) -> bool {

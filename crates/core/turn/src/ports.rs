@@ -31,6 +31,8 @@ pub enum Wish {
 pub struct Grant {
     pub port: u16,
     pub token: Option<u64>,
+    /// Both are at the relay's second address.
+    pub is_second: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -55,10 +57,26 @@ impl Ports {
         Self { first, states: vec![State::Fresh; (first..=last).len()] }
     }
 
+    /// Opens a port, for the relay's second address if it `is_second`. One that was kept is for the address that it was kept at.
     pub fn take(
         &mut self,
         now: Instant,
-        wish: Wish,
+        (wish, is_second): (Wish, bool),
+        random: &mut impl Rng,
+        sockets: &mut dyn Sockets,
+    ) -> Option<Grant> {
+        let grant = self.take_at_first(now, (wish, is_second), random, sockets)?;
+        if grant.is_second && !sockets.open_second(grant.port) {
+            self.free(now, grant.port, sockets);
+            return None;
+        }
+        Some(grant)
+    }
+
+    fn take_at_first(
+        &mut self,
+        now: Instant,
+        (wish, is_second): (Wish, bool),
         random: &mut impl Rng,
         sockets: &mut dyn Sockets,
     ) -> Option<Grant> {
@@ -67,7 +85,7 @@ impl Ports {
             let is_kept = matches!(self.state(port)?, State::Kept { token: kept, until } if kept == token && now < until);
             return (is_kept && sockets.open(port)).then(|| {
                 self.set(port, State::Taken);
-                Grant { port, token: None }
+                Grant { port, token: None, is_second: token >> 16 & 1 == 1 }
             });
         }
         for rest in RESTS.into_iter().flat_map(|rest| [rest; DRAWS]) {
@@ -76,13 +94,13 @@ impl Ports {
             if !self.open(now, port, rest, sockets) {
                 continue;
             } else if wish != Wish::EvenAndNext {
-                return Some(Grant { port, token: None });
+                return Some(Grant { port, token: None, is_second });
             } else if self.open(now, port + 1, rest, sockets) {
-                // The token's low bits are its port, so that it needs no table.
-                let token = random.random::<u64>() << 16 | u64::from(port + 1);
+                // The token's low bits are its port and its address, so that it needs no table.
+                let token = random.random::<u64>() << 17 | u64::from(is_second) << 16 | u64::from(port + 1);
                 self.set(port + 1, State::Kept { token, until: now + RESERVED_FOR });
                 sockets.close(port + 1);
-                return Some(Grant { port, token: Some(token) });
+                return Some(Grant { port, token: Some(token), is_second });
             }
             self.free(now, port, sockets);
         }

@@ -12,7 +12,7 @@ use wire::{IP_UDP_OVERHEAD, Instant, Kind, Rate};
 use crate::direct::BURST;
 use crate::message::{self, MAX_PAYLOAD};
 use crate::overlay::{Far, Near, Packet, Post, is_check};
-use crate::peers::Way;
+use crate::peers::{Way, is_webrtc};
 use crate::{Client, Server, Sockets};
 
 impl Server {
@@ -78,25 +78,29 @@ impl Server {
             allocation.presence.on_echo();
         }
         let near @ Near { port, .. } = allocation.near();
-        let (way, payload) = (self.peers.way_to(peer), packet.payload);
+        let payload = packet.payload;
+        let way = match self.peers.way_to(peer) {
+            Way::Edge if !is_webrtc(payload) => Way::Forbidden,
+            way => way,
+        };
         if !self.police(now, port, way, payload) {
             return;
         }
         match way {
             Way::Forbidden => self.counters.forbidden += 1,
-            Way::Overlay(_) if peer == (self.peers.own, port).into() => {
+            Way::Overlay(_) if self.peers.canonical(peer) == (self.peers.own, port).into() => {
                 self.deliver(now, port, peer, packet, sockets)
             }
             Way::Overlay(site) => {
                 let Some(allocation) = self.allocations.at(port) else { return };
                 let quotas = allocation.user.calls(&self.rules);
-                let far = Far { address: peer, site };
+                let far = Far { address: self.peers.canonical(peer), site };
                 if let Some(payload) = &self.overlay.send(now, near, far, packet, quotas, &mut self.counters)
                 {
                     self.deliver(now, port, peer, Packet { sent_at: now, payload }, sockets);
                 }
             }
-            Way::Direct => {
+            Way::Edge | Way::Direct => {
                 self.counters.sent_direct += 1;
                 sockets.send_to_peer(port, peer, payload);
             }
@@ -122,10 +126,12 @@ impl Server {
                 self.overlay.handle_hello(now, allocation.near(), far, datagram, &mut self.counters)
             }
             Way::Forbidden => self.counters.forbidden += 1,
-            Way::Direct if !allocation.peers.permits(now, peer) || allocation.presence.is_absent() => {
+            Way::Edge | Way::Direct
+                if !allocation.peers.permits(now, peer) || allocation.presence.is_absent() =>
+            {
                 self.counters.unpermitted += 1
             }
-            Way::Direct => {
+            Way::Edge | Way::Direct => {
                 if self.police(now, port, Way::Direct, datagram) {
                     self.deliver(now, port, peer, Packet { sent_at: now, payload: datagram }, sockets);
                 }
@@ -164,13 +170,18 @@ impl Server {
                 self.overlay.handle_claim(now, relay, &claim, &mut self.counters);
                 return None;
             }
+            Ok(Post::Refusal(session)) => {
+                self.overlay.handle_refusal(now, session);
+                return None;
+            }
             Err(_) => {
                 self.counters.malformed += 1;
                 return None;
             }
         };
         // An invitation is repeated, and admission needs the client's last mile.
-        let near = self.allocations.at(letter.to).filter(|it| it.is_timed())?.near();
+        let allocation = self.allocations.at(letter.to).filter(|it| it.is_timed())?;
+        let (near, quotas) = (allocation.near(), allocation.user.calls(&self.rules));
         let far = self.overlay.author_of(relay, &letter)?;
         if self.peers.way_to(far.address) != Way::Overlay(far.site)
             || far.address == (self.peers.own, near.port).into()
@@ -178,7 +189,8 @@ impl Server {
             self.counters.forbidden += 1;
             return None;
         }
-        let payload = self.overlay.handle_letter(now, near, (relay, far), letter, &mut self.counters)?;
+        let payload =
+            self.overlay.handle_letter(now, near, (relay, far), letter, quotas, &mut self.counters)?;
         Some((near.port, far.address, payload))
     }
 
@@ -218,6 +230,7 @@ impl Server {
         Packet { sent_at, payload }: Packet,
         sockets: &mut dyn Sockets,
     ) {
+        let peer = self.allocations.at(port).map_or(peer, |it| self.peers.as_seen_from(it.grant, peer));
         let Some(allocation) =
             self.allocations.at(port).filter(|it| !it.is_in_doubt && it.peers.permits(now, peer))
         else {
@@ -269,7 +282,7 @@ impl Server {
         let [each, all] = [self.rules.user_mbps, self.rules.direct_mbps].map(Rate::from_mbps);
         let fits = payload.len() <= MAX_PAYLOAD
             && user.traffic.take(now, bytes, each, BURST)
-            && (way != Way::Direct
+            && (!matches!(way, Way::Edge | Way::Direct)
                 || self.commons.direct.lock().take(now, &mut user.rates.lock().direct, bytes, all));
         self.counters.policed += u64::from(!fits);
         fits

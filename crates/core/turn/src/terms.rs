@@ -4,6 +4,9 @@ use std::fmt;
 
 use wire::{Deadline, VideoRate};
 
+/// For a name that says nothing of video. A browser sends 720p at up to 2.5 Mbit/s, and probes at twice that.
+const USUAL_VIDEO_LIMIT: VideoRate = VideoRate(5_000);
+
 /// What the app's backend allows the holder of a TURN credential.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
@@ -11,8 +14,9 @@ pub struct Terms {
     pub expires: u64,
     /// The age at which its packets are late.
     pub deadline: Deadline,
-    /// The most video that may be reserved for each of its calls.
-    pub video: VideoRate,
+    /// The video of each of its calls, if the backend knows. A call is then admitted with that much, as one by ICE is, and
+    /// never has more. Otherwise it is admitted as audio.
+    pub video: Option<VideoRate>,
     /// It may reach only the fleet's own allocations, and the networks of `allow_peers`. ICE prefers a pair with one
     /// relayed end, which has no overlay, and this leaves it none.
     ///
@@ -22,28 +26,40 @@ pub struct Terms {
 }
 
 impl Terms {
-    /// The video of a name that sets no limit. A browser sends 720p at up to 2.5 Mbit/s, and probes at twice that.
-    pub const USUAL_VIDEO: VideoRate = VideoRate(5_000);
+    /// The most video that may be reserved for each of its calls.
+    pub fn video_limit(self) -> VideoRate {
+        self.video.unwrap_or(USUAL_VIDEO_LIMIT)
+    }
 
     /// Those of a name that says only when it `expires`.
     pub fn until(expires: u64) -> Self {
-        Self { expires, deadline: Deadline::USUAL, video: Self::USUAL_VIDEO, is_fleet_only: false }
+        Self { expires, deadline: Deadline::USUAL, video: None, is_fleet_only: false }
     }
 
     /// Those of `username`, if they are well formed.
-    pub(crate) fn of(username: &str) -> Option<Self> {
+    fn of(username: &str) -> Option<Self> {
         let head = username.split([':', '.']).next()?;
         let (head, is_fleet_only) = head.strip_suffix('f').map_or((head, false), |rest| (rest, true));
-        let (head, video) = split_term(head, 'v', Self::USUAL_VIDEO.0)?;
-        let video = Some(VideoRate(video)).filter(|&it| it <= VideoRate::MOST)?;
-        let (head, deadline) = split_term(head, '+', Deadline::USUAL)?;
+        let (head, video) = split_term(head, 'v')?;
+        let (head, deadline) = split_term(head, '+')?;
+        let (deadline, video) = (deadline.unwrap_or(Deadline::USUAL), video.map(VideoRate));
         Some(Self { expires: head.parse().ok()?, deadline, video, is_fleet_only })
+            .filter(|it| it.video_limit() <= VideoRate::MOST)
     }
 }
 
-/// What comes before the `mark` in `head`, and the value after it. A head without the mark has the `usual` value.
-fn split_term<T: std::str::FromStr>(head: &str, mark: char, usual: T) -> Option<(&str, T)> {
-    head.split_once(mark).map_or(Some((head, usual)), |(rest, value)| Some((rest, value.parse().ok()?)))
+/// What comes before the `mark` in `head`, and the value after it. A head without the mark has none.
+fn split_term<T: std::str::FromStr>(head: &str, mark: char) -> Option<(&str, Option<T>)> {
+    head.split_once(mark).map_or(Some((head, None)), |(rest, value)| Some((rest, Some(value.parse().ok()?))))
+}
+
+/// The terms of `username`, and its user if it names one. As for coturn, those may come in either order.
+pub(crate) fn split(username: &str) -> Option<(Terms, Option<&str>)> {
+    let name_first = || {
+        let (name, expiry) = username.split_once(':')?;
+        Some((Terms::until(expiry.parse().ok()?), Some(name)))
+    };
+    Terms::of(username).map(|terms| (terms, username.split_once(':').map(|it| it.1))).or_else(name_first)
 }
 
 impl fmt::Display for Terms {
@@ -52,8 +68,8 @@ impl fmt::Display for Terms {
         if !self.deadline.is_usual() {
             write!(f, "+{}", self.deadline.millis())?;
         }
-        if self.video != Self::USUAL_VIDEO {
-            write!(f, "v{}", self.video.0)?;
+        if let Some(video) = self.video {
+            write!(f, "v{}", video.0)?;
         }
         f.write_str(if self.is_fleet_only { "f" } else { "" })
     }
@@ -62,6 +78,14 @@ impl fmt::Display for Terms {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_name_may_come_before_a_bare_expiry() {
+        let read = ["ada:7", "7:8", "7:ada", "7", "ada:7f", "ada"]
+            .map(|it| split(it).map(|it| (it.0.expires, it.1)));
+        let ada = Some((7, Some("ada")));
+        assert_eq!(read, [ada, Some((7, Some("8"))), ada, Some((7, None)), None, None]);
+    }
 
     #[test]
     fn terms_are_read_as_they_were_written_and_in_no_other_order() {

@@ -45,6 +45,8 @@ pub enum ToEdge {
         last_mile: Span,
         /// That client's.
         deadline: Deadline,
+        /// What it will ask for.
+        video: VideoRate,
     },
     /// Another call continues this one, and is to have its reservation.
     Yield {
@@ -83,19 +85,22 @@ pub struct Postmark {
     pub relay: RelayId,
     /// The worker that it is for, unless it is for all.
     pub worker: Option<u8>,
+    /// It goes ahead of best effort.
+    pub is_assured: bool,
 }
 
 impl Postmark {
     /// What goes before the post.
     pub fn to_bytes(self) -> [u8; 4] {
-        [self.relay.site.0, self.relay.index, self.worker.is_some().into(), self.worker.unwrap_or(0)]
+        let flags = u8::from(self.worker.is_some()) | u8::from(self.is_assured) << 1;
+        [self.relay.site.0, self.relay.index, flags, self.worker.unwrap_or(0)]
     }
 
     /// The postmark of a packet's `body`, and the post.
     pub fn split(body: &[u8]) -> Option<(Self, &[u8])> {
-        let (&[site, index, is_for_one, worker], post) = body.split_first_chunk()?;
+        let (&[site, index, flags, worker], post) = body.split_first_chunk()?;
         let relay = RelayId { site: SiteId(site), index };
-        Some((Self { relay, worker: (is_for_one != 0).then_some(worker) }, post))
+        Some((Self { relay, worker: (flags & 1 != 0).then_some(worker), is_assured: flags & 2 != 0 }, post))
     }
 }
 

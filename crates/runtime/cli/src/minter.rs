@@ -26,12 +26,12 @@ pub struct Args {
     /// A relay's admin URL to fetch the directory from, beside that copy or in its place. It may be repeated
     #[arg(long = "relay", value_name = "URL", value_parser = admin_url)]
     relays: Vec<String>,
-    /// A URL of each relay's TURN server, in which {ip}, {site} and {number} are replaced. It may be repeated
+    /// A URL of each relay's TURN server, in which {ip}, {ipv6}, {site} and {number} are replaced. One with {ipv6} is only for relays that have such a second address. It may be repeated
     #[arg(
         long = "turn-url",
         value_name = "URL",
         value_parser = turn_url,
-        default_values = ["turn:{ip}:3478", "turn:{ip}:3478?transport=tcp"]
+        default_values = ["turn:{ip}:3478", "turn:{ip}:3478?transport=tcp", "turn:{ipv6}:3478", "turn:{ipv6}:3478?transport=tcp"]
     )]
     turn_urls: Vec<String>,
 }
@@ -55,7 +55,9 @@ fn admin_url(text: &str) -> Result<String, &'static str> {
 }
 
 fn turn_url(text: &str) -> Result<String, &'static str> {
-    let rest = ["{ip}", "{site}", "{number}"].iter().fold(text.to_owned(), |rest, it| rest.replace(it, ""));
+    let rest = ["{ip}", "{ipv6}", "{site}", "{number}"]
+        .iter()
+        .fold(text.to_owned(), |rest, it| rest.replace(it, ""));
     let is_good = matches!(text.split_once(':'), Some(("turn" | "turns", _))) && !rest.contains(['{', '}']);
     is_good.then(|| text.into()).ok_or("write it as turn:{ip}:3478 or turns:{site}-{number}.example.com")
 }

@@ -145,7 +145,11 @@ impl Settings {
             fleet_secrets: fleet_secrets.collect::<Result<_, _>>()?,
             admin_token: optional("admin.token_file", &config.admin.token_file)?,
             metrics_token: optional("admin.metrics_token_file", &config.admin.metrics_token_file)?,
-            tls: config.tcp.as_ref().map(|tcp| tcp.load(&document)).transpose()?,
+            tls: config
+                .tcp
+                .as_ref()
+                .map(|tcp| tcp.load(&document, config.turn.as_ref().and_then(|it| it.tls.as_ref())))
+                .transpose()?,
             turn_keys: config.turn.as_ref().map(|turn| turn.load(&document)).transpose()?,
             id: find(&document, &config, &listing)?,
             is_whole: true,

@@ -103,16 +103,20 @@ async fn turn(Authorized(snapshot, request): Authorized<TurnClient>) -> Answer<V
     let username = mint.issuer.turn_name(&request.user.0, terms);
     let server = |relay: RelayId| {
         let site = &mint.listing.directory.sites[&relay.site];
-        let ip = match site.relays[&relay.index].address.ip() {
+        let member = &site.relays[&relay.index];
+        let ipv6 = member.ipv6.map_or(String::new(), |ip| format!("[{ip}]"));
+        let ip = match member.address.ip() {
             IpAddr::V4(ip) => ip.to_string(),
             IpAddr::V6(ip) => format!("[{ip}]"),
         };
         let fill = |url: &String| {
             url.replace("{ip}", &ip)
+                .replace("{ipv6}", &ipv6)
                 .replace("{number}", &relay.index.to_string())
                 .replace("{site}", &site.name)
         };
-        let urls = Vec::from_iter(snapshot.turn_urls.iter().map(fill));
+        let has_address = |url: &&String| member.ipv6.is_some() || !url.contains("{ipv6}");
+        let urls = Vec::from_iter(snapshot.turn_urls.iter().filter(has_address).map(fill));
         json!({ "urls": urls, "username": username, "credential": turn::password(secret, &username) })
     };
     let relays = mint.turn_servers(request.site(&mint.listing, &snapshot.places)?, &snapshot.without_turn);

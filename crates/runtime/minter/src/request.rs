@@ -143,8 +143,8 @@ impl NewCall {
 impl TurnClient {
     /// Those of a credential that `expires` then.
     pub fn terms(&self, expires: u64) -> Result<Terms, String> {
-        let kbps = self.video_kbps.unwrap_or(Terms::USUAL_VIDEO.0);
-        let video = within("`video_kbps`", kbps, 0..=VideoRate::MOST.0).map(VideoRate)?;
+        let check = |kbps| within("`video_kbps`", kbps, 0..=VideoRate::MOST.0).map(VideoRate);
+        let video = self.video_kbps.map(check).transpose()?;
         Ok(Terms { expires, deadline: self.deadline_ms, video, is_fleet_only: self.fleet_only })
     }
 

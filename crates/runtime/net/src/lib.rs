@@ -17,7 +17,7 @@ use std::time::Duration;
 pub use files::{files_for_clients, is_for_clients, open_more_files};
 pub use lane_io::{Incoming, LaneIo, Outgoing, Received, Sent};
 use nix::time::ClockId;
-pub use socket::{BUFFER_BYTES, Inbox, Sender, Socket};
+pub use socket::{BUFFER_BYTES, Inbox, Sender, Socket, overflows};
 pub use wait::{Bell, Waiter};
 pub use xdp::DeviceError;
 

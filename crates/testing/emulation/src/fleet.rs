@@ -161,8 +161,9 @@ impl Fleet {
             (format!("{}/{}", site.name, relay.index), address)
         };
         let relays = turn::servers_for(&self.directory, home, CallId::named(&user), |_| true, |_| true);
-        let terms =
-            turn::Terms { deadline: call.deadline, is_fleet_only: true, ..turn::Terms::until(expires) };
+        // A backend knows which calls begin with video.
+        let video = Some(call.video).filter(|it| it.is_some() && call.video_from.is_none());
+        let terms = turn::Terms { expires, deadline: call.deadline, video, is_fleet_only: true };
         let username = self.issuer.turn_name(&user, terms);
         let password = turn::password(&String::from(self.turn_secret()), &username);
         IceServers { servers: relays.into_iter().map(server).collect(), username, password }

@@ -76,7 +76,6 @@ impl Signal {
             | Self::Directory(_)
             | Self::UnknownToken { .. }
             | Self::Vouch { .. }
-            | Self::Turn { .. }
             | Self::LegEnded(_) => false,
             Self::LegState(state) | Self::Seek(state) | Self::Introduce(state) => state.is_admitted(),
             Self::ReservationRequest(request) | Self::Answer { request, .. } | Self::Withdraw(request) => {
@@ -91,6 +90,9 @@ impl Signal {
             | Self::StruckOff
             | Self::Lease(_)
             | Self::Voters(_) => true,
+            // A party's own messages within its allowance have this class too.
+            Self::Turn { is_assured: true, .. } => return TrafficClass::AudioProtection,
+            Self::Turn { is_assured: false, .. } => false,
             Self::Audit(audit) => audit.is_assured(),
             Self::Ice(message) => is_ice_assured(message),
         };

@@ -3,6 +3,7 @@
 //!
 //! - `pair`: two allocations, and the call between them once it is used
 //! - `post`, `hello`: what servers say to each other outside a call
+//! - `refusals`: the ICE sessions whose checks are dropped
 //! - `usage`: what a call has carried, and when it is over
 //! - `takeover`: a call's place follows it to another pair
 //! - `last_mile`: how long a client's packets were held up on their way here
@@ -16,6 +17,7 @@ mod last_mile;
 mod pair;
 mod peer_checks;
 mod post;
+mod refusals;
 mod takeover;
 mod usage;
 mod video;
@@ -41,6 +43,7 @@ use self::pair::Pair;
 pub use self::peer_checks::is_check;
 use self::post::Letter;
 pub use self::post::Post;
+use self::refusals::{Refusals, Session};
 use self::takeover::Claim;
 use crate::by_port::{ByPort, PortTimers};
 use crate::users::CallQuotas;
@@ -141,6 +144,7 @@ struct SharedState {
     /// One for each lane.
     outboxes: Vec<Batch<ToEdge>>,
     refusals_told: Bucket,
+    refusals: Refusals,
     random: ChaCha20Rng,
 }
 
@@ -181,6 +185,7 @@ impl Overlay {
             worker: 0,
             outboxes: Vec::new(),
             refusals_told: Bucket::default(),
+            refusals: Refusals::default(),
             random: ChaCha20Rng::from_seed(seed),
         };
         let mut overlay = Self { pairs: ByPort::default(), alarms: PortTimers::default(), shared };
@@ -297,6 +302,7 @@ impl Overlay {
         near: Near,
         (relay, far): (RelayId, Far),
         letter: Letter,
+        quotas: CallQuotas,
         counters: &mut Counters,
     ) -> Option<Vec<u8>> {
         let is_known = self.pairs.get(near.port).is_some_and(|pairs| index_of(pairs, far.address).is_some());
@@ -305,7 +311,12 @@ impl Overlay {
             return None;
         }
         let id = self.find_or_make(now, near, far, MOST_INVITED);
-        self.with(now, id, counters, |pair, cx| pair.on_letter(cx, relay, letter))?
+        self.with(now, id, counters, |pair, cx| pair.on_letter(cx, relay, letter, quotas))?
+    }
+
+    /// Notes that the call of an ICE `session` was refused.
+    pub fn handle_refusal(&mut self, now: Instant, session: Session) {
+        self.shared.refusals.insert(now, session);
     }
 
     /// Takes a `claim` from `relay`. At most one of this worker's calls yields.

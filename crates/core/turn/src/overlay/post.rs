@@ -1,14 +1,15 @@
 //! Posts: what TURN servers say to each other outside a call.
 //!
 //! They cross the overlay as signals, so they go round a link that is down, and only a relay of the fleet can make one.
-//! They are best effort and reserve nothing. Any may be lost, duplicated or reordered.
+//! They reserve nothing, and nearly all are best effort. Any may be lost, duplicated or reordered.
 
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use wire::embedded::{self, Postmark};
-use wire::{Deadline, Instant, Kind, Leg, RelayId, SiteId, Span};
+use wire::{Deadline, Instant, Kind, Leg, RelayId, SiteId, Span, VideoRate};
 
+use super::refusals::Session;
 use super::takeover::{Claim, Evidence};
 use super::{Near, SharedState};
 
@@ -21,6 +22,8 @@ pub enum Post {
     Letter(Letter),
     /// To every server of the author's site.
     Claim(Claim),
+    /// The same: "the call of this session was refused."
+    Refusal(Session),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +54,8 @@ pub struct Author {
     /// The RTT to its client.
     pub last_mile: Span,
     pub deadline: Deadline,
+    /// What its calls begin with.
+    pub video: VideoRate,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,20 +77,21 @@ impl Addressee {
 
 impl SharedState {
     /// Sends a `post` by the lane of `leg` to each relay at `site` whose address `is_meant`, for one `worker` or for all.
+    /// Unless it `is_assured`, it waits behind the checks of every new call.
     pub(super) fn post(
         &mut self,
         now: Instant,
         leg: Leg,
         (site, worker): (SiteId, Option<u8>),
         is_meant: impl Fn(IpAddr) -> bool,
-        post: &Post,
+        (post, is_assured): (&Post, bool),
     ) {
         let (body, sites) = (wire::encode(post), self.sites.clone());
         let packet = embedded::Packet { leg, kind: Kind::Signal, sent_at: now };
         for (&index, member) in sites.get(&site).into_iter().flat_map(|it| it.relays.iter()) {
             let relay = RelayId { site, index };
             if is_meant(member.address.ip()) {
-                self.outbox(leg).send(packet, &Postmark { relay, worker }.to_bytes(), &body);
+                self.outbox(leg).send(packet, &Postmark { relay, worker, is_assured }.to_bytes(), &body);
             }
         }
     }
@@ -103,7 +109,7 @@ fn the_longest_letter_leaves_room_for_a_signals_envelope() {
         from: u16::MAX,
         to: u16::MAX,
         addressee: Addressee::Incarnation(u64::MAX),
-        author: Author { worker: u8::MAX, owner: u64::MAX, last_mile, deadline },
+        author: Author { worker: u8::MAX, owner: u64::MAX, last_mile, deadline, video: VideoRate::MOST },
         content: Content::Piece(vec![u8::MAX; super::framing::HEADER + PIECE]),
     };
     assert!(wire::encode(&Post::Letter(letter)).len() + 64 <= wire::MAX_SEALED);

@@ -51,12 +51,21 @@ pub struct Evidence {
     pub is_new_connection: bool,
 }
 
+impl Evidence {
+    /// Whether it is of a connection that was up, and so has been admitted.
+    pub fn is_of_restart(self) -> bool {
+        self.is_ice && !self.is_new_connection
+    }
+}
+
 impl Claim {
     /// Whether it is for a call of its users with this `usage`, and this `session` if that `is_ice`.
     pub fn fits(&self, now: Instant, usage: &Usage, (is_ice, session): (bool, Option<u64>)) -> bool {
         let (evidence, moved) = (self.evidence, usage.last_from(self.mover));
-        // Each direction's reservation follows its sender. Word of the far client counts only as a sign that it is gone.
-        let has_left = |quiet| moved.map_or(self.mover == Side::Near, |last| now >= last + quiet);
+        // Each direction's reservation follows its sender. So once ICE has settled, a far client that was never here moves nothing.
+        let has_left = |quiet| {
+            moved.map_or(self.mover == Side::Near || usage.is_settling(now), |last| now >= last + quiet)
+        };
         match evidence.stream {
             _ if evidence.session.is_some() && evidence.session == session => has_left(LEFT),
             _ if evidence.is_new_connection || evidence.is_ice != is_ice => false,

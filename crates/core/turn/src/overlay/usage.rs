@@ -94,6 +94,16 @@ impl Usage {
         self.data.into_iter().flatten().fold(self.began, Instant::max)
     }
 
+    /// How long ago it was admitted, or else opened.
+    pub fn age(&self, now: Instant) -> Span {
+        now - self.began
+    }
+
+    /// Whether ICE may still be choosing its pair.
+    pub fn is_settling(&self, now: Instant) -> bool {
+        self.age(now) < SETTLING
+    }
+
     pub fn streams(&self) -> &[u32] {
         &self.streams
     }

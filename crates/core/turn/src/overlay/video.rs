@@ -1,20 +1,25 @@
-//! A pair's reservation for the video that it sends. TURN does not say what a client will send, so video is asked for
-//! when it is seen, follows the rate as that of a party by ICE does, and is given back when it has stopped.
+//! A pair's reservation for the video that it sends. TURN does not say what a client will send. So unless its user name
+//! does, video is asked for when it is seen. It follows the rate as that of a party by ICE does, and is given back when it
+//! has stopped.
 
 use party::Follower;
 use rtp::VIDEO_MEMORY;
 use wire::access::{VideoRequest, VideoStatus};
 use wire::{Bucket, Instant, Span, VideoRate};
 
+use crate::Terms;
 use crate::users::{Permit, Quota};
 
 /// Video that is this far ahead of its reservation has outgrown it. A key frame is a fifth of a second of the stream.
 const LONGEST_BURST: Span = Span::from_millis(400);
 
+/// The same for data that is not RTP, and so has no key frames.
+const LONGEST_BURST_OF_DATA: Span = Span::from_millis(20);
+
 pub struct Video {
     follower: Follower,
-    /// The most that its credential allows, and what the edge last said was reserved.
-    limit: VideoRate,
+    terms: Terms,
+    /// What the edge last said was reserved.
     reserved: VideoRate,
     ahead: Bucket,
     last_packet: Instant,
@@ -23,9 +28,12 @@ pub struct Video {
 }
 
 impl Video {
-    pub fn new(now: Instant, limit: VideoRate) -> Self {
-        let (follower, reserved) = (Follower::new(now, VideoRate::NONE), VideoRate::NONE);
-        Self { follower, limit, reserved, ahead: Bucket::default(), last_packet: now, permit: None }
+    /// It begins by asking for the video in its `terms`, if it may use a `quota` and that has room.
+    pub fn new(now: Instant, terms: Terms, quota: Option<Quota>) -> Self {
+        let permit = quota.filter(|_| terms.video > Some(VideoRate::NONE)).and_then(Quota::take);
+        let first = terms.video.filter(|_| permit.is_some()).unwrap_or_default();
+        let (follower, reserved) = (Follower::new(now, first), VideoRate::NONE);
+        Self { follower, terms, reserved, ahead: Bucket::default(), last_packet: now, permit }
     }
 
     pub fn request(&self) -> VideoRequest {
@@ -39,14 +47,16 @@ impl Video {
         self.permit.is_some()
     }
 
-    /// Counts a packet of so many `bytes` on an admitted call, and says whether there is a new request.
-    pub fn on_packet(&mut self, now: Instant, bytes: usize) -> bool {
-        // The limit is the same for every client unless the backend sets one, so it is no guess at the first rate.
+    /// Counts a `packet` on an admitted call, and says whether there is a new request.
+    pub fn on_packet(&mut self, now: Instant, packet: &[u8]) -> bool {
+        let bytes = packet.len();
+        // The usual limit is the same for every client, so it is no guess at the first rate.
         if self.reserved < VideoRate::LEAST {
-            return self.follower.on_packet(now, bytes, false, self.limit.min(VideoRate::USUAL));
+            return self.follower.on_packet(now, bytes, false, self.terms.video.unwrap_or(VideoRate::USUAL));
         }
-        let has_outgrown = !self.ahead.take(now, bytes, self.reserved.payload(), LONGEST_BURST);
-        self.follower.on_packet(now, bytes, has_outgrown, self.limit)
+        let burst = if rtp::Header::of(packet).is_some() { LONGEST_BURST } else { LONGEST_BURST_OF_DATA };
+        let has_outgrown = !self.ahead.take(now, bytes, self.reserved.payload(), burst);
+        self.follower.on_packet(now, bytes, has_outgrown, self.terms.video_limit())
     }
 
     /// Whether video is dropped. Before the first answer it is sent, and the edge carries it as best effort.
@@ -75,8 +85,10 @@ impl Video {
             self.ahead = Bucket::default();
         }
         if self.reserved > before && (!was_open || self.reserved > self.request().video) {
+            // The far edge may have reserved what the terms say, though the user has no quota left for it.
+            let may_keep = self.permit.is_some() || self.terms.video.is_none();
             self.last_packet = now;
-            self.follower.resume(now, self.reserved);
+            self.follower.resume(now, if may_keep { self.reserved } else { VideoRate::NONE });
             return Some(Outcome::Inherited);
         }
         self.follower.on_status(now, status);
@@ -86,6 +98,6 @@ impl Video {
 
 pub enum Outcome {
     Refused,
-    /// The call has taken over more than it had asked for, and that is now its request.
+    /// The call has been given more than it had asked for, and there is a new request.
     Inherited,
 }

@@ -189,7 +189,7 @@ fn far_call_on(terms: &str) -> (World, Conversation) {
 /// The rates are 1.0, 1.9 and 3.2 Mbit/s, and then 0.5.
 #[test]
 fn the_reservation_follows_the_video_up_to_the_limit_in_the_user_name() {
-    for (terms, limit) in [("", 5_000), ("v3500", 3_500)] {
+    for (terms, first, limit) in [("", 1_500, 5_000), ("v3500", 3_500, 3_500)] {
         let (mut world, mut call) = far_call_on(terms);
         let steps = [(10, 2), (5, 2), (3, 2), (20, 32)].map(|(every_ms, seconds)| {
             call.talk(&mut world, &[AUDIO, Flow { every_ms, ..VIDEO }], seconds);
@@ -197,7 +197,9 @@ fn the_reservation_follows_the_video_up_to_the_limit_in_the_user_name() {
             world.host(LONDON).relay.legs(now).next().unwrap().video_kbps.0
         });
         assert!(
-            matches!(steps, [1_500, 2_000..=5_000, 3_300..=5_000, 700..=800]) && steps[2] <= limit,
+            matches!(steps, [_, 2_000..=5_000, 3_300..=5_000, 700..=800])
+                && steps[0] == first
+                && steps[2] <= limit,
             "{steps:?}"
         );
         assert_eq!(call.fates(&mut world, [AUDIO, VIDEO]).map(|fate| fate.lost), [0, 0]);

@@ -1,6 +1,6 @@
 //! What any TURN server must do.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use meshline_turn::Rules;
 use stun_types::AddressFamily;
@@ -10,10 +10,10 @@ use turn_types::attribute::{
     DontFragment, EvenPort, RequestedAddressFamily, RequestedTransport, ReservationToken,
 };
 use turn_types::message::ALLOCATE;
-use wire::Span;
+use wire::{RelayId, Span};
 
 use crate::client::{CHANNEL, User};
-use crate::world::{LONDON, PARIS, World, ip};
+use crate::world::{LONDON, PARIS, UNIX_START, World, ip};
 
 fn address(text: &str) -> SocketAddr {
     text.parse().unwrap()
@@ -110,11 +110,77 @@ fn private_peers_are_forbidden_however_they_are_written() {
     assert_eq!(user.permit(&mut world, address("[2a00::1]:6000")), Err(443));
     assert_eq!(user.permit(&mut world, address("10.1.0.1:6000")), Ok(()));
 
-    // A permission for a relay's address opens its relayed ports alone.
+    // A permission for a relay's address opens its relayed ports alone, and its lanes to WebRTC.
     let lane = SocketAddr::new(ip(PARIS), 7_400);
     user.permit(&mut world, lane).unwrap();
     user.send(&mut world, lane, b"hello");
     assert_eq!(world.host(LONDON).server.counters().sent_direct, 0);
+}
+
+#[test]
+fn a_lane_is_reached_with_webrtc_alone_and_a_relays_other_ports_get_no_channel() {
+    let mut world = World::lone(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let [before, lane, after] = [7_399, 7_400, 7_401].map(|port| SocketAddr::new(ip(PARIS), port));
+    assert_eq!(
+        [before, after, lane].map(|it| user.bind(&mut world, CHANNEL, it)),
+        [Err(403), Err(403), Ok(())]
+    );
+    // A trunk's hellos, with and without a cookie, and its ping. Then a check, DTLS and RTP.
+    let sent = [4, 8, 24, 28, 0, 22, 0x80].map(|first| {
+        user.send_on_channel(&mut world, &[&[first, 1, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat());
+        world.host(LONDON).server.counters().sent_direct
+    });
+    assert_eq!(sent, [0, 0, 0, 0, 1, 2, 3]);
+    world.arrive(after, user.relayed, b"from another port".into());
+    world.arrive(lane, user.relayed, b"from the edge".into());
+    assert_eq!(
+        user.collect(&mut world).into_iter().map(|it| it.payload).collect::<Vec<_>>(),
+        [b"from the edge"]
+    );
+}
+
+#[test]
+fn an_allocation_at_a_relays_second_address_reaches_peers_of_ipv6_and_the_overlay() {
+    let mut world = World::new(100.0, Rules::default());
+    let second =
+        |relay: RelayId| Ipv6Addr::new(0x2a00, 0, 0, 0, 0, 0, relay.site.0.into(), relay.index.into());
+    for host in world.hosts.values_mut() {
+        for (&site, relays) in std::sync::Arc::make_mut(&mut host.settings.directory).sites.iter_mut() {
+            relays.relays.iter_mut().for_each(|(&index, it)| it.ipv6 = Some(second(RelayId { site, index })));
+        }
+        host.server.follow(host.settings.clone());
+    }
+    let [mut a, mut b] = [(LONDON, 1), (PARIS, 2)].map(|(server, number)| {
+        let mut user = User::new(server, number);
+        user.allocate(&mut world, &[&RequestedAddressFamily::new(AddressFamily::IPV6)]).unwrap();
+        assert_eq!(user.relayed.ip(), second(server));
+        user
+    });
+    let outside = address("[2a01::1]:6000");
+    assert_eq!([peer(), outside].map(|it| a.permit(&mut world, it)), [Err(443), Ok(())]);
+    a.send(&mut world, outside, b"out");
+    world.arrive(outside, a.relayed, b"in".into());
+    b.bind(&mut world, CHANNEL, a.relayed).unwrap();
+    a.permit(&mut world, b.relayed).unwrap();
+    b.send_on_channel(&mut world, b"over");
+    let heard: Vec<_> = a.collect(&mut world).into_iter().map(|it| (it.peer.unwrap(), it.payload)).collect();
+    assert_eq!(heard, [(outside, b"in".into()), (b.relayed, b"over".into())]);
+    assert_eq!((world.outside.len(), world.outside[0].1), (1, outside));
+}
+
+#[test]
+fn a_user_may_come_before_the_expiry_and_has_the_same_quota() {
+    let mut world = World::lone(Rules { allocations_per_user: 1, ..Rules::default() });
+    let names = [
+        format!("ada:{}", UNIX_START - 1),
+        format!("ada:{}", UNIX_START + 9),
+        format!("{}:ada", UNIX_START + 9),
+    ];
+    let mut numbers = 1..;
+    let codes =
+        names.map(|it| User::new(LONDON, numbers.next().unwrap()).named(it).allocate(&mut world, &[]).err());
+    assert_eq!(codes, [Some(401), None, Some(486)]);
 }
 
 #[test]

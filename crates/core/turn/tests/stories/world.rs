@@ -41,6 +41,10 @@ impl Sockets for Wires {
         self.open.insert(port)
     }
 
+    fn open_second(&mut self, port: u16) -> bool {
+        self.open.contains(&port)
+    }
+
     fn close(&mut self, port: u16) {
         assert!(self.open.remove(&port));
     }
@@ -230,7 +234,7 @@ impl World {
         sent.extend(relayed.iter().map(|(to, datagram)| (RELAY_PORT, to, datagram.to_vec())));
         for (port, to, datagram) in sent {
             let (from, far) = (SocketAddr::new(ip(id), port), owner(to));
-            if ip(far) != to.ip() {
+            if to.is_ipv6() || ip(far) != to.ip() {
                 self.outside.push((from, to, datagram));
             } else if !self.cut.contains(&[id.site, far.site]) && !self.cut.contains(&[far.site, id.site]) {
                 let delay =
@@ -252,8 +256,8 @@ fn drop_posts<M>(batches: &mut [Batch<M>]) {
     }
 }
 
-/// The relay at `address`, if one is.
+/// The relay at `address`, if one is. Whatever comes to an address of IPv6 is for London's first.
 fn owner(address: SocketAddr) -> RelayId {
-    let IpAddr::V4(ip) = address.ip() else { panic!("this world has no IPv6") };
+    let IpAddr::V4(ip) = address.ip() else { return LONDON };
     RelayId { site: SiteId(ip.octets()[2]), index: ip.octets()[3].wrapping_sub(1) }
 }

@@ -11,7 +11,7 @@ use wire::{Claims, Credential};
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4};
 
-struct Minter {
+pub struct Minter {
     process: Child,
     url: String,
     token: String,
@@ -31,7 +31,7 @@ impl Minter {
         Self { process, url: line.rsplit_once(' ').unwrap().1.into(), token }
     }
 
-    fn start(fleet: &Deployment, options: &str) -> Self {
+    pub fn start(fleet: &Deployment, options: &str) -> Self {
         let this = Self::spawn(fleet, options);
         this.wait_until_it_avoids(0);
         this
@@ -77,7 +77,7 @@ impl Minter {
         schemas.validate(value, schema.unwrap()).map_err(|error| format!("{error:#}"))
     }
 
-    fn post(&self, path: &str, body: &Value) -> (u16, Value) {
+    pub fn post(&self, path: &str, body: &Value) -> (u16, Value) {
         self.ask("post", path, &body.to_string())
     }
 

@@ -107,6 +107,23 @@ fn coturns_client_loses_nothing_over_udp_tcp_and_tls() {
 }
 
 #[test]
+fn the_shared_tcp_port_has_turns_certificate_and_the_second_address_has_allocations() {
+    let mut fleet = Deployment::plan(&["london ipv6=::1 tcp=7443"], ipv4, "--turn --unsigned-names");
+    fleet.configure(RELAY, |config| {
+        config.turn.as_mut().unwrap().tls =
+            Some(Certificate { cert: "turn.crt".into(), key: "turn.key".into() });
+    });
+    write_keys(&fleet, "first");
+    fleet.start();
+    let site = Site { fleet, ip: std::net::Ipv6Addr::LOCALHOST.into() };
+    site.passes("first", "-y -x -t -S -E first.crt -p 7443");
+
+    let minter = crate::minter::Minter::start(&site.fleet, "");
+    let (_, answer) = minter.post("/v1/turn", &serde_json::json!({ "user": "ada", "site": "london" }));
+    assert_eq!(answer["iceServers"][0]["urls"][2], "turn:[::1]:3478", "{answer}");
+}
+
+#[test]
 fn a_reload_replaces_the_secret_and_the_certificate_under_a_running_call() {
     let site = Site::start(&[]);
     assert!(site.uclient("first", &echo()).contains("403"));

@@ -20,7 +20,7 @@ use crate::document::Document;
 pub struct TcpConfig {
     /// Its addresses, such as `[::]:443`.
     pub listen: Vec<SocketAddr>,
-    /// The TLS certificate. By default it is self-signed, which is enough for the caller library.
+    /// The TLS certificate. By default it is that of `[turn]`, or else self-signed, which is enough for the caller library.
     pub tls: Option<Certificate>,
 }
 
@@ -39,14 +39,19 @@ impl TcpConfig {
         self.tls.iter_mut().flat_map(|tls| [&mut tls.cert, &mut tls.key])
     }
 
-    /// Checks the table, and reads its files.
-    pub(crate) fn load(&self, document: &Document) -> Result<Arc<ServerConfig>, Problem> {
+    /// Checks the table, and reads its files. The port serves TURN too, so it may use the certificate `of_turn`.
+    pub(crate) fn load(
+        &self,
+        document: &Document,
+        of_turn: Option<&Certificate>,
+    ) -> Result<Arc<ServerConfig>, Problem> {
         if self.listen.is_empty() {
             return Err(document.problem("tcp.listen", "there is no address", "give one, such as [::]:443"));
         }
-        match &self.tls {
-            Some(files) => files.load(document, "tcp.tls"),
-            None => self_signed().map_err(|error| Problem::new(error, "report this")),
+        match (&self.tls, of_turn) {
+            (Some(files), _) => files.load(document, "tcp.tls"),
+            (None, Some(files)) => files.load(document, "turn.tls"),
+            (None, None) => self_signed().map_err(|error| Problem::new(error, "report this")),
         }
     }
 }

@@ -146,8 +146,8 @@ impl Turn {
         }
         let commons = Arc::new(Commons::new(&config.rules, u64::from_le_bytes(random())));
         for ((number, orders), queues) in (0..).zip(to_obey).zip(of_workers) {
-            let advertised = settings.member().address.ip();
-            let sockets = Sockets::bind(config.listen, advertised, workers.clone(), number)?;
+            let advertised = (settings.member().address.ip(), settings.member().ipv6);
+            let sockets = Sockets::bind(config.listen, advertised, workers.clone(), number, clock)?;
             crate::addresses::watch([&*sockets.listener], settings.member().private)
                 .map_err(Problem::exhausted)?;
             let plan = plan(settings, config, keys);

@@ -1,41 +1,58 @@
 //! One worker's I/O: its listener, its connections, and a socket for each of its relayed ports.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use net::Socket;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use socket2::{Domain, Type};
 use turn::Client;
 use wire::{Instant, Outbox};
 
 use super::WorkerHandle;
-use super::streams::Connection;
+use super::streams::{Connection, Drops};
 use crate::Problem;
+use crate::clock::Clock;
+
+/// What a relayed port asks for as its receive buffer. It holds 450 packets, and an SFU's key frame may have 200.
+const BUFFER_BYTES: usize = 512 << 10;
+
+/// A relayed port, and whether this is its socket at the relay's second address.
+pub(super) type Place = (u16, bool);
+
+pub(super) struct Relayed {
+    socket: UdpSocket,
+    /// How many of the kernel's drops have been counted.
+    overflows: u64,
+}
 
 pub(super) struct Sockets {
     pub listener: Arc<Socket>,
     /// Datagrams to send from the listener.
     pub to_clients: Outbox,
     pub connections: HashMap<Client, Connection>,
-    /// Messages for which a connection had no room.
-    pub overflows: u64,
-    pub relayed: HashMap<u16, UdpSocket>,
+    /// Packets that were dropped before the server had read them, or after it had passed them.
+    pub drops: Drops,
+    relayed: HashMap<Place, Relayed>,
     /// Says which relayed ports have input.
     pub epoll: Arc<Epoll>,
     /// All the workers, and the number of this one.
     pub workers: Arc<[WorkerHandle]>,
     number: u8,
     relayed_ip: IpAddr,
+    second_ip: Option<Ipv6Addr>,
+    clock: Clock,
 }
 
 impl Sockets {
-    /// Listens at `listen`. `advertised` is the relayed IP address that clients are given.
+    /// Listens at `listen`. The relayed IP addresses that clients are given are `advertised`, and any `second`.
     pub fn bind(
         listen: SocketAddr,
-        advertised: IpAddr,
+        (advertised, second): (IpAddr, Option<Ipv6Addr>),
         workers: Arc<[WorkerHandle]>,
         number: u8,
+        clock: Clock,
     ) -> Result<Self, Problem> {
         let listener =
             Socket::bind_shared(listen).map_err(|error| Problem::listening("turn.listen", listen, &error))?;
@@ -59,29 +76,66 @@ impl Sockets {
             listener: Arc::new(listener),
             to_clients: Outbox::default(),
             connections: HashMap::new(),
-            overflows: 0,
+            drops: Drops::default(),
             relayed: HashMap::new(),
             epoll: Arc::new(epoll),
             workers,
             number,
             relayed_ip,
+            second_ip: second
+                .map(|ip| if UdpSocket::bind((ip, 0)).is_ok() { ip } else { Ipv6Addr::UNSPECIFIED }),
+            clock,
         })
+    }
+
+    fn listen(&mut self, ip: IpAddr, place @ (port, is_second): Place) -> std::io::Result<()> {
+        let address = SocketAddr::new(ip, port);
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        if !net::is_for_clients(&socket) {
+            return Err(std::io::ErrorKind::QuotaExceeded.into());
+        } else if is_second {
+            socket.set_only_v6(true)?;
+        }
+        socket.set_recv_buffer_size(BUFFER_BYTES)?;
+        socket.bind(&address.into())?;
+        self.epoll.add(
+            &socket,
+            EpollEvent::new(EpollFlags::EPOLLIN, u64::from(port) | u64::from(is_second) << 16),
+        )?;
+        self.relayed.insert(place, Relayed { socket: socket.into(), overflows: 0 });
+        Ok(())
+    }
+
+    /// The socket that an `event` of `epoll` is for.
+    pub fn place_of(event: &EpollEvent) -> Place {
+        (event.data() as u16, event.data() >> 16 != 0)
+    }
+
+    pub fn receive(&self, place: Place, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
+        self.relayed.get(&place)?.socket.recv_from(buffer).ok()
+    }
+
+    /// Counts what the kernel has dropped at a socket that has a backlog.
+    pub fn note_backlog(&mut self, place: Place) {
+        if let Some(Relayed { socket, overflows }) = self.relayed.get_mut(&place) {
+            let before = std::mem::replace(overflows, net::overflows(socket));
+            self.drops.overflows += overflows.saturating_sub(before);
+        }
     }
 }
 
 impl turn::Sockets for Sockets {
     fn open(&mut self, port: u16) -> bool {
-        let Ok(socket) = UdpSocket::bind((self.relayed_ip, port)) else { return false };
-        let input = EpollEvent::new(EpollFlags::EPOLLIN, port.into());
-        let is_open = net::is_for_clients(&socket)
-            && socket.set_nonblocking(true).is_ok()
-            && self.epoll.add(&socket, input).is_ok();
-        self.relayed.extend(is_open.then_some((port, socket)));
-        is_open
+        self.listen(self.relayed_ip, (port, false)).is_ok()
+    }
+
+    fn open_second(&mut self, port: u16) -> bool {
+        self.second_ip.is_some_and(|ip| self.listen(ip.into(), (port, true)).is_ok())
     }
 
     fn close(&mut self, port: u16) {
-        self.relayed.remove(&port);
+        self.relayed.remove(&(port, false));
+        self.relayed.remove(&(port, true));
     }
 
     fn send_to_client(&mut self, client: Client, message: &[u8]) {
@@ -92,13 +146,17 @@ impl turn::Sockets for Sockets {
         if client.connection.is_none() {
             self.to_clients.join_until(client.address, parts, expires);
         } else if let Some(connection) = self.connections.get(&client) {
-            self.overflows += u64::from(!connection.send(parts, expires));
+            connection.send(self.clock.now(), parts, expires, &mut self.drops);
         }
     }
 
     fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]) {
-        if let Some(socket) = self.relayed.get(&port) {
-            socket.send_to(datagram, peer).ok();
+        if let Some(Relayed { socket, .. }) =
+            self.relayed.get(&(port, peer.is_ipv4() != self.relayed_ip.is_ipv4()))
+        {
+            let is_full =
+                socket.send_to(datagram, peer).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock);
+            self.drops.overflows += u64::from(is_full);
         }
     }
 

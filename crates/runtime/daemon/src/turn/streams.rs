@@ -1,10 +1,11 @@
 //! TURN over TCP and TLS: splits each connection's byte stream into messages for one of the workers.
 
+use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use turn::Client;
 use wire::Instant;
 
@@ -13,35 +14,76 @@ use crate::Problem;
 use crate::clock::Clock;
 use crate::tcp::{self, Accepted, Acceptor, Arrival, Expiry, Protocol, Service, Tls};
 
-/// Length of a client's send queue: a key frame, or 300 ms of video. When it is full, new messages are dropped.
-const WAITING_MESSAGES: usize = 64;
+/// The most packets that wait for a client, however young they are: 400 ms of a user's whole rate.
+const WAITING_PACKETS: usize = 1_024;
 
-/// Further places that only answers may take, since a client does not repeat a request over TCP (RFC 8489, section 6.2.2).
+/// The most answers. They have their own places, since a client does not repeat a request over TCP (RFC 8489, section 6.2.2).
 const WAITING_ANSWERS: usize = 64;
 
 /// A message, and when it expires.
 type Expiring = (Vec<u8>, Instant);
 
+/// What waits to be written to a connection. A key frame fits, and a packet stays only until it is late.
+#[derive(Default)]
+struct Backlog {
+    /// The answers, and the packets.
+    queues: Mutex<[VecDeque<Expiring>; 2]>,
+    has_grown: Notify,
+}
+
+impl Backlog {
+    fn lock(&self) -> MutexGuard<'_, [VecDeque<Expiring>; 2]> {
+        self.queues.lock().expect("no thread panics while it holds this")
+    }
+
+    fn pop(&self) -> Option<Expiring> {
+        self.lock().iter_mut().find_map(VecDeque::pop_front)
+    }
+
+    async fn next(&self) -> Expiring {
+        loop {
+            match self.pop() {
+                Some(message) => return message,
+                None => self.has_grown.notified().await,
+            }
+        }
+    }
+}
+
 /// The worker's handle to a connection. Dropping it closes the connection.
 pub(super) struct Connection {
-    messages: mpsc::Sender<Expiring>,
+    backlog: Arc<Backlog>,
     _hold: oneshot::Sender<()>,
     /// It had no allocation at the last sweep.
     pub was_idle: bool,
 }
 
+/// How many messages a connection has dropped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Drops {
+    pub late: u64,
+    pub overflows: u64,
+}
+
 impl Connection {
     /// With what there is to write to it, and a signal of its being dropped.
-    fn new() -> (Self, mpsc::Receiver<Expiring>, oneshot::Receiver<()>) {
-        let ((messages, to_write), (hold, let_go)) =
-            (mpsc::channel(WAITING_MESSAGES + WAITING_ANSWERS), oneshot::channel());
-        (Self { messages, _hold: hold, was_idle: false }, to_write, let_go)
+    fn new() -> (Self, Arc<Backlog>, oneshot::Receiver<()>) {
+        let (backlog, (hold, let_go)) = (Arc::<Backlog>::default(), oneshot::channel());
+        (Self { backlog: backlog.clone(), _hold: hold, was_idle: false }, backlog, let_go)
     }
 
-    /// Says whether there was room.
-    pub fn send(&self, parts: &[&[u8]], expires: Instant) -> bool {
-        let has_room = expires == Instant::NEVER || self.messages.capacity() > WAITING_ANSWERS;
-        has_room && self.messages.try_reserve().map(|place| place.send((parts.concat(), expires))).is_ok()
+    /// Queues a message if there is room. One that never `expires` is an answer.
+    pub fn send(&self, now: Instant, parts: &[&[u8]], expires: Instant, drops: &mut Drops) {
+        let (message, is_packet) = (parts.concat(), expires != Instant::NEVER);
+        let queue = &mut self.backlog.lock()[usize::from(is_packet)];
+        while queue.pop_front_if(|(_, expires)| now >= *expires).is_some() {
+            drops.late += 1;
+        }
+        if queue.len() == if is_packet { WAITING_PACKETS } else { WAITING_ANSWERS } {
+            return drops.overflows += 1;
+        }
+        queue.push_back((message, expires));
+        self.backlog.has_grown.notify_one();
     }
 }
 
@@ -82,18 +124,18 @@ async fn converse(
     (clock, arrival, expiry): (Clock, Arrival, Expiry),
     client: Client,
     worker_handle: &WorkerHandle,
-    mut to_write: mpsc::Receiver<Expiring>,
+    to_write: Arc<Backlog>,
 ) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(stream);
     let write = async {
-        while let Some((message, expires)) = to_write.recv().await {
+        loop {
+            let (message, expires) = to_write.next().await;
             let expires = (expires != Instant::NEVER).then(|| clock.since_boot_at(expires));
             expiry.write(&mut writer, &message, expires).await?;
             if let count @ 1.. = expiry.take_expired() {
-                worker_handle.tell(move |worker, _| worker.expired += count).await;
+                worker_handle.tell(move |worker, _| worker.sockets.drops.late += count).await;
             }
         }
-        Ok(())
     };
     tokio::select! {
         ended = read(BufReader::new(reader), || clock.at(arrival.get()), client, worker_handle) => ended,
@@ -127,11 +169,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_answer_is_queued_behind_any_amount_of_media() {
-        let (connection, mut to_write, _) = Connection::new();
-        assert_eq!((0..1_000).filter(|_| connection.send(&[b"media"], Instant(1))).count(), WAITING_MESSAGES);
-        connection.send(&[b"answer"], Instant::NEVER);
-        let queued: Vec<_> = std::iter::from_fn(|| to_write.try_recv().ok()).collect();
-        assert_eq!((queued.len(), &queued.last().unwrap().0[..]), (WAITING_MESSAGES + 1, &b"answer"[..]));
+    fn an_answer_is_queued_beside_any_amount_of_media() {
+        let ((connection, to_write, _), drops) = (Connection::new(), &mut Drops::default());
+        (0..2_000).for_each(|_| connection.send(Instant(0), &[b"media"], Instant(1), drops));
+        connection.send(Instant(0), &[b"answer"], Instant::NEVER, drops);
+        let queued: Vec<_> = std::iter::from_fn(|| to_write.pop()).collect();
+        assert_eq!((queued.len(), &queued[0].0[..]), (WAITING_PACKETS + 1, &b"answer"[..]));
+        assert_eq!(*drops, Drops { late: 0, overflows: 2_000 - WAITING_PACKETS as u64 });
+    }
+
+    #[test]
+    fn a_key_frame_waits_whole_until_it_is_late() {
+        let ((connection, to_write, _), drops) = (Connection::new(), &mut Drops::default());
+        for (frame, now) in [0, 300, 400].into_iter().enumerate() {
+            (0..200)
+                .for_each(|_| connection.send(Instant(now), &[&[frame as u8]], Instant(now + 400), drops));
+        }
+        let frames: Vec<_> = std::iter::from_fn(|| to_write.pop()).map(|it| it.0[0]).collect();
+        assert_eq!((frames, *drops), ([[1; 200], [2; 200]].concat(), Drops { late: 200, overflows: 0 }));
     }
 }

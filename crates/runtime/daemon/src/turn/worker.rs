@@ -44,8 +44,6 @@ pub(super) struct Worker {
     /// How many packets for the overlay it had read at its last report of its load, and how many others it has since.
     reported_packets: u64,
     other_datagrams: u64,
-    /// Packets that grew late after the server had passed them, or that the kernel refused.
-    pub expired: u64,
     newcomers: VecDeque<Client>,
     next_sweep: Instant,
     clock: Clock,
@@ -76,7 +74,6 @@ impl Worker {
             spool: Spool::default(),
             reported_packets: 0,
             other_datagrams: 0,
-            expired: 0,
             newcomers,
             next_sweep: now,
             clock,
@@ -197,20 +194,26 @@ impl Worker {
     }
 
     pub fn counters(&self) -> Counters {
-        let overflows = self.sockets.listener.overflows() + self.sockets.overflows;
-        self.server.counters() + Counters { overflows, late_dropped: self.expired, ..Counters::default() }
+        let overflows = self.sockets.listener.overflows() + self.sockets.drops.overflows;
+        self.server.counters()
+            + Counters { overflows, late_dropped: self.sockets.drops.late, ..Counters::default() }
     }
 
     fn read_peers(&mut self, buffer: &mut [u8]) -> usize {
         let mut events = [EpollEvent::empty(); PORTS_IN_A_TURN];
         let ready = self.sockets.epoll.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0);
         let now = self.clock.now();
-        for port in events[..ready].iter().map(|event| event.data() as u16) {
-            for _ in 0..DATAGRAMS_PER_PORT {
-                let received = self.sockets.relayed.get(&port).map(|socket| socket.recv_from(buffer));
-                let Some(Ok((length, peer))) = received else { break };
-                self.other_datagrams += 1;
+        for place @ (port, _) in events[..ready].iter().map(Sockets::place_of) {
+            let mut count = 0;
+            while count < DATAGRAMS_PER_PORT
+                && let Some((length, peer)) = self.sockets.receive(place, buffer)
+            {
+                count += 1;
                 self.server.handle_peer(now, port, peer, &buffer[..length], &mut self.sockets);
+            }
+            self.other_datagrams += count as u64;
+            if count == DATAGRAMS_PER_PORT {
+                self.sockets.note_backlog(place);
             }
         }
         ready
@@ -225,7 +228,7 @@ impl Worker {
         sender.send(listener, answers.map(|(_, to, it, _)| (to, it)));
         let packets = to_clients.with_expiry().filter(|&(.., expires)| expires != Instant::NEVER);
         let packets = packets.map(|(_, to, it, at)| (to, it, self.clock.since_boot_at(at)));
-        self.expired += sender.send_in_time(listener, packets) as u64;
+        self.sockets.drops.late += sender.send_in_time(listener, packets) as u64;
         self.sockets.to_clients.clear();
         if now >= self.next_sweep {
             self.next_sweep = now + GRACE;

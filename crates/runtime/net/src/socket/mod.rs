@@ -139,14 +139,17 @@ impl Socket {
 
     /// How often the kernel has dropped input because this socket was not read in time.
     pub fn overflows(&self) -> u64 {
-        let mut table = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
-        let (fd, mut len) = (self.socket.as_raw_fd(), size_of_val(&table) as libc::socklen_t);
-        // SAFETY: the kernel writes at most `len` bytes, which is the size of `table`.
-        unsafe {
-            libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, table.as_mut_ptr().cast(), &mut len)
-        };
-        table[libc::SK_MEMINFO_DROPS as usize].into()
+        overflows(&self.socket)
     }
+}
+
+/// How often the kernel has dropped input because a `socket` was not read in time.
+pub fn overflows(socket: &UdpSocket) -> u64 {
+    let mut table = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let (fd, mut len) = (socket.as_raw_fd(), size_of_val(&table) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `len` bytes, which is the size of `table`.
+    unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, table.as_mut_ptr().cast(), &mut len) };
+    table[libc::SK_MEMINFO_DROPS as usize].into()
 }
 
 impl AsFd for Socket {

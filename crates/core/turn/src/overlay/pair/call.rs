@@ -14,10 +14,10 @@ use crate::overlay::takeover::Tenure;
 use crate::overlay::usage::Usage;
 use crate::overlay::video::{Outcome, Video};
 use crate::overlay::{Context, News, Verdict};
-use crate::users::{CallQuotas, Permit};
+use crate::users::{CallQuotas, Permit, Quota};
 
 /// The interval at which an invitation is retransmitted, and the one at which an admitted call is reviewed.
-const INVITE_EVERY: Span = Span::from_millis(250);
+pub const INVITE_EVERY: Span = Span::from_millis(250);
 const REVIEW_EVERY: Span = Span::from_secs(1);
 
 /// A call that is not admitted is given up after this long: admission decides within 6 s.
@@ -79,7 +79,7 @@ impl Pair {
 
     /// Opens the call if it is not open. After an invitation it counts against the far user's quota alone, so that nobody
     /// can use up another's.
-    pub(super) fn want(&mut self, cx: &mut Context) {
+    pub(super) fn want(&mut self, cx: &mut Context, video_quota: Option<Quota>) {
         if self.call.is_some() || cx.now < self.not_before {
             return;
         }
@@ -96,7 +96,7 @@ impl Pair {
             next_note: cx.now,
             usage: Usage::new(cx.now),
             tenure: Tenure::default(),
-            video: Video::new(cx.now, terms.video),
+            video: Video::new(cx.now, terms, video_quota),
             handed: RecentPackets::new(COPY_MEMORY + terms.deadline.extra()),
             _permit,
         }));
@@ -106,7 +106,7 @@ impl Pair {
         self.tell_edge(
             cx,
             ToEdge::Join {
-                video_limit: terms.video,
+                video_limit: terms.video_limit(),
                 homes: [cx.shared.site, self.far.site],
                 last_mile: self.last_mile.least(),
                 user: self.near.user,
@@ -114,8 +114,8 @@ impl Pair {
             },
         );
         self.attach(cx, false);
-        if let Some((edge, Author { last_mile, deadline, .. })) = self.far_end {
-            self.tell_edge(cx, ToEdge::Expect { edge, last_mile, deadline });
+        if let Some((edge, Author { last_mile, deadline, video, .. })) = self.far_end {
+            self.tell_edge(cx, ToEdge::Expect { edge, last_mile, deadline, video });
         }
         self.alarm = cx.now;
     }
@@ -126,7 +126,7 @@ impl Pair {
         let is_paused = self.call.is_none() && cx.now < self.not_before;
         let take = || if is_paused { quotas.audio.take() } else { quotas.open(cx.now) };
         let Some(permit) = self.permit.take().or_else(take) else { return false };
-        self.want(cx);
+        self.want(cx, Some(quotas.video));
         self.permit = self.call.is_some().then_some(permit);
         true
     }
@@ -179,6 +179,7 @@ impl Pair {
     fn on_refusal(&mut self, cx: &mut Context, Refusal { reason, retry_after }: Refusal) {
         cx.counters.calls_refused += 1;
         self.is_refused = true;
+        self.tell_site_of_refusal(cx);
         self.leave(cx, retry_after.max(PAUSE));
         self.decide(cx, reason.age_ms().map_or(Verdict::Refused, |age_ms| Verdict::Slow { age_ms }));
     }

@@ -1,15 +1,18 @@
-//! What a pair says to other servers outside its call, and hears from them: checks, invitations and claims.
+//! What a pair says to other servers outside its call, and hears from them: checks, invitations, claims and refusals.
 
 use wire::embedded::ToEdge;
 use wire::{Kind, RelayId};
 
 use super::Pair;
+use super::call::INVITE_EVERY;
 use crate::overlay::framing::Deframed;
 use crate::overlay::hello::Meant;
 use crate::overlay::post::{self, Addressee, Author, Content, Letter, Post};
+use crate::overlay::refusals::Session;
 use crate::overlay::takeover::{Claim, Evidence, Tenure};
 use crate::overlay::usage::Side;
 use crate::overlay::{Context, News};
+use crate::users::CallQuotas;
 
 impl Pair {
     /// Whether the far server is of release `6a4c57e6` or earlier. It reads no posts, so checks need the call.
@@ -19,15 +22,22 @@ impl Pair {
 
     pub fn on_hello(&mut self, cx: &mut Context) {
         self.has_had_hello = true;
-        self.want(cx);
+        self.want(cx, None);
     }
 
     /// Takes a letter from `relay`, and returns the payload for the client if that is what it brought.
-    pub fn on_letter(&mut self, cx: &mut Context, relay: RelayId, letter: Letter) -> Option<Vec<u8>> {
+    pub fn on_letter(
+        &mut self,
+        cx: &mut Context,
+        relay: RelayId,
+        letter: Letter,
+        quotas: CallQuotas,
+    ) -> Option<Vec<u8>> {
         self.far_end = Some((relay, letter.author));
         match letter.content {
             Content::Invitation(evidence) => {
-                self.want(cx);
+                // A client that has checked the pair wants the call too.
+                self.want(cx, self.last_mile.is_ice().then_some(quotas.video));
                 evidence.into_iter().for_each(|evidence| self.ask_site(cx, Side::Far, evidence));
             }
             Content::Piece(body) => match self.deframer.deframe(Kind::Signal, &body) {
@@ -41,22 +51,22 @@ impl Pair {
         None
     }
 
-    pub(super) fn send_by_post(&mut self, cx: &mut Context, payload: &[u8]) {
+    pub(super) fn send_by_post(&mut self, cx: &mut Context, payload: &[u8], is_assured: bool) {
         cx.counters.sent_unreserved += 1;
         for (head, piece) in self.framer.frame(Kind::Signal, payload, post::PIECE) {
-            self.write_letter(cx, Content::Piece([&head, piece].concat()));
+            self.write_letter(cx, Content::Piece([&head, piece].concat()), is_assured);
         }
     }
 
     pub(super) fn invite(&self, cx: &mut Context, evidence: Option<Evidence>) {
-        self.write_letter(cx, Content::Invitation(evidence));
+        self.write_letter(cx, Content::Invitation(evidence), evidence.is_some_and(Evidence::is_of_restart));
         if self.far_end.is_none() {
             let hello = cx.shared.hellos.write(cx.now, self.near.port, self.far.address, self.meant);
             cx.shared.news.push_back((self.near.port, News::Hello(self.far.address, hello)));
         }
     }
 
-    fn write_letter(&self, cx: &mut Context, content: Content) {
+    fn write_letter(&self, cx: &mut Context, content: Content, is_assured: bool) {
         let addressee = match self.meant {
             Meant::MadeBy(time) => Addressee::OlderThan(cx.now - time),
             Meant::Incarnation(incarnation) => Addressee::Incarnation(incarnation),
@@ -66,6 +76,7 @@ impl Pair {
             owner: self.near.owner.0,
             last_mile: self.last_mile.least(),
             deadline: self.near.terms.deadline,
+            video: self.near.terms.video.unwrap_or_default(),
         };
         let (far, worker) = (self.far, self.far_end.map(|(_, it)| it.worker));
         let letter = Letter { from: self.near.port, to: far.address.port(), addressee, author, content };
@@ -74,11 +85,11 @@ impl Pair {
             self.leg,
             (far.site, worker),
             |ip| ip == far.address.ip(),
-            &Post::Letter(letter),
+            (&Post::Letter(letter), is_assured),
         );
     }
 
-    /// Claims, at both sites, the place of the call that this one continues, if that is due. Says whether it was.
+    /// Claims, at both sites, the place of the call that this one continues, if that is due. Says whether it has.
     ///
     /// Its client has sent this `data`, or else has bound a channel.
     pub(super) fn claim(&mut self, cx: &mut Context, data: Option<&[u8]>) -> bool {
@@ -89,8 +100,15 @@ impl Pair {
         }
         data.inspect(|data| call.usage.on_packet(cx.now, Side::Near, data));
         let (stream, is_new_connection) = (data.and_then(rtp::sender), call.usage.is_new_connection());
+        // With no evidence it could take the place of any call that pauses. So it claims only if admission is slow to come.
+        let is_needless = stream.is_none()
+            && !self.last_mile.is_ice()
+            && (call.is_admitted || call.usage.age(cx.now) < INVITE_EVERY);
         if had_yielded {
             self.tell_edge(cx, ToEdge::Reclaim);
+        }
+        if is_needless {
+            return false;
         }
         let evidence =
             Evidence { session: self.session, stream, is_ice: self.last_mile.is_ice(), is_new_connection };
@@ -102,7 +120,35 @@ impl Pair {
     fn ask_site(&self, cx: &mut Context, mover: Side, evidence: Evidence) {
         let Some((_, far)) = self.far_end.filter(|_| self.call.is_some()) else { return };
         let claim = Claim { heir: self.leg, owners: [self.near.owner.0, far.owner], mover, evidence };
-        cx.shared.post(cx.now, self.leg, (cx.shared.site, None), |_| true, &Post::Claim(claim));
+        cx.shared.post(
+            cx.now,
+            self.leg,
+            (cx.shared.site, None),
+            |_| true,
+            (&Post::Claim(claim), evidence.is_of_restart()),
+        );
+    }
+
+    /// Its client's ICE session, if it has sent a check.
+    fn own_session(&self) -> Option<Session> {
+        Some(Session { owner: self.near.owner.0, digest: self.session? })
+    }
+
+    /// Whether its client's connection has been refused on another pair.
+    pub(super) fn is_refused_elsewhere(&self, cx: &Context) -> bool {
+        self.call.is_none() && self.own_session().is_some_and(|it| cx.shared.refusals.contains(cx.now, it))
+    }
+
+    pub(super) fn tell_site_of_refusal(&self, cx: &mut Context) {
+        if let Some(session) = self.own_session() {
+            cx.shared.post(
+                cx.now,
+                self.leg,
+                (cx.shared.site, None),
+                |_| true,
+                (&Post::Refusal(session), false),
+            );
+        }
     }
 
     /// Yields to a `claim` of its own user's from `relay`, if that is for this call. Says whether it has.

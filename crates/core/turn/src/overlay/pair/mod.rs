@@ -166,7 +166,11 @@ impl Pair {
         // What comes faster than speech counts as video, whatever it looks like.
         let may_post = kind == Kind::Audio && !self.is_refused && !self.is_far_end_without_posts();
         let is_stun = rtp::is_stun(payload);
-        if !(may_post && is_stun) {
+        if may_post && is_stun {
+            if self.is_refused_elsewhere(cx) {
+                return cx.counters.unadmitted += 1;
+            }
+        } else {
             let is_within_quota = self.acquire(cx, quotas)
                 && (kind != Kind::Video
                     || self.call.as_mut().is_none_or(|it| it.video.acquire(cx.now, quotas.video)));
@@ -182,7 +186,7 @@ impl Pair {
         if self.is_admitted() {
             self.forward(cx, sent_at, kind, payload);
         } else if may_post && (is_stun || starts_handshake()) {
-            self.send_by_post(cx, payload);
+            self.send_by_post(cx, payload, is_stun && quotas.assures_check(cx.now, payload.len()));
         } else {
             self.wait(cx, sent_at, kind, payload);
         }
@@ -190,8 +194,7 @@ impl Pair {
 
     fn forward(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
         if let Some(call) = self.call.as_mut().filter(|_| kind == Kind::Video) {
-            let (has_asked, is_refused) =
-                (call.video.on_packet(cx.now, payload.len()), call.video.is_refused());
+            let (has_asked, is_refused) = (call.video.on_packet(cx.now, payload), call.video.is_refused());
             if has_asked {
                 self.attach(cx, false);
             }

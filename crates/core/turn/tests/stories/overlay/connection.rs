@@ -19,10 +19,11 @@ pub const USERS: [&str; 2] = ["alice", "bob"];
 pub const FIRST: [RelayId; 2] = [LONDON, NEW_YORK];
 pub const SECOND: [RelayId; 2] = [RelayId { index: 1, ..LONDON }, RelayId { index: 1, ..NEW_YORK }];
 
-/// An allocation of `name`, from an address that no other client has.
+/// An allocation of `name`, from an address that no other client has. The name may begin with terms and a colon.
 pub fn allocate(world: &mut World, name: &str, server: RelayId) -> User {
     let number = world.hosts.values().map(|it| it.server.counters().allocated).sum::<u64>();
-    let mut user = User::new(server, 0).named(format!("{}:{name}", UNIX_START + 3_600));
+    let colon = if name.contains(':') { "" } else { ":" };
+    let mut user = User::new(server, 0).named(format!("{}{colon}{name}", UNIX_START + 3_600));
     user.client.address.set_port(number as u16 + (world.now.0 / 1_000 % 60_000) as u16);
     user.client.address.set_ip([192, 0, 3 + (number >> 8) as u8, number as u8].into());
     user.allocate(world, &[]).unwrap();

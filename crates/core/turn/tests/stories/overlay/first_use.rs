@@ -4,7 +4,7 @@ use meshline_turn::Rules;
 use wire::Span;
 
 use super::connection::*;
-use super::{AUDIO, calls};
+use super::{AUDIO, VIDEO, calls, cameras};
 use crate::client::CHANNEL;
 use crate::world::{LONDON, NEW_YORK, World};
 
@@ -69,10 +69,10 @@ fn a_handshake_waits_for_admission_for_one_round_trip_at_most() {
 }
 
 #[test]
-fn a_refused_call_finishes_no_handshake_and_then_fails_its_checks_until_there_is_room() {
+fn a_refused_call_finishes_no_handshake_and_then_fails_all_its_checks_until_there_is_room() {
     let mut world = World::new(1.0, Rules::default());
     let mut others = fill(&mut world);
-    let mut call = checked_pair(&mut world, USERS, FIRST, 1);
+    let [mut call, mut spare] = [FIRST, SECOND].map(|servers| checked_pair(&mut world, USERS, servers, 1));
     call.parties[1].send_on_channel(&mut world, &CLIENT_HELLO);
     for side in [0, 1, 0, 1, 0, 1, 0, 1] {
         assert!(!call.carries(&mut world, side, &FINISHED));
@@ -80,12 +80,37 @@ fn a_refused_call_finishes_no_handshake_and_then_fails_its_checks_until_there_is
     let [a, b] = &mut call.parties;
     check(&mut world, a, b, 1);
     assert_eq!(b.collect(&mut world), []);
+    let [c, d] = &mut spare.parties;
+    for (session, arrives) in [(1, 0), (2, 1)] {
+        check(&mut world, c, d, session);
+        assert_eq!(d.collect(&mut world).len(), arrives, "on another pair, in session {session}");
+    }
 
     others[0][0].refresh(&mut world, 0).unwrap();
     world.run(Span::from_secs(6));
     check(&mut world, a, b, 1);
     assert_eq!(b.collect(&mut world).len(), 1);
     assert!(call.connects(&mut world));
+}
+
+/// The link has room for one such call, and for more of audio.
+#[test]
+fn a_call_whose_user_names_state_video_is_admitted_with_that_or_refused() {
+    let mut world = World::new(3.0, Rules::default());
+    let mut first = checked_pair(&mut world, ["v1500:alice", "v1500:bob"], FIRST, 1);
+    assert!(first.connects(&mut world) && cameras(&world) == 2);
+    assert_eq!(first.loses(&mut world, [AUDIO, VIDEO], 1), 0);
+    assert!(!checked_pair(&mut world, ["v1500:carol", "v1500:dan"], SECOND, 2).connects(&mut world));
+    assert!(checked_pair(&mut world, ["carol", "dan"], SECOND, 3).connects(&mut world));
+}
+
+#[test]
+fn stated_video_counts_against_each_users_quota() {
+    let mut world = World::new(100.0, Rules { video_calls_per_user: 1, ..Rules::default() });
+    for session in [1, 2] {
+        assert!(checked_pair(&mut world, ["v1500:alice", "v1500:bob"], FIRST, session).connects(&mut world));
+        assert_eq!((calls(&world), cameras(&world)), (session.into(), 2));
+    }
 }
 
 #[test]

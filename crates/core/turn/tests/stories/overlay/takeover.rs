@@ -181,6 +181,12 @@ fn a_client_without_ice_takes_the_place_of_a_call_in_which_it_alone_has_fallen_s
     let mut world = World::new(1.0, Rules::default());
     let mut first = bind(&mut world, FIRST).unwrap();
     first.talk(&mut world, &[AUDIO], 1);
+    world.run(Span::from_millis(600));
+    first.parties[1].send_on_channel(&mut world, &[0x80; 20]);
+    bind(&mut world, SECOND).unwrap();
+    assert_eq!(yielded(&world), 0, "there is room for both");
+
+    first.talk(&mut world, &[AUDIO], 1);
     fill(&mut world);
     assert_eq!(bind(&mut world, SECOND).err(), Some(508), "both are silent");
 
