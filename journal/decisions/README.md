@@ -48,7 +48,9 @@
 - [A service that mints](clients/a-service-that-mints.md)
 - [A sidecar for media servers](clients/a-sidecar-for-servers.md)
 - [A stalled TCP connection: stop writing, and do not reset it](clients/a-stalled-tcp-connection.md)
+- [A TURN call keeps its place](clients/a-turn-call-keeps-its-place.md)
 - [A wait is forgiven only on evidence](clients/a-wait-is-forgiven-only-on-evidence.md)
+- [Admitting a TURN call when it is used](clients/admitting-a-turn-call-when-it-is-used.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
 - [One reader of RTP, for ICE and TURN](clients/one-reader-of-rtp.md)
@@ -62,6 +64,7 @@
 - [The edge as the far end of ICE](clients/the-edge-as-the-far-end-of-ice.md)
 - [The rules of the ICE agent](clients/the-rules-of-the-ice-agent.md)
 - [The rules of the TURN server](clients/the-rules-of-the-turn-server.md)
+- [TURN for every network](clients/turn-for-every-network.md)
 - [TURN on the overlay](clients/turn-on-the-overlay.md)
 - [TURN without a caller](clients/turn-without-a-caller.md)
 - [What a standby may send when a browser's edge dies](clients/what-a-standby-may-send.md)
