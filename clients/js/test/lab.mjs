@@ -2,7 +2,8 @@
 
 import { execFile, spawn } from "node:child_process";
 import { createHmac } from "node:crypto";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, writeFileSync } from "node:fs";
+import { rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -103,8 +104,9 @@ export class Lab {
     return promisify(execFile)(MESHLINE, ["lab", verb, "--dir", this.dir, ...flags]);
   }
 
-  #stop() {
+  /** Relays outlive the lab by a moment, and may still make a file. Unlike `rmSync`, `rm` lists a folder again when it retries. */
+  async #stop() {
     this.#process.kill("SIGKILL");
-    rmSync(this.#folder, { recursive: true, force: true, maxRetries: 10 });
+    await rm(this.#folder, { recursive: true, force: true, maxRetries: 10 });
   }
 }
