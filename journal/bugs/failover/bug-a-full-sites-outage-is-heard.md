@@ -1,6 +1,6 @@
 # At the peak, nearly all callers of a site that goes dark hear a gap
 
-Status: mended for the library. WebRTC parties still hear a dark site, for other reasons
+Status: partly mended. The routing is; a fallback relay can still be too busy, and WebRTC parties hear a dark site for other reasons
 
 **Found by** the benchmark at peak load.
 
@@ -42,6 +42,17 @@ The fault table had almost no calls within one site, so it never showed this. Th
 | 600 seeds of the two sweeps: usable; seeds that failed | 82.0; 9 | 83.3; 5 |
 
 It costs no admitted calls or bytes in the simulator. On another machine the trial kept 99 to 100% in five runs of six, and 49% in the other.
+
+These are five runs of `bench peak --parallel` for each program, in turn, on 32 EPYC cores. The fix is `a5853219`.
+
+| usable of those hit, % | `6a4c57e6` | with the fix | median calls admitted |
+|---|---|---|---|
+| `sites-dark` | 1.8, 0.5, 0.6, 0.6, 0.5 | 100, 99.7, 100, 100, 99.8 | 1,882; 1,870 |
+| `sites-restart` | 0.6, 0, 0.3, 0.4, 1.1 | 24.1, 47.9, 100, 100, 100 | 2,002; 1,892 |
+| `neighbour-dark` | 89.2, 40.8, 4.3, 0, 0 | 0.4, 0, 26.6, 69.8, 62.7 | 1,396; 1,408 |
+
+In the first run with the fix the machine's cores waited 83 s for their host, against under 1 s in the other four. Its `sites-restart` broke promise 4, as did one run of `6a4c57e6`.
+The 47.9% was not traced. It is about half, so one of the two fallback relays may have fallen behind. `neighbour-dark` gained nothing: its one relay is 70% busy before it takes as many calls again.
 
 | also tried, in the simulator | gains | costs |
 |---|---|---|
