@@ -9,6 +9,7 @@
 
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
+- [At the peak, nearly all callers of a site that goes dark hear a gap](bug-a-full-sites-outage-is-heard.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
 - [A call whose issuer was removed is lost after an absence, or a restart of the fleet](bug-a-removed-issuers-call-is-lost.md)
@@ -32,7 +33,6 @@
 - [A drained relay turned away a party of a call that it was keeping](bug-a-drain-turned-away-a-restarted-party.md)
 - [A caller falls back to a site that has no link to its measured home](bug-a-fallback-site-without-a-link-home.md)
 - [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
-- [At the peak, nearly all callers of a site that goes dark hear a gap](bug-a-full-sites-outage-is-heard.md)
 - [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)
 - [A link that loses all its gateways at both ends stays down](bug-a-link-loses-all-gateways-at-both-ends.md)
 - [Media stops more often at a busy relay that loses half](bug-a-lossy-relay-stops-media-more-often.md)
