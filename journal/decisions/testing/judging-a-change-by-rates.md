@@ -64,11 +64,12 @@ Eleven worlds have rates in `promises/known-issues.txt` too.
 
 So a rate is stricter about a bug that spoils half of the runs, and looser about a small rise. The worlds that fail in a third of their runs or more are the exception: their limits catch only a bug that spoils nearly all.
 
-**Expected failures** try one run after another until one shows the bug, so they bound its rate from below. Five that needed a rare seed now try that seed's nudges first.
+**Expected failures** try one run after another until one shows the bug, so they bound its rate from below. Four that needed a rare seed now try that seed's nudges first.
+A fifth, in `far-apart`, showed on none of eight nudges, nor with more calls that begin as the edge dies. It still searches seeds, of which one in 25 shows it, at 15 core-seconds each.
 Three showed in one run of 100 or more, at 4 core-seconds each, and nudges did not help. For two we wrote a smaller world that forces the cause, `lossy-relay-on-thin-links`, after trying eight.
 For the third, media that stops while a relay loses a third of its packets, nine worlds showed nothing in 120 runs. It is now only bounded from above.
 
-**What it costs.** The rates take about 220 core-seconds more, of some 3,000. Pinned worlds now run on one thread and not two, which saves 10 to 20% of theirs, or about as much.
+**What it costs.** The rates take about 220 core-seconds more, of some 3,000. Pinned worlds now run on one thread and not two, which saves 10 to 20% of theirs, or about as much. The search in `far-apart` can add some 400 after a change of timing, as it could before.
 
 **Not chosen.**
 
@@ -95,6 +96,6 @@ Lines with different numbers of seeds are tested apart, and share the 5%. Togeth
 | sends one needless signal for each leg | −0.4 ± 1.3 | 0 ± 0 | none |
 | makes no detours | **−18.1** ± 9.0 | **−61.0** ± 1.3 | five, all worse |
 
-The needless signal was also marked in none of the four comparisons of slots.
+The needless signal was also marked in none of the four comparisons of slots. The first use was to [switch off the later mechanisms](../../experiments/later-mechanisms-switched-off.md).
 
 **Its limit.** Each side is judged by its own program's judge. Across a change of the judge, compare the usable shares, and not the seeds that failed.

@@ -92,14 +92,13 @@ fn far_apart_degrades_no_call_on_its_own_seed() {
     admits("far-apart", 0.7);
 }
 
-/// About one seed in twenty-five has such a call. Seed 26 has, so its nudges are tried first.
+/// About one seed in twenty-five shows it.
 #[test]
 #[should_panic(expected = "admitted calls are not degraded")]
 fn known_issue_a_call_that_begins_as_an_edge_dies_is_not_slowed() {
-    let seeded = |seed| Scenario { seed, ..load("far-apart") };
-    let nudges = (0..8).map(|nth| meshline_sim::nudged(&seeded(26), nth));
-    for scenario in nudges.chain((25..200).map(seeded)) {
-        let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+    for seed in 25..200 {
+        let scenario = Scenario { seed, ..load("far-apart") };
+        let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 4, &mut ());
         let report = check::judge(&run, &recordings);
         assert_eq!(report.promises.admission, Verdict::Held, "admitted calls are not degraded: {report}");
     }
