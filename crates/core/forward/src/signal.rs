@@ -188,7 +188,7 @@ pub enum Local {
     Crowded,
     /// Site leader to all: "I go on leading, though a relay that outranks me may be back."
     Incumbent,
-    /// To all: "I have just started, or have lost gateways that still work, so another relay should lead."
+    /// To all: "I have just started, so another relay should lead."
     Unfit,
     /// The answer to either of those: "I go along with that." A sibling that finds the sender too slow does not, and rank then decides.
     Heeded,

@@ -8,7 +8,6 @@
 
 mod cut;
 mod distribution;
-mod fitness;
 mod gateway;
 mod graceful_restart;
 mod preemption;
@@ -28,7 +27,6 @@ use wire::{Identity, Instant, LaneId, Rate, RelayId, SiteId, Span};
 
 pub use self::cut::time_to_notice_a_cut;
 pub use self::distribution::LsaDistribution;
-use self::fitness::Fitness;
 pub use self::gateway::Gateway;
 use self::graceful_restart::GracefulRestart;
 use self::preemption::Preemption;
@@ -71,7 +69,6 @@ pub struct Leader {
     identity: Identity,
     term: Option<Term>,
     graceful_restart: GracefulRestart,
-    fitness: Fitness,
     /// The siblings that have shown, since they last restarted or were silent, that they heed `Incumbent` and `Unfit`.
     heeding: BTreeSet<RelayId>,
     /// When the [`COLD_START`] ends, unless it has.
@@ -109,7 +106,6 @@ impl Leader {
             identity,
             term: None,
             graceful_restart: GracefulRestart::default(),
-            fitness: Fitness::default(),
             heeding: BTreeSet::new(),
             cold_until: Some(now + COLD_START),
             aside_until: now,
@@ -355,7 +351,7 @@ impl Leader {
         let cold_until = |until| if cx.view.is_catching_up { now + COLD_START } else { until };
         self.cold_until = self.cold_until.map(cold_until).filter(|&until| now < until);
         self.heeding.retain(|&it| cx.neighbours.health(it) < Health::Silent);
-        let stance = match self.fitness.review(now, cx, self.term.is_some()) || now < self.aside_until {
+        let stance = match now < self.aside_until {
             true => Some(Local::Unfit),
             false => self.stays(now, cx).then_some(Local::Incumbent),
         };

@@ -308,7 +308,7 @@ fn most_relays_that_start_together_do_not_serve_without_a_confirmed_directory() 
 }
 
 #[test]
-fn a_leader_that_has_lost_the_gateways_of_a_link_stands_aside() {
+fn calls_are_admitted_though_a_leader_has_lost_the_gateways_of_their_link() {
     let mut world = World::new(directory(&[8, 3], 100.0));
     let leader = (0..8).map(|index| relay(0, index)).find(|&it| world.status(it).leader).unwrap();
     let gateways = routing::Gateways::of(&world.directory, SiteId(0), SiteId(1)).ranked;
