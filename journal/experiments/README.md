@@ -10,6 +10,7 @@
 - [Each mechanism, switched off](each-mechanism-switched-off.md)
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [Finding a browser's dark site sooner](finding-a-browsers-dark-site-sooner.md)
+- [The later mechanisms, switched off](later-mechanisms-switched-off.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
 - [Failures at peak load, at 0.2.0](peak-load-at-0-2-0.md)
 - [Failures at peak load, before and after the redesign](peak-load-before-and-after.md)
