@@ -46,7 +46,7 @@ The digest was a patch of ten lines to the stories' two worlds, and was not kept
 ## One last mile
 
 `party::LastMile` is what was ICE's. TURN first moved its samples there, with the same digests. A second commit deleted its own list of open challenges, and its own RTTs without the uplink's waits.
-That could change behaviour in two ways: a new pair now inherits those waits, and a wait is limited by the least RTT when it is used and not when it is noted. No message changed in TURN's stories, the random ones of `ages.rs` included.
+That could change behaviour in two ways: a new pair now inherits those waits, and a wait is limited by the least RTT when it is used and not when it is noted. No message changed in TURN's stories, the random ones of `ages.rs` included. On 40 paired seeds of the sweep with TURN, from 8,200,000, every figure was the same.
 
 The differences that the design lists were left. Each is a rule that one side lacks, and to add rules for ages has caused more bugs than it has mended. Most of TURN's file is about how to ask a client that ignores challenges, which ICE never has to do.
 
