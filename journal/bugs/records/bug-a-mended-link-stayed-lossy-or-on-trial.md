@@ -1,6 +1,6 @@
 # A mended link stayed lossy, or on trial, for over a minute
 
-Status: mended
+Status: partly mended
 
 **Found by** a tester, in the demo. The dashboard was right about the link state, so routing avoided those links for as long.
 
@@ -13,7 +13,10 @@ Status: mended
 
 The second did not show in the simulator, whose hosts did not stall, nor in every run of the demo. It showed once the dashboard told each change of the delay.
 
-**Now.** In the demo both lossy links were clear 17 s after their loss had ended.
+**Now.** In one run of the demo both lossy links were clear 18 s after their loss had ended, and the slow link's trial was over after 24 s.
+
+**What is left.** In that run, with 24 relays on three busy cores, the slow link still read its old delay twice, for a second each time, and the feed said that it had come back. The cause was not traced.
+My guess is a trunk whose samples all met a stall, so that it never took the rise, and which was its link's median for a moment.
 
 **Tried first.** Probing fast for as long as the loss is over 2%. That spends the probes while the link is still bad, and on thin links just as calls leave them.
 
