@@ -55,3 +55,8 @@ Smaller headers would have saved a fifth. A window for each allocation would not
 - An end that had yielded was hung up after a second of silence. With the two clients on different pairs, both calls had such an end, and a pause ended both.
 - The server thought that it knew whether its end held the reservation. But the edge had got it back, so the next claim went unanswered. Now the server passes on every claim that fits.
 - A ledger was over its capacity in 8 of 150 random worlds with no fault. The far end began to refresh an inherited reservation before the old end had let go of it. Every TURN leg now waits as a leg that has moved does. That left 2 of 100: an end that had yielded still counted for its site's relays, and its handover waited for a tick, so that a quick move back could overtake it. It now holds nothing, and tells the site leaders at once.
+
+## What is left
+
+In 2 of 150 random worlds a ledger is still over its capacity as calls begin, by 5% and by 17% (`meshline sim sweep --realistic --turn --seeds 1 --first 1106`, and 1143). The cause is not known.
+Two guesses were wrong. A call whose parties each leave for another pair is not counted twice, as a story now shows. And having an heir refresh its own route at once, in case the handover had wiped its grant, left both worlds and added a third.

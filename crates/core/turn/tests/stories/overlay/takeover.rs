@@ -195,3 +195,24 @@ fn a_client_without_ice_takes_the_place_of_a_call_in_which_it_alone_has_fallen_s
     first.parties[1].send_on_channel(&mut world, &[0x80; 20]);
     assert_eq!(bind(&mut world, SECOND).unwrap().loses(&mut world, [AUDIO], 2), 0);
 }
+
+/// What the site leaders have reserved for primaries on all links.
+fn reserved_mbps(world: &World) -> f64 {
+    let ledgers = world.hosts.values().flat_map(|it| it.relay.status(world.now).ledgers);
+    ledgers.filter(|it| it.to.is_some()).map(|it| it.primary_mbps).sum()
+}
+
+#[test]
+fn a_call_whose_parties_each_leave_for_another_pair_is_never_counted_twice() {
+    let (mut world, _) = connected(1.0);
+    let once = reserved_mbps(&world);
+    let pairs = [FIRST, SECOND].map(|servers| checked_pair(&mut world, USERS, servers, 1));
+    let counts = (0..250_u16).map(|number| {
+        let packet =
+            [&[0x80, 0][..], &number.to_be_bytes(), &(u32::from(number) * 160).to_be_bytes(), &[1; 80]];
+        (0..2).for_each(|side| pairs[side].parties[side].send_on_channel(&mut world, &packet.concat()));
+        world.run(Span::from_millis(20));
+        reserved_mbps(&world) / once
+    });
+    assert!(counts.fold(0.0, f64::max) < 1.1, "a call is counted twice");
+}
