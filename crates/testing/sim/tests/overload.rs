@@ -130,14 +130,26 @@ fn a_full_relay_takes_over_from_its_paused_neighbour_unheard() {
     assert!(report.all.calls.refused > 0 && report.all.calls.usable_share >= Some(0.95), "{report}");
 }
 
-/// London goes dark. Paris's core has slowed so much since it admitted its calls that it must bundle them.
-/// A run is good if all of Paris's own calls stay usable, and no call has a gap of a second.
+/// London goes dark. Since Paris admitted its calls, it has been left only this share of its core.
+fn beside_a_dark_site_with(core_share: f64) -> impl Iterator<Item = Report> {
+    let faults = format!(
+        "{{ at_s = 6.7, target = 'paris/0', kind = 'starve', core_share = {core_share}, for_s = 4 }}, \
+         {{ at_s = 7, target = 'london', kind = 'outage' }}"
+    );
+    let worlds = pinned::nudges(two_relays(&[["london"; 2], ["paris"; 2]], &faults));
+    worlds.map(|world| pinned::run(&world)).inspect(|it| assert!(it.all.calls.refused > 0, "{it}"))
+}
+
+/// With one queue for guests and all, hardly one of its own calls stays usable, in any run.
+#[test]
+fn a_neighbour_that_falls_behind_reads_its_own_callers_before_a_dark_sites() {
+    let is_spared = |report: &Report| figure(report, "groups.paris.calls.usable_share") >= 0.8;
+    pinned::fails_at_most(1, 3, beside_a_dark_site_with(0.55).map(|it| pinned::outcome(is_spared(&it), it)));
+}
+
+/// Paris must bundle its calls. A run is good if all its own stay usable, and no call has a gap of a second.
 fn beside_a_dark_site() -> impl Iterator<Item = pinned::Outcome> {
-    let faults = "{ at_s = 6.7, target = 'paris/0', kind = 'starve', core_share = 0.6, for_s = 4 }, \
-                  { at_s = 7, target = 'london', kind = 'outage' }";
-    pinned::nudges(two_relays(&[["london"; 2], ["paris"; 2]], faults)).map(|world| {
-        let report = pinned::run(&world);
-        assert!(report.all.calls.refused > 0, "{report}");
+    beside_a_dark_site_with(0.6).map(|report| {
         let is_spared = figure(&report, "groups.paris.calls.usable_share") == 1.0;
         pinned::outcome(is_spared && figure(&report, "audio_gap_ms.max") < 1_000.0, report)
     })

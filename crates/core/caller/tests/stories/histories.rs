@@ -26,6 +26,12 @@ thread_local! {
 /// The longest that a caller waits before it asks a silent mailbox again, and the time for an answer.
 const LONGEST_RETRY: wire::Span = wire::Span::from_millis(3_500);
 
+/// At this loss a read and its retry both fail one time in five, so the mailbox can seem down for a moment.
+const HEAVY_LOSS: f64 = 0.25;
+
+/// The most messages that such moments may have marked for one incarnation. No history has needed more than one.
+const MARKED_BY_LOSS: usize = 3;
+
 /// A message is its number in the history, padded to some size.
 type Id = u32;
 
@@ -150,8 +156,9 @@ struct History {
     has_refused: bool,
     /// The parties that are denied, or whose tokens have expired.
     is_shut_out: [bool; 2],
-    /// Until when a party may find the mailbox silent.
-    outage_until: Instant,
+    /// Until when each party may find the mailbox silent.
+    outage_until: [Instant; 2],
+    has_heavy_loss: bool,
     is_loud: bool,
 }
 
@@ -181,7 +188,7 @@ impl History {
         });
         let mut world = World::new(1, stores != Stores::Absent, seed);
         world.seeds = seeds;
-        let loss = [0.0, 0.03, 0.25][random.random_range(0..3)];
+        let loss = [0.0, 0.03, HEAVY_LOSS][random.random_range(0..3)];
         world.weather =
             Weather { delay: ms(20), jitter: ms(random.random_range(0..200)), loss, duplication: 0.1 };
         (world.options.linger, world.options.is_first_join) = (ms(12_000), random.random_bool(0.2));
@@ -208,7 +215,8 @@ impl History {
             is_denied: false,
             has_refused: false,
             is_shut_out: [false; 2],
-            outage_until: Instant::default(),
+            outage_until: [Instant::default(); 2],
+            has_heavy_loss: false,
             is_loud,
         };
         history
@@ -290,11 +298,12 @@ impl History {
         let lives: Vec<_>;
         (lives, self.world.replaced) = others.unzip();
         let World { store, apps, replaced, weather, now, .. } = &self.world;
-        // At that loss, a read and its retry both fail one time in five.
-        if store.down || weather.loss >= 0.25 || apps.iter().chain(replaced).any(|it| it.lacks_store) {
-            self.outage_until = *now + ms(millis) + LONGEST_RETRY;
+        self.has_heavy_loss |= weather.loss >= HEAVY_LOSS;
+        for (&life, app) in self.running.iter().chain(&lives).zip(apps.iter().chain(replaced)) {
+            if store.down || app.lacks_store {
+                self.outage_until[self.lives[life].party] = *now + ms(millis) + LONGEST_RETRY;
+            }
         }
-        let is_in_outage = *now < self.outage_until;
         self.world.run(ms(millis));
         let World { apps, replaced, now, .. } = &mut self.world;
         for (&life, app) in self.running.iter().chain(&lives).zip(apps.iter_mut().chain(&mut *replaced)) {
@@ -305,8 +314,12 @@ impl History {
             for (at, event) in app.events.iter().filter(|_| self.is_loud) {
                 println!("{:>8}     life {life}: {:.90}", at.0 / 1_000, format!("{event:?}"));
             }
+            let is_marked_in_outage = |(at, event): &&(Instant, Event)| {
+                *at <= self.outage_until[party]
+                    && matches!(event, Event::Control { body, .. } if app.doubtful.contains(body))
+            };
+            self.lives[life].marked_in_outage += app.events.iter().filter(is_marked_in_outage).count();
             self.lives[life].events.append(&mut app.events);
-            self.lives[life].marked_in_outage += if is_in_outage { app.doubtful.len() } else { 0 };
             self.lives[life].doubtful.append(&mut app.doubtful);
             self.backups[party]
                 .extend(app.disk.clone().map(|disk| ((life, self.lives[life].events.len()), disk)));
@@ -734,7 +747,8 @@ impl History {
                 );
             }
             let widest = of(party).map(|it| usize::from(it.window)).max();
-            let warnings = life.doubtful.len() - life.marked_in_outage;
+            let excused = life.marked_in_outage + if self.has_heavy_loss { MARKED_BY_LOSS } else { 0 };
+            let warnings = life.doubtful.len().saturating_sub(excused);
             let forgotten = Event::ControlFailed(ControlError::Forgotten);
             if let Some(&(told, _)) = life.events.iter().find(|it| it.1 == forgotten) {
                 // Any number can come again, so any number needs the warning.

@@ -166,6 +166,16 @@ fn a_request_is_overtaken_only_by_a_later_one_from_the_same_edge() {
 }
 
 #[test]
+fn only_the_very_request_that_was_granted_counts_as_a_duplicate() {
+    let (mut leader, route) = (Leader::new(), route(&[0, 1], &[0, 2, 1]));
+    leader.admits(0..1, route);
+    let granted = request(0, route);
+    let requests =
+        [granted, ReservationRequest { attempt: granted.attempt + 1, ..granted }, request(1, route)];
+    assert_eq!(requests.map(|it| leader.0.has_granted(&it)), [true, false, false]);
+}
+
+#[test]
 fn a_refused_request_takes_nothing_from_a_call_that_is_changing_edge() {
     let (mut leader, mut edge, route) =
         (Leader::new(), LocalReservations::default(), route(&[0, 1], &[0, 2, 1]));

@@ -287,3 +287,30 @@ fn loss_from_before_a_cut_does_not_undo_it() {
     }
     assert!(cut.is_some() && estimator.is_confirmed(at(1_100)));
 }
+
+/// The link loses six datagrams in ten, whatever is sent. By chance it loses only three for a moment after the cut.
+#[test]
+fn a_lucky_moment_does_not_confirm_a_cut() {
+    let at = |millis: u64| wire::Instant(0) + ms(10_000 + millis);
+    let (mut estimator, mut cut) = (Estimator::default(), None::<u64>);
+    estimator.set_capacity(CAPACITY);
+    for sent in (10..1_000_u64).step_by(10) {
+        let since_cut = cut.and_then(|cut| sent.checked_sub(cut));
+        let (datagrams, delivered) = match since_cut {
+            Some(..=120) => (3, 2),
+            _ => (10, 4),
+        };
+        let feedback = Feedback {
+            since: at(sent - 10),
+            sent_at: at(sent),
+            extra_delay: Some(ms(0)),
+            datagrams,
+            bytes_sent: datagrams * 1_200,
+            bytes_delivered: delivered * 1_200,
+            reordering: ms(0),
+        };
+        estimator.handle_feedback(at(sent + 100), &feedback, Default::default);
+        cut = cut.or(estimator.is_limited().then_some(sent + 100));
+    }
+    assert!(cut.is_some() && !estimator.is_limited());
+}

@@ -126,6 +126,8 @@ fn the_last_small_relay_of_a_site_cuts_none_of_its_own_calls() {
     let degraded = reports.iter().filter(|report| report.promises.admission == check::Verdict::Broken);
     let cuts = reports.iter().map(|report| pinned::outcome(!report.broken.iter().any(is_cut), report));
     pinned::fails_at_most(2, reports.len(), cuts);
+    let moves: u64 = reports.iter().map(|report| report.access.needless_edge_changes).sum();
+    assert!(moves < 40, "{moves} callers left it, where about nine did on each seed");
     assert!(degraded.count() <= 6, "at one seed in fifteen, about three are overfilled");
     assert!(reports.iter().all(|report| report.all.calls.admitted >= 40), "calls that fit were refused");
 }

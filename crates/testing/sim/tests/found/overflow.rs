@@ -51,7 +51,10 @@ fn the_trickle_of_video_does_not_wait_behind_the_rest() {
 /// Video stops in about one run of three, which the next test shows.
 #[test]
 fn video_mostly_flows_behind_that_gate() {
-    let reports = runs(include_str!("trickle-behind-the-gate.toml"));
+    let reports = runs(include_str!("trickle-behind-the-gate.toml")).inspect(|it| {
+        let [audio, any] = [it.all.audio_gap_ms, it.all.gap_ms].map(|gaps| gaps.max.unwrap());
+        assert!(audio < 1_000.0 && any < 1_400.0, "{it}");
+    });
     fails_at_most(6, 9, reports.map(|it| held(it.promises.recovery, &it)));
 }
 

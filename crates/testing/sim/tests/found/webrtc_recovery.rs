@@ -128,6 +128,24 @@ fn new_calls_move_to_the_sibling_that_has_capacity_for_them() {
     fails_at_most(3, 21, runs);
 }
 
+/// Their videos would overfill the first relay that they reach. About five move in each run, and none did.
+#[test]
+fn new_webrtc_calls_move_although_the_sibling_has_yet_to_hear_them() {
+    let world = "seed = 3
+duration_s = 6
+calls = [{ name = 'all', count = 8, from = 'luanda', to = 'cape-town', client = 'webrtc', video_share = 1, ramp_s = 1 }]
+[world]
+sites = ['luanda', 'cape-town']
+relays_per_site = 2
+relay_mbps = 200
+link_mbps = 100
+jitter_ms = 1
+access_ms = 25
+site = [{ name = 'luanda', relays = 8, relay_mbps = 10 }]";
+    let moves: Vec<_> = on_more_seeds(world, 2).map(|it| it.access.needless_edge_changes).collect();
+    assert!(moves.iter().sum::<u64>() >= 5, "{moves:?}");
+}
+
 fn fits_small_relays(seed: usize) {
     let text = include_str!("webrtc-fills-a-small-relay.toml");
     let own = text.lines().find(|line| line.starts_with("seed =")).unwrap();
