@@ -20,6 +20,7 @@
 - [Seven real stacks, beside 0.2.0](real-stacks-beside-0-2-0.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [Tests that changed after 0.2.0](tests-that-changed-after-0-2-0.md)
+- [Are the tests that changed after `6a4c57e6` as strict?](tests-that-changed-after-6a4c57e6.md)
 - [Tests that gave way before 0.2.0](tests-that-gave-way-before-0-2-0.md)
 - [The baseline](the-baseline.md)
 - [The fault table at 0.2.0](the-fault-table-at-0-2-0.md)
