@@ -48,3 +48,23 @@ Taking each packet's time until its acknowledgement would have been simpler, but
 More columns in the table's one world would have changed the load, and so every figure that it has given. So TURN, calls within a site and misplaced callers are *sets* with worlds of their own. The sweeps' options likewise leave each seed's world and faults as they were.
 
 With `--pin`, TURN's threads run on their lanes' cores. Otherwise half of a TURN call's work would be on cores that `bench peak` does not count.
+
+## What it found
+
+| | the server of `6a4c57e6` | admitting on first use (`669dcb97`) | and stated video at once (`6cc846aa`) |
+|---|---|---|---|
+| `turn-on-a-full-link.toml`: calls admitted, of the library's 81 | 16 | 80 | 81 |
+| their longest gap when they change network | to the end | 1.3 s | 0.7 s |
+| of 150 seeds of `sim sweep --realistic --turn` from 1,000, those that break promise 4 | 37 of the first 80 | 71 | 21 |
+| those with a ledger over its capacity before any fault | none of those | 8 | 2 |
+
+The middle column had three causes that the server's own tests had not shown. A video call connected on its audio alone, and its video was then refused. A key frame at the start of a long path was cut. And a restart was slow on a full link.
+
+These are left, at `6cc846aa`. None was traced:
+
+- Seeds 1106 and 1143 overbook a ledger, by 5 and 17%, in their first 3 s.
+- Ten seeds break promise 2. Nine of them are over TCP, which delivers late what was written before a stall. The tenth is 1143.
+- 51 break promise 1, and 25 of those have no relay that dies, pauses or is cut off.
+
+With `bench peak --sim 0.25`, `link-cut-turn` met its aim in three runs, with 324 calls. `gateway-crash-turn-video` missed it in three, with 83 to 89% usable.
+All 486 calls that only crossed the dead relay stayed usable, and none of the 79 whose own server it was. That world's callers are at sites of one relay, so their second server is at the transit site, and a full first server sends them there.

@@ -115,3 +115,10 @@ fn a_long_call_refreshes_what_it_has() {
     let report = judge(&scenario, 1);
     assert_eq!((report.all.calls.admitted, figure(&report, "media.lost")), (1, 0.0), "{report}");
 }
+
+#[test]
+fn a_full_link_admits_as_many_as_of_the_library_and_each_outlives_a_change_of_network() {
+    let text = include_str!("../../../../scenarios/turn-on-a-full-link.toml");
+    let report = judge(&Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap(), 2);
+    assert_eq!(report.exit_status(), 0, "{report}");
+}
