@@ -18,19 +18,20 @@ pub struct Args {
     /// The relays at an edge's site
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(2..=8))]
     site: u8,
-    /// Calls between lean parties [default: 20,000 at an edge, which has both parties, and 40,000 in transit]
+    /// The calls [default: 40,000 in transit; 22,222 at an edge, which gives it 40,000 WebRTC parties]
     #[arg(long, value_parser = value_parser!(u32).range(1..=200_000))]
     calls: Option<u32>,
-    /// Calls between the library's callers on top of those, as a percentage of them
+    /// The percentage of them that are between the library's callers
     #[arg(long, default_value_t = 10.0, value_parser = percentage)]
     library: f64,
-    /// The percentage of the calls that have video
-    #[arg(long, default_value_t = 2.5, value_parser = percentage)]
-    video: f64,
-    /// The relay's lanes. A sibling gets as many as a full one has cores to spare [default: 24, and 10 in transit]
+    /// The percentage of the calls that have video [default: 2.5, and 1 in transit]
+    #[arg(long, value_parser = percentage)]
+    video: Option<f64>,
+    /// The relay's lanes. A sibling gets as many as a full one has cores to spare
+    /// [default: 32 at an edge in a site of two, 23 in a larger one, and 10 in transit]
     #[arg(long, value_parser = value_parser!(u8).range(1..=64))]
     lanes: Option<u8>,
-    /// The threads that run the parties [default: 8, and 22 in transit, where they run the edges too]
+    /// The threads that run the parties [default: 8, and 21 in transit, where they run the edges too]
     #[arg(long, value_parser = value_parser!(u8).range(1..=64))]
     threads: Option<u8>,
     /// The sites that share link state
@@ -83,19 +84,21 @@ const MOST_CALLS_ON_A_THREAD: usize = 20_000;
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let (victim, calls, lanes, threads) = match self.role {
-            Role::Edge => (Victim::Edge(self.site), 20_000, 24, 8),
-            Role::Transit => (Victim::Transit, 40_000, 10, 22),
+        // These lanes and threads are about the most that leave a tenth of 32 cores idle in the burst.
+        let (victim, calls, video, lanes, threads) = match self.role {
+            Role::Edge => (Victim::Edge(self.site), 22_222, 2.5, if self.site == 2 { 32 } else { 23 }, 8),
+            Role::Transit => (Victim::Transit, 40_000, 1.0, 10, 21),
         };
         let calls = self.calls.unwrap_or(calls) as usize;
+        let library_calls = (calls as f64 * self.library / 100.0).round() as usize;
         let setting = Setting {
             program: self.program.map_or_else(std::env::current_exe, Ok)?,
             victim,
             fault: if self.no_kill { Fault::None } else { Fault::Kill },
             lanes: self.lanes.unwrap_or(lanes),
-            calls,
-            library_calls: (calls as f64 * self.library / 100.0).round() as usize,
-            video: self.video / 100.0,
+            calls: calls - library_calls,
+            library_calls,
+            video: self.video.unwrap_or(video) / 100.0,
             refuses_calls: !self.admit_all,
             sites: self.sites,
             threads: self.threads.unwrap_or(threads),
