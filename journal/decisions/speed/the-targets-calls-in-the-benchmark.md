@@ -34,3 +34,35 @@ The trial did that with a script, which found the threads in `/proc`. Its ratios
 
 **Another build's relay.** The rig wrote a relay's configuration from today's types, so any new key would have stopped an older program. It now writes only the keys that it needs, as text.
 All relays of a rig also shared one copy of the directory, and so each other's notes. Each now has a folder.
+
+## The starting figures
+
+`6a4c57e6`'s relay under the new rig, on 32 AMD EPYC cores, four rows at a time. The cores waited for the host for 10% of the first run, 8% of the second and none of the third.
+These are calls for each core, in the order of the runs. Each row's ratio is to coturn's of the same run.
+
+| | audio | mixed | video |
+|---|---|---|---|
+| coturn | 251, 271, 295 | 177, 217, 240 | 149, 154, 166 |
+| library | 646, 823, 801 | 458, 405, 522 | 278, 224, 253 |
+| WebRTC | 499, 582, 555 | 287, 352, 345 | 241, 204, 250 |
+| TURN | 485, 671, 563 | 312, 380, 370 | 299, 216, 332 |
+| WebRTC on AF_XDP | 644, 461, 1,232 | 401, 284, 658 | |
+| coturn beside that | 256, 259, 302 | 175, 186, 251 | |
+| coturn on 16 servers | | 177 (the generator gave out), failed at its first step, 204 | |
+| WebRTC on 16 | | 266, 251, 265 | |
+| TURN on 16 | | 300, 295, 321 | |
+
+- In the second run both climbs on AF_XDP ended after their first step, at a quarter of a core. A climb needs a quiet host, and this benchmark has no rule that says when it lacked one.
+- With 15 trunks in place of one, a core carried 0.77 of the mixed WebRTC calls in the quiet run, 0.87 of TURN's and 0.85 of coturn's.
+- These can't be compared with [the earlier figures](../../experiments/three-versions-in-turn.md): a stock audio call now has a fifth more packets. The library on AF_XDP, video on AF_XDP and the sidecar were not run again.
+
+With `--against`, on six cores of a 2.1 GHz Xeon that builds kept full, with 300 mixed calls and servers 33 to 41% busy:
+
+| | three runs |
+|---|---|
+| WebRTC, a program against itself | 1.010, 1.012, 1.012 |
+| WebRTC, `6a4c57e6` against 0.2.0 | 0.941, 0.942, 0.944 |
+| `6a4c57e6` against coturn: WebRTC; TURN | 0.99, 1.03, 1.07; 1.11, 1.13, 1.15 |
+
+Single readings of one program ran from 393 to 421 calls a core meanwhile. The first row's 1% is the same each time, so it is probably a bias, and was not traced.
+At that load coturn costs nearly what the relay does. The relay's lead comes from batching, and so only near the limit.
