@@ -3,6 +3,9 @@
 //! Utilisation is CPU time divided by CPU time plus sleep. Time in the run queue counts as neither. So a noisy machine
 //! does not make a lightly loaded lane look busy, and a lane that is too starved ever to sleep looks full.
 //!
+//! The kernel's [receiving](super::receiving) takes some of the time in which it sleeps. With that added, utilisation is
+//! over all the time that has passed. The greater of the two figures counts.
+//!
 //! Time spent on handshakes counts as sleep, since anyone can send a hello and calls have priority over them.
 
 use nix::time::{ClockId, clock_gettime};
@@ -15,6 +18,8 @@ pub(crate) struct Busy {
     used_before: Span,
     slept: Span,
     excused: Span,
+    /// What the kernel spends for the thread, as a share of the thread's own time.
+    pub receiving: f64,
 }
 
 impl Busy {
@@ -31,8 +36,9 @@ impl Busy {
         }
         let total = used();
         let (used, slept) = (total - self.used_before - self.excused, self.slept + self.excused);
-        *self = Self { since: now, used_before: total, ..Self::default() };
-        Some(used.0 as f64 / (used + slept).0.max(1) as f64)
+        let with_receiving = used.0 as f64 * (1.0 + self.receiving) / (now - self.since).0 as f64;
+        *self = Self { since: now, used_before: total, receiving: self.receiving, ..Self::default() };
+        Some((used.0 as f64 / (used + slept).0.max(1) as f64).max(with_receiving.min(1.0)))
     }
 }
 
@@ -58,6 +64,14 @@ mod tests {
         assert_eq!(after(15, 0, 135), Some(0.1));
         assert_eq!(after(25, 150, 100), Some(0.2));
         assert_eq!(after(25, 225, 0), Some(1.0));
+    }
+
+    #[test]
+    fn the_kernels_receiving_is_work_whether_the_lane_sleeps_or_waits_meanwhile() {
+        let (mut busy, ms) = (Busy { receiving: 0.25, ..Busy::default() }, Span::from_millis);
+        assert_eq!(busy.note(Instant(0) + ms(250), ms(150), || ms(100)), Some(0.5));
+        assert_eq!(busy.note(Instant(0) + ms(500), ms(125), || ms(200)), Some(0.5));
+        assert_eq!(busy.note(Instant(0) + ms(750), ms(10), || ms(440)), Some(1.0));
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod beat;
 mod busy;
 mod io;
 mod lane;
+mod receiving;
 mod spool;
 mod stalls;
 mod worker;
@@ -152,8 +153,15 @@ impl Lanes {
         let ios = open_io(&settings.config, settings.member())?;
         let cores = cores(settings);
         let worker = |_| {
-            let (lanes, sources, turns) = Default::default();
-            Ok(Worker { lanes, sources, bell: Arc::new(Bell::new()?), turns, clock: services.clock })
+            let (lanes, sources, turns, receiving) = Default::default();
+            Ok(Worker {
+                lanes,
+                sources,
+                bell: Arc::new(Bell::new()?),
+                turns,
+                receiving,
+                clock: services.clock,
+            })
         };
         let workers: std::io::Result<Vec<_>> = (0..cores.min(ios.len())).map(worker).collect();
         let mut workers = workers.map_err(Problem::exhausted)?;
@@ -174,6 +182,7 @@ impl Lanes {
             let lane = Lane::new(me, io, port, lane_handles.clone(), services.clone(), plan.clone());
             workers[turn].lanes.push((lane, waiting));
         }
+        tokio::spawn(receiving::follow(workers.iter().map(|it| it.receiving.clone()).collect()));
         for (number, worker) in workers.into_iter().enumerate() {
             thread::Builder::new()
                 .name(format!("lane-{number}"))

@@ -13,6 +13,7 @@ use super::beat::Beat;
 use super::busy::{Busy, thread_time};
 use super::io::LOOK_AT_RIG;
 use super::lane::{Buffers, Lane};
+use super::receiving::Receiving;
 use super::stalls::Stalls;
 use crate::clock::Clock;
 use crate::watchdog::Turns;
@@ -32,6 +33,7 @@ pub(super) struct Worker {
     pub sources: Vec<OwnedFd>,
     pub bell: Arc<Bell>,
     pub turns: Turns,
+    pub receiving: Arc<Receiving>,
     pub clock: Clock,
 }
 
@@ -43,6 +45,7 @@ impl Worker {
         let mut waiter = Waiter::new([bell.as_fd()].into_iter().chain(sources.iter().map(AsFd::as_fd)));
         let mut buffers = Buffers::default();
         let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
+        self.receiving.claim();
         let has_rig = self.lanes.iter().any(|(lane, _)| lane.has_rig());
         let longest_sleep = if has_rig { LOOK_AT_RIG.into() } else { LONGEST_SLEEP };
         loop {
@@ -75,6 +78,7 @@ impl Worker {
                 beat.note_lateness(woke - due);
             }
             let slept = if due > worked { woke - worked } else { Span::ZERO };
+            busy.receiving = self.receiving.share();
             if let Some(share) = busy.note(woke, slept, thread_time) {
                 self.lanes.iter_mut().for_each(|(lane, _)| {
                     lane.relay.note_busy(lane.turn.as_ref().map_or(share, |turn| turn.busy_beside(share)))
