@@ -14,6 +14,7 @@ Where one looked looser, the bug that it was written for was put back, by a swit
 | three worlds that break a promise in 24 to 75% of their runs | | only if nearly every run failed | In 20 to 34 nudges each failed for the same call. Now no other call may fail, in any run. `drained-to-nowhere` allows 6 of 9, and not 9 of 11 |
 | `video_mostly_flows_behind_that_gate` | | the same | Each run keeps audio's gap under 1 s, and video's under 1.4 s |
 | `a_duplicate_request_…` and `an_ask_that_was_overtaken_…`, which became rates too | the ledgers still hold in every run | no: both tests pass | A test of `has_granted`, as `is_overtaken` had. Nothing shows that the leader asks either |
+| a stream that comes 200 ms after a party has left | | its expected failure was deleted | A plain test of that limit: it passes for the party's own after 200 ms, and not after 800 |
 | marks, in the caller's histories | | An outage of one party excused both, for a whole step. Loss of 25%, which a third of the histories have, excused any number | Only that party's marks are excused, by their times. Heavy loss excuses three for each run. With none, five histories failed, each by one mark |
 
 **What failed.** More loss does not force the third bug: at 66%, 10 runs of 60 break promise 1 with the fixes, and 15 of 36 without them.
@@ -36,7 +37,7 @@ And `late-on-a-long-backup` can't name its calls: two failed in 26 nudges, but a
 | `late-on-a-long-backup`: 7 of 9 | it fails a third of its runs, for an open bug, and for various calls |
 | Marks while the mailbox is down | they are now meant. A party that has never restarted can get them |
 | Tests beside programs of `61ee3f41` | deleted, since upgrades now go through 0.2.0 |
-| Three deleted expected failures: a relay that loses a third, a stream that comes 200 ms after a party has left, and a replaced tab's hang-up in a file that went back | nothing shows those cases now. Only their neighbours are tested |
+| Two deleted expected failures: a relay that loses a third, and a replaced tab's hang-up in a file that went back | nothing shows those cases now. Only their neighbours are tested |
 
 ## Two second readings
 

@@ -1,6 +1,6 @@
 # A proxy's certificate can delete acknowledged mail, and nobody is told
 
-Status: no fix is possible while proxies write to etcd. The loss is told
+Status: partly mended. For a proxy that is still listed, no fix is possible
 
 **Found by** reading, and then shown on a real cell.
 
@@ -27,4 +27,6 @@ The limit itself: `a_theft_is_told_only_once_the_stores_have_looked`. Like the t
 No fix for that window was tried. The thief can forge every key that a proxy reads, so each fetch would have to wait for a gate's word, which needs a new protocol.
 A thief with a proxy's keys can send whatever that proxy sends, so this is a limit of the design, and no fault. Stores that kept the rules themselves would end the deletions, though not a listed proxy's lies.
 
-**Closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers). Its sentence is in [the mailbox's page](../../../docs/operate/mailbox.md#what-no-cell-can-promise).
+**Still open** for a proxy that has been removed. [A second reader](../../experiments/tests-that-changed-after-6a4c57e6.md#two-second-readings) noted that the stores could be told of that, and refuse its certificate.
+
+For a listed proxy it is **closed** as a true limit: [thieves and forgers](../../decisions/testing/twelve-limits.md#thieves-and-forgers). Its sentence is in [the mailbox's page](../../../docs/operate/mailbox.md#what-no-cell-can-promise).

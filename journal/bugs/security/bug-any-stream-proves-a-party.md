@@ -30,6 +30,6 @@ It is forgotten, with the proof that it gave, at another call's check from that 
 A forged check in such a trial silences the party until its next check. A party that sends no checks, as GStreamer, has no trials, so a new stream still holds its address. So does one that never checks, at any address but libwebrtc's.
 The tests are `such_a_stream_keeps_a_bare_partys_address_only_until_its_sender_checks_or_the_party_has_missed_two_checks` and the three after it.
 
-Tests of the limit: `such_a_stream_keeps_a_bare_partys_address_only_until_…`.
+Tests of the limit: `a_newcomers_stream_passes_for_a_partys_own_only_if_…` and `such_a_stream_keeps_a_bare_partys_address_only_until_…`.
 
 **Closed** as a true limit: [an address changes hands](../../decisions/testing/twelve-limits.md#an-address-changes-hands).

@@ -1074,6 +1074,15 @@ fn a_standby_takes_only_the_partys_own_stream_for_proof_of_it() {
     assert!(passed.iter().all(|&it| it > 70), "the party itself is served: {passed:?}");
 }
 
+/// Until the address is in doubt, such a stream looks like a new one of the party's own. This bounds that limit.
+#[test]
+fn a_newcomers_stream_passes_for_a_partys_own_only_if_it_comes_just_after_that_has_left() {
+    for dies_at_once in [false, true] {
+        let [soon, late] = [200, 800].map(|pause| passed_after_a_pause(ms(pause), false, dies_at_once));
+        assert!(soon.iter().all(|&it| it > 0) && late == [0; 2], "{soon:?} {late:?}");
+    }
+}
+
 /// The port changes hands before any relay doubts it, and goes to a party whose edge is the first party's edge or standby.
 #[test]
 fn a_running_call_that_is_given_a_partys_port_does_not_pass_for_it() {
