@@ -1,5 +1,9 @@
 # Bugs: Security
 
+## Partly mended
+
+- [A proxy's certificate can delete acknowledged mail, and nobody is told](bug-a-proxys-certificate-deletes-mail-unseen.md)
+
 ## No fix is possible
 
 - [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
@@ -7,7 +11,6 @@
 - [A stranger's flood degrades admitted calls](bug-a-flood-fills-a-link.md)
 - [A forged check sent a WebRTC party's packets into another call](bug-a-forged-check-takes-an-address.md)
 - [A call's secret that leaks later opens a recording of the call](bug-a-leaked-secret-opens-recordings.md)
-- [A proxy's certificate can delete acknowledged mail, and nobody is told](bug-a-proxys-certificate-deletes-mail-unseen.md)
 - [One recorded check took a WebRTC party's media away, and let junk into its call](bug-a-replayed-check-takes-the-media.md)
 - [A stolen relay denies service for as long as it is listed](bug-a-stolen-relay-denies-service.md)
 - [A stolen relay can pass an old packet off as new](bug-a-stolen-relay-hides-a-packets-age.md)
