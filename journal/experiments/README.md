@@ -35,6 +35,7 @@
 - [The whole suites on real processes, after the fixes to 0.2.0](the-whole-suites-after-0-2-0.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [Three versions in turn](three-versions-in-turn.md)
+- [TURN's new admission and the new records, as users meet them](turn-and-records-as-users-meet-them.md)
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [What breaks the first promise in the sweeps](what-breaks-the-first-promise-in-the-sweeps.md)
