@@ -43,7 +43,7 @@ An edge first waits 10 s for a voucher, unless the issuer is denied.
 - It compared only issuers. A stale device would then have replaced a live one whose later token has the same issuer, where before it got no session at all. So the stamp has the expiry.
 - It let a denied user through if the call was denied too, and a denied issuer's token while an edge still vouched for it.
 - The denied run lingered for a minute. An edge gave the mailbox's answers only to the leg's live session, so beside her successor she would not even have had the rejection. Both sessions get them now.
-- A relay that has taken a token for unvouched answers its caller, who so never gets to its last resort, the voucher. The library now shows that to any relay that has said `expired`. Earlier libraries don't, and can lose a call whose every edge has forgotten it.
+- A relay that has taken a token for unvouched answers its caller, who so never gets to its last resort, the voucher. The library now shows that to any relay that has said `expired`. Earlier libraries don't, and [lost calls](../../bugs/failover/bug-a-token-was-found-void-before-its-voucher.md) until relays waited for that hello.
 
 **Cost.** About 20 bytes in each write of a record and in each ledger. No request is added.
 

@@ -94,8 +94,8 @@ impl ClientSession {
             edge_state.vouched.claims(now, parts, token, measured)
         });
         let unvouched = claims.is_none().then(Unvouched::default);
-        let claims =
-            claims.or_else(|| edge_state.vouched.unvouched_claims(now, &parts.view.directory, token));
+        let claims = claims
+            .or_else(|| edge_state.vouched.unvouched_claims(now, &parts.view.directory, token, voucher));
         let claims = claims.filter(|claims| !claims.call.starts_with(Claims::FLEET_CALLS));
         parts.out.counters.bad_tokens += u64::from(claims.is_none());
         let Claims { video_kbps, home, peer_home, cell, exp: expires, deadline, .. } = *claims.as_ref()?;

@@ -31,7 +31,7 @@ const VOUCHED_FOR: Span = Span::from_secs(60);
 /// How long a question stays open, and is not repeated.
 const ASKED_FOR: Span = Span::from_millis(500);
 
-/// A token is [`Unvouched`] once it has been shown for this long. By then every library has tried its voucher.
+/// A token is [`Unvouched`] once it has been shown for this long. By then any edge that has its call has answered.
 const UNVOUCHED_AFTER: Span = Span::from_secs(10);
 
 /// How long a token is vouched for after its call was last known to be admitted. A hidden page may ask only once a
@@ -123,10 +123,18 @@ impl Vouched {
     }
 
     /// The claims of a former issuer's `token`, once it is clear that no edge vouches for it.
-    pub fn unvouched_claims(&mut self, now: Instant, directory: &Directory, token: &[u8]) -> Option<Claims> {
+    ///
+    /// A caller shows its voucher only when no relay answers. So one that has shown none, not even a blank, gets no answer.
+    pub fn unvouched_claims(
+        &mut self,
+        now: Instant,
+        directory: &Directory,
+        token: &[u8],
+        voucher: Option<Voucher>,
+    ) -> Option<Claims> {
         let digest = TokenDigest::of(token);
         let first = self.shown.remove(&digest).map_or(now, |[first, _]| first);
-        let is_overdue = now >= first + UNVOUCHED_AFTER;
+        let is_overdue = voucher.is_some() && now >= first + UNVOUCHED_AFTER;
         let claims = directory.verify_former(token, |key| is_overdue || directory.denies_issuer(Some(key)));
         if self.shown.len() < MOST_SHOWN {
             // A forged token waits again, so that it seldom costs a signature check for each former issuer.

@@ -30,6 +30,9 @@ pub struct Greeting<'a> {
 pub struct Voucher(pub [u8; 16]);
 
 impl Voucher {
+    /// What a caller shows when it would show its voucher, and has none. No relay honours it.
+    pub const BLANK: Self = Self([0; 16]);
+
     /// A `greeting` with this voucher.
     pub fn before(self, greeting: &[u8]) -> Vec<u8> {
         [&[1], &self.0[..], greeting].concat()

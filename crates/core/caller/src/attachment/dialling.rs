@@ -1,9 +1,8 @@
 //! Which relays to keep a trunk to: the edge, the standby and a fallback, and more only while one of them is suspect.
 
 use trunk::Peer;
-use wire::access::Reason;
-use wire::access::Up;
-use wire::{EdgeHint, Instant, Span};
+use wire::access::{Reason, Up, Voucher};
+use wire::{EdgeHint, Instant, MAX_TOKEN, Span};
 
 use super::Attachment;
 use super::edges::{Edge, Fitness, Preference, Session};
@@ -177,7 +176,9 @@ impl Attachment {
         // While an edge has the call it vouches. The voucher is a last resort, since it outlasts a hang-up that this relay
         // may have missed.
         let is_stranded = self.need == Need::Anything && now >= self.stranded + RINGING;
-        let voucher = self.voucher.filter(|_| is_stranded || edge.refused == Some(Reason::Expired));
+        // A blank must leave room for the cookie that a busy relay asks for.
+        let blank = (self.greeting.len() + size_of::<Voucher>() < MAX_TOKEN).then_some(Voucher::BLANK);
+        let voucher = self.voucher.or(blank).filter(|_| is_stranded || edge.refused == Some(Reason::Expired));
         let vouched = voucher.map(|it| it.before(&self.greeting));
         let id = self.trunks.dial(now, edge.hint.address, key, vouched.as_ref().unwrap_or(&self.greeting));
         edge.session = Some(Session::new(now, id, key));

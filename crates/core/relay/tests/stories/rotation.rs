@@ -653,3 +653,19 @@ fn a_caller_shows_its_voucher_to_a_relay_that_has_found_its_token_void() {
     let again = world.resume(&credentials[0], VideoRate::NONE, saved);
     assert!(is_heard(&mut world, [again, call[1]]));
 }
+
+/// Any answer would keep the caller from its last resort.
+#[test]
+fn a_relay_does_not_answer_a_removed_issuers_token_until_it_has_seen_a_voucher_or_a_blank() {
+    let mut world = three_sites(100.0);
+    let [credential, _] = world.mint(VideoRate::NONE, [1, 0]);
+    remove_issuer(&mut world);
+    let token = credential.token.as_bytes();
+    let answers = [token, token, token, &wire::access::Voucher::BLANK.before(token)].map(|greeting| {
+        world.run(Span::from_secs(6));
+        let caller = world.greet(credential.edges[0].id, greeting);
+        world.run(ms(100));
+        world.rogue(caller).is_connected()
+    });
+    assert_eq!(answers, [false, false, false, true]);
+}
