@@ -33,7 +33,8 @@ An outside checker judged a record of library, page, ICE, TURN, sidecar and pion
 |---|---|---|---|---|
 | overlapping, 150 s | 9301 | 2,903 of 2,903 | 113,625 | a page ended as `lost` |
 | the same, and stores lose disks, 150 s | 9302 | 464 of 464 | 102,951 | an ICE call was silent for 7 s |
-| one at a time, 120 s | 9303 | SINGLE | none |
+| one at a time, 120 s | 9303 | 3,136 of 3,136 | 110,379 | none. Media was back within 1 s in 384 of 384 |
+| overlapping, 150 s, after the mend | 9304 | 3,609 of 3,609 | 128,547 | none |
 
 - The page was reloaded with unacknowledged messages, the cell was in doubt, and the other page had a new storage. [Its manual](../../docs/use/pages.md) says that it then ends so.
 - All six relays had restarted within 5 s, two with old disks. None had a lease for 6.6 s, and the call came back 0.4 s after that. A storm at `6a4c57e6` had a silence of 7.3 s after every node was killed.

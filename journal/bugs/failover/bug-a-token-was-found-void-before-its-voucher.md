@@ -11,6 +11,7 @@ Status: mended
 | `6a4c57e6` or 0.2.0 | `6a4c57e6` | heard after 3.6 s |
 | `6a4c57e6` or 0.2.0 | with the rule | `refused`, and the other party `lost` |
 | with the rule | with the rule | heard after 2.6 s |
+| any of the three | with the fix | heard after 3.6 to 3.7 s |
 
 **Cause.** A relay took a token for unvouched 10 s after it first saw it, assuming that its caller had shown its voucher by then. The first run had not lived that long.
 So the second was answered `expired` at once. A library shows its voucher only while no relay answers, so an earlier one never did.
