@@ -126,7 +126,8 @@ impl Edge {
         while let Some(event) = self.trunks.poll_event() {
             match event {
                 trunk::Event::Greeted { id, greeting } => {
-                    let party = Claims::peek(str::from_utf8(&greeting).unwrap()).unwrap().party;
+                    let token = wire::access::Greeting::parse(&greeting).token;
+                    let party = Claims::peek(str::from_utf8(token).unwrap()).unwrap().party;
                     self.clients.insert(
                         id,
                         ClientSession {
