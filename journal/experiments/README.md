@@ -38,6 +38,7 @@
 - [TURN's new admission and the new records, as users meet them](turn-and-records-as-users-meet-them.md)
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
+- [Void tokens, marks and stores, tried from outside](void-tokens-and-stores-tried-from-outside.md)
 - [What breaks the first promise in the sweeps](what-breaks-the-first-promise-in-the-sweeps.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What the check from outside found](what-the-outside-check-found.md)

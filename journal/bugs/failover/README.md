@@ -42,6 +42,7 @@
 - [An edge that returned made sound calls give way](bug-a-returning-edge-revoked-sound-calls.md)
 - [A local call that rang as its site was cut off was neither admitted nor refused](bug-a-ringing-party-stayed-on-an-island.md)
 - [A party can't resume after its edges have changed their lanes](bug-a-state-file-lacks-the-edges-ports.md)
+- [A relay found a token void before its caller had shown its voucher](bug-a-token-was-found-void-before-its-voucher.md)
 - [An overloaded transit relay silences calls whose backup is idle](bug-an-overloaded-transit-relay-silences-calls.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
 - [Legs on a late backup missed their link's return](bug-late-legs-missed-a-links-return.md)
