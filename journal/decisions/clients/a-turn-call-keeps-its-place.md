@@ -58,5 +58,5 @@ Smaller headers would have saved a fifth. A window for each allocation would not
 
 ## What is left
 
-In 2 of 150 random worlds a ledger is still over its capacity as calls begin, by 5% and by 17% (`meshline sim sweep --realistic --turn --seeds 1 --first 1106`, and 1143). The cause is not known.
+In 2 of 150 random worlds a ledger is still over its capacity as calls begin, by 5% and by 17% (`meshline sim sweep --realistic --turn --seeds 1 --first 1106`, and 1143). [The cause](../../bugs/turn/bug-a-call-that-changes-site-overbooks-it.md) is a move to a server at another site.
 Two guesses were wrong. A call whose parties each leave for another pair is not counted twice, as a story now shows. And having an heir refresh its own route at once, in case the handover had wiped its grant, left both worlds and added a third.

@@ -122,3 +122,23 @@ fn a_full_link_admits_as_many_as_of_the_library_and_each_outlives_a_change_of_ne
     let report = judge(&Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap(), 2);
     assert_eq!(report.exit_status(), 0, "{report}");
 }
+
+/// Rome has one relay, so its users' second server is at Paris. Calls begin on either, and then move. Five runs in six show it.
+#[test]
+#[should_panic(expected = "no ledger is overbooked")]
+fn known_issue_turn_calls_that_move_to_another_sites_server_overbook_it() {
+    let text = "seed = 1106\nduration_s = 4
+        stall = [{ of = 'everything', every_s = 0.5, longest_ms = 49.41 }]
+        [world]\nsites = ['baghdad', 'rome', 'paris']\nrelays_per_site = 1\nrelay_mbps = 21.82\nlink_mbps = 100
+        loss_percent = 1\njitter_ms = 1\naccess_ms = 1
+        [[calls]]\nname = 'all'\ncount = 40\nfrom = 'baghdad'\nto = 'rome'\nvideo_share = 0.5\nramp_s = 0
+        client = 'turn'\ntransport = 'tcp'";
+    let world = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
+    for nudge in 0..12 {
+        let trial = meshline_sim::sweep::trial(&meshline_sim::nudged(&world, nudge), Policy::default());
+        assert!(
+            !trial.failures.iter().any(|it| it.contains("overbooked")),
+            "no ledger is overbooked: {trial}"
+        );
+    }
+}
