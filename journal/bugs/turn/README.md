@@ -2,6 +2,7 @@
 
 ## Open
 
+- [A TURN call that moves to another site's server overbooks that site](bug-a-call-that-changes-site-overbooks-it.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
 
 ## Partly mended
