@@ -20,6 +20,7 @@ Status: partly mended
 No relay can mend the case of the first calls, if they are muted. Until they speak, ten of G.711 send the same bytes as ten that fit, so it must admit both sets or refuse calls that fit. A token would have to name its audio rate. Meanwhile an app can reserve the least video for such audio.
 
 **Firefox by TURN fares worse.** Its audio had packets of 158 bytes, which is 63 kbit/s, with no setting changed. A link of 0.5 Mbit/s admitted four such calls that came a second apart. Each lost packets, and three of the eight directions were silent for 7 to 13 s, while `connectionState` stayed `connected`.
-With 5 s between calls it admitted three, and one direction was silent for all of the 15 s that were watched. `6a4c57e6` was silent for over 7 s in five directions of eight, with calls a second apart. On a link of 100 Mbit/s five calls lost nothing, so the host was not the cause. Why a direction falls wholly silent is not traced, and no test has that yet.
+With 5 s between calls it admitted three, and one direction was silent for all of the 15 s that were watched. `6a4c57e6` was silent for over 7 s in five directions of eight, with calls a second apart. On a link of 100 Mbit/s five calls lost nothing, so the host was not the cause.
+Two more runs had silences of 18 s. The sender's server counted those packets as `unadmitted`, and the count of refused TURN calls rose to 25 while the edges refused only one call. So the audio seems to be taken for video, which the full link refuses. What makes `rtp/src/classifier.rs` do that is not traced, and no test has it yet.
 
 **Tests.** `an_app_whose_packets_cost_more_headers_is_told_the_rate_at_which_they_fit` (caller), `new_calls_leave_room_for_audio_that_is_over_its_reservation` and `muted_calls_are_taken_to_have_the_codec_of_those_that_were_heard` (relay stories), and `media/does_not_fit.py video`. Expected to fail: `known_issue_calls_that_are_muted_are_admitted_before_their_codec_is_known`, and among [the findings' cases](../../../tests/outside/findings/README.md): `media/does_not_fit.py audio`.
