@@ -1,6 +1,6 @@
 # A cell that is founded again from its first files can hide its loss
 
-Status: no fix is possible
+Status: partly mended. If the directory goes back too, no fix is possible
 
 **Found by** an attack on paper, in [the design of epochs](../../decisions/mailbox/an-epoch-in-place-of-a-date.md#what-is-left).
 
@@ -21,4 +21,5 @@ To delete them at the first publication, with no such sign, would put a cell in 
 
 **Tests.** `a_cell_that_is_founded_again_with_slow_clocks_and_new_proxies_hides_its_loss_only_with_the_file_new` (store), and `the_operators_copies_of_the_file_new_go_once_their_cell_has_served` (fleet).
 
-**Closed** as a true limit: [every copy is gone](../../decisions/testing/twelve-limits.md#every-copy-is-gone). Its sentence is in [the mailbox's page](../../../docs/operate/mailbox.md#what-no-cell-can-promise).
+**Opened again** by a second reader. It is [a true limit](../../decisions/testing/twelve-limits.md#every-copy-is-gone) only if the directory goes back too.
+Otherwise `publish`, which already learns that the cell has served, could write its first epoch there. That is not built.
