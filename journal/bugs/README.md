@@ -10,7 +10,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
 | [Failover](failover/README.md) | 2 | 14 | 0 | 30 |
-| [Mailbox](mailbox/README.md) | 0 | 2 | 5 | 120 |
+| [Mailbox](mailbox/README.md) | 0 | 3 | 4 | 120 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 3 | 4 | 6 | 129 |
 | [Records](records/README.md) | 0 | 2 | 1 | 67 |

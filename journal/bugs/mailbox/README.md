@@ -2,13 +2,13 @@
 
 ## Partly mended
 
+- [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)
 - [Mail that had been collected was kept for a day](bug-collected-mail-was-kept-for-a-day.md)
 
 ## No fix is possible
 
 - [After a restore from `tar` backups of running stores, new acknowledged mail was lost](bug-a-backup-of-running-stores-lost-later-mail.md)
-- [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A cell that has had two nodes down waits for all three](bug-a-cell-waits-for-all-three.md)
 - [A host that applied its log twice lost mail, and nobody was told](bug-a-host-that-applied-its-log-twice-hid-a-loss.md)
 - [Mail that was only on disks that are gone](bug-mail-on-disks-that-are-gone.md)
