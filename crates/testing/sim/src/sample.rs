@@ -9,9 +9,12 @@ const ALL_UP_TO: u64 = 50_000;
 /// The sample's size otherwise: 10,000, and a few more to make up for those that are refused.
 const USUAL_SIZE: u32 = 10_200;
 
-/// The least to sample of each group, and of the calls that each fault hits: 500, and some for those that hang up
-/// first.
-pub const STRATUM: usize = 600;
+/// The least to sample of each group: 500, and some for those that hang up first.
+const STRATUM: usize = 600;
+
+/// The least to sample of the calls in a fault's way. 500 must be left when it starts, and by then a busy edge may have
+/// sent a third of its callers to its siblings.
+pub const OF_A_FAULT: usize = 750;
 
 /// A random sample of each group's calls.
 #[derive(Clone, Debug)]

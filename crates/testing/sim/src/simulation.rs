@@ -10,7 +10,7 @@ use wire::{Instant, RelayId, Span, mix};
 
 use crate::machine::Costs;
 use crate::operator::Operator;
-use crate::sample::{STRATUM, Sample};
+use crate::sample::{OF_A_FAULT, Sample};
 use crate::world::World;
 
 /// All islands stop this often, so that new calls can be placed. A call that ends is replaced at the next stop.
@@ -190,8 +190,8 @@ impl<'a> Simulation<'a> {
         else {
             return;
         };
-        let lacking = STRATUM.saturating_sub((hit.len() as f64 * self.sample.least_share()) as usize);
-        let share = (STRATUM as f64 / hit.len().max(STRATUM) as f64).max(self.sample.least_share());
+        let lacking = OF_A_FAULT.saturating_sub((hit.len() as f64 * self.sample.least_share()) as usize);
+        let share = (OF_A_FAULT as f64 / hit.len().max(OF_A_FAULT) as f64).max(self.sample.least_share());
         if !hit.is_empty() {
             self.world.fluid_models().for_each(|fluid_model| fluid_model.currents.share_of_hit = share);
         }
