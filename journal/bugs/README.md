@@ -15,7 +15,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Pages](pages/README.md) | 3 | 4 | 6 | 129 |
 | [Records](records/README.md) | 0 | 2 | 1 | 67 |
 | [Security](security/README.md) | 0 | 1 | 9 | 34 |
-| [Tests](tests/README.md) | 5 | 4 | 1 | 26 |
+| [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
 | [TURN](turn/README.md) | 2 | 3 | 4 | 36 |
 | [WebRTC](webrtc/README.md) | 5 | 11 | 8 | 49 |
 

@@ -36,6 +36,7 @@
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [Three versions in turn](three-versions-in-turn.md)
 - [TURN's new admission and the new records, as users meet them](turn-and-records-as-users-meet-them.md)
+- [TURN callers at peak load](turn-at-peak-load.md)
 - [Two findings in the ledgers, and a refusal](two-findings-in-the-ledgers.md)
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [Void tokens, marks and stores, tried from outside](void-tokens-and-stores-tried-from-outside.md)

@@ -44,6 +44,7 @@
 - [Twelve cases about wrong clocks ran with right ones](bug-the-rigs-wrong-clocks-were-right.md)
 - [The simulator's short tokens hid worlds that degrade an admitted call](bug-the-simulators-tokens-are-short.md)
 - [Three checks from outside had been loosened](bug-three-checks-had-been-loosened.md)
+- [The simulator measured too few of the calls that a fault hit](bug-too-few-of-the-calls-hit-were-measured.md)
 - [A comma shifted `relays.csv`, and a second row overruled the first in `rtt.csv`](bug-two-tables-were-misread.md)
 - [Two hosts of a test drew the same port](bug-two-test-hosts-drew-one-port.md)
 - [Two tests hardly meet the refusal of writes that they are about](bug-two-tests-hardly-meet-a-refusal-of-writes.md)
