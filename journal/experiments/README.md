@@ -12,6 +12,7 @@
 - [Finding a browser's dark site sooner](finding-a-browsers-dark-site-sooner.md)
 - [The later mechanisms, switched off](later-mechanisms-switched-off.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
+- [Peak load after the wrong answers were mended](peak-load-after-the-wrong-answers.md)
 - [Failures at peak load, at 0.2.0](peak-load-at-0-2-0.md)
 - [Failures at peak load, before and after the redesign](peak-load-before-and-after.md)
 - [Failures at peak load, with bids at once](peak-load-with-bids-at-once.md)
