@@ -255,6 +255,7 @@ impl Replica {
             secrets: self.secrets.clone(),
             incarnation: self.lease.incarnation,
             lanes: self.lanes,
+            knows_floating: true,
         })
     }
 

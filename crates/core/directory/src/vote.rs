@@ -72,6 +72,9 @@ pub struct Vote {
     /// How many lanes it runs, whatever the directory says.
     #[serde(default)]
     pub lanes: u8,
+    /// Whether its program can read a directory that has floating addresses.
+    #[serde(default)]
+    pub knows_floating: bool,
 }
 
 impl Vote {

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use crate::{
-    CallId, CellId, Claims, Denied, Drained, Identity, PublicKey, Rate, RelayId, Shared, SiteId, TokenError,
+    CallId, CellId, Claims, Denied, Drained, Floating, Identity, PublicKey, Rate, RelayId, Shared, SiteId,
+    TokenError,
 };
 
 /// How many edges a credential names at the home site, and then at each of its nearest neighbours.
@@ -82,7 +83,9 @@ pub struct Member {
     pub lanes: u8,
     /// A second address for clients, with the same ports.
     pub ipv6: Option<Ipv6Addr>,
-    /// Its TCP port for clients, at either address.
+    /// The addresses for clients on UDP that it holds while it is well. They have the same ports.
+    pub floating: Vec<Floating>,
+    /// Its TCP port for clients, at either of its own addresses.
     pub tcp_port: Option<u16>,
     /// Its key for handshakes.
     pub exchange_key: PublicKey,
@@ -148,6 +151,7 @@ impl Member {
             private: None,
             lanes: 1,
             ipv6: None,
+            floating: Vec::new(),
             tcp_port: None,
             exchange_key,
             signing_key,
@@ -316,11 +320,15 @@ impl Directory {
     pub const NEAREST: usize = 8;
 
     /// Whether a credential for `call` from `home` could name `relay`, allowing for sites to have doubled in size since
-    /// it was minted.
+    /// it was minted. A floating address names its heirs too.
     pub fn is_near(&self, home: SiteId, call: CallId, relay: RelayId) -> bool {
         let is_neighbour = self.sites.get(&home).is_some_and(|home| home.neighbours.contains(&relay.site));
         let heavier = self.relays_at(relay.site).filter(|other| other.weight(call.0) > relay.weight(call.0));
-        (relay.site == home || is_neighbour) && heavier.count() < Self::NEAREST
+        let is_heir = || {
+            self.member(relay).is_some_and(|it| !it.floating.is_empty())
+                && self.near(home, call, |site| site == relay.site).any(|it| it == relay)
+        };
+        (relay.site == home || is_neighbour) && (heavier.count() < Self::NEAREST || is_heir())
     }
 
     /// Every relay that [is near](Self::is_near), at the sites that are `wanted`.
@@ -332,7 +340,13 @@ impl Directory {
     ) -> impl Iterator<Item = RelayId> {
         let neighbours = self.sites.get(&home).into_iter().flat_map(|home| home.neighbours.iter().copied());
         let sites = [home].into_iter().chain(neighbours).filter(move |&site| wanted(site));
-        sites.flat_map(move |site| self.ranked(site, call).take(Self::NEAREST))
+        sites.flat_map(move |site| {
+            let mut near = Vec::from_iter(self.ranked(site, call).take(Self::NEAREST));
+            for heir in Vec::from_iter(near.iter().flat_map(|&it| self.heirs_of(it))) {
+                near.extend((!near.contains(&heir)).then_some(heir));
+            }
+            near
+        })
     }
 
     /// What each direction between two sites can carry: nothing, if they have no link.

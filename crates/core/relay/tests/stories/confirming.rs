@@ -31,6 +31,7 @@ fn a_quorum_confirms_only_in_two_rounds_with_no_restart_between() {
         secrets: Default::default(),
         incarnation,
         lanes: 1,
+        knows_floating: true,
     };
     let steps = [[1, 1], [2, 1], [2, 1]]
         .map(|starts| proposer.next(START, Some(all.into_iter().zip(starts).map(vote).collect())));

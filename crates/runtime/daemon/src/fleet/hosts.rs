@@ -1,12 +1,12 @@
 //! The plain list of hosts:
-//! `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [tcp=PORT] [store=CELL]`
+//! `HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [floating=A,B] [tcp=PORT] [store=CELL]`
 //! on each line. A host that has joined also has `keys=EXCHANGE,SIGNING`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 
-use wire::{CellId, Directory, PublicKey, Rate, RelayId, Site};
+use wire::{CellId, Directory, Floating, PublicKey, Rate, RelayId, Site};
 
 use crate::Problem;
 use crate::document::{self, Document};
@@ -14,7 +14,7 @@ use crate::document::{self, Document};
 /// The usual port of a relay's first lane.
 pub(super) const RELAY_PORT: u16 = 7400;
 
-pub(super) const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
+pub(super) const SHAPE: &str = "write each line as HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [floating=ADDRESS,ADDRESS] [tcp=PORT] [web=URL] [store=CELL]";
 
 #[derive(Clone)]
 pub(super) struct Host {
@@ -23,6 +23,7 @@ pub(super) struct Host {
     pub address: SocketAddr,
     pub private: Option<IpAddr>,
     pub ipv6: Option<Ipv6Addr>,
+    pub floating: Vec<Floating>,
     pub tcp_port: Option<u16>,
     pub web: Option<String>,
     pub site: String,
@@ -46,6 +47,7 @@ impl Host {
             address: member.address,
             private: member.private,
             ipv6: member.ipv6,
+            floating: member.floating.clone(),
             tcp_port: member.tcp_port,
             web: member.web.clone(),
             site: site.name.clone(),
@@ -66,6 +68,7 @@ impl Host {
         let words = [
             ("private", or_none(self.private)),
             ("ipv6", or_none(self.ipv6)),
+            ("floating", Some(Vec::from_iter(self.floating.iter().map(Floating::to_string)).join(","))),
             ("tcp", or_none(self.tcp_port)),
             ("web", or_none(self.web.as_ref())),
             ("at", self.position.map(|(north, east)| format!("{north},{east}"))),
@@ -82,6 +85,7 @@ impl Host {
         match (word, self) {
             ("private", _) => member.private = self.private,
             ("ipv6", _) => member.ipv6 = self.ipv6,
+            ("floating", _) => member.floating.clone_from(&self.floating),
             ("tcp", _) => member.tcp_port = self.tcp_port,
             ("web", _) => member.web.clone_from(&self.web),
             ("at", &Self { position: Some(it), .. }) => site.position = it,
@@ -138,6 +142,7 @@ pub(super) fn host(
         address: known.get(host).map_or_else(|| resolve(host), |&it| Ok(it))?,
         private: None,
         ipv6: None,
+        floating: Vec::new(),
         tcp_port: None,
         web: None,
         site: site.into(),
@@ -164,6 +169,9 @@ pub(super) fn host(
             Some(("ipv6", ip)) if host.address.is_ipv4() => {
                 host.ipv6 = Some(ip.parse().map_err(|_| wrong())?)
             }
+            Some(("floating", list)) => {
+                host.floating = list.split(',').map(str::parse).collect::<Result<_, _>>()?
+            }
             Some(("private", ip)) => host.private = Some(ip.parse().map_err(|_| wrong())?),
             Some(("lanes", lanes)) => host.lanes = Some(lanes.parse().map_err(|_| wrong())?),
             Some(("tcp", port)) => host.tcp_port = Some(port.parse().map_err(|_| wrong())?),
@@ -172,6 +180,9 @@ pub(super) fn host(
             Some(("keys", keys)) => host.keys = Some(public_keys(keys).ok_or_else(wrong)?),
             _ => return Err(wrong()),
         }
+    }
+    if host.store.is_some() && !host.floating.is_empty() {
+        return Err("a store has no floating addresses: only a relay does".into());
     }
     Ok(host)
 }

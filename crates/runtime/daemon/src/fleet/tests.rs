@@ -55,6 +55,36 @@ fn hosts_come_and_go_while_the_rest_keep_their_names_and_keys() {
 }
 
 #[test]
+fn one_word_gives_a_relay_floating_addresses_and_can_move_to_another_line() {
+    let folder = TempDir::new().unwrap();
+    let plain = run(&folder, THREE).unwrap();
+    assert!(!plain.text().contains("floating"));
+    let with = |first: &str, second: &str| {
+        let list = THREE.replace("-0.1 ", &format!("-0.1 {first}")).replace("250", &format!("250 {second}"));
+        let directory = run(&folder, &list)?.directory;
+        let show =
+            |it: wire::Succession| format!("{} {}{}", it.floating, it.relays[0].index, it.relays.len());
+        Ok(Vec::from_iter(directory.floating_at(SiteId(0)).into_iter().map(show)))
+    };
+    let both = with("floating=192.0.2.8,192.0.2.9", "floating=192.0.2.7").unwrap();
+    assert_eq!(both, ["192.0.2.8 02", "192.0.2.9 02", "192.0.2.7 12"]);
+    assert_eq!(with("", "floating=192.0.2.7,192.0.2.8").unwrap(), ["192.0.2.7 11", "192.0.2.8 11"]);
+    for (word, mistake) in [
+        ("floating=192.0.2.7", "192.0.2.7 can't float, since london/0 has it already"),
+        ("floating=192.0.2.2", "192.0.2.2 can't float, since london/1 has it already"),
+        ("floating=2001:db8::9", "is not of the families"),
+        ("floating=192.0.2.9+2001:db8::9", "is not of the families"),
+        ("floating=192.0.2.9/24", "is no floating address"),
+        ("floating=", "is no floating address"),
+    ] {
+        let problem: Problem = with(word, "floating=192.0.2.7,192.0.2.8").unwrap_err();
+        assert!(problem.to_string().contains(mistake), "{problem}");
+    }
+    assert!(with("", "").unwrap().is_empty());
+    assert_eq!(run(&folder, THREE).unwrap(), plain);
+}
+
+#[test]
 fn a_wrong_list_is_explained_and_changes_nothing() {
     let folder = TempDir::new().unwrap();
     let before = run(&folder, THREE).unwrap();

@@ -34,6 +34,7 @@ pub fn of_file(document: &Document, file: &format::File) -> Result<Listing, Prob
     let mut reader = Reader { document, directory, admin, ports, keys, links };
     each("site", &file.site, |key, site| reader.add_site(key, site))?;
     each("site", &file.site, |key, site| reader.add_neighbours(key, site))?;
+    super::floating::check(document, file)?;
     each("link", &file.link, |key, link| reader.add_link(key, link))?;
     each("cell", &file.cell, |key, cell| reader.add_cell(key, cell))?;
     Listing { directory: reader.directory, admin: reader.admin.into() }.with_list(document, file)
@@ -170,6 +171,7 @@ impl Reader<'_> {
                 private,
                 lanes,
                 ipv6,
+                floating: relay.floating.clone(),
                 tcp_port,
                 exchange_key,
                 signing_key,

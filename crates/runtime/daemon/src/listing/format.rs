@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wire::{CellId, PublicKey, RelayId, SiteId};
+use wire::{CellId, Floating, PublicKey, RelayId, SiteId};
 
 use super::Listing;
 
@@ -61,6 +61,8 @@ pub struct Relay {
     pub private: Option<IpAddr>,
     pub lanes: Option<u8>,
     pub ipv6: Option<Ipv6Addr>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub floating: Vec<Floating>,
     pub tcp_port: Option<u16>,
     pub admin: Option<String>,
     pub web: Option<String>,
@@ -109,6 +111,7 @@ impl From<&Listing> for File {
             private: member.private,
             lanes: Some(member.lanes),
             ipv6: member.ipv6,
+            floating: member.floating.clone(),
             tcp_port: member.tcp_port,
             admin: admin.get(&id).cloned(),
             web: member.web.clone(),

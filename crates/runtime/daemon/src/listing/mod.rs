@@ -2,6 +2,7 @@
 
 mod check;
 mod edit;
+mod floating;
 mod format;
 mod portable;
 mod sections;

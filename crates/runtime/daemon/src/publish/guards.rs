@@ -10,8 +10,23 @@ use crate::Problem;
 pub(super) fn check(old: &Edition, next: &Edition, votes: &Votes) -> Result<(), Problem> {
     keeps_cells(&old.listing.directory, &next.listing.directory)?;
     keeps_trunks(&old.listing.directory, &next.listing.directory, votes)?;
+    is_readable(&next.listing.directory, votes)?;
     keeps_quorum(old, next, votes)?;
     keeps_names(&old.listing.directory, &next.listing.directory)
+}
+
+/// Refuses floating addresses while a relay runs that can't read them. It would refuse this directory and all later ones.
+fn is_readable(next: &Directory, votes: &Votes) -> Result<(), Problem> {
+    let older = votes.iter().find(|vote| !vote.knows_floating && next.member(vote.relay).is_some());
+    older.filter(|_| next.has_floating()).map_or(Ok(()), |vote| {
+        Err(Problem::new(
+            format!(
+                "nothing was published: {} runs a version without floating addresses",
+                next.relay_name(vote.relay)
+            ),
+            "upgrade every relay and minter first",
+        ))
+    })
 }
 
 /// Refuses to give a relay's name to a host with another key and another address. The admin token goes by the name.
