@@ -7,7 +7,7 @@ use std::path::Path;
 /// From the ground up. Within a floor, a crate may lean on those named before it.
 const FLOORS: [&[&str]; 8] = [
     &["wire"],
-    &["trunk", "routing", "directory"],
+    &["trunk", "routing", "directory", "floating"],
     &["rtp", "party", "ice", "record", "forward", "edge", "leader", "relay", "caller", "turn", "sidecar"],
     &["net", "mailbox", "sdk", "ffi", "connect", "daemon", "dashboard", "sidecar-daemon", "plan", "minter"],
     &["skip", "scenario", "check"],
@@ -22,6 +22,7 @@ const PURE: &[&str] = &[
     "trunk",
     "routing",
     "directory",
+    "floating",
     "rtp",
     "party",
     "ice",

@@ -1,0 +1,475 @@
+//! One address at one relay: when it claims the address, and when a term begins and ends.
+
+use std::cmp::Reverse;
+use std::net::IpAddr;
+
+use wire::{Floating, Instant, RelayId, Span, Succession};
+
+use crate::heir::Heir;
+use crate::holder::Holder;
+use crate::message::{Body, Message, Report, Segment, Stamp, Standing};
+use crate::probes::{INTERVAL, LEASE, Probes};
+use crate::siblings::{Heard, Siblings};
+use crate::stream::Records;
+use crate::{Context, Event, Lease, Record, Status, Term, To, Write};
+
+/// How often a report goes to a sibling, unless one of the two is the other's heir.
+const SLOW_INTERVAL: Span = Span::from_millis(40);
+
+/// A relay with no records claims an address once nobody has been heard to serve it for this long, and a second more for each
+/// relay before it. To begin afresh ends every call of a holder that is only paused.
+const PATIENCE: Span = Span::from_secs(2);
+const PATIENCE_BY_RANK: Span = Span::from_secs(1);
+
+/// It begins its term once it has had the address for this long. A holder that it can't hear will have taken it back by then.
+const UNCONTESTED: Span = Span::from_millis(200);
+
+/// Its patience doubles each time that happens, up to so many times.
+const MOST_DOUBLINGS: u32 = 6;
+
+/// A claim that has had no effect is repeated at growing intervals, up to this one.
+const SLOWEST_REPEAT: Span = Span::from_secs(1);
+
+enum Role {
+    Spare,
+    Heir(Heir),
+    Holder(Holder),
+}
+
+#[derive(Default)]
+struct Claims {
+    /// Since when it has wanted the address, and a router has not sent it here.
+    lacking_since: Option<Instant>,
+    /// When the last claim was over. It is never while one is under way.
+    over: Instant,
+}
+
+pub struct Address {
+    floating: Floating,
+    siblings: Siblings,
+    probes: Probes,
+    role: Role,
+    /// The latest term that this relay has held, and the latest that it has heard of.
+    held: u64,
+    known: u64,
+    /// It wants the address, and can reach a router.
+    is_claiming: bool,
+    claims: Claims,
+    /// For how long it has been connected while nobody served the address, or tried to.
+    unserved: Span,
+    /// How often a holder that it can't hear has taken the address back.
+    defeats: u32,
+    /// When the last lease that it held ran out.
+    lapsed: Instant,
+    next_probe: Instant,
+    /// The holder or the heir must be told something at once.
+    has_news: bool,
+}
+
+impl Address {
+    pub fn new(now: Instant, floating: Floating) -> Self {
+        Self {
+            floating,
+            siblings: Siblings::default(),
+            probes: Probes::default(),
+            role: Role::Spare,
+            held: 0,
+            known: 0,
+            is_claiming: false,
+            claims: Claims::default(),
+            unserved: Span::ZERO,
+            defeats: 0,
+            lapsed: now,
+            next_probe: now,
+            has_news: false,
+        }
+    }
+
+    pub fn follow(&mut self, Succession { floating, relays }: Succession, routers: &[IpAddr], cx: &Context) {
+        self.floating = floating;
+        self.siblings.follow(cx.me, relays);
+        let serves = |router: &IpAddr| floating.ips().any(|it| it.is_ipv4() == router.is_ipv4());
+        self.probes.set_routers(routers.iter().copied().filter(serves));
+    }
+
+    pub fn is_needed(&self, me: RelayId) -> bool {
+        self.siblings.is_listed(me) || matches!(self.role, Role::Holder(_))
+    }
+
+    fn is_fit(&self, cx: &Context) -> bool {
+        cx.is_fit && !cx.is_drained && self.siblings.is_listed(cx.me)
+    }
+
+    fn note_lapse(&mut self, now: Instant, cx: &mut Context) {
+        if self.probes.lapse(now) {
+            self.lapsed = self.probes.until();
+            cx.counters.lapses += u64::from(matches!(&self.role, Role::Holder(it) if !it.is_superseded));
+        }
+    }
+
+    pub fn on_probe(&mut self, now: Instant, router: IpAddr, sent: Instant, cx: &mut Context) {
+        self.note_lapse(now, cx);
+        if matches!(&self.role, Role::Holder(it) if it.is_superseded) {
+            return;
+        }
+        let was_here = self.probes.here_since(now).is_some();
+        self.probes.on_probe(now, router, sent);
+        // So that a probe leaves just when the lease can begin.
+        if !was_here && self.probes.here_since(now).is_some() && self.probes.leased_from().is_none() {
+            self.next_probe = now + INTERVAL;
+        }
+    }
+
+    pub fn on_loop(&mut self, now: Instant, router: IpAddr, sent: Instant, cx: &mut Context) {
+        self.note_lapse(now, cx);
+        self.probes.on_loop(now, router, sent);
+        if let (Role::Heir(heir), Some(at)) = (&mut self.role, self.probes.connected_at(now)) {
+            heir.on_connected(now, at);
+        }
+    }
+
+    pub fn on_report(&mut self, now: Instant, from: RelayId, stamp: Stamp, report: Report, cx: &mut Context) {
+        self.note_lapse(now, cx);
+        let Some(heard) = self.siblings.on_report(now, cx.run, from, stamp, report) else { return };
+        self.known = self.known.max(report.held);
+        if let Role::Holder(holder) = &mut self.role {
+            holder.on_report(now, from, &heard);
+        }
+        let Standing::Holder { is_leased, appointment } = report.standing else { return };
+        let appointment = appointment.filter(|it| it.run == cx.run && self.is_fit(cx));
+        if is_leased {
+            self.defeats = 0;
+        }
+        match (&mut self.role, appointment) {
+            (Role::Holder(holder), _) => {
+                let rank = |relay| Reverse((self.siblings.rank(relay), relay));
+                let own = (self.probes.leased_from().is_some(), holder.term, rank(cx.me));
+                holder.is_superseded |=
+                    holder.parent != Some((from, report.held)) && (is_leased, report.held, rank(from)) > own;
+            }
+            (Role::Heir(heir), Some(it)) if heir.appointment.stream == it.stream => {
+                heir.on_confirmed(&heard, it)
+            }
+            (_, Some(it)) if is_leased => {
+                (self.role, self.has_news) = (Role::Heir(Heir::new(from, &heard, it)), true)
+            }
+            (Role::Heir(heir), _) if is_leased || (heir.holder, heir.run) == (from, heard.run) => {
+                (self.role, self.has_news) = (Role::Spare, true);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn on_segment(&mut self, now: Instant, from: (RelayId, u64), segment: &Segment) {
+        if let Role::Heir(heir) = &mut self.role
+            && ((heir.holder, heir.run), heir.appointment.stream) == (from, segment.stream)
+        {
+            heir.copy.on_segment(now, segment);
+            self.has_news = true;
+        }
+    }
+
+    pub fn on_claimed(&mut self, now: Instant) {
+        (self.claims.over, self.next_probe) = (now, now);
+    }
+
+    pub fn write(&mut self, now: Instant, write: Write) {
+        if let Role::Holder(holder) = &mut self.role
+            && holder.term == write.term
+        {
+            holder.write(now, write);
+        }
+    }
+
+    pub fn advance(&mut self, now: Instant, cx: &mut Context) {
+        self.note_lapse(now, cx);
+        let is_tick = now >= self.next_probe;
+        if is_tick {
+            self.next_probe = now + INTERVAL;
+            self.count_unserved(now, cx.me);
+        }
+        self.begin_or_end(now, cx);
+        self.hold(now, cx);
+        self.claim(now, cx);
+        if is_tick {
+            self.probe(now, cx);
+        }
+        self.report(now, is_tick, cx);
+        self.send_records(now, cx);
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next_probe
+    }
+
+    /// Time is counted in probes, so that a pause or a cut of this relay does not count.
+    fn count_unserved(&mut self, now: Instant, me: RelayId) {
+        let is_rival = |(relay, it): (RelayId, &Heard)| match it.report.standing {
+            Standing::Holder { .. } | Standing::Heir { is_ready: true, .. } => it.report.is_claiming,
+            _ => it.report.is_claiming && self.siblings.rank(relay) < self.siblings.rank(me),
+        };
+        let has_records = match &self.role {
+            Role::Holder(_) => true,
+            Role::Heir(heir) => heir.is_ready(now),
+            Role::Spare => false,
+        };
+        if (has_records && self.is_claiming) || self.siblings.recent(now).any(is_rival) {
+            self.unserved = Span::ZERO;
+        } else if self.probes.connected_at(now).is_some() {
+            self.unserved += INTERVAL;
+        }
+    }
+
+    /// Whether this relay should serve the address with no records.
+    fn is_vacant(&self, now: Instant, cx: &Context) -> bool {
+        let rank = self.siblings.rank(cx.me);
+        let has_nothing = |it: &Heard| {
+            matches!(it.report.standing, Standing::Spare | Standing::Heir { is_ready: false, .. })
+        };
+        let is_surely_vacant = self.siblings.recent(now).filter(|it| has_nothing(it.1)).count()
+            == self.siblings.all.len()
+            && self.siblings.fit(now).all(|it| self.siblings.rank(it.0) > rank);
+        let patience = (PATIENCE + PATIENCE_BY_RANK * rank as u64) * (1 << self.defeats);
+        self.is_fit(cx)
+            && self.unserved >= if is_surely_vacant && self.defeats == 0 { LEASE } else { patience }
+    }
+
+    fn begin_or_end(&mut self, now: Instant, cx: &mut Context) {
+        let here_since = self.probes.here_since(now);
+        match &self.role {
+            Role::Holder(holder) => {
+                // Its heir may have served and failed while this relay could not see, and then its records are old.
+                let has_no_hope = holder.is_superseded || self.unserved >= PATIENCE;
+                if has_no_hope && self.probes.leased_from().is_none() {
+                    self.step_down(cx);
+                    self.probes.forget(now);
+                }
+            }
+            Role::Heir(heir) if heir.is_ready(now) && self.is_fit(cx) => {
+                if here_since.is_some()
+                    && let Role::Heir(heir) = std::mem::replace(&mut self.role, Role::Spare)
+                {
+                    cx.counters.inherited += 1;
+                    let (parent, floors_hold_until) =
+                        (Some((heir.holder, heir.term)), heir.floors_hold_until());
+                    self.begin(now, heir.copy.records, parent, floors_hold_until, cx);
+                }
+            }
+            _ if !self.is_vacant(now, cx) => {}
+            _ if here_since.is_some_and(|since| now >= since + UNCONTESTED) => {
+                cx.counters.begun_empty += 1;
+                self.begin(now, Records::new(), None, Instant::NEVER, cx);
+            }
+            _ if self.is_claiming && self.claims.lacking_since.is_none() && self.probes.is_elsewhere(now) => {
+                (self.defeats, self.unserved) = ((self.defeats + 1).min(MOST_DOUBLINGS), Span::ZERO);
+            }
+            _ => {}
+        }
+    }
+
+    fn begin(
+        &mut self,
+        now: Instant,
+        records: Records,
+        parent: Option<(RelayId, u64)>,
+        floors_hold_until: Instant,
+        cx: &mut Context,
+    ) {
+        let number = self.known + 1;
+        (self.held, self.known, self.unserved) = (number, number, Span::ZERO);
+        let inherited = records.iter().map(|(&key, it)| Record {
+            key,
+            written: it.written,
+            moves: number.saturating_sub(it.term),
+            bytes: it.bytes.clone(),
+        });
+        cx.events.push_back(Event::Began(Term {
+            floating: self.floating,
+            number,
+            records: inherited.collect(),
+        }));
+        self.role = Role::Holder(Holder::new(now, number, records, parent, floors_hold_until));
+        self.siblings.all.values_mut().for_each(|it| it.last_told = None);
+    }
+
+    pub fn step_down(&mut self, cx: &mut Context) {
+        if let Role::Holder(holder) = std::mem::replace(&mut self.role, Role::Spare) {
+            cx.events.push_back(Event::Ended { address: self.floating.address, number: holder.term });
+            cx.counters.ended += 1;
+            self.unserved = Span::ZERO;
+        }
+    }
+
+    /// As the holder: gets the lease, keeps an heir, and tells the shards what is saved.
+    fn hold(&mut self, now: Instant, cx: &mut Context) {
+        let Role::Holder(holder) = &mut self.role else { return };
+        // An address that comes back with no claim has never left. Otherwise the heir must say that it has not served.
+        let may_go_on =
+            |since| self.claims.over + LEASE < self.lapsed || holder.is_unchallenged(&self.siblings, since);
+        if !holder.is_superseded && self.probes.here_since(now).is_some_and(may_go_on) {
+            self.probes.try_lease(now, |since| self.siblings.have_nothing(since));
+        }
+        if let Some(leased_from) = self.probes.leased_from().filter(|_| !holder.is_superseded) {
+            holder.from.get_or_insert(leased_from);
+            let stage = |it: &Holder| (it.heir.as_ref().map(|it| it.stream.id), it.bound_heir().is_some());
+            let before = stage(holder);
+            holder.review_heir(now, leased_from, &self.siblings, cx);
+            self.has_news |= stage(holder) != before;
+        }
+        let (address, term) = (self.floating.address, holder.term);
+        cx.events.extend(holder.take_saved().into_iter().map(|(shard, mark)| Event::Saved {
+            address,
+            term,
+            shard,
+            mark,
+        }));
+    }
+
+    fn wants_address(&self, now: Instant, connected: Instant, cx: &Context) -> bool {
+        match &self.role {
+            Role::Holder(holder) => {
+                let since = if self.probes.leased_from().is_some() { Instant(0) } else { self.lapsed };
+                holder.is_unchallenged(&self.siblings, since)
+            }
+            Role::Heir(heir) if heir.is_ready(now) => self.is_fit(cx) && heir.is_due(connected),
+            _ => self.is_vacant(now, cx),
+        }
+    }
+
+    fn claim(&mut self, now: Instant, cx: &mut Context) {
+        self.is_claiming = self.probes.connected_at(now).is_some_and(|at| self.wants_address(now, at, cx));
+        if !self.is_claiming || self.probes.here_since(now).is_some() {
+            self.claims.lacking_since = None;
+        }
+        if !self.is_claiming || !self.probes.is_elsewhere(now) || self.yields_to_heir(now, cx) {
+            return;
+        }
+        let since = *self.claims.lacking_since.get_or_insert(now);
+        if now >= self.claims.over + ((now - since) / 4).clamp(INTERVAL, SLOWEST_REPEAT) {
+            self.claims.over = Instant::NEVER;
+            self.probes.on_claim(now);
+            cx.counters.claims += 1;
+            cx.events.push_back(Event::Claim(self.floating));
+        }
+    }
+
+    /// Whether this relay is a holder whose heir is taking the address, or has been asked to.
+    fn yields_to_heir(&self, now: Instant, cx: &Context) -> bool {
+        let Role::Holder(holder) = &self.role else { return false };
+        let heard =
+            holder.bound_heir().and_then(|it| self.siblings.heard(it.relay)).filter(|it| it.is_recent(now));
+        heard.is_some_and(|it| {
+            it.report.is_claiming || holder.wants_to_leave(now, cx.me, self.is_fit(cx), &self.siblings)
+        })
+    }
+
+    fn probe(&self, now: Instant, cx: &mut Context) {
+        let message = |body| Message { address: self.floating.address, sent: now, body };
+        // A spare has nothing to learn while a sibling serves the address.
+        let is_served = |(_, it): (RelayId, &Heard)| {
+            matches!(it.report.standing, Standing::Holder { is_leased: true, .. })
+        };
+        if matches!(self.role, Role::Spare) && self.siblings.recent(now).any(is_served) {
+            return;
+        }
+        for router in self.probes.routers() {
+            cx.send(router, To::Floating(self.floating), &message(Body::Probe { router }));
+            cx.send(router, To::Relay(cx.me), &message(Body::Loop { router }));
+        }
+    }
+
+    fn report(&mut self, now: Instant, is_tick: bool, cx: &mut Context) {
+        let has_news = std::mem::take(&mut self.has_news);
+        let partner = match &self.role {
+            Role::Holder(holder) => holder.heir.as_ref().map(|it| it.relay),
+            Role::Heir(heir) => Some(heir.holder),
+            Role::Spare => None,
+        };
+        let is_due = |relay, last: Option<Instant>| match last {
+            Some(_) if Some(relay) == partner => is_tick || has_news,
+            Some(last) => is_tick && now >= last + SLOW_INTERVAL,
+            None => true,
+        };
+        let due = self.siblings.all.iter().filter(|&(&relay, it)| is_due(relay, it.last_told));
+        for (relay, echo, last) in Vec::from_iter(due.map(|(&relay, it)| (relay, it.stamp, it.last_told))) {
+            // Reports are ordered by their times, so no two may have the same.
+            if last == Some(now) {
+                self.has_news = true;
+                continue;
+            }
+            let report = Report {
+                echo,
+                is_fit: self.is_fit(cx),
+                is_claiming: self.is_claiming,
+                left: self.probes.until() - now,
+                held: self.held,
+                standing: self.standing(now, relay, cx),
+            };
+            let message = Message { address: self.floating.address, sent: now, body: Body::Report(report) };
+            self.probes.routers().for_each(|router| cx.send(router, To::Relay(relay), &message));
+            self.siblings.all.entry(relay).or_default().last_told = Some(now);
+        }
+        if is_tick {
+            self.siblings.forget_unlisted(now);
+        }
+    }
+
+    fn standing(&self, now: Instant, to: RelayId, cx: &Context) -> Standing {
+        match &self.role {
+            Role::Spare => Standing::Spare,
+            Role::Heir(heir) => heir.standing(now),
+            Role::Holder(holder) => {
+                let is_asked = holder.wants_to_leave(now, cx.me, self.is_fit(cx), &self.siblings);
+                let is_leased = self.probes.leased_from().is_some() && !holder.is_superseded;
+                Standing::Holder { is_leased, appointment: holder.appointment(now, to, is_asked) }
+            }
+        }
+    }
+
+    fn send_records(&mut self, now: Instant, cx: &mut Context) {
+        let Role::Holder(Holder { heir: Some(heir), .. }) = &mut self.role else { return };
+        let Some(router) = self.probes.working_router(now) else { return };
+        while let Some(segment) = heir.stream.poll_segment(now) {
+            let message = Message { address: self.floating.address, sent: now, body: Body::Segment(segment) };
+            cx.send(router, To::Relay(heir.relay), &message);
+        }
+    }
+
+    pub fn lease(&self) -> Lease {
+        let Role::Holder(holder) = &self.role else { return Lease::default() };
+        Lease {
+            term: holder.term,
+            from: holder.from.unwrap_or(Instant::NEVER),
+            until: self.probes.leased_from().map_or(Instant(0), |_| self.probes.until()),
+            heir: holder.heir.as_ref().map(|it| it.relay),
+            trusts_floors: holder.trusts_floors(),
+        }
+    }
+
+    pub fn answers_arp(&self, now: Instant) -> bool {
+        let is_leased = self.probes.leased_from().is_some() && now < self.probes.until();
+        is_leased
+            || (self.is_claiming && now < self.next_probe + INTERVAL && self.claims.lacking_since.is_some())
+    }
+
+    pub fn is_handing_over(&self, now: Instant, cx: &Context) -> bool {
+        matches!(self.role, Role::Holder(_)) && !self.is_fit(cx) && self.siblings.fit(now).next().is_some()
+    }
+
+    pub fn status(&self, now: Instant, me: RelayId) -> Status {
+        let (role, heir, records) = match &self.role {
+            Role::Holder(holder) => (crate::Role::Holder, holder.ready_heir(), holder.records.len()),
+            Role::Heir(heir) if heir.is_ready(now) => (crate::Role::Heir, Some(me), heir.copy.records.len()),
+            Role::Heir(heir) => (crate::Role::Filling, None, heir.copy.records.len()),
+            Role::Spare => (crate::Role::Spare, None, 0),
+        };
+        let is_leased =
+            |it: &(RelayId, &Heard)| matches!(it.1.report.standing, Standing::Holder { is_leased: true, .. });
+        let other = self.siblings.recent(now).find(is_leased).map(|it| it.0);
+        let holder = if now < self.lease().until { Some(me) } else { other };
+        // A spare sends nothing through them while the address is served.
+        let is_probing = role != crate::Role::Spare || other.is_none();
+        let silent_routers = self.probes.silent_routers(now).filter(|_| is_probing).collect();
+        Status { floating: self.floating, role, holder, heir, term: self.known, records, silent_routers }
+    }
+}

@@ -1,0 +1,79 @@
+//! An heir: its copy of the holder's records, and whether it can be sure that the copy is whole.
+//!
+//! A holder answers clients without its heir only after it has told the heir so for a whole [`NOTICE`]. So the copy is whole
+//! for that long after the holder has last confirmed it, and then for as long as the heir would have heard the notice.
+
+use wire::{Instant, RelayId, STALL};
+
+use crate::NOTICE;
+use crate::message::{Appointment, Standing};
+use crate::probes::INTERVAL;
+use crate::siblings::Heard;
+use crate::stream::Receiver;
+
+pub struct Heir {
+    /// Whose heir it is, and in which run and term of that relay.
+    pub holder: RelayId,
+    pub run: u64,
+    pub term: u64,
+    pub appointment: Appointment,
+    pub copy: Receiver,
+    /// The holder had not given notice at this time.
+    confirmed: Instant,
+    whole_until: Instant,
+    /// When the holder's lease ends, by its last report.
+    holder_until: Instant,
+}
+
+impl Heir {
+    pub fn new(holder: RelayId, heard: &Heard, appointment: Appointment) -> Self {
+        let (run, term, copy, time) = (heard.run, heard.report.held, Receiver::default(), Instant(0));
+        let mut heir = Self {
+            holder,
+            run,
+            term,
+            appointment,
+            copy,
+            confirmed: time,
+            whole_until: time,
+            holder_until: time,
+        };
+        heir.on_confirmed(heard, appointment);
+        heir
+    }
+
+    pub fn on_confirmed(&mut self, heard: &Heard, appointment: Appointment) {
+        (self.appointment, self.confirmed) = (appointment, heard.after);
+        self.whole_until = self.whole_until.max(heard.after + NOTICE);
+        self.holder_until = self.holder_until.max(heard.at + heard.report.left);
+    }
+
+    /// This relay could hear its siblings `at` that time.
+    pub fn on_connected(&mut self, now: Instant, at: Instant) {
+        if now < self.whole_until {
+            self.whole_until = self.whole_until.max(at + STALL);
+        }
+    }
+
+    pub fn is_ready(&self, now: Instant) -> bool {
+        now < self.whole_until && self.appointment.needs.is_some_and(|needs| self.copy.received >= needs)
+    }
+
+    /// Whether the holder has asked it to take over, or had lost its lease when this relay was last `connected`.
+    pub fn is_due(&self, connected: Instant) -> bool {
+        self.appointment.is_asked || connected >= self.holder_until + INTERVAL
+    }
+
+    /// Until when the holder surely sent no packet under a lower floor than the copy has.
+    pub fn floors_hold_until(&self) -> Instant {
+        if self.appointment.vouches_for_floors { self.confirmed + NOTICE } else { Instant(0) }
+    }
+
+    pub fn standing(&self, now: Instant) -> Standing {
+        Standing::Heir {
+            stream: self.appointment.stream,
+            received: self.copy.received,
+            is_ready: self.is_ready(now),
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! A holder's term: its records, its choice of an heir, and when a write counts as saved.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use wire::{Deadline, Instant, RelayId, Span};
+
+use crate::message::{Appointment, Standing};
+use crate::siblings::{Heard, SILENCE, Siblings};
+use crate::stream::{Records, Sender, Stored};
+use crate::{Context, NOTICE, Shard, Write};
+
+/// A better relay becomes the heir, and gets the address back, once it has been fit for this long.
+const SETTLED: Span = Span::from_secs(10);
+
+/// An heir is dismissed if it takes this long to acknowledge a write.
+const SLOWEST: Span = Span::from_secs(1);
+
+pub struct Holder {
+    pub term: u64,
+    began: Instant,
+    /// The relay whose records it began with, and that one's term.
+    pub parent: Option<(RelayId, u64)>,
+    /// When it first had the lease, and until when the floors of its first records held.
+    pub from: Option<Instant>,
+    floors_hold_until: Instant,
+    pub records: Records,
+    pub heir: Option<Appointee>,
+    /// The writes that are not saved yet, oldest first.
+    unsaved: VecDeque<Unsaved>,
+    /// Another relay has a later term. This one ends with its lease.
+    pub is_superseded: bool,
+}
+
+struct Unsaved {
+    shard: Shard,
+    mark: u64,
+    at: Instant,
+    /// Where it ends in the heir's stream.
+    offset: u64,
+}
+
+/// The heir, as its holder knows it.
+pub struct Appointee {
+    pub relay: RelayId,
+    run: u64,
+    /// The latest term that it had held when it was appointed.
+    held: u64,
+    pub stream: Sender,
+    /// Where the stream ended when writes began to wait for it. Before that it may not claim.
+    filled_at: Option<u64>,
+    is_ready: bool,
+    /// When it was first told that it is the heir no longer.
+    dismissed: Option<Instant>,
+}
+
+impl Holder {
+    pub fn new(
+        now: Instant,
+        term: u64,
+        records: Records,
+        parent: Option<(RelayId, u64)>,
+        floors_hold_until: Instant,
+    ) -> Self {
+        let (from, heir, unsaved) = (None, None, VecDeque::new());
+        Self {
+            term,
+            began: now,
+            parent,
+            from,
+            floors_hold_until,
+            records,
+            heir,
+            unsaved,
+            is_superseded: false,
+        }
+    }
+
+    pub fn trusts_floors(&self) -> bool {
+        self.from.is_some_and(|from| from <= self.floors_hold_until)
+    }
+
+    pub fn write(&mut self, now: Instant, Write { shard, mark, key, record, .. }: Write) {
+        match record {
+            Some(bytes) => {
+                self.records.insert(key, Stored { term: self.term, written: now, bytes: bytes.into() })
+            }
+            None => self.records.remove(&key),
+        };
+        let offset = self.heir.as_mut().map_or(0, |heir| {
+            heir.stream.push(now, key, self.records.get(&key));
+            heir.stream.end()
+        });
+        self.unsaved.push_back(Unsaved { shard, mark, at: now, offset });
+    }
+
+    /// The heir that writes wait for, since it may claim.
+    pub fn bound_heir(&self) -> Option<&Appointee> {
+        self.heir.as_ref().filter(|it| it.filled_at.is_some())
+    }
+
+    /// The heir that has every record.
+    pub fn ready_heir(&self) -> Option<RelayId> {
+        self.heir.as_ref().filter(|it| it.is_ready && it.dismissed.is_none()).map(|it| it.relay)
+    }
+
+    /// The last mark of each shard that has just been saved.
+    pub fn take_saved(&mut self) -> BTreeMap<Shard, u64> {
+        let saved = self.bound_heir().map_or(u64::MAX, |it| it.stream.acknowledged());
+        let count = self.unsaved.iter().take_while(|it| it.offset <= saved && !self.is_superseded).count();
+        self.unsaved.drain(..count).map(|it| (it.shard, it.mark)).collect()
+    }
+
+    pub fn on_report(&mut self, now: Instant, from: RelayId, heard: &Heard) {
+        let Some(heir) = self.heir.as_mut().filter(|it| (it.relay, it.run) == (from, heard.run)) else {
+            return;
+        };
+        self.is_superseded |= heard.report.held != heir.held;
+        heir.is_ready = false;
+        if let Some((received, is_ready)) = heir.progress(heard) {
+            heir.stream.on_acknowledged(now, received);
+            heir.is_ready = is_ready;
+        }
+    }
+
+    /// Whether no heir had taken over, at some time after `since`.
+    pub fn is_unchallenged(&self, siblings: &Siblings, since: Instant) -> bool {
+        let denies = |heir: &Appointee| {
+            siblings.heard(heir.relay).is_some_and(|it| it.run == heir.run && it.after >= since)
+        };
+        !self.is_superseded && self.bound_heir().is_none_or(denies)
+    }
+
+    /// Appoints, dismisses or releases an heir. This relay has had the lease since `leased_from`, so none has served meanwhile.
+    pub fn review_heir(&mut self, now: Instant, leased_from: Instant, siblings: &Siblings, cx: &mut Context) {
+        let is_slow = self.unsaved.front().is_some_and(|it| now >= it.at.max(leased_from) + SLOWEST);
+        if let Some(heir) = &mut self.heir {
+            let heard = siblings.heard(heir.relay).filter(|it| it.run == heir.run);
+            if heir.dismissed.is_none() && (is_slow || heir.should_go(now, leased_from, heard, siblings)) {
+                heir.dismissed = Some(now);
+                cx.counters.dismissed += 1;
+            }
+            let has_left = |since| heard.is_none_or(|it| it.after >= since && heir.progress(it).is_none());
+            let is_over = |since: Instant| {
+                heir.filled_at.is_none() || has_left(since) || now >= since.max(leased_from) + NOTICE
+            };
+            if heir.dismissed.is_some_and(is_over) {
+                self.heir = None;
+                self.unsaved.iter_mut().for_each(|it| it.offset = 0);
+            }
+        }
+        let is_free = |it: &(RelayId, &Heard)| !matches!(it.1.report.standing, Standing::Holder { .. });
+        if self.heir.is_none()
+            && let Some((relay, heard)) = siblings.fit(now).find(is_free)
+        {
+            cx.streams += 1;
+            let stream = Sender::new(wire::mix(cx.run, cx.streams));
+            let (run, held) = (heard.run, heard.report.held);
+            self.heir = Some(Appointee {
+                relay,
+                run,
+                held,
+                stream,
+                filled_at: None,
+                is_ready: false,
+                dismissed: None,
+            });
+        }
+        if let Some(heir) = self.heir.as_mut().filter(|it| it.dismissed.is_none()) {
+            heir.stream.fill(now, &self.records);
+            // An heir that has never answered can't hold up clients.
+            let has_answered = siblings.heard(heir.relay).is_some_and(|it| heir.progress(it).is_some());
+            if heir.filled_at.is_none() && has_answered && heir.stream.is_filled() {
+                heir.filled_at = Some(heir.stream.end());
+            }
+        }
+    }
+
+    /// Whether the heir should take the address, since this relay is not fit or the heir comes before it.
+    pub fn wants_to_leave(&self, now: Instant, me: RelayId, is_fit: bool, siblings: &Siblings) -> bool {
+        let is_settled = |it: &Heard| now >= it.steady_since.max(self.began) + SETTLED;
+        let is_better =
+            |heir| siblings.rank(heir) < siblings.rank(me) && siblings.heard(heir).is_some_and(is_settled);
+        self.ready_heir().is_some_and(|heir| !is_fit || is_better(heir))
+    }
+
+    /// What to tell a sibling, if it is the heir.
+    pub fn appointment(&self, now: Instant, to: RelayId, is_asked: bool) -> Option<Appointment> {
+        let heir = self.heir.as_ref().filter(|it| it.relay == to && it.dismissed.is_none())?;
+        let is_old = self.from.is_some_and(|from| now > from + Deadline::LONGEST.max_age());
+        Some(Appointment {
+            run: heir.run,
+            stream: heir.stream.id,
+            needs: heir.filled_at.map(|it| it.max(heir.stream.acknowledged())),
+            vouches_for_floors: self.trusts_floors() || is_old,
+            is_asked,
+        })
+    }
+}
+
+impl Appointee {
+    /// How much of this stream it says that it has, and whether it is ready.
+    fn progress(&self, heard: &Heard) -> Option<(u64, bool)> {
+        match heard.report.standing {
+            Standing::Heir { stream, received, is_ready } if stream == self.stream.id => {
+                Some((received, is_ready))
+            }
+            _ => None,
+        }
+    }
+
+    fn should_go(
+        &self,
+        now: Instant,
+        leased_from: Instant,
+        heard: Option<&Heard>,
+        siblings: &Siblings,
+    ) -> bool {
+        let Some(heard) = heard else { return true };
+        let has_lost_copy = match self.progress(heard) {
+            Some((received, _)) => received < self.stream.acknowledged(),
+            None => self.filled_at.is_some() || self.stream.acknowledged() > 0,
+        };
+        let mut better = siblings.fit(now).take_while(|it| it.0 != self.relay);
+        let is_displaced =
+            !heard.report.is_claiming && better.any(|(_, it)| now >= it.steady_since + SETTLED);
+        let is_silent = now >= heard.at.max(leased_from) + SILENCE;
+        is_silent || has_lost_copy || is_displaced || !heard.report.is_fit || !siblings.is_listed(self.relay)
+    }
+}

@@ -1,0 +1,83 @@
+//! What the relays of an address send. Fields are known by their place, so add new ones at the end.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+use wire::{Instant, Span};
+
+#[derive(Serialize, Deserialize)]
+pub struct Message {
+    /// The floating address that it is about.
+    pub address: IpAddr,
+    /// By the sender's clock.
+    pub sent: Instant,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Body {
+    /// To the floating address. It comes back only if the router sends that address to this relay.
+    Probe { router: IpAddr },
+    /// To the sender's own address. It comes back whenever the router works, like BFD's echo.
+    Loop { router: IpAddr },
+    /// To a sibling.
+    Report(Report),
+    /// To the heir.
+    Segment(Segment),
+}
+
+/// Names one message: the run of its sender, and when that sent it.
+pub type Stamp = (u64, Instant);
+
+/// A relay's state for one address. The latest replaces all before it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Report {
+    /// The latest report from the addressee. This one describes a later moment.
+    pub echo: Option<Stamp>,
+    pub is_fit: bool,
+    /// It wants the address, and has it or is asking the routers for it.
+    pub is_claiming: bool,
+    /// How much longer its last probe that came back is good for.
+    pub left: Span,
+    /// The latest term that it has held in this run.
+    pub held: u64,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Standing {
+    Spare,
+    Heir {
+        stream: u64,
+        /// How many bytes of that it has.
+        received: u64,
+        is_ready: bool,
+    },
+    /// Of the term that is [`Report::held`].
+    Holder {
+        is_leased: bool,
+        /// The addressee is its heir.
+        appointment: Option<Appointment>,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Appointment {
+    /// The run of the heir that it is for.
+    pub run: u64,
+    pub stream: u64,
+    /// With this many bytes the heir has all that any client has been answered on. There is none while it is being filled.
+    pub needs: Option<u64>,
+    /// No packet that may still be on its way was sent under a lower floor than the records have.
+    pub vouches_for_floors: bool,
+    /// "Take the address now."
+    pub is_asked: bool,
+}
+
+/// A piece of a [stream](crate::stream).
+#[derive(Serialize, Deserialize)]
+pub struct Segment {
+    pub stream: u64,
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+}

@@ -1,0 +1,180 @@
+//! The lease on one address. The routers are its only arbiter, so it needs no third relay.
+//!
+//! A relay sends a *probe* to the address through each router. One that comes back shows that the router sent the address
+//! here at some moment in between.
+//!
+//! - To **get** the lease, a relay needs every router to do so for a whole [`LEASE`], with no claim of its own meanwhile.
+//! - To **keep** it, one router is enough. It lasts until a [`LEASE`] after the last such probe left.
+//!
+//! While one relay gets the lease, no probe of another comes back, so that one's lease has ended. This holds however the
+//! routers disagree, and however late a claim takes effect. It fails only if a router goes from one relay to another, back,
+//! and to the other again within one lease, with no new claim by that other.
+
+use std::net::IpAddr;
+
+use wire::{Instant, Span};
+
+/// How often a relay probes.
+pub const INTERVAL: Span = Span::from_millis(10);
+
+/// How long a probe is good for. Two in a row may be lost.
+pub const LEASE: Span = Span::from_millis(40);
+
+/// A router has shown something once it has done so for this long: four messages.
+const SHOWN: Span = Span(3 * INTERVAL.0);
+
+/// Messages that have come back with no gap of a [`LEASE`].
+#[derive(Clone, Copy)]
+struct Series {
+    /// When the first arrived, and when the last was sent.
+    began: Instant,
+    last: Instant,
+}
+
+fn extend(series: &mut Option<Series>, now: Instant, sent: Instant) {
+    *series = Some(match series.filter(|it| it.is_alive(now)) {
+        Some(it) => Series { last: it.last.max(sent), ..it },
+        None => Series { began: now, last: sent },
+    });
+}
+
+impl Series {
+    fn is_alive(self, now: Instant) -> bool {
+        now < self.last + LEASE
+    }
+}
+
+struct Router {
+    ip: IpAddr,
+    probes: Option<Series>,
+    loops: Option<Series>,
+}
+
+impl Router {
+    fn works(&self, now: Instant) -> bool {
+        self.loops.is_some_and(|it| it.is_alive(now))
+    }
+
+    /// When the last loop was sent, if it has worked for long enough to have brought any sibling's reports too.
+    fn worked_at(&self, now: Instant) -> Option<Instant> {
+        self.loops.filter(|it| it.is_alive(now) && it.last + INTERVAL > it.began + SHOWN).map(|it| it.last)
+    }
+}
+
+#[derive(Default)]
+pub struct Probes {
+    routers: Vec<Router>,
+    /// When the latest probe that has come back stops being good.
+    until: Instant,
+    /// Since when it has had the lease, with no lapse.
+    leased_from: Option<Instant>,
+    /// A probe that left before this counts for nothing: it was before a claim.
+    counted_from: Instant,
+}
+
+impl Probes {
+    pub fn set_routers(&mut self, ips: impl Iterator<Item = IpAddr>) {
+        let mut former = std::mem::take(&mut self.routers);
+        for ip in ips {
+            let known = former.iter().position(|it| it.ip == ip).map(|index| former.swap_remove(index));
+            self.routers.push(known.unwrap_or(Router { ip, probes: None, loops: None }));
+        }
+    }
+
+    pub fn routers(&self) -> impl Iterator<Item = IpAddr> {
+        self.routers.iter().map(|it| it.ip)
+    }
+
+    pub fn silent_routers(&self, now: Instant) -> impl Iterator<Item = IpAddr> {
+        self.routers.iter().filter(move |it| !it.works(now)).map(|it| it.ip)
+    }
+
+    pub fn working_router(&self, now: Instant) -> Option<IpAddr> {
+        self.routers.iter().find(|it| it.works(now)).map(|it| it.ip)
+    }
+
+    /// Ends the lease if it has run out, and says whether it just has. Call this before all else that happens `now`.
+    pub fn lapse(&mut self, now: Instant) -> bool {
+        now >= self.until && self.leased_from.take().is_some()
+    }
+
+    pub fn on_probe(&mut self, now: Instant, router: IpAddr, sent: Instant) {
+        if let Some(router) = self.routers.iter_mut().find(|it| it.ip == router)
+            && (self.counted_from..=now).contains(&sent)
+            && now < sent + LEASE
+        {
+            extend(&mut router.probes, now, sent);
+            self.until = self.until.max(sent + LEASE);
+        }
+    }
+
+    pub fn on_loop(&mut self, now: Instant, router: IpAddr, sent: Instant) {
+        if let Some(router) = self.routers.iter_mut().find(|it| it.ip == router)
+            && (sent..sent + LEASE).contains(&now)
+        {
+            extend(&mut router.loops, now, sent);
+        }
+    }
+
+    /// This relay asks the routers for the address. That could hide a time in which it was another's.
+    pub fn on_claim(&mut self, now: Instant) {
+        if self.leased_from.is_none() {
+            self.counted_from = now;
+            self.routers.iter_mut().for_each(|it| it.probes = None);
+        }
+    }
+
+    /// Forgets the lease and the probes, so that a later term must get its own.
+    pub fn forget(&mut self, now: Instant) {
+        (self.leased_from, self.until) = (None, self.until.min(now));
+        self.on_claim(now);
+    }
+
+    /// Since when every router that works has sent the address here, and until when that is known.
+    fn agreement(&self, now: Instant) -> Option<Series> {
+        let here = |it: &Router| it.probes.filter(|it| it.is_alive(now));
+        let counted = self.routers.iter().filter(|it| it.works(now) || here(it).is_some());
+        counted
+            .map(here)
+            .reduce(|a, b| Some(Series { began: a?.began.max(b?.began), last: a?.last.min(b?.last) }))?
+    }
+
+    /// Since when the address has been here, by every router that works.
+    pub fn here_since(&self, now: Instant) -> Option<Instant> {
+        self.agreement(now).map(|it| it.began)
+    }
+
+    /// Gets the lease, if the probes allow that.
+    ///
+    /// A router that is silent here may be sending the address to another relay. So it is left out only if all the others
+    /// `have_nothing` at some time after the one that is given.
+    pub fn try_lease(&mut self, now: Instant, have_nothing: impl FnOnce(Instant) -> bool) {
+        if self.leased_from.is_none()
+            && let Some(Series { began, last }) = self.agreement(now)
+            && last >= began + LEASE
+            && (self.routers.iter().all(|it| it.probes.is_some_and(|it| it.is_alive(now)))
+                || have_nothing(began))
+        {
+            self.leased_from = Some(began + LEASE);
+        }
+    }
+
+    pub fn leased_from(&self) -> Option<Instant> {
+        self.leased_from
+    }
+
+    pub fn until(&self) -> Instant {
+        self.until
+    }
+
+    /// The latest moment at which this relay could surely hear its siblings, if it still can.
+    pub fn connected_at(&self, now: Instant) -> Option<Instant> {
+        self.routers.iter().filter_map(|it| it.worked_at(now)).max()
+    }
+
+    /// Whether a router that works does not send the address here.
+    pub fn is_elsewhere(&self, now: Instant) -> bool {
+        let lacks = |it: &Router, at| it.probes.is_none_or(|probes| at >= probes.last + SHOWN);
+        self.routers.iter().any(|it| it.worked_at(now).is_some_and(|at| lacks(it, at)))
+    }
+}

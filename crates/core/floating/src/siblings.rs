@@ -1,0 +1,124 @@
+//! What the other relays of an address have reported.
+
+use std::collections::BTreeMap;
+
+use wire::{Instant, RelayId, Span};
+
+use crate::message::{Report, Stamp};
+
+/// A relay that has not been heard for this long has failed. It outlasts the stalls of a noisy machine.
+pub const SILENCE: Span = Span::from_millis(150);
+
+/// A new run is believed once it echoes a report that is at most this old. Before that it may be a replay.
+const FRESH: Span = Span::from_secs(1);
+
+/// A relay that the directory does not list for the address is forgotten after this silence.
+const FORGOTTEN: Span = Span::from_secs(10);
+
+/// A sibling's latest report.
+#[derive(Clone, Copy)]
+pub struct Heard {
+    pub run: u64,
+    sent: Instant,
+    pub report: Report,
+    /// It was written between these two times, by this relay's clock.
+    pub after: Instant,
+    pub at: Instant,
+    /// Since when it has been fit, with no silence.
+    pub steady_since: Instant,
+}
+
+impl Heard {
+    pub fn is_recent(&self, now: Instant) -> bool {
+        now < self.at + SILENCE
+    }
+}
+
+#[derive(Default)]
+pub struct Sibling {
+    pub heard: Option<Heard>,
+    /// What to echo to it.
+    pub stamp: Option<Stamp>,
+    pub last_told: Option<Instant>,
+}
+
+/// The relays of one address.
+#[derive(Default)]
+pub struct Siblings {
+    /// As the directory lists them, best first. This relay is usually one.
+    order: Vec<RelayId>,
+    /// Those, without this relay, and any that still holds the address from an earlier directory.
+    pub all: BTreeMap<RelayId, Sibling>,
+}
+
+impl Siblings {
+    pub fn follow(&mut self, me: RelayId, order: Vec<RelayId>) {
+        order.iter().filter(|&&it| it != me).for_each(|&it| _ = self.all.entry(it).or_default());
+        self.order = order;
+    }
+
+    pub fn forget_unlisted(&mut self, now: Instant) {
+        let is_heard = |it: &Sibling| it.heard.is_some_and(|it| now < it.at + FORGOTTEN);
+        self.all.retain(|relay, it| self.order.contains(relay) || is_heard(it) || it.stamp.take().is_some());
+    }
+
+    /// A relay's place in the succession. One that is not listed comes last.
+    pub fn rank(&self, relay: RelayId) -> usize {
+        self.order.iter().position(|&it| it == relay).unwrap_or(self.order.len())
+    }
+
+    pub fn is_listed(&self, relay: RelayId) -> bool {
+        self.order.contains(&relay)
+    }
+
+    /// Takes a report, and returns it unless it is old or may be a replay.
+    pub fn on_report(
+        &mut self,
+        now: Instant,
+        own_run: u64,
+        from: RelayId,
+        (run, sent): Stamp,
+        report: Report,
+    ) -> Option<Heard> {
+        let sibling = self.all.entry(from).or_default();
+        let before = sibling.heard.filter(|it| it.run == run);
+        if before.is_some_and(|it| sent <= it.sent) {
+            return None;
+        }
+        sibling.stamp = Some((run, sent));
+        let echoed = report.echo.filter(|&(run, at)| run == own_run && at <= now).map(|(_, at)| at);
+        let after = match before {
+            Some(before) => echoed.unwrap_or_default().max(before.after),
+            // A late report of a run that has ended must not displace the next run's.
+            None => echoed.filter(|&at| now < at + FRESH && sibling.heard.is_none_or(|it| at >= it.at))?,
+        };
+        let steady_since =
+            before.filter(|it| it.is_recent(now) && it.report.is_fit).map_or(now, |it| it.steady_since);
+        sibling.heard = Some(Heard { run, sent, report, after, at: now, steady_since });
+        sibling.heard
+    }
+
+    pub fn heard(&self, relay: RelayId) -> Option<&Heard> {
+        self.all.get(&relay)?.heard.as_ref()
+    }
+
+    /// Those that have not failed.
+    pub fn recent(&self, now: Instant) -> impl Iterator<Item = (RelayId, &Heard)> {
+        self.all
+            .iter()
+            .filter_map(move |(&relay, it)| Some((relay, it.heard.as_ref().filter(|it| it.is_recent(now))?)))
+    }
+
+    /// Those that could be heirs, best first.
+    pub fn fit(&self, now: Instant) -> impl Iterator<Item = (RelayId, &Heard)> {
+        let heard = self.order.iter().filter_map(|&relay| Some((relay, self.heard(relay)?)));
+        heard.filter(move |(_, it)| it.is_recent(now) && it.report.is_fit)
+    }
+
+    /// Whether none had a probe that was good, at some time after `since`.
+    pub fn have_nothing(&self, since: Instant) -> bool {
+        self.all
+            .values()
+            .all(|it| it.heard.is_some_and(|it| it.after >= since && it.report.left == Span::ZERO))
+    }
+}
