@@ -371,6 +371,18 @@ test("a denied user's page that is barred from its successor's log ends at once,
   assert.deepEqual([successor.bodies, successor.ending, sender.ending], [["for the successor"], undefined, undefined]);
 });
 
+test("a void token's page ends as refused, and not as superseded, if the mailbox can't tell whose log it has", async () => {
+  for (const [mayBeOwn, ending] of [[true, "refused"], [false, "superseded"]]) {
+    const [world, a, b] = empty();
+    const [, page] = [new Tab(a, ADMITTED), new Tab(b, ADMITTED)];
+    await world.run(2000);
+    Object.assign(b, { isBarred: true, mayBeOwn });
+    page.call.send("hello");
+    await world.runUntil(() => page.ended);
+    assert.equal(page.events.at(-1).reason, ending);
+  }
+});
+
 test("a new load of an admitted page shows a relay's proof once its token is rejected", async () => {
   const [world, a] = empty();
   const first = new Tab(a, () => ({ is_admitted: true, joined: "proof" }));

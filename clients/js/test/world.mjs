@@ -217,7 +217,7 @@ export class World {
       } else if (type === "put" && !is_summary && own.onlyCollects) {
         this.#give(own, { type: "unstored", number });
       } else if (type === "put" && own.isBarred) {
-        this.#give(own, { type: "rejected", number: answered, is_taken: true, barred: state });
+        this.#give(own, { type: "rejected", number: answered, is_taken: true, barred: state, may_be_own: own.mayBeOwn });
       } else if (type === "put" && this.isStoreFull && !(is_summary && highest(own) + highest(other) > 0)) {
         // A full cell takes only the summaries of calls that it holds.
         this.#give(own, { type: "rejected", number: answered, is_taken: false, reason: "the store's disk is full" });

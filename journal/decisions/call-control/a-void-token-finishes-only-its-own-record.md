@@ -48,6 +48,8 @@ An edge first waits 10 s for a voucher, unless the issuer is denied.
 **Cost.** About 20 bytes in each write of a record and in each ledger. No request is added.
 
 **Upgrades.** A relay of 0.2.0 or `6a4c57e6` drops the stamp. A record without one is treated as those did: a denied token may finish it, and an unvouched one may not. So the rule holds once the edges and the proxies are upgraded.
+Such an unvouched run at first got `Barred`, and so ended as `superseded` though nobody had replaced it. It now gets `Void`, and ends as `refused`, which is true whoever wrote the record.
+To let it through would have given a successor's mail away. Test: `a_party_whose_record_an_earlier_relay_wrote_is_refused_and_a_new_token_collects`.
 Earlier libraries and pages can't read `Barred`. They get no mail, and end when they give up.
 
 **What is left.** A denied user can still fetch the sealed mail, and knows the call's secret, so a changed client could read it. It can take nothing away. Only a new call has a new secret.

@@ -93,7 +93,7 @@ const CHECK = 2 ** 48;
  * @property {(message: Message) => void} arrived A message of the other party has been read.
  * @property {(by: string) => boolean} isReplaced Whether a later load of the other party has taken over from this one.
  * @property {() => void} denied The log of one of the parties has ended with a denial.
- * @property {() => void} barred This load's token is void, and its party has joined with another since.
+ * @property {(isReplaced: boolean) => void} barred This load's token is void, and its party has joined with another since, or may have.
  * @property {(by: string, isClosed: boolean) => void} found Another incarnation of this party wrote its last record.
  */
 
@@ -428,7 +428,7 @@ export class Log {
       // Its token may only collect, so its hang-up need not wait for room.
       [record.isRefused, this.#refusedSince] = [true, -Infinity];
     } else if (type === "rejected" && record && message.barred === record.claim) {
-      this.#hooks.barred();
+      this.#hooks.barred(!message.may_be_own);
     } else if (type === "rejected" && record && !message.is_taken) {
       record.isRefused = true;
       this.#hooks.trouble(message.reason);

@@ -76,6 +76,7 @@ impl Goodbyes {
                 record.carried(),
                 Reply::Rejected(record.number, Rejection::Overtaken(Claim::new(claim.stream, claim.after))),
                 Reply::Rejected(record.number, Rejection::Barred(claim.stream)),
+                Reply::Rejected(record.number, Rejection::Void(claim.stream)),
             ]
             .contains(reply)
         {

@@ -326,6 +326,9 @@ pub enum Rejection {
     /// The writer of this [`Claim::stream`] has a void token, and the record is another [`Holder`]'s.
     #[error("this token is void, and its party has joined with another since")]
     Barred(u32),
+    /// The same, but an earlier relay wrote the record, so it may as well be this token's own.
+    #[error("this token is void, and the mailbox does not know whether its party has joined with another")]
+    Void(u32),
 }
 
 #[cfg(test)]

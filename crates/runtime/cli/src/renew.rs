@@ -79,6 +79,8 @@ impl Args {
 /// Renews each cell that comes into doubt, for ever, in the fleet whose directory is at `path`.
 pub fn keep_renewing(path: &Path) -> ! {
     let (mut logged, mut last_valid_file) = (None, None);
+    // The operator's file does not show them if it lacks somebody else's change.
+    let mut recorded = BTreeMap::new();
     loop {
         sleep(ROUND);
         last_valid_file = last_valid::read(path).or(last_valid_file);
@@ -93,7 +95,12 @@ pub fn keep_renewing(path: &Path) -> ! {
         let reports = Vec::from_iter(reports_of_proxies(&console));
         let failure =
             reports.first().and_then(|it| it.clone().err()).filter(|_| reports.iter().all(Result::is_err));
-        let epochs = in_doubt(reports.into_iter().flatten().flat_map(|it| it.epochs).collect());
+        let seen = Vec::from_iter(reports.into_iter().flatten().flat_map(|it| it.epochs));
+        let (first, epochs) = (daemon::fleet::unrecorded_epochs(&own.file, &seen), in_doubt(seen));
+        let first = Some(first).filter(|it| epochs.is_empty() && !it.is_empty() && *it != recorded);
+        if let Some(first) = first.filter(|it| record_unattended(path, own, it).is_ok()) {
+            recorded = first;
+        }
         let problem = match failure {
             Some(it) => Some(format!("no proxy can be asked, so no cell will be renewed: {}", it.in_full())),
             None => (renew_unattended(path, own, &console.listing.directory, &epochs).err())
@@ -105,6 +112,20 @@ pub fn keep_renewing(path: &Path) -> ! {
         logged = problem;
         sleep(ROUND_PER_RELAY * console.listing.directory.relays().count() as u32);
     }
+}
+
+/// Has the directory record these `epochs`, in which cells have begun to serve.
+fn record_unattended(path: &Path, own: &Edition, epochs: &BTreeMap<CellId, u64>) -> Result<(), Problem> {
+    let _lock = daemon::publish::lock(path)?;
+    let (amendment, epochs): (daemon::publish::Amendment, _) = (&|_, _| Ok(()), epochs.clone());
+    let change = Change {
+        amendment: Some(amendment),
+        last_valid_file: Some(own),
+        epochs,
+        is_enrolment: true,
+        ..Change::default()
+    };
+    daemon::fleet::note_published(path, &daemon::publish::publish(path, &change)??.file)
 }
 
 /// Publishes a number for each of these `epochs`, unless the `fleet` has them all. A number for an epoch that is over does

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use mailbox::{Mailbox, Role};
+use aws_lc_rs::digest::{SHA256, digest};
+use mailbox::{Epoch, Mailbox, Role, Roster, Tenant};
 use serde::{Deserialize, Serialize};
 use wire::CellId;
 
 use crate::Problem;
 use crate::config::Proxy;
+use crate::publish::preamble;
 use crate::settings::Settings;
 use crate::spread::disk::mark_file;
 
@@ -43,12 +45,31 @@ pub(crate) fn open_mailboxes(settings: &Settings) -> Result<BTreeMap<CellId, Mai
 }
 
 pub(crate) fn role(settings: &Settings, cell: CellId) -> Role {
-    let listed = settings.listing.directory.cells.get(&cell).filter(|it| it.proxies.contains(&settings.id));
+    let (directory, top) = (&settings.listing.directory, settings.signed.top());
+    let listed = directory.cells.get(&cell).filter(|it| it.proxies.contains(&settings.id));
+    let renewed = directory.renewals.get(&cell).map(|it| it.epoch);
+    // A revocation is for good, and a draft's removals may never be published.
+    let is_published = settings.is_whole && settings.signed.version().serial > 0;
+    let removed =
+        if is_published { crate::fleet::removed_relays(top, directory) } else { Default::default() };
+    let roster = listed.map(|cell| Roster {
+        own: tenant(&directory.unique_name(settings.id)),
+        proxies: cell.proxies.iter().map(|&it| tenant(&directory.unique_name(it))).collect(),
+        removed: removed.iter().map(|it| tenant(it)).collect(),
+    });
     Role {
         mark: Some(mark_file(&settings.config.directory, cell)),
         voters: listed.map(|it| it.proxies.len()),
-        is_renewed: settings.listing.directory.renewals.contains_key(&cell),
+        is_renewed: renewed.is_some(),
+        witnessed: renewed.or(preamble::witnessed_epochs(top).remove(&cell)).map(Epoch),
+        roster,
     }
+}
+
+/// How cells know the relay with this [unique name](wire::Directory::unique_name).
+pub(crate) fn tenant(unique_name: &str) -> Tenant {
+    let hash = digest(&SHA256, unique_name.as_bytes());
+    Tenant(u64::from_be_bytes(*hash.as_ref().first_chunk().expect("32 bytes")))
 }
 
 /// The `mailboxes` of which the directory makes this relay a proxy. Its file may still name others.

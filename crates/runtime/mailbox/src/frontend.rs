@@ -13,7 +13,7 @@ use wire::{Leg, Numbering};
 
 use crate::embedded::Embedded;
 use crate::job::{Job, Tally};
-use crate::{Backend, Config, Error, History, etcd, remote, rules};
+use crate::{Backend, Config, Epoch, Error, History, Roster, etcd, remote, rules};
 
 /// Most open requests: two seconds of one proxy's share of a busy cell, and 20 MB at most.
 const BACKLOG: usize = 16_384;
@@ -45,11 +45,16 @@ pub struct Role {
     pub voters: Option<usize>,
     /// Whether the directory names an epoch of the cell.
     pub is_renewed: bool,
+    /// An epoch that the directory knows the cell to have had.
+    pub witnessed: Option<Epoch>,
+    /// Who may use the cell, if the directory says.
+    pub roster: Option<Roster>,
 }
 
 impl Role {
     /// The only proxy of its cell, with no disk.
-    pub const ALONE: Self = Self { mark: None, voters: Some(1), is_renewed: false };
+    pub const ALONE: Self =
+        Self { mark: None, voters: Some(1), is_renewed: false, witnessed: None, roster: None };
 }
 
 /// Counters of requests, by outcome.
@@ -94,7 +99,13 @@ impl Mailbox {
             Backend::Etcd { endpoints, tls } => {
                 let endpoints = etcd::endpoints(endpoints, tls.as_ref())?;
                 Self::start(role, news, |queue| {
-                    etcd::serve(endpoints, config.limits, roles, (send_terms, send_sight), queue)
+                    etcd::serve(
+                        (endpoints, tls.clone()),
+                        config.limits,
+                        roles,
+                        (send_terms, send_sight),
+                        queue,
+                    )
                 })
             }
         }

@@ -11,6 +11,7 @@
 //! f <reason>                  in etcd, empty: the cell is full
 //! h                           in etcd, the date of the cell's history
 //! d                           in etcd, a copy of that, which shows if it is damaged
+//! e access [<place>]          in etcd, what a proxy, or the store at that place, last said of certificates
 //! e epoch                     in etcd, the name of the present epoch
 //! e epoch apart               in etcd, empty: the stores' databases differ, and none gives way
 //! e epoch began               in etcd, that name again, and the date that a proxy first saw with it
@@ -88,6 +89,16 @@ pub fn kind(key: &[u8]) -> Kind<'_> {
         (b"a" | QUOTA_CHECK | FULL_QUOTA | FULL_FILE_SYSTEMS | [b'c' | b'e', _, ..], _) => Kind::Other,
         _ => Kind::Unknown,
     }
+}
+
+/// The key of the [notice](crate::etcd::access) of the store at this `place`, or else of the proxies.
+pub fn notice(place: Option<usize>) -> Vec<u8> {
+    b"e access".iter().copied().chain(place.map(|it| it as u8)).collect()
+}
+
+/// The range of those.
+pub fn notices() -> [Vec<u8>; 2] {
+    [notice(None), notice(Some(3))]
 }
 
 pub fn stamp(writer: u64) -> Vec<u8> {

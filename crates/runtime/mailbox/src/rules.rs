@@ -178,7 +178,9 @@ impl Ledger {
         if body.len() > MAX_RECORD {
             return Err(Rejection::TooLarge);
         } else if is_barred {
-            return Err(Rejection::Barred(claim.stream));
+            return Err(if self.holder.is_some() { Rejection::Barred } else { Rejection::Void }(
+                claim.stream,
+            ));
         } else if !is_next || claim.after == u64::MAX {
             return Err(Rejection::Overtaken(Claim::new(claim.stream, claim.after)));
         }
@@ -356,7 +358,7 @@ mod tests {
             (Some(eve), eve, Ok(())),
             (Some(eve), carol, Ok(())),
             (None, eve, Ok(())),
-            (None, carol.unvouched(), Err(Rejection::Barred(3))),
+            (None, carol.unvouched(), Err(Rejection::Void(3))),
         ] {
             let mut account = Account::default();
             for (stream, number, holder) in [(1, RECORD, last), (2, 2, None), (3, RECORD, Some(next))] {

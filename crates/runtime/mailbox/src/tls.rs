@@ -21,6 +21,14 @@ use crate::Error;
 /// The time between two readings of the files.
 const REREAD: Duration = Duration::from_secs(1);
 
+/// A certificate's serial number, big-endian and with no leading zero.
+pub type Serial = Vec<u8>;
+
+pub fn serial_of(certificate: &CertificateDer) -> Option<Serial> {
+    let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
+    Some(parsed.serial().iter().copied().skip_while(|&byte| byte == 0).collect())
+}
+
 /// One machine's PEM files. A store's certificate serves both ways, and names its advertised hosts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,6 +42,11 @@ pub struct Tls {
 }
 
 impl Tls {
+    /// The serial number of this machine's certificate.
+    pub(crate) fn serial(&self) -> Option<Serial> {
+        serial_of(&CertificateDer::from_pem_file(&self.cert).ok()?)
+    }
+
     /// Client settings for gRPC to etcd.
     pub(crate) fn for_grpc(&self) -> Result<ClientTlsConfig, Error> {
         let (identity, ca) = (Identity::from_pem(read(&self.cert)?, read(&self.key)?), read(&self.ca)?);

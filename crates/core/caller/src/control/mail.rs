@@ -105,7 +105,10 @@ impl Control {
                 let is_denied = self.goodbyes.is_denied();
                 self.succession.give_way(if is_denied { EndReason::Refused } else { EndReason::Superseded });
             }
-            Rejection::Overtaken(_) | Rejection::Barred(_) => {}
+            Rejection::Void(stream) if stream == self.sender.outgoing.mark => {
+                self.succession.give_way(EndReason::Refused)
+            }
+            Rejection::Overtaken(_) | Rejection::Barred(_) | Rejection::Void(_) => {}
             _ if at == mail::RECORD => {
                 self.store.recorder.pause(now);
                 let seq = self.sender.outgoing.acked.seq + 1;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use attack::{APP_KEY, Handle, World, directory, relay};
 use caller::{Checkpoint, EndReason};
-use wire::mail::{MessageFragment, Reply, Request};
+use wire::mail::{Claim, MessageFragment, Reply, Request};
 use wire::{
     CallId, Cell, CellId, Claims, Credential, Directory, Issuer, Leg, RelayId, Secret, Span, UserId,
     VideoRate,
@@ -30,6 +30,8 @@ struct Stage {
     sender: Handle,
     /// Party B's, before it is signed again.
     credential: Credential,
+    /// Whether the proxy is of `6a4c57e6`, which knows no holders.
+    drops_holders: bool,
 }
 
 /// The same `credential` for this `user`, signed with this `key`, and good for so many seconds `longer`.
@@ -48,13 +50,21 @@ impl Stage {
         world.reload(Directory { issuers, ..Directory::clone(&world.directory) });
         let [for_a, credential] = world.mint(VideoRate::NONE, [0, 1]);
         let sender = world.join(&signed(&for_a, "alice", NEXT_KEY, 0), VideoRate::NONE);
-        Self { world, accounts: Default::default(), fragments: Default::default(), sender, credential }
+        Self {
+            world,
+            accounts: Default::default(),
+            fragments: Default::default(),
+            sender,
+            credential,
+            drops_holders: false,
+        }
     }
 
     fn answer(&mut self, leg: Leg, request: Request) -> Vec<Reply> {
         let (own, other) = (leg.party as usize, leg.other().party as usize);
         match request {
             Request::Put(fragment, claim) => {
+                let claim = claim.map(|it| Claim { holder: it.holder.filter(|_| !self.drops_holders), ..it });
                 let present = self.fragments[own].get(&fragment.number).map(Vec::as_slice);
                 let verdict = self.accounts[own].admit(&fragment, claim, present, 99);
                 self.fragments[own].extend(verdict.ok().map(|()| (fragment.number, fragment.body.clone())));
@@ -213,6 +223,23 @@ fn a_party_that_was_away_when_its_issuer_was_removed_collects_with_its_ticket() 
         assert_eq!(stage.outcome(again), (Some(reason), MAIL.map(Vec::from).into()));
         assert!(stage.world.phone(again).ended.unwrap().settled);
     }
+}
+
+#[test]
+fn a_party_whose_record_an_earlier_relay_wrote_is_refused_and_a_new_token_collects() {
+    let mut stage = Stage::new();
+    let [old, new] = [APP_KEY, NEXT_KEY].map(|key| signed(&stage.credential, "bob", key, 0));
+    stage.drops_holders = true;
+    let state = stage.visit(&old);
+    stage.drops_holders = false;
+    stage.send_mail();
+    stage.remove_issuer(false);
+    stage.run(150);
+    let again = stage.join(&old, Some(state), 20);
+    assert_eq!(stage.outcome(again), (Some(EndReason::Refused), vec![]));
+    let state = stage.kill(again);
+    let renewed = stage.join(&new, Some(state), 5);
+    assert_eq!(stage.outcome(renewed).1, MAIL);
 }
 
 #[test]

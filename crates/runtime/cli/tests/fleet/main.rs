@@ -33,6 +33,7 @@ mod procedures;
 mod publishing;
 mod renewing;
 mod returning;
+mod revoking;
 mod saved_files;
 mod secrecy;
 mod sidecar;

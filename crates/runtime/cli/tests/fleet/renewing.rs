@@ -14,7 +14,7 @@ use crate::deployment::{Deployment, PATIENCE, eventually, ipv4, repository, succ
 use crate::joining::Registrar;
 
 /// The cell's number in a new call's token, and whether the mailbox acknowledges a message for a party who is away.
-fn ring(fleet: &Deployment) -> (u16, bool) {
+pub fn ring(fleet: &Deployment) -> (u16, bool) {
     let [credential, _] = fleet.mint("london", "london");
     let call = Call::join(&credential, sdk::Config::default()).unwrap();
     call.try_send_message(b"ring").unwrap();
@@ -94,6 +94,42 @@ fn the_operators_copies_of_the_file_new_go_once_their_cell_has_served() {
     eventually("a proxy has seen it", || !fleet.report("london/0").epochs.is_empty());
     fleet.run("publish");
     assert_eq!(marks(), [false; 3]);
+}
+
+/// Nothing else shows the loss: the call's `since` is after the second founding, as it is to stores whose clocks are slow.
+#[test]
+fn the_directory_shows_a_cell_that_is_founded_again_from_its_first_files() {
+    for has_registrar in [false, true] {
+        let (mut fleet, mut cell) = with_a_cell();
+        start_stores(&mut cell);
+        fleet.start();
+        assert_eq!(ring(&fleet), (0, true));
+        eventually("a proxy has seen it", || !fleet.report("london/0").epochs.is_empty());
+        let registrar = has_registrar.then(|| Registrar::with(&fleet, ""));
+        if !has_registrar {
+            fleet.run("publish --wait");
+        }
+        let has_epoch = |relay| fetch("GET", &format!("{}/v1/directory", fleet.url(relay))).contains("epoch");
+        eventually("its epoch is published", || ["london/0", "london/1"].into_iter().all(has_epoch));
+        drop((daemon::publish::lock(&fleet.shared("directory.toml")), registrar));
+        assert_eq!(ring(&fleet), (0, true));
+
+        for name in fleet.names() {
+            fleet.stop(&name, SIGKILL);
+            std::fs::remove_file(fleet.file(&name, "cell-0.mark")).ok();
+        }
+        (0..3).for_each(|place| cell.crash(place));
+        for config in [0, 1, 2].map(|place| cell.config(place)) {
+            std::fs::remove_dir_all(&config.data_dir).unwrap();
+            std::fs::remove_file(config.witness.as_ref().unwrap()).unwrap();
+            config.mark_as_new().unwrap();
+        }
+        start_stores(&mut cell);
+        fleet.start();
+        assert_eq!(ring(&fleet), (0, false));
+        fleet.run("renew --wait");
+        assert!(ring(&fleet).1);
+    }
 }
 
 #[test]

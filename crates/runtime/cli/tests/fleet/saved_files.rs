@@ -52,3 +52,23 @@ fn the_first_join_makes_the_list_that_a_link_names() {
     fleet.run(&format!("{} --out new {} paris", registrar.1, ipv4()));
     assert!(fs::read_to_string(fleet.folder.path().join("kept")).unwrap().contains("paris"));
 }
+
+#[test]
+fn compacting_says_what_is_wrong_with_a_directory_or_its_patch() {
+    let fleet = Deployment::plan(&["london"], ipv4, "");
+    let (path, compact) =
+        (fleet.file("london/0", "directory.toml"), "relay --config fleet/london-0/relay.toml --compact");
+    let assert_names = |file: &str| {
+        let said = fleet.attempt(compact);
+        assert!(!said.status.success() && String::from_utf8_lossy(&said.stderr).contains(file), "{said:?}");
+    };
+    fleet.run(compact);
+    let patch = path.with_added_extension("patch");
+    std::fs::write(&patch, "damaged").unwrap();
+    assert_names("directory.toml.patch");
+    std::fs::remove_file(patch).unwrap();
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("london", "londom")).unwrap();
+    assert_names("directory.toml");
+    std::fs::remove_file(path).unwrap();
+    assert_names("directory.toml");
+}

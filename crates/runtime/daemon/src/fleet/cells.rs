@@ -235,7 +235,7 @@ fn choose_proxies(store: &Store, directory: &Directory, relays: &[RelayId]) -> V
     proxies
 }
 
-/// The settings of the new proxy `name` at `site`. Its certificate is written into its `folder`.
+/// The settings of the new proxy with this unique `name` at `site`. Its certificate is written into its `folder`.
 pub(super) fn admit(
     id: CellId,
     record: &Record,

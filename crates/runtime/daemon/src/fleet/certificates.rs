@@ -1,4 +1,4 @@
-//! Certificates for a cell's mutual TLS. Each cell has its own authority, so any certificate from it grants access.
+//! Certificates for a cell's mutual TLS. Each cell has its own authority, whose certificates grant access until revoked.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::Path;
@@ -62,8 +62,9 @@ impl Authority {
     }
 
     /// Certifies a relay as a client. It can't pose as a node to other clients.
-    pub fn certify_client(&self, name: &str, folder: &Path) -> Result<Tls, Problem> {
-        let mut params = named(name);
+    pub fn certify_client(&self, unique_name: &str, folder: &Path) -> Result<Tls, Problem> {
+        let mut params = named(unique_name);
+        params.serial_number = Some(crate::proxy::tenant(unique_name).serial().into());
         params.extended_key_usages = vec![ClientAuth];
         self.issue(&params, folder)
     }

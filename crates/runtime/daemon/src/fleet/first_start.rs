@@ -1,31 +1,57 @@
-//! The operator's copies of the file `new`, with which a cell's stores found it without doubt.
+//! What keeps a cell from being founded as new for a second time, which would hide the loss of all its mail.
 //!
-//! Stores that are set up from them a second time can hide the loss of all mail. So they go once the cell has served.
+//! Once the cell has served, the directory records an epoch that it has had, and the operator's copies of the file `new` go.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use mailbox::store;
-use wire::{Cell, CellId};
+use wire::{CellId, Directory};
 
 use super::cells::store_name;
-use crate::Listing;
 use crate::admin::{Client, Console};
 use crate::document::folder_of;
+use crate::publish::preamble;
+use crate::{CellEpoch, Listing};
 
-/// Deletes them beside the directory at `path`, for each cell of the published `file` that one of its proxies has seen serve.
-/// Those are asked through the `console`, which is opened only if there are any. Returns a note on each cell that keeps them.
-pub fn delete_new_marks(path: &Path, file: &str, console: impl Fn() -> Option<Console>) -> Vec<String> {
+/// The latest epoch that any proxy has `seen` of each cell of which the directory's `file` records none.
+pub fn unrecorded_epochs(file: &str, seen: &[CellEpoch]) -> BTreeMap<CellId, u64> {
+    let recorded = preamble::witnessed_epochs(file);
+    let epochs = seen.iter().filter_map(|it| Some((it.cell, u64::from_str_radix(&it.epoch, 16).ok()?)));
+    let mut epochs = Vec::from_iter(epochs.filter(|(cell, _)| !recorded.contains_key(cell)));
+    epochs.sort();
+    epochs.into_iter().collect()
+}
+
+/// Asks the proxies of the `directory` in that `file` for those. The `console` is opened only if there is such a cell.
+pub fn ask_for_epochs(
+    (file, directory): (&str, &Directory),
+    console: impl FnOnce() -> Option<Console>,
+) -> BTreeMap<CellId, u64> {
+    let recorded = preamble::witnessed_epochs(file);
+    let cells = directory
+        .cells
+        .iter()
+        .filter(|it| !recorded.contains_key(it.0) && !directory.one_file.contains(it.0));
+    let proxies = Vec::from_iter(cells.flat_map(|(_, cell)| cell.proxies.clone()));
+    let console = (!proxies.is_empty()).then(console).flatten();
+    let reports = console.map(|it| it.ask_each(proxies, Client::status)).unwrap_or_default();
+    unrecorded_epochs(file, &Vec::from_iter(reports.into_values().flatten().flat_map(|it| it.epochs)))
+}
+
+/// Deletes the files `new` beside the directory at `path`, for each cell of which the published `file` has an epoch.
+/// Returns a note on each cell that keeps them.
+pub fn delete_new_marks(path: &Path, file: &str) -> Vec<String> {
     let cells = Listing::parse(path, file.into()).map(|it| it.directory.cells).unwrap_or_default();
-    let delete = |(id, cell): (CellId, Cell)| {
-        let marks = Some(marks(folder_of(path), id)).filter(|it| !it.is_empty())?;
-        let reports = console().map(|it| it.ask_each(cell.proxies, Client::status)).unwrap_or_default();
-        let has_served = reports.into_values().flatten().flat_map(|it| it.epochs).any(|it| it.cell == id);
-        let left = marks.iter().filter(|mark| !has_served || fs::remove_file(mark).is_err());
+    let served = preamble::witnessed_epochs(file);
+    let delete = |id: CellId| {
+        let marks = marks(folder_of(path), id);
+        let left = marks.iter().filter(|mark| !served.contains_key(&id) || fs::remove_file(mark).is_err());
         let left = Vec::from_iter(left.map(|mark| mark.display().to_string())).join(", ");
         (!left.is_empty()).then(|| format!("Once cell {} has served, publish again, or delete {left}.", id.0))
     };
-    cells.into_iter().filter_map(delete).collect()
+    cells.into_keys().filter_map(delete).collect()
 }
 
 fn marks(out: &Path, id: CellId) -> Vec<PathBuf> {

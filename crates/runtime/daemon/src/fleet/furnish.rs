@@ -138,7 +138,7 @@ fn mailbox(
     record: &Record,
     state: &Path,
 ) -> Result<Proxy, Problem> {
-    let (name, folder) = (directory.relay_name(id), folder(out, directory, id));
+    let (name, folder) = (directory.unique_name(id), folder(out, directory, id));
     let store = match cells::is_one_file(cell, directory, out) {
         true => mailbox::Config::redb(state.join("mail.redb")),
         false => cells::admit(cell, record, (&name, directory.site_name(id.site)), &folder, out)?,

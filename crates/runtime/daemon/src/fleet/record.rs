@@ -3,7 +3,7 @@
 //! It is TOML in the comments of the [preamble](crate::publish::preamble), since a relay refuses a key that it does not
 //! know, and the commands may be upgraded first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -210,4 +210,18 @@ pub(crate) fn changed_limits(old: &str, new: &str) -> Vec<String> {
         (was != now).then(|| format!("cell {}'s new proxies get {now}, and not {was}", id.0))
     };
     new.iter().filter_map(change).collect()
+}
+
+/// The [unique names](Directory::unique_name) of the relays that have been taken out of the `directory` in this `file`.
+/// One that has only got another key, or another name, is not among them.
+pub(crate) fn removed_relays(file: &str, directory: &Directory) -> BTreeSet<String> {
+    let members = directory.relays().filter_map(|id| Some((id, directory.member(id)?.exchange_key)));
+    let (listed, keys): (BTreeSet<_>, BTreeSet<_>) =
+        members.map(|(id, key)| (directory.unique_name(id), preamble::fingerprint(key))).unzip();
+    let names = Record::read(file).unwrap_or_default().removed.into_iter();
+    let names = names.filter(|(_, former)| !former.keys().any(|it| keys.contains(it)));
+    let generations = names.flat_map(|(name, former)| {
+        (1..former.len()).map(|it| format!("{name}@{it}")).chain([name.clone()]).collect::<Vec<_>>()
+    });
+    generations.filter(|it| !listed.contains(it)).collect()
 }

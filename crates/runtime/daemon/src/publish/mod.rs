@@ -27,14 +27,14 @@ mod survey;
 mod unconfirmed;
 mod voting;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use directory::{Head, Signed, Version, Voters};
-use wire::{Identity, PublicKey, RelayId};
+use wire::{CellId, Identity, PublicKey, RelayId};
 
 pub use self::edition::Edition;
 pub(crate) use self::edition::version_of;
@@ -72,6 +72,8 @@ pub struct Change<'a> {
     pub is_enrolment: bool,
     /// The operator's file as it last could be read. While that has a mistake, an amendment goes by this, and leaves it alone.
     pub last_valid_file: Option<&'a Edition>,
+    /// The epochs in which cells have been seen to serve. The directory records the first that it is given for each.
+    pub epochs: BTreeMap<CellId, u64>,
 }
 
 /// A directory that the fleet has confirmed.

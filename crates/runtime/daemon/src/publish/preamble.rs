@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use directory::{Head, MOST_VOTERS, Signed, Version, Voters};
-use wire::{Directory, PublicKey, RelayId, SiteId};
+use wire::{CellId, Directory, PublicKey, RelayId, SiteId};
 
 const REPLACES: &str = "# replaces ";
 const NON_VOTERS: &str = "# non-voters ";
@@ -19,7 +19,11 @@ const FORMER_ISSUERS: &str = "# former-issuers ";
 const RECORD: &str = "# fleet.";
 
 /// What those keys begin with. Any other such line is an operator's comment, as on the file `fleet.key`.
-const RECORD_TABLES: [&str; 6] = ["cell", "former_publisher", "options", "removed", "secret", "voters"];
+const RECORD_TABLES: [&str; 7] =
+    ["cell", "former_publisher", "options", "removed", "secret", "voters", WITNESSED];
+
+/// The table with an epoch that each cell has had. It sorts last, since for `6a4c57e6` the preamble ends at its first line.
+const WITNESSED: &str = "witnessed_epoch";
 
 /// What the keys for the fleet's [secrets](super::rotation) begin with.
 pub(super) const SECRET: &str = "secret.";
@@ -107,6 +111,20 @@ pub(crate) fn removals(old: &Directory, new: &Directory) -> Vec<(String, String)
 /// Those entries in the record of `file`.
 pub(super) fn recorded_removals(file: &str) -> impl Iterator<Item = (String, String)> {
     record(file).into_iter().filter(|(key, _)| key.starts_with("removed."))
+}
+
+/// The epochs of [`WITNESSED`] in `file`.
+pub(crate) fn witnessed_epochs(file: &str) -> BTreeMap<CellId, u64> {
+    let parse = |(key, value): (&str, &str)| {
+        let cell = key.strip_prefix(WITNESSED)?.strip_prefix('.')?.parse().ok()?;
+        Some((CellId(cell), u64::from_str_radix(value.trim_matches('"'), 16).ok()?))
+    };
+    file.lines().filter_map(entry).filter_map(parse).collect()
+}
+
+/// The record's entry for one of them.
+pub(super) fn witnessed_epoch((cell, epoch): (CellId, u64)) -> (String, String) {
+    (format!("{WITNESSED}.{}", cell.0), format!("\"{epoch:016x}\""))
 }
 
 /// The `file`, with [`HAVE_LEASES`] and [`UPGRADED`] in its record.

@@ -157,6 +157,8 @@ impl<'a> Proposal<'a> {
         let fleet = fleet.clone().with_record(secrets.clone());
         let merged = exclusions.merged().filter(|_| overrules || !self.survey.unmerged.is_empty());
         let next = base.amended(self.change, &fleet)?.succeeding(newest).with_record(merged.chain(secrets));
+        let epochs = self.change.epochs.clone().into_iter().chain(preamble::witnessed_epochs(&newest.file));
+        let next = next.with_record(epochs.map(preamble::witnessed_epoch));
         if !overrules && self.change.amendment.is_none() {
             rotation::check_new_relays(newest, &next, out)?;
         }

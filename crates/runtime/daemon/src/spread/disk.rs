@@ -143,9 +143,27 @@ impl Config {
             Err(error) if error.kind() == ErrorKind::AddrInUse => {
                 Err(Problem::new(format!("a relay is running at {}", config.listen), "stop it first"))
             }
-            _port => compact(&config),
+            _port => check(&config).and_then(|()| compact(&config)),
         }
     }
+}
+
+/// Says so if the relay's copy, or its patch, is of no use.
+fn check(Config { directory: path, publishers, .. }: &Config) -> Result<(), Problem> {
+    let remedy = "put the fleet's present directory in its place, from a running relay's /v1/directory";
+    open(path, publishers).map_err(|what| Problem::new(what, remedy))?;
+    let (file, patch) = (document::read_text(path)?, patch_file(path));
+    if patch.exists()
+        && fs::read(&patch).ok().and_then(|it| Signed::patched(&file, &it, publishers)).is_none()
+    {
+        let what = format!(
+            "{} is damaged, or is not for {}, which may lack the last changes",
+            patch.display(),
+            path.display()
+        );
+        return Err(Problem::new(what, format!("{remedy}, and delete the patch")));
+    }
+    Ok(())
 }
 
 /// Joins any patch with its file, so that every version can read what a relay that has stopped leaves.

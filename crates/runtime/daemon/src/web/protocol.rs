@@ -110,6 +110,9 @@ pub(super) enum Down {
         /// The `state` of a put whose token is void, if its party has joined with another since.
         #[serde(skip_serializing_if = "Option::is_none")]
         barred: Option<u32>,
+        /// With `barred`: the mailbox can't tell whether that other token exists.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        may_be_own: bool,
     },
     /// The page's token lets it store no fragment with this `number`, nor any later one.
     Unstored {
@@ -196,10 +199,20 @@ impl Down {
             ForPage::Mail(Reply::Stored(number, stamp)) => Self::Stored { number, stamp },
             ForPage::Mail(Reply::Carried(number, stamp)) => Self::Carried { number, stamp },
             ForPage::Mail(Reply::Rejected(number, why)) => {
-                let barred = if let Rejection::Barred(state) = why { Some(state) } else { None };
+                let barred = if let Rejection::Barred(state) | Rejection::Void(state) = why {
+                    Some(state)
+                } else {
+                    None
+                };
                 let is_taken =
                     barred.is_some() || matches!(why, Rejection::Conflict | Rejection::Overtaken(_));
-                Self::Rejected { number, reason: why.to_string(), is_taken, barred }
+                Self::Rejected {
+                    number,
+                    reason: why.to_string(),
+                    is_taken,
+                    barred,
+                    may_be_own: matches!(why, Rejection::Void(_)),
+                }
             }
             ForPage::OwnMail(Reply::MessageFragment(MessageFragment { number, body })) => {
                 Self::Recalled { number, body: Some(Sealed(body)), summary: None }

@@ -5,6 +5,7 @@
 //!
 //! The stores delete what is no longer owed: fragments by `expiry`, and ledgers in a `sweep`.
 
+pub mod access;
 pub mod audit;
 pub mod check;
 mod client;
@@ -54,7 +55,7 @@ use watermark::Watermark;
 use wire::mail::{Assurance, Reply, Validity};
 
 use crate::job::Job;
-use crate::{Limits, Role, keys, unix_time};
+use crate::{Limits, Role, Tls, keys, unix_time};
 
 /// Least timeout of an attempt, even if its jobs' deadlines are sooner. Behind a long queue all deadlines are near, and
 /// etcd would otherwise do the work of every batch while none was acknowledged.
@@ -64,7 +65,7 @@ const AFTER_A_TRIAL: Duration = Duration::from_millis(100);
 
 /// Serves `jobs`, until their sender has gone.
 pub async fn serve(
-    endpoints: Vec<Endpoint>,
+    (endpoints, tls): (Vec<Endpoint>, Option<Tls>),
     limits: Limits,
     role: watch::Receiver<Role>,
     (terms, sight): (watch::Sender<Terms>, watch::Sender<Sight>),
@@ -87,6 +88,9 @@ pub async fn serve(
     });
     tokio::spawn(proxy.clone().watch());
     tokio::spawn(proxy.clone().remember());
+    if let Some(tls) = tls {
+        tokio::spawn(access::announce(tls, proxy.contact.clone(), proxy.role.clone()));
+    }
     proxy.dispatch(jobs).await;
 }
 

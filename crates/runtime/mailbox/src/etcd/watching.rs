@@ -113,6 +113,14 @@ impl Proxy {
             history.end(&nodes.chosen, history.epoch, None).await?;
             return Err(Status::aborted("the cell has begun a new epoch"));
         }
+        // Only a founding begins an epoch that counts no loss.
+        let witnessed = self.role.borrow().witnessed;
+        if let Some(witnessed) = witnessed.filter(|&it| history.epoch.losses() == 0 && history.epoch != it) {
+            self.sight.send_modify(Sight::withdraw);
+            warn!("the cell was founded as new for a second time, so it may have lost mail");
+            history.end(&nodes.chosen, witnessed, None).await?;
+            return Err(Status::aborted("the cell has begun a new epoch"));
+        }
         self.voters.store(self.role.borrow().voters.unwrap_or(0), Relaxed);
         self.sight.send_replace(Sight::confirmed(Some(history)));
         Ok(Some(Recorded::History(history)))

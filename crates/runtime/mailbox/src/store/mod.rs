@@ -28,6 +28,7 @@ mod plan;
 mod port;
 mod rejoin;
 mod report;
+mod revocation;
 mod scrub;
 mod slow_disk;
 mod version;

@@ -209,6 +209,10 @@ fn flags(config: &Config, place: usize, start: Start, access: Access) -> Vec<Str
             set(&format!("{port}key-file"), &tls.key.display());
             set(&format!("{port}client-cert-auth"), &true);
         }
+        if config.revocation_list().exists() {
+            set("client-crl-file", &config.revocation_list().display());
+            set("peer-crl-file", &config.revocation_list().display());
+        }
     }
     flags
 }

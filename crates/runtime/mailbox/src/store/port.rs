@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::connection::{Connection, read_line, write_line};
 use super::copy::Lender;
 use super::report::Report;
-use crate::tls::GateTls;
+use super::revocation::Revoked;
+use crate::tls::{GateTls, serial_of};
 
 /// Timeout for a report: three RTTs, which TLS needs, on a link that has been rerouted over a long path.
 const SLOWEST_REPORT: Duration = Duration::from_secs(3);
@@ -27,7 +28,7 @@ const SLOWEST_PAGE: Duration = Duration::from_secs(1);
 /// Gives the current report to everyone who connects, and passes those who then request the log to the `lender`.
 pub async fn publish(
     listener: TcpListener,
-    tls: Option<GateTls>,
+    tls: Option<(GateTls, Revoked)>,
     report: watch::Receiver<Report>,
     lender: Lender,
 ) {
@@ -51,10 +52,21 @@ pub async fn publish(
     }
 }
 
-async fn greet(stream: TcpStream, tls: Option<GateTls>, report: &Report) -> io::Result<Connection> {
+async fn greet(
+    stream: TcpStream,
+    tls: Option<(GateTls, Revoked)>,
+    report: &Report,
+) -> io::Result<Connection> {
     stream.set_nodelay(true)?;
     let mut reader = Connection::new(match tls {
-        Some(tls) => Box::new(tls.get().1.accept(stream).await?),
+        Some((tls, revoked)) => {
+            let stream = tls.get().1.accept(stream).await?;
+            let serial = stream.get_ref().1.peer_certificates().and_then(|chain| serial_of(chain.first()?));
+            if serial.is_some_and(|it| revoked.borrow().contains(&it)) {
+                return Err(io::ErrorKind::PermissionDenied.into());
+            }
+            Box::new(stream)
+        }
         None => Box::new(stream),
     });
     write_line(&mut reader, report).await?;

@@ -1,6 +1,7 @@
 //! The third phase of the start-up gate: etcd runs, until it exits or the cell needs all three logs compared.
 
 use std::fs;
+use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,6 +23,11 @@ use crate::store::{backlog, janitor};
 /// Most restarts of a stuck etcd. Each gains at least a megabyte, so a node that needs more can't keep up anyway.
 const MOST_FRESH_STARTS: u32 = 30;
 
+/// After a revocation the stores restart etcd in the order of their places, this far apart. It is longer than etcd takes to stop.
+const TURN: Duration = Duration::from_secs(4);
+/// How much longer a store waits if another does not serve, since the cell is then down until its etcd is back.
+const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(60);
+
 impl StartupGate {
     /// Runs etcd until it exits, or until the cell needs this node back at the gate.
     pub(super) async fn run(&mut self, entry: &Entry) -> Result<(), Error> {
@@ -31,11 +37,7 @@ impl StartupGate {
             self.start_etcd(entry)?;
         }
         self.exits = 0;
-        let mut promotion = JoinSet::new();
-        if let Entry::Learner(learner, _) = entry {
-            promotion
-                .spawn(learner.earn_vote(self.config.member_dir(), self.clients[self.others[0]].clone()));
-        }
+        let _promotion = self.promotion(entry);
         let (mut catching_up, mut fresh_starts) = (JoinSet::new(), 0..MOST_FRESH_STARTS);
         if matches!(start, Start::Blank { .. }) {
             catching_up.spawn(self.gets_stuck());
@@ -47,7 +49,7 @@ impl StartupGate {
         // The node does not count as serving until the cell has a record of its history.
         let mut has_history = false;
         // Until then the other node waits for this one, whose etcd was started again to let proxies in.
-        let mut back_by = Instant::now();
+        let (mut back_by, mut turn) = (Instant::now(), None);
         loop {
             let is_awaited = Instant::now() < back_by || self.is_fetching_membership(entry);
             let progress = (is_awaited, self.access() == Access::GatesOnly);
@@ -82,6 +84,9 @@ impl StartupGate {
                 self.doubts_disk = true;
                 return Ok(());
             }
+            if is_serving && self.drop_connections_in_turn(&mut turn).await? {
+                patience = Patience::new(self.config.election(), self.failures);
+            }
             if !self.etcd.is_running() {
                 if !(patience.is_early() && self.has_asked_too_soon(entry)) {
                     self.note_exit();
@@ -97,6 +102,31 @@ impl StartupGate {
             }
             sleep(if is_serving { GLANCE } else { LOOK }).await;
         }
+    }
+
+    /// Has a learner earn its vote, until the result is dropped.
+    fn promotion(&self, entry: &Entry) -> JoinSet<()> {
+        let Entry::Learner(learner, _) = entry else { return JoinSet::new() };
+        JoinSet::from_iter(
+            [learner.earn_vote(self.config.member_dir(), self.clients[self.others[0]].clone())],
+        )
+    }
+
+    /// Restarts etcd if a certificate has been revoked and this store's `turn` has come, and says whether it did.
+    async fn drop_connections_in_turn(&mut self, turn: &mut Option<Instant>) -> Result<bool, Error> {
+        let has_news = self.revoked.has_changed().unwrap_or(false);
+        *turn = has_news.then(|| turn.unwrap_or_else(|| Instant::now() + TURN * self.place as u32));
+        let Some(late) = turn.and_then(|due| Instant::now().checked_duration_since(due)) else {
+            return Ok(false);
+        };
+        let do_others_serve = self.look().await.is_some_and(|it| it.iter().all(|it| it.store_status.serving));
+        if !do_others_serve && late < LONGEST_WAIT_FOR_TURN {
+            return Ok(false);
+        }
+        self.note(None);
+        self.etcd.stop().await;
+        info!("a removed proxy's certificate is revoked, and its connections are closed");
+        self.restart_etcd(Start::Resume).map(|()| true)
     }
 
     /// Has the cell record its founding if it has yet to, and what its cold start has shown.
