@@ -10,11 +10,11 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
 | [Failover](failover/README.md) | 2 | 14 | 0 | 30 |
-| [Mailbox](mailbox/README.md) | 0 | 3 | 4 | 120 |
+| [Mailbox](mailbox/README.md) | 0 | 2 | 4 | 121 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 3 | 4 | 6 | 129 |
 | [Records](records/README.md) | 0 | 2 | 1 | 67 |
-| [Security](security/README.md) | 0 | 1 | 9 | 34 |
+| [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
 | [TURN](turn/README.md) | 2 | 3 | 4 | 36 |
 | [WebRTC](webrtc/README.md) | 5 | 11 | 8 | 49 |

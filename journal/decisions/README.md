@@ -96,6 +96,7 @@
 - [Fewer and fuller batches, and who waits](mailbox/fewer-and-fuller-batches.md)
 - [Keys, leases and compaction](mailbox/keys-leases-and-compaction.md)
 - [Registers in place of etcd: tried, and set aside](mailbox/registers-in-place-of-etcd.md)
+- [Revoking a proxy's certificate](mailbox/revoking-a-proxys-certificate.md)
 - [The gate before etcd](mailbox/the-gate-before-etcd.md)
 - [What a cell keeps for a day](mailbox/what-a-cell-keeps-for-a-day.md)
 - [Which etcd, and whether the gate must still write its log](mailbox/which-etcd.md)

@@ -2,7 +2,6 @@
 
 ## Partly mended
 
-- [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)
 - [Mail that had been collected was kept for a day](bug-collected-mail-was-kept-for-a-day.md)
 
@@ -16,6 +15,7 @@
 ## Mended
 
 - [A cell that is far beyond its quota hands out no mail](bug-a-cell-far-beyond-its-quota-hands-out-no-mail.md)
+- [A cell that is founded again from its first files can hide its loss](bug-a-cell-that-is-founded-again-hides-its-loss.md)
 - [A cell that answered nobody looked well, and `renew` believed an old reading](bug-a-cell-that-was-down-looked-well.md)
 - [A new cell could be founded at the addresses of one in use](bug-a-cell-was-founded-on-another.md)
 - [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)

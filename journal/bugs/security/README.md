@@ -1,9 +1,5 @@
 # Bugs: Security
 
-## Partly mended
-
-- [A proxy's certificate can delete acknowledged mail, and nobody is told](bug-a-proxys-certificate-deletes-mail-unseen.md)
-
 ## No fix is possible
 
 - [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)
@@ -25,6 +21,7 @@
 - [A denied WebRTC user stayed in her call, at a standby that had only heard of her address](bug-a-denied-user-stayed-at-a-standby.md)
 - [A join token that leaked later opened the fleet's secrets](bug-a-join-token-opens-recordings.md)
 - [A new host got a removed relay's name, admin token and vote](bug-a-new-host-got-a-removed-relays-name.md)
+- [A proxy's certificate can delete acknowledged mail, and nobody is told](bug-a-proxys-certificate-deletes-mail-unseen.md)
 - [An observer whose echo came first took a party's held packets](bug-a-quick-echo-took-held-packets.md)
 - [A relay that woke believed what had waited through its pause](bug-a-relay-that-woke-believed-old-answers.md)
 - [A removed issuer's unused tokens could still start a call](bug-a-removed-issuer-still-started-calls.md)
