@@ -41,7 +41,7 @@ The client's model is right, since real TCP does the same. The judge is stricter
 
 **The 65 were late when they came to the first relay,** in three calls' first 1.4 s, and were sent on. In one call the first packets were already 214 ms old, which no relay can know.
 But in another, 51 packets of audio had come about 10 ms old, and the next 14 came 243 to 322 ms old and were dated as fresh. Four more then reached the client at 413 to 451 ms. The third call did the same after two timely packets, up to 644 ms.
-The timestamps showed that wait, so the limit does not cover it. In both calls the client had just moved to another TCP connection, and so to another pair. The new pair seems to date the stream from its own first packet, without what the old one knew.
+The timestamps showed that wait, so the limit does not cover it. In both calls the client had just moved to another TCP connection, and so to another pair. The new pair seems to date the stream from its own first packet, without what the old one knew. That [has been mended](../bugs/turn/bug-late-on-a-pair-at-another-allocation.md).
 
 ## Records and the dashboard
 

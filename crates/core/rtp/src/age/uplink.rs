@@ -118,6 +118,25 @@ impl Uplink {
         self.stream_of(Header::of(packet)).is_some_and(|it| it.rate.is_settled())
     }
 
+    /// Whether it has had any packet of RTP.
+    pub fn has_streams(&self) -> bool {
+        !self.streams.is_empty()
+    }
+
+    /// Whether a `packet` begins a stream.
+    pub fn is_new(&self, packet: &[u8]) -> bool {
+        Header::of(packet).is_some_and(|header| self.stream_of(Some(header)).is_none())
+    }
+
+    /// How long before a `packet` an `earlier` one was sent, by their timestamps, if both are of one stream that it follows.
+    pub fn time_between(&self, earlier: &[u8], packet: &[u8]) -> Option<Span> {
+        let (earlier, header) =
+            Header::of(earlier).zip(Header::of(packet)).filter(|it| it.0.ssrc == it.1.ssrc)?;
+        let ticks =
+            u64::try_from(header.timestamp.wrapping_sub(earlier.timestamp).cast_signed()).unwrap_or(0);
+        Some(self.stream_of(Some(header))?.rate.likeliest().time_of(ticks))
+    }
+
     /// Whether an echo has met no queue since that stream was first timed.
     pub fn is_anchored(&self, packet: &[u8]) -> bool {
         self.stream_of(Header::of(packet)).is_some_and(Stream::is_anchored)

@@ -20,6 +20,7 @@ use wire::prefetch::Pass;
 use wire::reception::Echoes;
 use wire::{Instant, Kind, Span};
 
+use super::first_packets::FirstPackets;
 use super::peer_checks::{PeerChecks, is_check};
 
 /// The interval between challenges while there seems to be a queue or samples are lacking, and otherwise.
@@ -40,6 +41,8 @@ pub struct LastMile {
     prefix: [u8; 8],
     is_ice: bool,
     has_answered_check: bool,
+    /// A check of its own has been answered.
+    has_succeeded: bool,
     has_sent_data: bool,
     /// When its last packet of RTP came.
     last_rtp: Instant,
@@ -48,6 +51,7 @@ pub struct LastMile {
     /// How it has answered since the call's record last took that.
     echoes: Echoes,
     measured: Measured,
+    first_packets: FirstPackets,
     /// This call has had a packet that is neither STUN, DTLS nor RTP.
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
@@ -86,18 +90,20 @@ struct Unheard {
 }
 
 impl LastMile {
-    pub fn new(by_nonce: Span, max_age: Span, prefix: [u8; 8]) -> Self {
+    pub fn new(now: Instant, by_nonce: Span, max_age: Span, prefix: [u8; 8]) -> Self {
         Self {
             by_nonce,
             max_age,
             prefix,
             is_ice: false,
             has_answered_check: false,
+            has_succeeded: false,
             has_sent_data: false,
             last_rtp: Instant(0),
             challenges: Default::default(),
             echoes: Echoes::default(),
             measured: Measured::default(),
+            first_packets: FirstPackets::Awaited(now),
             has_own_format: false,
             answered: None,
             data_since: None,
@@ -185,6 +191,22 @@ impl LastMile {
         None
     }
 
+    /// If a `packet` can't be dated [until the client has answered](super::first_packets), the request that it is due, if any.
+    pub fn doubt(&mut self, now: Instant, packet: &[u8]) -> Option<Option<Vec<u8>>> {
+        let (&Measured { asked, echoes, ref uplink, .. }, least) = (&self.measured, self.least());
+        let is_held = !uplink.has_streams()
+            && self.is_ice
+            && rtp::Header::of(packet).is_some()
+            && self.first_packets.holds(now, (asked, least), echoes || self.has_answered_check);
+        self.has_sent_data |= is_held;
+        is_held.then(|| self.request(now, true))
+    }
+
+    /// How long before a `packet` that has just been dated an `earlier` one was sent, if they are of one stream.
+    pub fn time_between(&self, earlier: &[u8], packet: &[u8]) -> Option<Span> {
+        self.measured.uplink.time_between(earlier, packet)
+    }
+
     /// The earliest that a `packet` which `arrived` then was sent, and the request that the client is due, if any.
     pub fn on_packet(
         &mut self,
@@ -202,7 +224,9 @@ impl LastMile {
         let Measured { uplink, asked, echoes, delays, .. } = &mut self.measured;
         // Timestamps are compared with the present. An arrival that is too early would make later packets seem to wait.
         let lag = uplink.lag(now, packet);
-        let mut wait = uplink.wait(now, packet, kind == Kind::Video, echoes.then(|| now - *asked - least));
+        let is_bounded = *echoes || (self.first_packets.is_just_answered(now) && uplink.is_new(packet));
+        let mut wait =
+            uplink.wait(now, packet, kind == Kind::Video, is_bounded.then(|| now - *asked - least));
         // Only its peer's answer to a check may show that the peer is there, and so let this client be asked again.
         let wakes_peer = protocol == Protocol::Stun && !*echoes && self.peer_checks.is_peer_silent(now);
         match protocol {
@@ -279,10 +303,22 @@ impl LastMile {
         };
         let is_in_time = now - sent + way_down <= self.max_age;
         self.peer_checks.on_peer_heard(now);
+        let is_first_success =
+            packet.starts_with(&[1, 1]) && !std::mem::replace(&mut self.has_succeeded, true);
+        if is_first_success || rtp::is_handshake(packet) {
+            self.first_packets.on_prerequisite(now);
+        }
         if is_in_time && needs_checks {
             self.peer_checks.on_delivery(now, packet);
         }
         is_in_time.then(|| sent - way_down)
+    }
+
+    /// Notes that the pair's call is admitted, which the ChannelBind of a client without ICE waits for.
+    pub fn on_admitted(&mut self, now: Instant) {
+        if !self.is_ice {
+            self.first_packets.on_prerequisite(now);
+        }
     }
 
     /// Notes the `age` that a `packet` from the client may have.
@@ -419,9 +455,9 @@ impl LastMile {
         if self.measured.echoes { Some(self.challenge(now).into()) } else { self.peer_checks.probe(now) }
     }
 
-    /// Whether the latest answer met a queue. Packets may be dropped for it until one shows that it has drained.
+    /// Whether the latest answer met a queue, or all have. Packets may be dropped for it until one shows that it has drained.
     fn has_queue(&self) -> bool {
-        self.measured.delays.last_queue() >= NOTABLE
+        self.measured.delays.last_queue() >= NOTABLE || self.least() >= self.by_nonce + PAUSE
     }
 }
 

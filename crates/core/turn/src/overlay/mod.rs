@@ -7,10 +7,12 @@
 //! - `usage`: what a call has carried, and when it is over
 //! - `takeover`: a call's place follows it to another pair
 //! - `last_mile`: how long a client's packets were held up on their way here
+//! - `first_packets`: holding a pair's first packets until they can be dated
 //! - `peer_checks`: timing a client that ignores challenges
 //! - `video`: reserving video while it is sent
 //! - `framing`: delivering each packet whole, and at most once
 
+mod first_packets;
 mod framing;
 mod hello;
 mod last_mile;

@@ -1,6 +1,7 @@
 //! Two allocations of the fleet, and the call between them.
 
 mod connection;
+mod first_packets;
 mod first_use;
 mod readmission;
 mod takeover;

@@ -160,6 +160,7 @@ impl Pair {
         if is_news {
             (call.heard, call.next_note, self.is_refused) = (cx.now, cx.now, false);
             call.usage.on_admitted(cx.now);
+            self.last_mile.on_admitted(cx.now);
         }
         match call.video.on_status(cx.now, video) {
             Some(Outcome::Refused) => cx.counters.calls_refused += 1,
@@ -170,9 +171,7 @@ impl Pair {
             cx.counters.calls_admitted += 1;
             self.decide(cx, Verdict::Admitted);
             self.review(cx);
-            for (sent_at, kind, payload) in std::mem::take(&mut self.waiting) {
-                self.forward(cx, sent_at, kind, &payload);
-            }
+            self.forward_waiting(cx);
         }
     }
 
@@ -199,7 +198,7 @@ impl Pair {
     pub fn review(&mut self, cx: &mut Context) {
         // The stamps are not in order: a worker that finds a backlog dates what it reads next from before that.
         let (waiting, max_age) = (self.waiting.len(), self.max_age());
-        self.waiting.retain(|(sent_at, ..)| cx.now < *sent_at + max_age);
+        self.waiting.retain(|it| cx.now < it.sent_at + max_age);
         cx.counters.unadmitted += (waiting - self.waiting.len()) as u64;
         if cx.now >= self.end() {
             self.hang_up(cx, false);
@@ -208,7 +207,7 @@ impl Pair {
             cx.shared.news.push_back((self.near.port, News::Challenge(self.far.address, challenge)));
         }
         let next = match &mut self.call {
-            None => self.waiting.back().map_or(Instant::NEVER, |(sent_at, ..)| *sent_at + max_age),
+            None => self.waiting.back().map_or(Instant::NEVER, |it| it.sent_at + max_age),
             Some(call) if cx.now < call.next_note => call.next_note,
             Some(call) if call.is_admitted => {
                 let (is_unheard, has_asked) = (cx.now >= call.heard + UNHEARD, call.video.review(cx.now));

@@ -30,6 +30,15 @@ use crate::users::{CallQuotas, Permit};
 const MOST_WAITING_BYTES: usize = 24_000;
 const MOST_WAITING: usize = 64;
 
+/// A packet from the client that waits for admission, or to be dated.
+struct Waiting {
+    /// The earliest that it was sent. Until it `is_dated`, that takes no account of a queue.
+    sent_at: Instant,
+    is_dated: bool,
+    kind: Kind,
+    payload: Vec<u8>,
+}
+
 pub struct Pair {
     pub near: Near,
     pub far: Far,
@@ -54,7 +63,7 @@ pub struct Pair {
     kept_until: Option<Instant>,
     /// Its unit of the local user's quota, held from that user's first use until the call ends.
     permit: Option<Permit>,
-    waiting: VecDeque<(Instant, Kind, Vec<u8>)>,
+    waiting: VecDeque<Waiting>,
     classifier: Classifier,
     handshake: Handshake,
     pub last_mile: LastMile,
@@ -85,7 +94,12 @@ impl Pair {
             waiting: VecDeque::new(),
             classifier: Classifier::default(),
             handshake: Handshake::default(),
-            last_mile: LastMile::new(near.round_trip, near.terms.deadline.max_age(), shared.random.random()),
+            last_mile: LastMile::new(
+                now,
+                near.round_trip,
+                near.terms.deadline.max_age(),
+                shared.random.random(),
+            ),
             framer: Framer::new(shared.random.random()),
             deframer: Deframer::default(),
         }
@@ -136,13 +150,22 @@ impl Pair {
         };
         self.handshake.on_sent(payload);
         let kind = self.classifier.classify(cx.now, payload);
-        let (sent_at, request) = self.last_mile.on_packet(cx.now, arrived, payload, kind);
+        let (sent_at, is_dated, request) = match self.last_mile.doubt(cx.now, payload) {
+            Some(request) => (arrived - self.last_mile.least(), false, request),
+            None => {
+                let (sent_at, request) = self.last_mile.on_packet(cx.now, arrived, payload, kind);
+                if !self.waiting.is_empty() {
+                    self.date_waiting(cx, sent_at, payload);
+                }
+                (sent_at, true, request)
+            }
+        };
         if self.classifier.is_surplus_resend(cx.now, payload) {
             cx.counters.duplicates_dropped += 1;
         } else if cx.now - sent_at >= self.max_age() {
             cx.counters.late_dropped += 1;
         } else {
-            self.pass_on(cx, sent_at, kind, payload, quotas);
+            self.pass_on(cx, (sent_at, is_dated), kind, payload, quotas);
         }
         self.note_use(cx.now, Side::Near, payload);
         request
@@ -155,7 +178,7 @@ impl Pair {
     fn pass_on(
         &mut self,
         cx: &mut Context,
-        sent_at: Instant,
+        (sent_at, is_dated): (Instant, bool),
         kind: Kind,
         payload: &[u8],
         quotas: CallQuotas,
@@ -183,12 +206,12 @@ impl Pair {
         }
         let starts_handshake =
             || self.call.is_some() && self.far_end.is_some() && is_plain_handshake(payload);
-        if self.is_admitted() {
+        if self.is_admitted() && is_dated {
             self.forward(cx, sent_at, kind, payload);
         } else if may_post && (is_stun || starts_handshake()) {
             self.send_by_post(cx, payload, is_stun && quotas.assures_check(cx.now, payload.len()));
         } else {
-            self.wait(cx, sent_at, kind, payload);
+            self.wait(cx, Waiting { sent_at, is_dated, kind, payload: payload.into() });
         }
     }
 
@@ -206,16 +229,39 @@ impl Pair {
         self.write(cx, sent_at, kind, payload);
     }
 
-    /// Queues a packet until the call is admitted.
-    fn wait(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
-        self.waiting.push_back((sent_at, kind, payload.to_vec()));
+    fn wait(&mut self, cx: &mut Context, packet: Waiting) {
+        self.alarm = self.alarm.min(packet.sent_at + self.max_age());
+        self.waiting.push_back(packet);
         while self.waiting.len() > MOST_WAITING
-            || self.waiting.iter().map(|(_, _, payload)| payload.len()).sum::<usize>() > MOST_WAITING_BYTES
+            || self.waiting.iter().map(|it| it.payload.len()).sum::<usize>() > MOST_WAITING_BYTES
         {
             self.waiting.pop_front();
             cx.counters.unadmitted += 1;
         }
-        self.alarm = self.alarm.min(sent_at + self.max_age());
+    }
+
+    /// Dates the packets that wait by a later `packet` of their stream, which was sent then.
+    fn date_waiting(&mut self, cx: &mut Context, sent_at: Instant, packet: &[u8]) {
+        for waiting in self.waiting.iter_mut().filter(|it| !it.is_dated) {
+            if let Some(lead) = self.last_mile.time_between(&waiting.payload, packet) {
+                (waiting.sent_at, waiting.is_dated) = (waiting.sent_at.min(sent_at - lead), true);
+            }
+        }
+        self.forward_waiting(cx);
+    }
+
+    /// Forwards the packets that need wait no longer.
+    fn forward_waiting(&mut self, cx: &mut Context) {
+        if !self.is_admitted() {
+            return;
+        }
+        for packet in std::mem::take(&mut self.waiting) {
+            match packet.is_dated {
+                true if cx.now - packet.sent_at >= self.max_age() => cx.counters.late_dropped += 1,
+                true => self.forward(cx, packet.sent_at, packet.kind, &packet.payload),
+                false => self.waiting.push_back(packet),
+            }
+        }
     }
 
     pub fn prefetch(&self, pass: Pass) -> Option<()> {
