@@ -71,6 +71,18 @@ pub struct Client {
     pub connection: Option<u64>,
 }
 
+/// The factor of [`worker_of`]: 2^32 divided by the golden ratio.
+pub const WORKER_HASH: u32 = 0x9e37_79b1;
+
+/// Which of so many `workers` serves a `client` on UDP. It is the same on every host, and simple enough for a socket's filter.
+pub fn worker_of(client: SocketAddr, workers: u8) -> u8 {
+    let end = match client {
+        SocketAddr::V4(it) => it.ip().to_bits(),
+        SocketAddr::V6(it) => it.ip().to_bits() as u32,
+    };
+    (((end ^ u32::from(client.port())).wrapping_mul(WORKER_HASH) >> 16) % u32::from(workers)) as u8
+}
+
 /// The I/O that the server needs from its shell. None of it may block, and whatever can't be sent is dropped.
 pub trait Sockets {
     /// Starts to listen at a relayed port, unless another program has it.

@@ -66,19 +66,14 @@ fn health(fleet: &Deployment, relay: &str) -> u16 {
 }
 
 #[test]
-fn a_stuck_lane_or_turn_worker_fails_the_health_check_and_ends_its_relay() {
+fn a_stuck_lane_fails_the_health_check_and_ends_its_relay() {
     let mut fleet = Deployment::plan(&["london", "paris"], ipv4, "--turn --unsigned-names");
     fleet.start();
-    let stuck = [("london/0", "turn"), ("paris/0", "lane-0")].map(|(relay, thread)| {
-        eventually("it is healthy", || health(&fleet, relay) == 200);
-        let stopped = Stopped::new(&fleet, relay, thread);
-        assert_eq!(health(&fleet, relay), 503, "with `{thread}` stuck");
-        (relay, stopped)
-    });
-    for (relay, thread) in stuck {
-        eventually("the relay exits", || thread.exit_status() == Some(2));
-        assert!(fleet.log(relay).contains("has crashed or hung"));
-    }
+    eventually("it is healthy", || health(&fleet, "paris/0") == 200);
+    let thread = Stopped::new(&fleet, "paris/0", "lane-0");
+    assert_eq!(health(&fleet, "paris/0"), 503);
+    eventually("the relay exits", || thread.exit_status() == Some(2));
+    assert!(fleet.log("paris/0").contains("has crashed or hung"));
 }
 
 #[test]

@@ -13,7 +13,6 @@ use super::spool::{Spool, arrivals};
 use super::{LaneHandle, Plan, Services, Traffic};
 use crate::secrets;
 use crate::tunnel::Port;
-use crate::turn::TurnLink;
 
 /// If this long has passed since the socket was read, it is read again before timers run. Otherwise a short preemption
 /// would make peers look silent while their packets wait in the socket buffer.
@@ -36,8 +35,8 @@ pub(crate) struct Lane {
     overflows_read: Instant,
     spool: Spool,
     tunnel: Port,
-    /// To and from the workers of the TURN server, if there is one.
-    pub turn: Option<TurnLink>,
+    /// Its part of the TURN server, if there is one.
+    pub turn: Option<crate::turn::Worker>,
     traffic: Traffic,
     me: wire::Lane,
     /// Of all the relay's lanes, this one included.
@@ -73,8 +72,8 @@ impl Lane {
 
     /// One turn of the event loop: reads input, runs timers and sends output. Returns the number of datagrams received.
     pub(super) fn turn(&mut self, buffers: &mut Buffers, busy: &mut Busy) -> usize {
-        let from_turn =
-            self.turn.as_mut().map_or(0, |turn| turn.receive(self.services.clock, &mut self.relay));
+        let mut from_turn =
+            self.turn.as_mut().map_or(0, |it| it.receive(&mut self.relay, &mut buffers.inbox, busy));
         let (now, received) = self.receive(&mut buffers.inbox);
         if self.relay.handshake_deadline() <= now {
             let before = thread_time();
@@ -82,8 +81,8 @@ impl Lane {
             busy.excuse(thread_time() - before);
         }
         self.relay.advance(now, &mut buffers.outbox);
-        self.turn.iter().for_each(|turn| turn.send(&mut self.relay));
         self.send(now, buffers);
+        from_turn += self.turn.as_mut().map_or(0, |it| it.send(&mut self.relay, &mut buffers.sender));
         self.tunnel.review(|call, address| self.relay.has_party_at(call, address));
         while let Some(message) = self.relay.poll_lane_message() {
             self.lane_handles[usize::from(message.to)].tell(message);
@@ -155,7 +154,7 @@ impl Lane {
 
     /// Whether input waits that the socket no longer shows.
     pub(super) fn has_spooled(&self) -> bool {
-        !self.spool.is_empty()
+        !self.spool.is_empty() || self.turn.as_ref().is_some_and(|it| it.has_more())
     }
 
     /// Whether output waits for room on the device.

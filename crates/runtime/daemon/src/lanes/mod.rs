@@ -19,8 +19,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
-pub(crate) use beat::Beat;
-pub(crate) use busy::{Busy, thread_time};
+pub(crate) use busy::Busy;
 use futures_util::future::{join_all, select_all};
 use io::Io;
 pub use io::{LastMiles, Rig};
@@ -249,7 +248,7 @@ impl Lanes {
 }
 
 /// How many cores the packet path may use.
-pub(crate) fn cores(settings: &Settings) -> usize {
+fn cores(settings: &Settings) -> usize {
     settings.config.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get)
 }
 

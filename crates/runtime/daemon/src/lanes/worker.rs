@@ -41,8 +41,6 @@ impl Worker {
     /// Runs until the process ends.
     pub fn run(mut self) -> ! {
         let (bell, clock) = (self.bell.clone(), self.clock);
-        let sources = std::mem::take(&mut self.sources);
-        let mut waiter = Waiter::new([bell.as_fd()].into_iter().chain(sources.iter().map(AsFd::as_fd)));
         let mut buffers = Buffers::default();
         let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
         self.receiving.claim();
@@ -64,7 +62,12 @@ impl Worker {
                     due
                 }
                 None => {
-                    let due = self.earliest(Relay::deadline).clamp(worked, worked + longest_sleep);
+                    let turns = || self.lanes.iter().filter_map(|(lane, _)| lane.turn.as_ref());
+                    let due = turns().map(|it| it.deadline()).fold(self.earliest(Relay::deadline), Ord::min);
+                    let due = due.clamp(worked, worked + longest_sleep);
+                    let sources =
+                        self.sources.iter().map(AsFd::as_fd).chain(turns().flat_map(|it| it.sources()));
+                    let mut waiter = Waiter::new([bell.as_fd()].into_iter().chain(sources));
                     waiter.wait((due - worked).into());
                     if waiter.has_input(0) {
                         bell.hush();
@@ -80,9 +83,7 @@ impl Worker {
             let slept = if due > worked { woke - worked } else { Span::ZERO };
             busy.receiving = self.receiving.share();
             if let Some(share) = busy.note(woke, slept, thread_time) {
-                self.lanes.iter_mut().for_each(|(lane, _)| {
-                    lane.relay.note_busy(lane.turn.as_ref().map_or(share, |turn| turn.busy_beside(share)))
-                });
+                self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(share));
             }
         }
     }

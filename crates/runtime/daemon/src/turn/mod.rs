@@ -1,14 +1,14 @@
-//! I/O for the TURN server (RFC 8656). It has threads of its own, so that no TURN client can delay a lane.
+//! I/O for the TURN server (RFC 8656).
 //!
-//! - `worker` runs the server and its UDP sockets, on each core
-//! - `queues` carry the overlay's traffic between the workers and the lanes
-//! - `load` tells the lanes how busy the workers are
+//! - `worker` runs the server and its UDP sockets, as a part of each lane
+//! - `steering` gives each client on UDP to its worker
+//! - `queues` carry the calls whose lane is not that of their client's worker
 //! - `streams` reads and writes TCP and TLS connections, once an acceptor has done their handshakes
 
 mod config;
-mod load;
 mod queues;
 mod sockets;
+mod steering;
 mod streams;
 mod worker;
 
@@ -16,22 +16,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures_util::future::{join_all, select_all};
+use futures_util::future::join_all;
 use net::{Bell, open_more_files};
 use tokio::sync::{mpsc, oneshot, watch};
 use turn::{Commons, Counters, Population, Server};
 use wire::Instant;
 
 pub use self::config::{Keys, TurnConfig};
-pub(crate) use self::load::TurnLink;
-use self::load::WorkerLoad;
-use self::queues::{Queue, Queues};
+use self::queues::OtherLanes;
 use self::sockets::Sockets;
-use self::worker::Worker;
+pub(crate) use self::worker::Worker;
 use crate::clock::Clock;
-use crate::lanes::{self, Lanes};
+use crate::lanes::{LaneHandle, Lanes};
 use crate::tcp::{Service, Tls};
-use crate::watchdog::Turns;
 use crate::{Problem, Settings, secrets};
 
 /// Length of a worker's order queue. Most orders are messages from connections, which stop reading when it is full.
@@ -46,11 +43,10 @@ type Order = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
 #[derive(Clone)]
 struct WorkerHandle {
     orders: mpsc::Sender<Order>,
+    /// Its lane's.
     bell: Arc<Bell>,
-    turns: Turns,
     /// When the lease on the directory ends. It is no order, since clients can keep that queue full.
     lease: Arc<AtomicU64>,
-    load: Arc<WorkerLoad>,
 }
 
 impl WorkerHandle {
@@ -104,19 +100,11 @@ impl Turn {
                 "the limit on open files is too low for `turn.rules.allocations`: raise it (`LimitNOFILE`)"
             );
         }
-        let (mut workers, mut to_obey) = (Vec::new(), Vec::new());
-        for _ in 0..lanes::cores(settings).min(lanes.iter().count()) {
+        let open = |lane: &LaneHandle| {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
-            let bell = Arc::new(Bell::new().map_err(Problem::exhausted)?);
-            workers.push(WorkerHandle {
-                orders,
-                bell,
-                turns: Turns::default(),
-                lease: Arc::default(),
-                load: Arc::default(),
-            });
-            to_obey.push(waiting);
-        }
+            (WorkerHandle { orders, bell: lane.bell.clone(), lease: Arc::default() }, waiting)
+        };
+        let (workers, to_obey): (Vec<_>, Vec<_>) = lanes.iter().map(open).unzip();
         let workers: Arc<[_]> = workers.into();
         // TCP first: a second relay on this address must fail there, before it takes a share of the first one's UDP.
         let (tls, certificates) = watch::channel(keys.tls.clone());
@@ -128,24 +116,11 @@ impl Turn {
             clock,
         )?;
 
-        let mut of_workers: Vec<_> = workers.iter().map(|_| Queues::default()).collect();
-        let (overflows, shares_cores) = (Arc::default(), lanes::cores(settings) < 2 * workers.len());
-        for lane in lanes.iter() {
-            let mut queues = Queues::default();
-            for (worker, its_queues) in workers.iter().zip(&mut of_workers) {
-                queues.connect(its_queues, Queue::new(&worker.bell, &overflows));
-                its_queues.connect(&mut queues, Queue::new(&lane.bell, &overflows));
-            }
-            let link = TurnLink::new(
-                clock.now(),
-                queues,
-                workers.iter().map(|it| it.load.clone()).collect(),
-                shares_cores,
-            );
-            lane.ask(|lane, _| lane.turn = Some(link)).await;
-        }
+        let overflows = Arc::default();
+        let queues =
+            OtherLanes::of_all(&workers.iter().map(|it| it.bell.clone()).collect::<Vec<_>>(), &overflows);
         let commons = Arc::new(Commons::new(&config.rules, u64::from_le_bytes(random())));
-        for ((number, orders), queues) in (0..).zip(to_obey).zip(of_workers) {
+        for (((number, lane), orders), queues) in (0..).zip(lanes.iter()).zip(to_obey).zip(queues) {
             let advertised = (settings.member().address.ip(), settings.member().ipv6);
             let sockets = Sockets::bind(config.listen, advertised, workers.clone(), number, clock)?;
             crate::addresses::watch([&*sockets.listener], settings.member().private)
@@ -154,8 +129,10 @@ impl Turn {
             let mut server =
                 Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());
             server.set_catching_up(true);
-            server.set_place(number, lanes.iter().count() as u8);
-            Worker::start(server, sockets, queues, clock, workers[usize::from(number)].clone(), orders)?;
+            server.set_place(number, workers.len() as u8);
+            let worker =
+                Worker::new((server, sockets), (workers[usize::from(number)].clone(), orders), queues, clock);
+            lane.ask(|lane, _| lane.turn = Some(worker)).await;
         }
         Ok(Some(Self { workers, overflows, tls, service }))
     }
@@ -205,17 +182,6 @@ impl Turn {
             one.map(|one| (one.0 + counters, one.1 + population))
         })
     }
-
-    /// Returns if a worker's thread panics, or stops turning.
-    pub async fn died(&self) {
-        let died = async |it: &WorkerHandle| {
-            tokio::select! {
-                () = it.orders.closed() => {}
-                () = it.turns.stopped(Some(&it.bell)) => {}
-            }
-        };
-        select_all(self.workers.iter().map(|it| Box::pin(died(it)))).await;
-    }
 }
 
 fn random<const N: usize>() -> [u8; N] {
@@ -239,13 +205,7 @@ mod tests {
     #[test]
     fn a_lease_begins_expired_and_is_renewed_though_clients_keep_the_queue_full() {
         let ((orders, _waiting), bell) = (mpsc::channel(WAITING_ORDERS), Bell::new().unwrap().into());
-        let handle = WorkerHandle {
-            orders,
-            bell,
-            turns: Turns::default(),
-            lease: Arc::default(),
-            load: Arc::default(),
-        };
+        let handle = WorkerHandle { orders, bell, lease: Arc::default() };
         assert_eq!(handle.current_until(), Instant(0));
         (0..WAITING_ORDERS).for_each(|_| handle.offer(|_, _| ()));
         handle.renew(Instant(7));

@@ -1,4 +1,5 @@
-//! The queues between TURN's workers and the lanes. Each pair of them has one each way.
+//! The way between TURN's workers and the lanes. A client's address picks its worker, and a call's name its lane. If those are
+//! one lane, a batch is handed straight over. Otherwise it goes through a queue.
 //!
 //! A queue holds one batch. The writer swaps its full batch for that if it is empty, and the reader swaps in one that it
 //! has emptied. So packets are copied only while the reader is behind, and nothing is allocated.
@@ -7,16 +8,20 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use wire::Kind;
-use wire::embedded::{Batch, Item};
-
 use net::Bell;
+use relay::{MAX_READ_TIME, Relay};
+use turn::Server;
+use wire::access::Down;
+use wire::embedded::{Batch, Item, ToEdge};
+use wire::{Instant, Kind};
+
+use crate::clock::Clock;
 
 /// Beyond so many items a queue takes no video, and beyond twice as many no audio. That is 100 ms of a busy thread's packets.
 const MOST_WITH_VIDEO: usize = 16_384;
 
 /// From one thread to one other.
-pub(super) struct Queue<M> {
+struct Queue<M> {
     waiting: Mutex<Batch<M>>,
     /// Wakes the reader.
     bell: Arc<Bell>,
@@ -25,7 +30,7 @@ pub(super) struct Queue<M> {
 }
 
 impl<M> Queue<M> {
-    pub fn new(bell: &Arc<Bell>, overflows: &Arc<AtomicU64>) -> Arc<Self> {
+    fn new(bell: &Arc<Bell>, overflows: &Arc<AtomicU64>) -> Arc<Self> {
         Arc::new(Self { waiting: Mutex::default(), bell: bell.clone(), overflows: overflows.clone() })
     }
 
@@ -54,58 +59,106 @@ fn has_room(waiting: usize, kind: Kind) -> bool {
     waiting < MOST_WITH_VIDEO * if kind == Kind::Video { 1 } else { 2 }
 }
 
-/// One thread's queues from and to each thread on the other side.
-pub(crate) struct Queues<In, Out> {
-    inputs: Vec<(Arc<Queue<In>>, Batch<In>)>,
-    outputs: Vec<Arc<Queue<Out>>>,
+/// One lane's queues for one kind of traffic.
+struct Queues<M> {
+    /// The lane's number.
+    own: usize,
+    inputs: Vec<Arc<Queue<M>>>,
+    /// To each lane. That to itself is never used.
+    outputs: Vec<Arc<Queue<M>>>,
+    /// What is swapped into a queue that is read.
+    spare: Batch<M>,
 }
 
-impl<In, Out> Default for Queues<In, Out> {
-    fn default() -> Self {
-        Self { inputs: Vec::new(), outputs: Vec::new() }
+impl<M> Queues<M> {
+    /// Those of all the lanes that have these `bells`.
+    fn of_all(bells: &[Arc<Bell>], overflows: &Arc<AtomicU64>) -> Vec<Self> {
+        let to_all = |_| bells.iter().map(|bell| Queue::new(bell, overflows)).collect();
+        let outputs: Vec<Vec<_>> = bells.iter().map(to_all).collect();
+        let of_lane = |own: usize| {
+            let others = outputs.iter().enumerate().filter(|&(other, _)| other != own);
+            let inputs = others.map(|(_, queues)| queues[own].clone()).collect();
+            Self { own, inputs, outputs: outputs[own].clone(), spare: Batch::default() }
+        };
+        (0..bells.len()).map(of_lane).collect()
     }
-}
 
-impl<In, Out> Queues<In, Out> {
-    /// Makes `queue` this thread's next output, and the next input of the `reader`.
-    pub(super) fn connect(&mut self, reader: &mut Queues<Out, In>, queue: Arc<Queue<Out>>) {
-        self.outputs.push(queue.clone());
-        reader.inputs.push((queue, Batch::default()));
+    /// Hands over the `batches`, which are in the order of the lanes that they are for, and returns this lane's own.
+    fn send<'a>(&self, batches: &'a mut [Batch<M>]) -> Option<&'a mut Batch<M>> {
+        for (lane, (queue, batch)) in self.outputs.iter().zip(&mut *batches).enumerate() {
+            if lane != self.own && !batch.is_empty() {
+                queue.append(batch);
+            }
+        }
+        batches.get_mut(self.own).filter(|batch| !batch.is_empty())
     }
 
     /// Gives each batch that waits to `drain`. Returns how many items there were.
-    pub fn receive(&mut self, mut drain: impl FnMut(&mut Batch<In>)) -> usize {
+    fn receive(&mut self, mut drain: impl FnMut(&mut Batch<M>)) -> usize {
         let mut received = 0;
-        for (queue, batch) in &mut self.inputs {
-            std::mem::swap(&mut *queue.lock(), batch);
-            if !batch.is_empty() {
-                received += batch.len();
-                drain(batch);
+        for queue in &self.inputs {
+            std::mem::swap(&mut *queue.lock(), &mut self.spare);
+            if !self.spare.is_empty() {
+                received += self.spare.len();
+                drain(&mut self.spare);
             }
         }
         received
     }
+}
 
-    /// Hands over the `batches`, which are in the order of the threads that they are for.
-    pub fn send(&self, batches: &mut [Batch<Out>]) {
-        for (queue, batch) in self.outputs.iter().zip(batches).filter(|(_, batch)| !batch.is_empty()) {
-            queue.append(batch);
+/// A lane's connection to the workers and the edges of all lanes.
+pub(super) struct OtherLanes {
+    to_edges: Queues<ToEdge>,
+    to_workers: Queues<Down>,
+    /// When the queues to its edge were last emptied.
+    emptied: Instant,
+}
+
+impl OtherLanes {
+    /// Those of all the lanes that have these `bells`.
+    pub fn of_all(bells: &[Arc<Bell>], overflows: &Arc<AtomicU64>) -> Vec<Self> {
+        let both = Queues::of_all(bells, overflows).into_iter().zip(Queues::of_all(bells, overflows));
+        both.map(|(to_edges, to_workers)| Self { to_edges, to_workers, emptied: Instant::NEVER }).collect()
+    }
+
+    /// Empties the outboxes of the lane's `server`, and gives its `relay` all that any worker has for it. Returns how many
+    /// items came from other lanes.
+    pub fn feed_relay(&mut self, clock: Clock, server: &mut Server, relay: &mut Relay) -> usize {
+        if let Some(batch) = self.to_edges.send(server.outboxes()) {
+            relay.handle_embedded_batch(clock.now(), batch);
         }
+        let began = clock.now();
+        let waited = began - std::mem::replace(&mut self.emptied, began);
+        let received = self.to_edges.receive(|batch| relay.handle_embedded_batch(clock.now(), batch));
+        // The whole queue is taken at once, so a backlog shows as long turns.
+        if received > 0 && clock.now() >= began + MAX_READ_TIME {
+            relay.note_embedded_backlog(waited);
+            relay.note_backlog(clock.now());
+        }
+        received
+    }
+
+    /// The same the other way. The lane's server gets each batch by `take`.
+    pub fn drain_relay(&mut self, relay: &mut Relay, mut take: impl FnMut(&mut Batch<Down>)) -> usize {
+        self.to_workers.send(relay.embedded_outboxes()).map(&mut take);
+        self.to_workers.receive(take)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use wire::embedded::{Envelope, Packet};
-    use wire::{CallId, Instant, Leg, Party};
+    use wire::{CallId, Leg, Party};
 
     use super::*;
 
     #[test]
     fn a_full_queue_drops_video_and_then_audio_counts_them_and_keeps_every_message_in_its_place() {
-        let (mut writer, mut reader, overflows) =
-            (Queues::<(), u8>::default(), Queues::default(), Arc::default());
-        writer.connect(&mut reader, Queue::new(&Bell::new().unwrap().into(), &overflows));
+        let (bells, overflows) = ([(); 2].map(|()| Bell::new().unwrap().into()), Arc::default());
+        let Ok([mut reader, writer]) = <[Queues<u8>; 2]>::try_from(Queues::of_all(&bells, &overflows)) else {
+            panic!("each lane has its queues")
+        };
         let (leg, mut batches) = (Leg { call: CallId(1), party: Party::A }, [Batch::default()]);
         for (message, kind) in (0..).zip([Kind::Video, Kind::Video, Kind::Audio, Kind::Audio]) {
             (1..MOST_WITH_VIDEO)

@@ -56,6 +56,7 @@ impl Sockets {
     ) -> Result<Self, Problem> {
         let listener =
             Socket::bind_shared(listen).map_err(|error| Problem::listening("turn.listen", listen, &error))?;
+        super::steering::steer(&listener, workers.len() as u8).map_err(Problem::exhausted)?;
         let relayed_ip = match (listen.ip(), advertised) {
             (ip, _) if ip.is_ipv4() == advertised.is_ipv4() => ip,
             (ip, IpAddr::V4(_)) if ip.is_unspecified() => Ipv4Addr::UNSPECIFIED.into(),

@@ -1,33 +1,29 @@
-//! A thread that runs the TURN server, for its share of the clients.
+//! A lane's part of the TURN server: its share of the clients, which it serves in each turn of its event loop.
 
 use std::collections::VecDeque;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 
-use net::{Bell, Inbox, Sender, Socket, Waiter};
+use net::{Inbox, Sender};
 use nix::sys::epoll::{EpollEvent, EpollTimeout};
+use relay::{MAX_READ_TIME, Relay};
 use tokio::sync::mpsc;
 use turn::{Client, Counters, MAX_PAYLOAD, Server};
-use wire::access::Down;
-use wire::embedded::ToEdge;
 use wire::{Instant, Span};
 
-use super::load::WorkerLoad;
-use super::queues::Queues;
+use super::queues::OtherLanes;
 use super::sockets::Sockets;
 use super::streams::Connection;
 use super::{Order, WorkerHandle};
-use crate::Problem;
 use crate::clock::Clock;
-use crate::lanes::{Beat, Busy, Spool, arrivals, thread_time};
+use crate::lanes::{Busy, Spool, arrivals};
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
-const ORDERS_IN_A_TURN: usize = 256;
+const ORDERS_IN_A_TURN: usize = 1_024;
 const PORTS_IN_A_TURN: usize = 64;
 const DATAGRAMS_PER_PORT: usize = 16;
-const BATCHES_IN_A_TURN: usize = 16;
 
-/// Input that waits this long is moved from the socket to the spool. A shorter wait may be only a lane's turn on the core.
-const SPOOLED_FROM: Span = Span::from_millis(15);
+/// The listener is read no further in a turn once it has had so many datagrams, and most were not of a call.
+const FLOOD: u64 = 512;
 
 /// A connection without an allocation is closed after one or two such periods. A client needs three RTTs to allocate.
 const GRACE: Span = Span::from_secs(15);
@@ -36,200 +32,171 @@ const GRACE: Span = Span::from_secs(15);
 /// can't use up the descriptors.
 const MOST_NEWCOMERS: usize = 1_024;
 
-pub(super) struct Worker {
-    pub server: Server,
-    pub sockets: Sockets,
-    lanes: Queues<Down, ToEdge>,
+pub(crate) struct Worker {
+    pub(super) server: Server,
+    pub(super) sockets: Sockets,
+    handle: WorkerHandle,
+    orders: mpsc::Receiver<Order>,
+    lanes: OtherLanes,
     spool: Spool,
-    /// How many packets for the overlay it had read at its last report of its load, and how many others it has since.
-    reported_packets: u64,
-    other_datagrams: u64,
+    /// One byte more than the largest payload, so that an oversized datagram can be detected.
+    datagram: Vec<u8>,
+    /// This turn has left input unread.
+    has_more: bool,
     newcomers: VecDeque<Client>,
     next_sweep: Instant,
     clock: Clock,
 }
 
-/// I/O buffers, reused at each turn.
-#[derive(Default)]
-struct Buffers {
-    inbox: Inbox,
-    sender: Sender,
-    datagram: Vec<u8>,
-}
-
+/// What its lane does with it.
 impl Worker {
-    pub fn start(
-        server: Server,
-        sockets: Sockets,
-        lanes: Queues<Down, ToEdge>,
+    pub(super) fn new(
+        (server, sockets): (Server, Sockets),
+        (handle, orders): (WorkerHandle, mpsc::Receiver<Order>),
+        lanes: OtherLanes,
         clock: Clock,
-        handle: WorkerHandle,
-        orders: mpsc::Receiver<Order>,
-    ) -> Result<(), Problem> {
-        let (newcomers, now) = (VecDeque::new(), clock.now());
-        let worker = Self {
+    ) -> Self {
+        let ((spool, has_more, newcomers), datagram) = (Default::default(), vec![0; MAX_PAYLOAD + 1]);
+        let next_sweep = clock.now();
+        Self {
             server,
             sockets,
+            handle,
+            orders,
             lanes,
-            spool: Spool::default(),
-            reported_packets: 0,
-            other_datagrams: 0,
+            spool,
+            datagram,
+            has_more,
             newcomers,
-            next_sweep: now,
+            next_sweep,
             clock,
-        };
-        let thread = std::thread::Builder::new().name("turn".into());
-        thread.spawn(move || worker.run(&handle, orders)).map(drop).map_err(Problem::exhausted)
-    }
-
-    fn run(mut self, handle: &WorkerHandle, mut orders: mpsc::Receiver<Order>) -> ! {
-        let WorkerHandle { bell, turns, load, .. } = handle;
-        let (listener, epoll) = (self.sockets.listener.clone(), self.sockets.epoll.clone());
-        let mut waiter = Waiter::new([bell.as_fd(), listener.as_fd(), epoll.0.as_fd()]);
-        // One byte more than the largest payload, so that an oversized datagram can be detected.
-        let mut buffers = Buffers { datagram: vec![0; MAX_PAYLOAD + 1], ..Buffers::default() };
-        let (mut beat, mut next_beat, mut busy) = (Beat::default(), None, Busy::default());
-        loop {
-            turns.count();
-            let dozed = self.clock.now();
-            let due = next_beat.unwrap_or_else(|| self.deadline(dozed, load));
-            if next_beat.is_some() {
-                std::thread::sleep((due - dozed).into());
-            }
-            waiter.wait((due - self.clock.now()).into());
-            let began = self.clock.now();
-            if let Some(share) =
-                busy.note(began, if due > dozed { began - dozed } else { Span::ZERO }, thread_time)
-            {
-                self.report_busy(share, load);
-            }
-            self.server.set_current_until(handle.current_until());
-            let mut received = 0;
-            if waiter.has_input(0) {
-                received += self.obey(bell, &mut orders) + self.read_lanes();
-            }
-            if waiter.has_input(1) || !self.spool.is_empty() {
-                received += self.read_clients(&listener, &mut buffers.inbox, load);
-            } else {
-                load.set_wait(Span::ZERO);
-            }
-            if waiter.has_input(2) {
-                received += self.read_peers(&mut buffers.datagram);
-            }
-            self.advance(&mut buffers.sender);
-            next_beat = beat.next(began, received).filter(|_| self.spool.is_empty());
         }
     }
 
-    fn deadline(&self, now: Instant, load: &WorkerLoad) -> Instant {
-        let next_report = if load.busy() > 0.0 { now + relay::BUSY_EVERY } else { Instant::NEVER };
-        if self.spool.is_empty() { self.server.deadline().min(self.next_sweep).min(next_report) } else { now }
+    /// What shows that it has input, besides its lane's bell.
+    pub fn sources(&self) -> [BorrowedFd<'_>; 2] {
+        [self.sockets.listener.as_fd(), self.sockets.epoll.0.as_fd()]
+    }
+
+    /// When it next needs a turn, if no input comes.
+    pub fn deadline(&self) -> Instant {
+        self.server.deadline().min(self.next_sweep)
+    }
+
+    /// Whether input waits, which its lane must not sleep on.
+    pub fn has_more(&self) -> bool {
+        self.has_more || !self.spool.is_empty() || !self.orders.is_empty()
+    }
+
+    /// Reads its input, runs its timers, and gives the lane's `relay` what is for the overlay. Returns the number of inputs.
+    pub fn receive(&mut self, relay: &mut Relay, inbox: &mut Inbox, busy: &mut Busy) -> usize {
+        self.server.set_current_until(self.handle.current_until());
+        self.has_more = false;
+        let received = self.obey() + self.read_clients(relay, inbox, busy) + self.read_peers(busy);
+        self.server.advance(self.clock.now(), &mut self.sockets);
+        received + self.lanes.feed_relay(self.clock, &mut self.server, relay)
+    }
+
+    /// Sends its clients what the overlay has brought. Returns how many items came from other lanes.
+    pub fn send(&mut self, relay: &mut Relay, sender: &mut Sender) -> usize {
+        let Self { server, sockets, clock, .. } = self;
+        let received = self.lanes.drain_relay(relay, |batch| server.handle_edge(clock.now(), batch, sockets));
+        let Sockets { listener, to_clients, drops, .. } = sockets;
+        if !to_clients.is_empty() {
+            let answers = to_clients.with_expiry().filter(|&(.., expires)| expires == Instant::NEVER);
+            sender.send(listener, answers.map(|(_, to, it, _)| (to, it)));
+            let packets = to_clients.with_expiry().filter(|&(.., expires)| expires != Instant::NEVER);
+            let packets = packets.map(|(_, to, it, at)| (to, it, clock.since_boot_at(at)));
+            drops.late += sender.send_in_time(listener, packets) as u64;
+            to_clients.clear();
+        }
+        self.sweep();
+        received
     }
 
     /// Like each of the readers below, it returns how many inputs it took.
-    fn obey(&mut self, bell: &Bell, orders: &mut mpsc::Receiver<Order>) -> usize {
-        bell.hush();
-        let waiting = std::iter::from_fn(|| orders.try_recv().ok()).take(ORDERS_IN_A_TURN);
-        let obeyed = waiting.map(|order| order(self, self.clock.now())).count();
-        if !orders.is_empty() {
-            bell.ring();
+    fn obey(&mut self) -> usize {
+        let mut obeyed = 0;
+        while obeyed < ORDERS_IN_A_TURN
+            && let Ok(order) = self.orders.try_recv()
+        {
+            order(self, self.clock.now());
+            obeyed += 1;
         }
         obeyed
     }
 
-    fn read_lanes(&mut self) -> usize {
-        self.lanes.receive(|batch| self.server.handle_edge(self.clock.now(), batch, &mut self.sockets))
-    }
-
-    /// The time that a datagram has waited counts against its lifetime. If some are left unread, the lanes are told.
-    fn read_clients(&mut self, listener: &Socket, inbox: &mut Inbox, load: &WorkerLoad) -> usize {
-        let (clock, before) = (self.clock, overlay_packets(self.server.counters()));
+    /// The time that a datagram has waited counts against its lifetime. Calls' packets that are left unread are the lane's
+    /// backlog. A stranger's flood is not, and its time counts as sleep, so that it sheds and refuses no call.
+    fn read_clients(&mut self, relay: &mut Relay, inbox: &mut Inbox, busy: &mut Busy) -> usize {
+        let (clock, began, before) = (self.clock, self.clock.now(), of_calls(self.server.counters()));
         let (mut received, mut wait) = (0, Span::ZERO);
-        for _ in 0..BATCHES_IN_A_TURN {
+        loop {
             let mut spooled = self.spool.pop();
-            if spooled.is_none() {
-                listener.receive(inbox);
+            if spooled.is_none() && self.sockets.listener.receive(inbox) == 0 && received == 0 {
+                return 0;
             }
-            let now = clock.now();
-            let count =
-                |&(arrived, ..): &(Instant, _, &mut [u8])| (received, wait) = (received + 1, now - arrived);
+            let (read, Self { server, sockets, .. }) = (clock.now(), &mut *self);
+            let count = |&(arrived, ..): &(Instant, _, &mut [u8])| {
+                (received, wait) = (received + 1, wait.max(read - arrived))
+            };
             match &mut spooled {
-                Some(batch) => {
-                    self.server.handle_datagrams(now, batch.datagrams().inspect(count), &mut self.sockets)
-                }
-                None => self.server.handle_datagrams(
-                    now,
+                Some(batch) => server.handle_datagrams(read, batch.datagrams().inspect(count), sockets),
+                None => server.handle_datagrams(
+                    read,
                     arrivals(inbox.with_arrivals(), clock).inspect(count),
-                    &mut self.sockets,
+                    sockets,
                 ),
             }
-            if spooled.is_none() && !inbox.is_full() {
-                wait = Span::ZERO;
-                break;
+            let (now, others) =
+                (clock.now(), received - (of_calls(server.counters()) - before).min(received));
+            let (is_empty, is_flood) = (spooled.is_none() && !inbox.is_full(), others > received / 2);
+            if !is_empty && now < began + MAX_READ_TIME && !(is_flood && received >= FLOOD) {
+                continue;
             }
+            self.has_more |= !is_empty;
+            if is_flood {
+                busy.excuse((now - began) * others / received);
+            } else if !is_empty {
+                relay.note_embedded_backlog(wait);
+                self.spool.fill(clock, |spool| {
+                    self.sockets.listener.receive(inbox);
+                    spool.push(arrivals(inbox.with_arrivals(), clock));
+                    inbox.is_full()
+                });
+            }
+            return received as usize;
         }
-        let others = (received as u64).saturating_sub(overlay_packets(self.server.counters()) - before);
-        self.other_datagrams += others;
-        // To queue a flood would only make the clients' packets late.
-        let is_behind = wait > Span::ZERO && others <= received as u64 / 2;
-        load.set_wait(if is_behind { wait } else { Span::ZERO });
-        if is_behind && wait >= SPOOLED_FROM {
-            self.spool.fill(clock, |spool| {
-                listener.receive(inbox);
-                spool.push(arrivals(inbox.with_arrivals(), clock));
-                inbox.is_full()
-            });
-        }
-        received
     }
 
-    /// Tells the lanes what part of the `share` of its time that it was busy went to the overlay's packets.
-    fn report_busy(&mut self, share: f64, load: &WorkerLoad) {
-        let total = overlay_packets(self.server.counters());
-        let (packets, others) = (
-            total - std::mem::replace(&mut self.reported_packets, total),
-            std::mem::take(&mut self.other_datagrams),
-        );
-        load.set_busy(share * packets as f64 / (packets + others).max(1) as f64);
-    }
-
-    pub fn counters(&self) -> Counters {
-        let overflows = self.sockets.listener.overflows() + self.sockets.drops.overflows;
-        self.server.counters()
-            + Counters { overflows, late_dropped: self.sockets.drops.late, ..Counters::default() }
-    }
-
-    fn read_peers(&mut self, buffer: &mut [u8]) -> usize {
+    fn read_peers(&mut self, busy: &mut Busy) -> usize {
         let mut events = [EpollEvent::empty(); PORTS_IN_A_TURN];
-        let ready = self.sockets.epoll.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0);
-        let now = self.clock.now();
+        let ready @ 1.. = self.sockets.epoll.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0) else {
+            return 0;
+        };
+        let (now, before, mut received) = (self.clock.now(), self.server.counters().delivered, 0);
         for place @ (port, _) in events[..ready].iter().map(Sockets::place_of) {
             let mut count = 0;
             while count < DATAGRAMS_PER_PORT
-                && let Some((length, peer)) = self.sockets.receive(place, buffer)
+                && let Some((length, peer)) = self.sockets.receive(place, &mut self.datagram)
             {
                 count += 1;
-                self.server.handle_peer(now, port, peer, &buffer[..length], &mut self.sockets);
+                self.server.handle_peer(now, port, peer, &self.datagram[..length], &mut self.sockets);
             }
-            self.other_datagrams += count as u64;
+            received += count as u64;
             if count == DATAGRAMS_PER_PORT {
+                self.has_more = true;
                 self.sockets.note_backlog(place);
             }
         }
-        ready
+        self.has_more |= ready == PORTS_IN_A_TURN;
+        let others = received.saturating_sub(self.server.counters().delivered - before);
+        busy.excuse((self.clock.now() - now) * others / received.max(1));
+        received as usize
     }
 
-    fn advance(&mut self, sender: &mut Sender) {
+    fn sweep(&mut self) {
         let now = self.clock.now();
-        self.server.advance(now, &mut self.sockets);
-        self.lanes.send(self.server.outboxes());
-        let Sockets { listener, to_clients, .. } = &self.sockets;
-        let answers = to_clients.with_expiry().filter(|&(.., expires)| expires == Instant::NEVER);
-        sender.send(listener, answers.map(|(_, to, it, _)| (to, it)));
-        let packets = to_clients.with_expiry().filter(|&(.., expires)| expires != Instant::NEVER);
-        let packets = packets.map(|(_, to, it, at)| (to, it, self.clock.since_boot_at(at)));
-        self.sockets.drops.late += sender.send_in_time(listener, packets) as u64;
-        self.sockets.to_clients.clear();
         if now >= self.next_sweep {
             self.next_sweep = now + GRACE;
             self.sockets.connections.retain(|&client, connection| {
@@ -238,8 +205,17 @@ impl Worker {
             });
         }
     }
+}
 
-    pub fn connect(&mut self, client: Client, connection: Connection) {
+/// What other threads order it to do.
+impl Worker {
+    pub(super) fn counters(&self) -> Counters {
+        let overflows = self.sockets.listener.overflows() + self.sockets.drops.overflows;
+        self.server.counters()
+            + Counters { overflows, late_dropped: self.sockets.drops.late, ..Counters::default() }
+    }
+
+    pub(super) fn connect(&mut self, client: Client, connection: Connection) {
         self.sockets.connections.insert(client, connection);
         self.newcomers.push_back(client);
         if self.newcomers.len() * self.sockets.workers.len() > MOST_NEWCOMERS
@@ -249,13 +225,13 @@ impl Worker {
         }
     }
 
-    pub fn disconnect(&mut self, now: Instant, client: Client) {
+    pub(super) fn disconnect(&mut self, now: Instant, client: Client) {
         self.sockets.connections.remove(&client);
         self.server.handle_closed(now, client, &mut self.sockets);
     }
 }
 
-/// The packets from clients that were for the overlay, whether or not they were in time.
-fn overlay_packets(counters: Counters) -> u64 {
-    counters.sent_overlay + counters.late_dropped
+/// The packets that clients have sent to their peers, whether or not they were in time.
+fn of_calls(counters: Counters) -> u64 {
+    counters.sent_overlay + counters.sent_unreserved + counters.sent_direct + counters.late_dropped
 }

@@ -59,7 +59,7 @@ struct Lane {
     /// Where it runs while it is pinned or starved.
     core: usize,
     thread: Option<Pid>,
-    /// The TURN server's threads that run with it, since the relay takes them to share its cores.
+    /// The TURN server's threads that run with it: the one for TCP, and those that workers had in `6a4c57e6`.
     turn: Vec<Pid>,
     readings: VecDeque<Reading>,
     thief: Option<Thief>,
@@ -93,7 +93,9 @@ impl Lanes {
                 .iter_mut()
                 .for_each(|lane| (lane.thread, lane.turn, lane.readings) = Default::default());
         }
-        if self.lanes.iter().any(|lane| lane.thread.is_none() || self.has_turn && lane.turn.is_empty()) {
+        if self.lanes.iter().any(|lane| lane.thread.is_none())
+            || self.has_turn && self.lanes[0].turn.is_empty()
+        {
             self.find_threads();
             self.place();
         }
