@@ -19,11 +19,14 @@ pub enum FirstPackets {
     /// None has come. None is sent before the client has had what it was sent at this time: the answer that let it use
     /// the pair, or the end of a handshake.
     Awaited(Instant),
+    /// The first has followed that time so closely that it has not waited.
+    Fresh(Instant),
     /// They have been held since then.
     Held(Instant),
     /// An answer ended that then.
     Answered(Instant),
-    Dated,
+    /// No answer came.
+    Unanswered,
 }
 
 impl FirstPackets {
@@ -40,10 +43,10 @@ impl FirstPackets {
     /// answered may be unable to, so unless it `can_answer` it is not waited for long.
     pub fn holds(&mut self, now: Instant, (asked, least): (Instant, Span), can_answer: bool) -> bool {
         *self = match *self {
-            Self::Awaited(since) if now <= since.max(asked) + least + FRESH => Self::Dated,
+            Self::Awaited(since) if now <= since.max(asked) + least + FRESH => Self::Fresh(since.max(asked)),
             Self::Awaited(_) => Self::Held(now),
             Self::Held(since) if since <= asked + FRESH => Self::Answered(now),
-            Self::Held(since) if !can_answer && now >= since + least + PATIENCE => Self::Dated,
+            Self::Held(since) if !can_answer && now >= since + least + PATIENCE => Self::Unanswered,
             same => same,
         };
         matches!(self, Self::Held(_))

@@ -224,9 +224,13 @@ impl LastMile {
         let Measured { uplink, asked, echoes, delays, .. } = &mut self.measured;
         // Timestamps are compared with the present. An arrival that is too early would make later packets seem to wait.
         let lag = uplink.lag(now, packet);
-        let is_bounded = *echoes || (self.first_packets.is_just_answered(now) && uplink.is_new(packet));
-        let mut wait =
-            uplink.wait(now, packet, kind == Kind::Video, is_bounded.then(|| now - *asked - least));
+        let sent_after = match self.first_packets {
+            _ if *echoes => Some(*asked),
+            // An answer that a stall holds up can't date the packets ahead of it.
+            FirstPackets::Fresh(since) if self.has_answered_check && delays.latest().is_none() => Some(since),
+            first => (first.is_just_answered(now) && uplink.is_new(packet)).then_some(*asked),
+        };
+        let mut wait = uplink.wait(now, packet, kind == Kind::Video, sent_after.map(|it| now - it - least));
         // Only its peer's answer to a check may show that the peer is there, and so let this client be asked again.
         let wakes_peer = protocol == Protocol::Stun && !*echoes && self.peer_checks.is_peer_silent(now);
         match protocol {

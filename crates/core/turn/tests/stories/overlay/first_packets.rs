@@ -67,3 +67,24 @@ fn those_that_did_not_wait_are_all_heard() {
         assert_eq!((heard.len(), heard.iter().find(|it| it.1 > 250)), (150, None), "echoes: {echoes}");
     }
 }
+
+/// The uplink passes one of the frame's packets every 50 ms, and no answer before those.
+#[test]
+fn the_end_of_a_first_frame_that_stalls_is_not_delivered_late() {
+    let (mut world, _) = connected(100.0);
+    let [mut a, mut b] = checked_pair(&mut world, ["v1500:alice", "v1500:bob"], SECOND, 2).parties;
+    check(&mut world, &mut b, &a, 2);
+    let checks = a.collect(&mut world);
+    a.send_on_channel(&mut world, &[&[1, 1, 0, 0], &checks[0].payload[4..20]].concat());
+    a.send_on_channel(&mut world, &FINISHED);
+    b.send_on_channel(&mut world, &FINISHED);
+    while a.collect_after(&mut world, Span::from_millis(1)).iter().all(|it| it.payload != FINISHED) {}
+    let sent = world.now;
+    for number in 0..16 {
+        a.send_on_channel(&mut world, &rtp(0, 7, number, 0, 1_100));
+        world.run(Span::from_millis(50));
+    }
+    let heard: Vec<_> = b.collect(&mut world).into_iter().filter(|it| it.payload[0] == 0x80).collect();
+    assert!(heard.iter().all(|it| it.at - sent <= LIFETIME), "a packet was delivered late");
+    assert!(heard.len() >= 7, "only {} were heard", heard.len());
+}
