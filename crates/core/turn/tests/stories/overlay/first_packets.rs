@@ -72,7 +72,7 @@ fn those_that_did_not_wait_are_all_heard() {
 #[test]
 fn the_end_of_a_first_frame_that_stalls_is_not_delivered_late() {
     let (mut world, _) = connected(100.0);
-    let [mut a, mut b] = checked_pair(&mut world, ["v1500:alice", "v1500:bob"], SECOND, 2).parties;
+    let [a, mut b] = checked_pair(&mut world, ["v1500:alice", "v1500:bob"], SECOND, 2).parties;
     check(&mut world, &mut b, &a, 2);
     let checks = a.collect(&mut world);
     a.send_on_channel(&mut world, &[&[1, 1, 0, 0], &checks[0].payload[4..20]].concat());
