@@ -43,6 +43,7 @@
 - [TURN passed on the copies of a data channel in DTLS 1.3](bug-copies-of-dtls-1-3-passed-turn.md)
 - [TURN passed copies of a datagram with two DTLS records, and of a sparse stream](bug-copies-of-two-dtls-records-passed-turn.md)
 - [Dead pieces of video kept out a TURN call's large datagrams](bug-dead-pieces-kept-out-large-datagrams.md)
+- [Packets that waited as a TURN client changed its allocation came late](bug-late-on-a-pair-at-another-allocation.md)
 - [A TURN client's queued packets were late once its media had moved to another pair](bug-late-on-a-turn-clients-second-pair.md)
 - [A TURN client's repeated messages were taken for copies](bug-repeated-messages-were-taken-for-copies.md)
 - [TURN dropped a client's own packets if their repeats alternated](bug-repeats-that-alternated-were-dropped.md)
