@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CallId, Directory, Member, RelayId, SiteId, mix};
+use crate::{CallId, Claims, Credential, Directory, Member, RelayId, SiteId, mix};
 
 /// An address that can move between the relays of a site. It is written `192.0.2.9`, or `192.0.2.9+2001:db8::9`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -88,6 +88,29 @@ impl TryFrom<String> for Floating {
     }
 }
 
+impl Credential {
+    /// This credential with its ICE candidates for UDP at floating addresses. A site whose first edge has one, and `serves`
+    /// it, gets no other. Pages keep the edges' own addresses, by which `clients/js` fails over.
+    pub fn at_floating(mut self, directory: &Directory, serves: impl Fn(RelayId) -> bool) -> Self {
+        if self.ice.is_none()
+            || self.edges.iter().all(|it| directory.floating_for(it.id, CallId(0)).is_none())
+        {
+            return self;
+        }
+        let (call, mut udp) = (CallId::named(&self.call), Vec::new());
+        for site in self.edges.chunk_by(|a, b| a.id.site == b.id.site) {
+            match directory.floating_for(site[0].id, call).filter(|_| serves(site[0].id)) {
+                Some(it) => udp.push(((it.address, site[0].address.port()).into(), it.ipv6)),
+                None => udp.extend(site.iter().map(|edge| (edge.address, edge.ipv6))),
+            }
+        }
+        if let Some(ice) = self.ice.as_mut().filter(|_| Claims::peek(&self.token).is_ok_and(|it| !it.pages)) {
+            ice.candidates = crate::ice::candidates(&udp, &self.edges);
+        }
+        self
+    }
+}
+
 impl Member {
     /// Whether each can serve the other's clients at the ports that those know.
     fn can_stand_in_for(&self, other: &Self) -> bool {
@@ -139,10 +162,7 @@ impl Directory {
     /// Which of the floating addresses of `relay` the parties of `call` are given.
     pub fn floating_for(&self, relay: RelayId, call: CallId) -> Option<Floating> {
         let own = &self.member(relay)?.floating;
-        own.iter().copied().max_by_key(|it| match it.address {
-            IpAddr::V4(ip) => mix(call.0, ip.to_bits().into()),
-            IpAddr::V6(ip) => mix(call.0, ip.to_bits() as u64),
-        })
+        Some(own[mix(call.0, 0).checked_rem(own.len() as u64)? as usize])
     }
 
     /// The relays that may take over a floating address of `relay`. Some may come twice.
@@ -156,7 +176,7 @@ mod tests {
     use std::collections::{BTreeMap, BTreeSet};
 
     use super::*;
-    use crate::{Identity, Rate, Secret, Site};
+    use crate::{IceKey, Identity, Invitation, Issuer, Rate, Secret, Site, VideoRate};
 
     const SITE: SiteId = SiteId(0);
 
@@ -219,6 +239,30 @@ mod tests {
                 assert!(relays.iter().all(|it| near.contains(it)));
             }
         }
+    }
+
+    #[test]
+    fn a_credential_has_one_candidate_for_udp_at_a_site_with_floating_addresses() {
+        let (mut directory, issuer) = (site_of(5, 2), Issuer::new(&Secret([2; 32])));
+        let plain = site_of(3, 0).sites[&SITE].clone();
+        directory.sites.insert(SiteId(1), plain);
+        let home = directory.sites.get_mut(&SITE).unwrap();
+        home.neighbours.push(SiteId(1));
+        home.relays.values_mut().for_each(|it| it.tcp_port = Some(443));
+        let (video, secret) = ([VideoRate::NONE; 2], Secret([3; 32]));
+        let invitation =
+            Invitation { call: "c".into(), video, homes: [SITE; 2], since: 0, expires: 9, secret };
+        let [credential, _] = issuer.mint(&directory, &invitation);
+        let first = directory.floating_for(credential.edges[0].id, CallId::named("c")).unwrap();
+        let places = |pages, serves| {
+            let credential = issuer.first(credential.clone(), pages).with_ice(&IceKey(secret), &issuer);
+            let lines = credential.at_floating(&directory, |_| serves).ice.unwrap().candidates;
+            let place = |line: String| [2, 4].map(|word| line.split(' ').nth(word).unwrap()).join(" ");
+            Vec::from_iter(lines.into_iter().map(place))
+        };
+        let (own, floating) = (places(true, true), places(false, true));
+        assert_eq!((own.len(), &own), (4 + 2 + 4, &places(false, false)));
+        assert_eq!((&floating[0], &floating[1..]), (&format!("udp {first}"), &own[4..]));
     }
 
     #[test]

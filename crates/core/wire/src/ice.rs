@@ -4,7 +4,7 @@
 //! HMAC. An edge works the password out from the ufrag of each check, and the check's signature proves both.
 //! So any relay could make one, and the issuer's signature follows the claims to show that none did.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
@@ -161,23 +161,31 @@ impl IceKey {
 
     /// The unsigned credential for `claims`, with candidates at the `edges`, best first.
     pub fn mint(&self, claims: &IceClaims, edges: &[EdgeHint]) -> IceCredential {
-        /// The priority of a host candidate with the highest local preference (RFC 8445, section 5.1.2.1).
-        const BEST_PRIORITY: usize = 2_130_706_431;
-        let udp = edges.iter().map(|edge| ("udp", edge.address, ""));
-        let ipv6 =
-            edges.iter().filter_map(|edge| Some(("udp", (edge.ipv6?, edge.address.port()).into(), "")));
-        let tcp = edges.iter().flat_map(EdgeHint::tcp).map(|address| ("tcp", address, " tcptype passive"));
-        let candidate = |(rank, (protocol, address, more)): (usize, (_, SocketAddr, _))| {
-            let (number, priority) = (rank + 1, BEST_PRIORITY - (rank << 8));
-            format!(
-                "candidate:{number} 1 {protocol} {priority} {} {} typ host{more}",
-                address.ip(),
-                address.port()
-            )
-        };
-        let candidates = udp.chain(ipv6).chain(tcp).enumerate().map(candidate).collect();
-        IceCredential { ufrag: claims.ufrag(), pwd: self.password(claims), candidates }
+        let udp = Vec::from_iter(edges.iter().map(|edge| (edge.address, edge.ipv6)));
+        IceCredential {
+            ufrag: claims.ufrag(),
+            pwd: self.password(claims),
+            candidates: candidates(&udp, edges),
+        }
     }
+}
+
+/// The candidates for `udp` at these addresses, each with any second one, and then those for TCP at the `edges`.
+pub(crate) fn candidates(udp: &[(SocketAddr, Option<Ipv6Addr>)], edges: &[EdgeHint]) -> Vec<String> {
+    /// The priority of a host candidate with the highest local preference (RFC 8445, section 5.1.2.1).
+    const BEST_PRIORITY: usize = 2_130_706_431;
+    let ipv6 = udp.iter().filter_map(|&(first, second)| Some(("udp", (second?, first.port()).into(), "")));
+    let udp = udp.iter().map(|&(address, _)| ("udp", address, ""));
+    let tcp = edges.iter().flat_map(EdgeHint::tcp).map(|address| ("tcp", address, " tcptype passive"));
+    let candidate = |(rank, (protocol, address, more)): (usize, (_, SocketAddr, _))| {
+        let (number, priority) = (rank + 1, BEST_PRIORITY - (rank << 8));
+        format!(
+            "candidate:{number} 1 {protocol} {priority} {} {} typ host{more}",
+            address.ip(),
+            address.port()
+        )
+    };
+    udp.chain(ipv6).chain(tcp).enumerate().map(candidate).collect()
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! A scenario's relays as they would be deployed: a directory, keys, and an issuer of credentials.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use relay::{Policy, Setup};
@@ -80,6 +80,16 @@ impl Fleet {
         Self { directory, cells, root, issuer, turn_port: TURN_PORT, has_turn: scenario.has_turn() }
     }
 
+    /// Gives each relay so many floating addresses. The `address` of each goes by its relay and its place.
+    pub fn with_floating(mut self, count: u8, mut address: impl FnMut(RelayId, u8) -> IpAddr) -> Self {
+        for (&site, entry) in Arc::make_mut(&mut self.directory).sites.iter_mut() {
+            for (&index, member) in &mut entry.relays {
+                member.floating = (0..count).map(|it| address(RelayId { site, index }, it).into()).collect();
+            }
+        }
+        self
+    }
+
     /// What starts a relay of one lane, at the start of 1970.
     pub fn setup(&self, id: RelayId, policy: Policy, seed: [u8; 32]) -> Setup {
         let (identity, directory) = (Identity::new(&self.secret(id)), self.directory.clone());
@@ -145,11 +155,23 @@ impl Fleet {
             let by_turn = call.client == Client::Turn && self.has_turn;
             let ice_servers = by_turn.then(|| self.ice_servers(call, it.party, valid[1]));
             let has_ice = call.client == Client::Webrtc;
-            Minted {
-                credential: if has_ice { it.with_ice(&self.ice_key(), &self.issuer) } else { it },
-                ice_servers,
-            }
+            Minted { credential: if has_ice { self.with_ice(it) } else { it }, ice_servers }
         })
+    }
+
+    /// A model party names its candidates after its `edges`, so those are made to match any floating addresses.
+    fn with_ice(&self, credential: Credential) -> Credential {
+        let mut credential =
+            credential.with_ice(&self.ice_key(), &self.issuer).at_floating(&self.directory, |_| true);
+        let call = CallId::named(&credential.call);
+        let floating = |relay| self.directory.floating_for(relay, call);
+        credential
+            .edges
+            .dedup_by(|later, first| later.id.site == first.id.site && floating(first.id).is_some());
+        for edge in &mut credential.edges {
+            floating(edge.id).into_iter().for_each(|it| edge.address.set_ip(it.address));
+        }
+        credential
     }
 
     /// What a minting service that takes every relay to be in service gives one `party`.
@@ -166,7 +188,9 @@ impl Fleet {
         let terms = turn::Terms { expires, deadline: call.deadline, video, is_fleet_only: true };
         let username = self.issuer.turn_name(&user, terms);
         let password = turn::password(&String::from(self.turn_secret()), &username);
-        IceServers { servers: relays.into_iter().map(server).collect(), username, password }
+        let floating = relays.iter().filter_map(|&it| self.directory.floating_for(it, CallId::named(&user)));
+        let floating = floating.map(|it| SocketAddr::new(it.address, self.turn_port)).collect();
+        IceServers { servers: relays.into_iter().map(server).collect(), floating, username, password }
     }
 }
 

@@ -38,7 +38,7 @@ impl Handset {
     pub fn new(now: Instant, call: Call, minted: &Minted, script: &Arc<Script>) -> Self {
         let (world, group, party) = (&script.world, &script.groups[call.group], minted.credential.party);
         let edges: Vec<_> = match &minted.ice_servers {
-            Some(it) => it.servers.iter().map(|(name, address)| (name, *address)).collect(),
+            Some(it) => it.named().collect(),
             None => minted.credential.edges.iter().map(|edge| (&edge.name, edge.address)).collect(),
         };
         let edges = edges.into_iter().filter_map(|(name, address)| Some((address, world.find_relay(name)?)));

@@ -129,6 +129,7 @@ impl World {
             *sites = sites.iter().copied().cycle().take(CELL_NODES).collect();
         }
 
+        ensure!(scenario.world.floating_addresses == 0, "the lab has no floating addresses yet");
         let addresses = Addresses::claim()?;
         let root = daemon::secrets::random();
         let lanes = |relay| scenario.world.lanes(relay).unwrap_or(sizing.lanes);

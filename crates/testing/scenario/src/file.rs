@@ -42,6 +42,7 @@ impl fmt::Display for File {
 pub struct World {
     pub sites: Names,
     pub relays_per_site: u8,
+    pub floating_addresses: Option<u8>,
     pub relay_mbps: f64,
     pub link_mbps: f64,
     pub loss_percent: Option<f64>,

@@ -33,6 +33,9 @@ pub struct World {
     /// In the simulator, each lane is a model of a real one at this scale: so much of its speed, and of its socket.
     #[serde(default)]
     pub host_scale: Option<f64>,
+    /// How many floating addresses each relay has.
+    #[serde(default)]
+    pub floating_addresses: u8,
     /// What several links share, in order of name.
     pub risks: Vec<Risk>,
     links: Vec<Link>,
@@ -217,6 +220,11 @@ impl World {
                 }
                 (scale, _) => scale.map(|it| key.at("host_scale").within(it, 0.01, 1.0)).transpose()?,
             },
+            floating_addresses: key.at("floating_addresses").within(
+                file.floating_addresses.unwrap_or(0).into(),
+                0.0,
+                wire::Floating::MOST_PER_RELAY as f64,
+            )? as u8,
             risks: Vec::new(),
             links: Vec::new(),
         };

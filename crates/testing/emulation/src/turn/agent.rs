@@ -201,6 +201,8 @@ impl Agent {
         let has_udp = self.transport == Transport::Udp;
         for is_tcp in [false, true].into_iter().filter(|&is_tcp| is_tcp || has_udp) {
             for (place, &(_, server)) in (0..).zip(&servers.servers) {
+                let server =
+                    servers.floating.get(place as usize).filter(|_| !is_tcp).map_or(server, |it| *it);
                 let via = Via { socket: if is_tcp { self.next_socket() } else { shared }, server };
                 let priority = (if is_tcp { 1 } else { 2 } << 24) | (0xff - place) << 8;
                 allocations.push((Allocation::new(now, via, is_tcp, servers.clone(), self.draw()), priority));

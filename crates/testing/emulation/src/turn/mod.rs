@@ -45,10 +45,20 @@ const LONGEST_DISCONNECTION: Span = Span::from_secs(30);
 pub struct IceServers {
     /// Each has a URL for UDP and one for TCP. The relays' names are for reports only.
     pub servers: Vec<(String, SocketAddr)>,
+    /// Their floating addresses, if they have any, which are then those for UDP.
+    pub floating: Vec<SocketAddr>,
     /// Its user name.
     pub username: String,
     /// Its password.
     pub password: String,
+}
+
+impl IceServers {
+    /// Every address, with the name of the relay that usually has it.
+    pub(crate) fn named(&self) -> impl Iterator<Item = (&String, SocketAddr)> {
+        let floating = self.servers.iter().zip(&self.floating).map(|((name, _), address)| (name, *address));
+        self.servers.iter().map(|(name, address)| (name, *address)).chain(floating)
+    }
 }
 
 /// One party. It reports what happens to it as the caller library would: it is admitted when it shows as `connected`.
@@ -78,7 +88,8 @@ impl TurnClient {
         is_offerer: bool,
         seed: u64,
     ) -> Self {
-        let names = (servers.servers.clone(), far_site.into());
+        let names =
+            (servers.named().map(|(name, address)| (name.clone(), address)).collect(), far_site.into());
         let mut agent = Agent::new(servers, transport, is_offerer, seed);
         if is_offerer {
             agent.restart(now);

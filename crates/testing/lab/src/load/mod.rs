@@ -71,6 +71,10 @@ impl Load {
             !scenario.has_turn(),
             "parties by TURN must signal to each other, which separate hosts can't: use `meshline lab run` on one machine"
         );
+        ensure!(
+            scenario.world.floating_addresses == 0,
+            "floating addresses need the emulated network: use `meshline lab run` on one machine"
+        );
         Ok(())
     }
 
