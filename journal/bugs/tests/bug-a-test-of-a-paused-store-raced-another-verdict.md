@@ -19,6 +19,9 @@ In none did the paused store sleep on its snapshot, hang, or give up its databas
 **Fix.** The test was wrong to demand that the paused store be the first. It now also takes that store's own note that it has compared its snapshot, if the damaged one has given way. Its load and its limit are the same.
 Freezing the damaged store's gate, which was the first fix, is undone. Where a snapshot does not end the rest, the test fails in 4 runs of 4.
 
+`an_audit_that_fails_does_not_evict_a_sound_copy` later lost the same race, once, on a quiet machine. When its links were mended, the damaged store finished its audit 22 ms before the copy's next one broke off, and rightly replaced itself.
+It now ends as the other does. It still demands that the copy's audit fails first, that the copy stays, and that it is compared again to the end.
+
 **What is left.** The other five failures need more than the test's 60 s, at a seventh of a core. With a fifth, 20 runs of 20 passed.
 
 **Tests.** That one.

@@ -44,13 +44,13 @@ fn an_audit_that_fails_does_not_evict_a_sound_copy() {
     let ((rig, are_brittle), fragments) = (with_brittle_links(), [(ROTTEN, 1)].into());
     store(&rig.proxy(0, 3), &fragments);
     let away = leave_behind(&rig, 1);
-    damage_the_follower(&rig, away);
+    let damaged = damage_the_follower(&rig, away);
     are_brittle.store(true, Relaxed);
     rig.cell.resume(away);
     keeps_its_database_and_says(&rig, away, "could not be read to the end");
     assert_eq!(count_lost(&rig.proxy(0, 3), &fragments), 0);
     are_brittle.store(false, Relaxed);
-    keeps_its_database_and_says(&rig, away, "so this copy stays");
+    judges_and_keeps_its_copy(&rig, away, damaged);
 }
 
 #[test]
@@ -100,9 +100,14 @@ fn a_store_that_was_paused_amid_a_comparison_judges_its_snapshot_at_once() {
     // A rest of three times the pause would outlast the test's patience.
     std::thread::sleep((AGES / 3 + Duration::from_secs(2)).saturating_sub(paused.elapsed()));
     rig.cell.resume(away);
-    let says = |place, what| log(&rig, place).contains(what);
-    // The damaged store compares too. If it is the first to give way, the paused one finds all three alike, and logs nothing.
-    let finds_them_alike = || says(damaged, "so it is replaced") && has_vouched_for_a_snapshot(&rig, away);
+    judges_and_keeps_its_copy(&rig, away, damaged);
+}
+
+/// Waits until the store that was `away` has compared its snapshot to the end, which must not cost it its database.
+fn judges_and_keeps_its_copy(rig: &Rig, away: usize, damaged: usize) {
+    let says = |place, what| log(rig, place).contains(what);
+    // The damaged store compares too. If it is the first to give way, the other finds all three alike, and logs nothing.
+    let finds_them_alike = || says(damaged, "so it is replaced") && has_vouched_for_a_snapshot(rig, away);
     wait_until("its verdict", || {
         says(away, "so it is replaced") || says(away, "so this copy stays") || finds_them_alike()
     });
