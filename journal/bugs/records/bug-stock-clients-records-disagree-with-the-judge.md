@@ -16,7 +16,7 @@ Status: partly mended
 A TURN call's packets that waited for admission are not slow where they arrive. A TURN call that has been silent for a second is logged provisionally, so its server's crash in the next minute costs nothing.
 That is one more line for each leg. The checks of a pair that ICE keeps in reserve would make one every 25 s, so a line needs ten new packets.
 
-**What is left.** Loss on a downlink that is near the bar, and an edge that is lossy and not dead. The decision has the figures.
+**What is left.** Loss on a downlink that is near the bar. The decision has the figures. An edge that is lossy and not dead [now gives `unknown`](bug-a-record-judged-by-part-of-its-call.md) where it could mislead.
 
 **Tests.** `the_estimate_of_a_failovers_loss_decides_no_verdict_at_the_bar`, and the stories of `record_evidence.rs` (relay) and `records.rs` (TURN).
 In Chromium: `a_record_has_the_gap_and_the_loss_that_the_page_had_when_its_edge_was_killed_on_a_long_path`.

@@ -148,6 +148,7 @@ impl CallLeg {
             self.recorder.signs.answers = Default::default();
         }
         self.log_if_idle(cx);
+        self.log_if_page_has_left(cx);
     }
 
     /// Logs what a TURN call has carried so far, if it has just fallen silent.
@@ -159,6 +160,18 @@ impl CallLeg {
         if is_idle && packets >= self.recorder.signs.logged.saturating_add(IDLE.1) {
             let stretch = self.stretch(cx, Ending::Vanished)?;
             let stretch = Stretch { is_provisional: true, ending: Ending::Interrupted, ..stretch };
+            cx.out.events.push_back(Event::Stretch(stretch.into()));
+            self.recorder.signs.logged = packets;
+        }
+        Some(())
+    }
+
+    /// Logs the stretch of a page that has hung up and fallen silent, since its session lasts for 20 s more.
+    fn log_if_page_has_left(&mut self, cx: &mut Context) -> Option<()> {
+        self.page_goodbye(cx).filter(|_| cx.now >= self.last_sent(cx) + PAUSE)?;
+        let packets = self.uplink(cx.flows)?.meter.reception().audio.received.saturating_add(1);
+        if packets > self.recorder.signs.logged {
+            let stretch = Stretch { is_provisional: true, ..self.stretch(cx, Ending::Vanished)? };
             cx.out.events.push_back(Event::Stretch(stretch.into()));
             self.recorder.signs.logged = packets;
         }

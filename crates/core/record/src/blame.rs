@@ -8,7 +8,7 @@ use wire::reception::{Reception, TOLERABLE_LOSS, Tally};
 use wire::{Party, STALL, Span};
 
 use super::merge::LegTotals;
-use crate::{Downlink, Ending, Media, PartyRecord, Unmeasured};
+use crate::{Cause, Downlink, Ending, Media, PartyRecord, Unmeasured};
 
 /// How many packets of audio an edge may have sent since its party last counted: those of a second.
 const UNDER_WAY: u64 = 50;
@@ -61,8 +61,10 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     // The least, the likeliest and the most harm. They differ only where a stock client's edge has failed.
     let is_stock = at_party.is_none();
     let is_estimate = is_stock && receiver.has_lost_edge;
+    // A call may have ended during the failover, and the time after its end is no loss.
+    let has_ended_soon = last.cause == Cause::EdgeFailed && packets(last.carried.for_party) < UNDER_WAY;
     let estimates = match is_estimate {
-        true => receiver.failovers.applied(at_edge, receiver.pace_of(sender)),
+        true => receiver.failovers.applied(at_edge, receiver.pace_of(sender), has_ended_soon),
         false => [at_edge; 3],
     };
     let [least, blame, most] = estimates.map(|it| blame_of((&receiver, sender), at_far_edge, it, at_party));
@@ -76,11 +78,13 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         (None, Downlink::InDoubt) => Some(Blame::Unknown),
         (blame, _) => blame,
     };
+    let blame =
+        doubt_beside_failed_edges(blame, (&receiver, sender), receiver.in_full(at_edge, at_far_edge).audio);
     let unmeasured = [is_stock.then_some(Unmeasured::Downlink), is_estimate.then_some(Unmeasured::Failover)];
     PartyRecord {
         party: last.party,
         user: receiver.user.cloned(),
-        ending: if last.is_provisional { Ending::Idle } else { last.ending },
+        ending: if last.is_provisional && !last.ending.is_final() { Ending::Idle } else { last.ending },
         placements: receiver.placements,
         moves: receiver.moves,
         round_trips: receiver.round_trips,
@@ -91,6 +95,30 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         not_measured: unmeasured.into_iter().flatten().collect(),
         blame,
     }
+}
+
+/// The `blame`, unless a failed edge can have hidden harm, or done what a last mile seems to have.
+fn doubt_beside_failed_edges(
+    blame: Option<Blame>,
+    (receiver, sender): (&LegTotals, Option<&LegTotals>),
+    at_edge: Tally,
+) -> Option<Blame> {
+    let hidden = if receiver.at_party.is_none() { receiver.lost_by_failing_edges } else { 0 };
+    let is_in_doubt = match blame {
+        // Such an edge loses about as much on the way down. Twice that allows for chance.
+        None => {
+            hidden > 0
+                && at_edge.lost.saturating_add(hidden.saturating_add(1).saturating_mul(2))
+                    >= at_edge.least_unusable_loss()
+        }
+        // It went on delivering for longer than its standby heard it.
+        Some(Blame::Overlay) => hidden > 0,
+        Some(Blame::LastMile(party)) => {
+            sender.is_some_and(|it| it.last.party == party && it.has_lost_edge && it.at_party.is_none())
+        }
+        Some(_) => false,
+    };
+    if is_in_doubt { Some(Blame::Unknown) } else { blame }
 }
 
 /// What made the media for the `receiver` unusable, if it was, by what came to each point.

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use wire::Span;
-use wire::reception::{PACKET_MS, Reception};
+use wire::reception::{PACKET_MS, Reception, TOLERABLE_LOSS};
 
 /// The estimates of all of a leg's failovers. Their lost packets are also in its totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,9 +40,17 @@ impl Failovers {
     }
 
     /// What came to the party's edges, given their `totals` and the sender's `pace`: the least harm that is likely, the
-    /// best estimate, and the most. The time of an edge's death is known to within one packet.
-    pub(super) fn applied(mut self, mut totals: Reception, pace: Pace) -> [Reception; 3] {
+    /// best estimate, and the most. The time of an edge's death is known to within one packet. If the call
+    /// `has_ended_soon` after it, less may have been sent.
+    pub(super) fn applied(
+        mut self,
+        mut totals: Reception,
+        pace: Pace,
+        has_ended_soon: bool,
+    ) -> [Reception; 3] {
         let mut without = totals;
+        // An edge that wakes passes on old copies, which are metered and then dropped.
+        without.audio.slow = totals.audio.slow.saturating_sub(TOLERABLE_LOSS);
         without.audio.lost = totals.audio.lost.saturating_sub(self.audio_lost);
         without.video.lost = totals.video.lost.saturating_sub(self.video_lost);
         let accounted = without.audio.received.saturating_add(without.audio.lost);
@@ -74,6 +82,7 @@ impl Failovers {
             with(self.gap_ms.max(self.unexplained_ms), (self.unexplained_ms / PACKET_MS).cast_signed());
         match pace {
             Pace::Pausing => [without, usual[1], usual[2]],
+            _ if has_ended_soon && self.unexplained_ms == 0 => [without, usual[1], usual[2]],
             _ if self.unexplained_ms == 0 => usual,
             Pace::Steady(_) => [unexplained; 3],
             Pace::Unknown => [usual[0], usual[1], unexplained],

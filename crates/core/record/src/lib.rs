@@ -4,6 +4,7 @@
 //! - `stretch`: what one edge logs of one leg
 //! - `round_trips`: those that an edge measures
 //! - `merge`: from any edges' stretches to the call's record
+//! - `partial`: what can be said of a call that may go on, or that lacks a stretch
 //! - `blame`: which part of the way did the harm
 //! - `downlink`, `failover`: the evidence of what a stock client missed where no meter is
 //! - `length`: how long a leg lasted
@@ -18,6 +19,7 @@ mod half;
 mod history;
 mod length;
 mod merge;
+mod partial;
 mod report;
 mod round_trips;
 mod stretch;
@@ -45,7 +47,7 @@ pub struct CallRecord {
     pub call: String,
     /// When it was admitted, in seconds since 1970.
     pub began: u64,
-    /// From then until the first party left for good.
+    /// From then until the first party left for good. It is the least that it can be, unless the record is complete.
     pub seconds: u64,
     /// Both parties are known to have left. Otherwise the call may go on, or a stretch is missing.
     #[serde(default)]

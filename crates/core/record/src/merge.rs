@@ -4,15 +4,14 @@
 
 use std::collections::BTreeMap;
 
-use wire::reception::{PACKET_MS, Reception, TOLERABLE_LOSS, Tally};
+use wire::reception::{PACKET_MS, Reception, Tally};
 use wire::{Party, Span};
 
 use super::blame::{judge, packets, was_silenced};
 use super::failover::Pace;
 use super::length::Length;
-use super::{
-    Blame, CallRecord, Cause, Failovers, Media, PartyRecord, Placement, RoundTrips, Stretch, Unheard,
-};
+use super::partial::doubt_what_is_partial;
+use super::{CallRecord, Cause, Failovers, Media, Placement, RoundTrips, Stretch, Unheard};
 use crate::Ending;
 
 /// A name that has had no leg for this many seconds is another call's when it comes again. No ticket lasts longer.
@@ -38,22 +37,7 @@ pub fn merge<'a>(stretches: impl IntoIterator<Item = &'a Stretch>) -> Vec<CallRe
             _ => calls.push((stretch.ended, vec![stretch])),
         }
     }
-    let mut records = Vec::from_iter(calls.iter().map(|(_, call)| record_of(call)));
-    // What one party received says nothing of the other direction, nor of what was sent after its last stretch.
-    let is_unseen = |it: &PartyRecord| {
-        !it.ending.is_final()
-            && it
-                .at_far_edge
-                .is_some_and(|sent| packets(sent) > packets(it.at_edge) + u64::from(TOLERABLE_LOSS))
-    };
-    // If both servers of a silent call have died, it may have gone on.
-    let is_open = |it: &CallRecord| it.parties.iter().all(|it| it.ending == Ending::Idle);
-    let is_partial =
-        |it: &CallRecord| it.parties.len() < 2 || it.parties.iter().any(is_unseen) || is_open(it);
-    for record in records.iter_mut().filter(|it| is_partial(it)) {
-        record.blame.get_or_insert(Blame::Unknown);
-    }
-    records
+    calls.iter().map(|(_, call)| doubt_what_is_partial(record_of(call))).collect()
 }
 
 /// The record of one call, which has at least one stretch.
@@ -158,6 +142,8 @@ pub(super) struct LegTotals<'a> {
     has_far_paused: bool,
     pub is_hit: bool,
     pub has_lost_edge: bool,
+    /// Its packets of audio that edges lost before it left them for a failure.
+    pub lost_by_failing_edges: u32,
     pub placements: Vec<Placement>,
     pub moves: u32,
 }
@@ -180,6 +166,7 @@ impl<'a> LegTotals<'a> {
         let accounts = admissions().filter_map(|it| it.iter().rev().find_map(|it| it.at_party));
         let latest = admissions().max_by_key(|it| it.last().map(|it| it.left()))?;
         let is_whole = matches!(stretches, [only] if only.cause == Cause::Admitted && only.timing.is_some() && only.written_by.is_none());
+        let left_for_failure = stretches.windows(2).filter(|it| it[1].cause == Cause::EdgeFailed);
         let has_paused = stretches.iter().any(|it| it.has_paused);
         Some(Self {
             last: latest.last()?,
@@ -198,6 +185,8 @@ impl<'a> LegTotals<'a> {
             has_far_paused: stretches.iter().any(|it| it.has_far_paused),
             is_hit: stretches.iter().any(|it| it.is_hit),
             has_lost_edge: stretches.iter().any(|it| it.has_lost_edge),
+            lost_by_failing_edges: left_for_failure
+                .fold(0, |sum, it| sum.saturating_add(it[0].carried.from_party.audio.lost)),
             placements: ends().flat_map(placements).collect(),
             moves: ends().map(|it| it.moves).reduce(|a, b| a.saturating_add(b).saturating_add(1))?,
         })

@@ -44,7 +44,7 @@ pub struct Stretch {
     pub cause: Cause,
     /// Why it ceased to carry it.
     pub ending: Ending,
-    /// The edge still had the leg, which had fallen silent. A later line of the same stretch replaces this one.
+    /// The edge still had the leg, which had fallen silent or whose page had hung up. A later line of the same stretch replaces this one.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_provisional: bool,
     /// For how long before `ended` the party had been gone.
@@ -189,6 +189,11 @@ impl Stretch {
             carried: Media::default(),
             at_party: None,
         }
+    }
+
+    /// Whether it is its leg's last, by which an edge counts that leg.
+    pub fn is_last(&self) -> bool {
+        self.ending.is_final() && !self.is_provisional
     }
 
     /// When its party was last there, in seconds since 1970.

@@ -35,7 +35,7 @@ fn record(mut world: World) -> CallRecord {
 
 /// Whether each leg that an edge has counted was hit, and its blame.
 fn counted(world: &World) -> Vec<(Party, bool, Option<Blame>)> {
-    let last = world.stretches.iter().filter(|it| it.ending.is_final());
+    let last = world.stretches.iter().filter(|it| it.is_last());
     let mut legs = Vec::from_iter(last.map(|it| (it.party, it.verdict().is_hit, it.verdict().blame)));
     legs.sort();
     legs

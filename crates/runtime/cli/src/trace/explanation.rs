@@ -82,12 +82,18 @@ fn verdict(record: &CallRecord) -> String {
         }
         Some(Blame::Unknown) => "perhaps unusable, which what was measured does not settle".into(),
     };
-    format!("{} s, {outcome}{}", record.seconds, if record.is_hit { "; a failure hit it" } else { "" })
+    let at_least = if record.parties.iter().any(|it| it.ending.is_final()) { "" } else { "at least " };
+    format!(
+        "{at_least}{} s, {outcome}{}",
+        record.seconds,
+        if record.is_hit { "; a failure hit it" } else { "" }
+    )
 }
 
 /// Whether a meter saw that what came for `party` was unusable.
 fn is_surely_unusable(party: &PartyRecord) -> bool {
     party.blame.is_some()
+        && party.ending.is_final()
         && party.received().harm() >= 1.0
         && !party.not_measured.contains(&Unmeasured::Failover)
 }

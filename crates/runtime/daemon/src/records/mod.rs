@@ -85,7 +85,7 @@ impl Records {
 
     /// Logs and remembers a stretch. Only a leg's last is counted, since that has the totals of the earlier ones.
     pub fn add(&mut self, stretch: Stretch) {
-        if stretch.ending.is_final() {
+        if stretch.is_last() {
             let verdict = stretch.verdict();
             self.totals.count(&stretch, &verdict);
             self.histograms.note_gaps(&verdict);

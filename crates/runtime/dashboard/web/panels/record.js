@@ -20,9 +20,9 @@ export function recordPanel(record) {
       "p.verdict",
       verdict(record),
       is_hit && " A failure hit it.",
-      !is_complete && " A party's last edge has not reported.",
+      !is_complete && " The call goes on, or a party's last edge has not reported.",
     ),
-    tiles({ seconds: count(seconds), MB: (bytes / 1e6).toFixed(2), moves: count(sum((it) => it.moves)) }),
+    tiles({ seconds: (is_complete ? "" : "≥ ") + count(seconds), MB: (bytes / 1e6).toFixed(2), moves: count(sum((it) => it.moves)) }),
     parties.map((party) => [
       section(
         `To ${name(party.party)}`,
