@@ -29,6 +29,7 @@
 - [A link between two dark sites was shown as up](bug-a-link-between-dark-sites-stayed-up.md)
 - [A WebRTC call that failed over past a live sibling was recorded as usable](bug-a-move-past-a-live-sibling-left-no-gap.md)
 - [A muted WebRTC sender was recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)
+- [A record judged a call by a part of it](bug-a-record-judged-by-part-of-its-call.md)
 - [A call that lost most of its video was recorded as usable](bug-a-record-misses-lost-video.md)
 - [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
 - [A WebRTC party's new credential left its leg the old user](bug-a-renewal-left-the-leg-its-old-user.md)
