@@ -32,6 +32,20 @@ pub struct Credential {
     /// The same edges and claims, for a stock WebRTC client.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ice: Option<IceCredential>,
+    /// TURN servers, through which such a client reaches its edges if its network gives it no other way.
+    #[serde(default, rename = "iceServers", skip_serializing_if = "Vec::is_empty")]
+    pub ice_servers: Vec<IceServer>,
+}
+
+/// One TURN server, as WebRTC's `RTCIceServer`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IceServer {
+    /// The ways to it.
+    pub urls: Vec<String>,
+    /// The user name, which begins with its terms.
+    pub username: String,
+    /// The password.
+    pub credential: String,
 }
 
 impl Credential {
@@ -154,7 +168,8 @@ impl Issuer {
         let spares = directory.spares_for(home, id).filter(&wanted).filter_map(hint).collect();
         claims.edges = edges.iter().map(|it| u16::from_be_bytes([it.id.site.0, it.id.index])).collect();
         let token = self.sign(&claims);
-        Credential { call: claims.call, party: claims.party, token, secret, edges, spares, ice: None }
+        let Claims { call, party, .. } = claims;
+        Credential { call, party, token, secret, edges, spares, ice: None, ice_servers: Vec::new() }
     }
 
     /// The signed TURN user name of `user`, on these `terms`.
@@ -191,6 +206,7 @@ mod tests {
             edges,
             spares: Vec::new(),
             ice: None,
+            ice_servers: Vec::new(),
         };
         let mut json = serde_json::to_value(&credential).unwrap();
         json["added_later"] = 1.into();

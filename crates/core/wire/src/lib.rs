@@ -43,7 +43,7 @@ mod video;
 pub use batch::Batch;
 pub use bucket::{Bucket, SharedBucket};
 pub use channel::Channel;
-pub use credential::{Credential, Invitation, Issuer};
+pub use credential::{Credential, IceServer, Invitation, Issuer};
 pub use datagram::{BASE_DATAGRAM, IP_UDP_OVERHEAD, MAX_DATAGRAM, MAX_PAYLOAD, MAX_SEALED, Purpose};
 pub use deadline::{BadDeadline, Deadline};
 pub use denied::{Denied, UserId};

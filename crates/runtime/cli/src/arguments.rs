@@ -49,7 +49,7 @@ pub struct NewCall {
     /// The most video that each party may send, in kbit/s [default with --video: 1500]
     #[arg(long, value_name = "KBPS")]
     video_kbps: Option<u32>,
-    /// The parties are web pages that use `clients/js`, and not the library
+    /// The parties use WebRTC, and not the library. They may then use the messages of `clients/js`
     #[arg(long)]
     pub pages: bool,
     /// The greatest age at which a packet is delivered, up to 1500. A geostationary last mile needs 800

@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use daemon::{Listing, Problem, secrets};
-use minter::{Mint, Order};
+use minter::{Mint, Order, TurnSetup};
 use wire::{IceKey, Issuer};
 
 use crate::arguments::{NewCall, USUAL_DIRECTORY};
+use crate::minter::TurnUrls;
 use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
@@ -31,6 +32,8 @@ pub struct Args {
     /// For how long the parties may join
     #[arg(long, default_value_t = 3_600)]
     valid_s: u32,
+    #[command(flatten)]
+    turn: TurnUrls,
 }
 
 impl Args {
@@ -55,7 +58,13 @@ impl Args {
         };
         let usual_ice_key = Some(self.directory.with_file_name("ice.key")).filter(|path| path.exists());
         let ice_key = self.ice_key.or(usual_ice_key).as_deref().map(secrets::read).transpose()?.map(IceKey);
-        let mint = Mint { listing: listing.into(), issuer, ice_key, out_of_service: Default::default() };
+        let turn = TurnSetup::read_secret(&self.directory.with_file_name(""))?.map(|secret| TurnSetup {
+            secret,
+            urls: self.turn.turn_urls,
+            without: Default::default(),
+        });
+        let mint =
+            Mint { listing: listing.into(), issuer, ice_key, turn, out_of_service: Default::default() };
         let credentials = mint.call(&order, minter::unix_time())?;
         self.new_call.write(&credentials)?;
         println!("{}", credentials[0].call);

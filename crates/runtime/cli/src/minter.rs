@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 
 use daemon::Problem;
-use minter::{Config, Service};
+use minter::{Config, Service, TurnSetup};
 
 use crate::arguments::USUAL_DIRECTORY;
 use crate::{Exit, Outcome};
@@ -26,19 +26,20 @@ pub struct Args {
     /// A relay's admin URL to fetch the directory from, beside that copy or in its place. It may be repeated
     #[arg(long = "relay", value_name = "URL", value_parser = admin_url)]
     relays: Vec<String>,
-    /// A URL of each relay's TURN server, in which {ip}, {ipv6}, {site} and {number} are replaced. One with {ipv6} is only for relays that have such a second address. It may be repeated
-    #[arg(
-        long = "turn-url",
-        value_name = "URL",
-        value_parser = turn_url,
-        default_values = ["turn:{ip}:3478", "turn:{ip}:3478?transport=tcp", "turn:{ipv6}:3478", "turn:{ipv6}:3478?transport=tcp"]
-    )]
-    turn_urls: Vec<String>,
+    #[command(flatten)]
+    turn: TurnUrls,
+}
+
+#[derive(clap::Args)]
+pub struct TurnUrls {
+    /// A URL of each relay's TURN server, in which {ip}, {ipv6}, {web}, {site} and {number} are replaced. One with {ipv6} is only for relays that have such a second address, and one with {web} for those whose wss: URL is on their TCP port. It may be repeated
+    #[arg(long = "turn-url", value_name = "URL", value_parser = turn_url, default_values = TurnSetup::USUAL_URLS)]
+    pub turn_urls: Vec<String>,
 }
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let Self { token_file, listen, directory, keys, relays, turn_urls } = self;
+        let Self { token_file, listen, directory, keys, relays, turn: TurnUrls { turn_urls } } = self;
         let _log = crate::outcome::show_logs();
         let keys = keys.unwrap_or_else(|| directory.with_file_name(""));
         let service = Service::open(Config { directory, keys, token_file, relays, turn_urls })?;
@@ -55,9 +56,7 @@ fn admin_url(text: &str) -> Result<String, &'static str> {
 }
 
 fn turn_url(text: &str) -> Result<String, &'static str> {
-    let rest = ["{ip}", "{ipv6}", "{site}", "{number}"]
-        .iter()
-        .fold(text.to_owned(), |rest, it| rest.replace(it, ""));
+    let rest = TurnSetup::FIELDS.iter().fold(text.to_owned(), |rest, it| rest.replace(it, ""));
     let is_good = matches!(text.split_once(':'), Some(("turn" | "turns", _))) && !rest.contains(['{', '}']);
     is_good.then(|| text.into()).ok_or("write it as turn:{ip}:3478 or turns:{site}-{number}.example.com")
 }

@@ -1,6 +1,5 @@
 //! The HTTP API, which `openapi.json` describes.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::sync::watch;
-use wire::{Claims, Credential, RelayId, UserId};
+use wire::{Claims, Credential, UserId};
 
 use crate::follower::Snapshot;
 use crate::request::{self, NewCall, Renewal, TurnClient};
@@ -93,38 +92,18 @@ async fn renewal(
 
 async fn turn(Authorized(snapshot, request): Authorized<TurnClient>) -> Answer<Value> {
     let mint = ready(&snapshot)?;
-    let Some(secret) = &snapshot.turn_secret else {
-        let why = "TURN is not set up: put the fleet's turn.secret beside the service's issuer.key";
-        return Err(Refusal(StatusCode::NOT_IMPLEMENTED, why.into()));
-    };
+    let not_set_up = |why| Refusal(StatusCode::NOT_IMPLEMENTED, format!("TURN is not set up: {why}"));
+    if mint.turn.is_none() {
+        return Err(not_set_up("put the fleet's turn.secret beside the service's issuer.key"));
+    }
     check_user(mint, &request.user.0)?;
     let expires = request.valid_s.end(unix_time());
     let terms = request.terms(expires)?;
-    let username = mint.issuer.turn_name(&request.user.0, terms);
-    let server = |relay: RelayId| {
-        let site = &mint.listing.directory.sites[&relay.site];
-        let member = &site.relays[&relay.index];
-        let ipv6 = member.ipv6.map_or(String::new(), |ip| format!("[{ip}]"));
-        let ip = match member.address.ip() {
-            IpAddr::V4(ip) => ip.to_string(),
-            IpAddr::V6(ip) => format!("[{ip}]"),
-        };
-        let fill = |url: &String| {
-            url.replace("{ip}", &ip)
-                .replace("{ipv6}", &ipv6)
-                .replace("{number}", &relay.index.to_string())
-                .replace("{site}", &site.name)
-        };
-        let has_address = |url: &&String| member.ipv6.is_some() || !url.contains("{ipv6}");
-        let urls = Vec::from_iter(snapshot.turn_urls.iter().filter(has_address).map(fill));
-        json!({ "urls": urls, "username": username, "credential": turn::password(secret, &username) })
-    };
-    let relays = mint.turn_servers(request.site(&mint.listing, &snapshot.places)?, &snapshot.without_turn);
-    if relays.is_empty() {
-        let why = "TURN is not set up: no relay's configuration has a [turn] table";
-        return Err(Refusal(StatusCode::NOT_IMPLEMENTED, why.into()));
+    let servers =
+        mint.ice_servers_near(request.site(&mint.listing, &snapshot.places)?, &request.user.0, terms);
+    if servers.is_empty() {
+        return Err(not_set_up("no relay's configuration has a [turn] table"));
     }
-    let servers = Vec::from_iter(relays.into_iter().map(server));
     // Without either, ICE would choose a pair with one relayed end, and no call would ride the overlay.
     let policy = if request.fleet_only { "all" } else { "relay" };
     Ok(Json(json!({ "expires": expires, "iceServers": servers, "iceTransportPolicy": policy })))

@@ -14,7 +14,7 @@ use tracing::{info, warn};
 use crate::health::{Health, Reading, State};
 use crate::keys::Keys;
 use crate::places::Places;
-use crate::{Config, Mint};
+use crate::{Config, Mint, TurnSetup};
 
 /// The length of a round.
 const ROUND: Duration = Duration::from_secs(1);
@@ -32,10 +32,6 @@ pub struct Snapshot {
     /// That of the directory.
     pub serial: u64,
     pub places: Places,
-    pub turn_secret: Option<String>,
-    pub turn_urls: Vec<String>,
-    /// The relays that are known to serve no TURN.
-    pub without_turn: BTreeSet<wire::RelayId>,
 }
 
 /// What the relay at a URL has answered.
@@ -105,15 +101,11 @@ impl Follower {
     }
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
-        let urls = self.held.iter().flat_map(|(_, it)| it.admin.iter());
         Arc::new(Snapshot {
             token: self.keys.token.clone(),
             mint: self.mint(),
             serial: self.version().serial,
             places: self.held.as_ref().map(|(_, it)| Places::of(&it.directory)).unwrap_or_default(),
-            turn_secret: self.keys.turn_secret.clone(),
-            turn_urls: self.config.turn_urls.clone(),
-            without_turn: urls.filter_map(|(&id, url)| self.health.lacks_turn(url).then_some(id)).collect(),
         })
     }
 
@@ -136,7 +128,12 @@ impl Follower {
         };
         let drained = directory.relays().filter(|it| directory.drained.has_relay(*it));
         let out_of_service = directory.sites.keys().flat_map(down_at).chain(drained).collect();
-        Ok(Mint { listing, issuer, ice_key: Some(self.keys.ice), out_of_service })
+        let turn = self.keys.turn_secret.clone().map(|secret| TurnSetup {
+            secret,
+            urls: self.config.turn_urls.clone(),
+            without: listing.admin.iter().filter(|it| self.health.lacks_turn(it.1)).map(|it| *it.0).collect(),
+        });
+        Ok(Mint { listing, issuer, ice_key: Some(self.keys.ice), turn, out_of_service })
     }
 
     /// Looks at the file and asks some relays. Whatever has a problem stays as it was.

@@ -1,9 +1,9 @@
 //! The service's key files.
 
-use daemon::{Problem, read_text, secrets};
+use daemon::{Problem, secrets};
 use wire::{IceKey, Issuer, PublicKey};
 
-use crate::Config;
+use crate::{Config, TurnSetup};
 
 pub struct Keys {
     /// The bearer token.
@@ -17,14 +17,12 @@ pub struct Keys {
 impl Keys {
     pub fn read(config: &Config) -> Result<Self, Problem> {
         let key = |name| secrets::read(&config.keys.join(name));
-        let turn_file = Some(config.keys.join("turn.secret")).filter(|path| path.exists());
-        let turn_secret = turn_file.as_deref().map(read_text).transpose()?;
         Ok(Self {
             token: secrets::read(&config.token_file)?.into(),
             issuer: Issuer::new(&key("issuer.key")?),
             ice: IceKey(key("ice.key")?),
             publisher: PublicKey(key("publisher.pub")?.0),
-            turn_secret: turn_secret.map(|it| it.trim().to_owned()).filter(|it| !it.is_empty()),
+            turn_secret: TurnSetup::read_secret(&config.keys)?,
         })
     }
 }

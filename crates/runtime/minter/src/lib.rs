@@ -11,6 +11,7 @@
 mod api;
 mod follower;
 mod health;
+mod ice_servers;
 mod keys;
 mod mint;
 mod names;
@@ -24,6 +25,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use daemon::Problem;
 
 use follower::Follower;
+pub use ice_servers::TurnSetup;
 pub use mint::{Mint, Order};
 
 /// Room for the connection pools of dozens of backends. Beyond it, the host that has most loses its oldest.
@@ -39,7 +41,7 @@ pub struct Config {
     pub token_file: PathBuf,
     /// Admin URLs to fetch the directory from, beside those that it lists.
     pub relays: Vec<String>,
-    /// The URLs of a relay's TURN server, in which `{ip}`, `{site}` and `{number}` are replaced.
+    /// See [`TurnSetup::urls`].
     pub turn_urls: Vec<String>,
 }
 

@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use daemon::{Listing, Problem, secrets};
+use turn::Terms;
 use wire::{
-    CallId, Claims, Credential, Deadline, EDGES_AT_HOME, IceKey, Invitation, Issuer, RelayId, Secret, SiteId,
-    VideoRate,
+    CallId, Claims, Credential, Deadline, EDGES_AT_HOME, IceKey, IceServer, Invitation, Issuer, RelayId,
+    Secret, SiteId, VideoRate,
 };
 
-use crate::names;
+use crate::{TurnSetup, names};
 
 /// The relays that a party needs: an edge and a standby.
 const NEEDED: usize = 2;
@@ -27,6 +28,8 @@ pub struct Mint {
     pub issuer: Issuer,
     /// Without it, credentials have no `ice` part.
     pub ice_key: Option<IceKey>,
+    /// Without it, they have no `iceServers`.
+    pub turn: Option<TurnSetup>,
     /// The relays to avoid.
     pub out_of_service: BTreeSet<RelayId>,
 }
@@ -41,7 +44,7 @@ pub struct Order {
     pub users: [Option<String>; 2],
     /// The most video that they may send.
     pub video: [VideoRate; 2],
-    /// Both are web pages that use `clients/js`.
+    /// Both are WebRTC parties, and so may use the messages of `clients/js`.
     pub pages: bool,
     /// The greatest age at which a packet is delivered.
     pub deadline: Deadline,
@@ -69,24 +72,38 @@ impl Mint {
     pub(crate) fn credential(&self, claims: Claims, secret: Secret) -> Result<Credential, Problem> {
         let exempt = self.named_regardless(claims.home, claims.leg().call);
         let wanted = |relay: &RelayId| exempt(relay) || self.is_in_service(relay);
-        let mut credential = self.issuer.credential(&self.listing.directory, claims, secret, wanted);
+        let mut credential = self.issuer.credential(&self.listing.directory, claims.clone(), secret, wanted);
         // Pages use no spares, and these URLs are an eighth of a large credential.
         credential.spares.iter_mut().for_each(|it| it.web = None);
         if credential.token.len() > wire::MAX_TOKEN {
             let remedy = "shorten the call's name, or its users'";
             return Err(Problem::new("the token would be too long for a handshake", remedy));
         }
-        Ok(match &self.ice_key {
-            Some(key) => credential.with_ice(key, &self.issuer),
-            None => credential,
-        })
+        let Some(key) = &self.ice_key else { return Ok(credential) };
+        let ice_servers = self.ice_servers_for(&claims);
+        Ok(Credential { ice_servers, ..credential.with_ice(key, &self.issuer) })
     }
 
-    /// Two TURN servers for a client near `site`. Its call's edges are preferred, but any relay will do that is not `without_turn`.
-    pub(crate) fn turn_servers(&self, site: SiteId, without_turn: &BTreeSet<RelayId>) -> Vec<RelayId> {
-        let (directory, draw) = (&self.listing.directory, CallId::named(&self.draw_name(&[site]).0));
-        let has_turn = |it: &RelayId| !without_turn.contains(it);
-        turn::servers_for(directory, self.home(site, draw), draw, has_turn, |it| self.is_in_service(it))
+    /// The TURN servers of a party. They reach only the fleet, and last as long as its token.
+    fn ice_servers_for(&self, claims: &Claims) -> Vec<IceServer> {
+        let (call, video) = (claims.leg().call, Some(claims.video_kbps));
+        let terms = Terms { expires: claims.exp, deadline: claims.deadline, video, is_fleet_only: true };
+        let user = claims.sub.clone().unwrap_or_else(|| format!("{:016x}/{:?}", call.0, claims.party));
+        self.ice_servers(claims.home, call, &user, terms)
+    }
+
+    /// The TURN servers of a `user` near `site`, who has no call.
+    pub(crate) fn ice_servers_near(&self, site: SiteId, user: &str, terms: Terms) -> Vec<IceServer> {
+        let draw = CallId::named(&self.draw_name(&[site]).0);
+        self.ice_servers(self.home(site, draw), draw, user, terms)
+    }
+
+    /// Two servers, or none if the fleet has no TURN. The edges of `call` are preferred.
+    fn ice_servers(&self, home: SiteId, call: CallId, user: &str, terms: Terms) -> Vec<IceServer> {
+        let (Some(setup), directory) = (&self.turn, &self.listing.directory) else { return Vec::new() };
+        let has_turn = |it: &RelayId| !setup.without.contains(it);
+        let relays = turn::servers_for(directory, home, call, has_turn, |it| self.is_in_service(it));
+        setup.servers(directory, &relays, &self.issuer.turn_name(user, terms))
     }
 
     fn is_in_service(&self, relay: &RelayId) -> bool {
@@ -166,6 +183,7 @@ mod tests {
             listing: Listing { directory, admin: Default::default() }.into(),
             issuer: Issuer::new(&Secret([2; 32])),
             ice_key: None,
+            turn: None,
         };
         let order = Order {
             name: None,
