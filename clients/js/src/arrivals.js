@@ -49,7 +49,7 @@ export class Arrivals {
     const [last, now] = [this.#cameAt, stats[0]?.timestamp ?? Date.now()];
     this.#count(stats);
     // The sender follows what the receiver's description asks for.
-    this.usualMs = peer.currentLocalDescription?.sdp.includes("usedtx=1") ? DTX_MS : PACKET_MS;
+    this.usualMs = (peer.currentLocalDescription ?? peer.localDescription)?.sdp.includes("usedtx=1") ? DTX_MS : PACKET_MS;
     this.gapMs = 0;
     const at = Math.max(...stats.filter(isAudio).map((it) => it.lastPacketReceivedTimestamp ?? now));
     if (this.#undated > 0 && at > (last ?? -Infinity) + ROUNDING_MS) {

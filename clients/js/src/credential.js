@@ -11,6 +11,7 @@ import { fromBase64 } from "./seal.js";
  * @property {string} secret
  * @property {Edge[]} edges Best first.
  * @property {{ufrag: string, pwd: string, candidates: string[]}} ice
+ * @property {RTCIceServer[]} [iceServers] The fleet's TURN servers, for a network that gives no other way to an edge.
  */
 
 /**

@@ -49,6 +49,8 @@ export class Failover {
   isBlind = false;
   /** Once its ICE has failed, Firefox sends nothing on a connection, though a restart connects it again. */
   isSpoilt = false;
+  /** How often ICE has been restarted. */
+  restarts = 0;
   #peer;
   #credential;
   #negotiation;
@@ -93,12 +95,14 @@ export class Failover {
    * Firefox gets only its edge's: it checks none but its choice, and no other could reach it.
    * @param {Edge[]} open The edges that have a socket, with the party's own first.
    */
-  candidates([first]) {
+  candidates(open) {
+    return candidatesOf(this.#credential, this.firstEdges(open));
+  }
+
+  /** The edges of those candidates. @param {Edge[]} open */
+  firstEdges([first]) {
     const suits = (/** @type {Edge} */ edge) => (IS_FIREFOX ? edge === first : edge.id.site === first.id.site);
-    return candidatesOf(
-      this.#credential,
-      this.#credential.edges.filter((edge) => !first || suits(edge)),
-    );
+    return this.#credential.edges.filter((edge) => !first || suits(edge));
   }
 
   /**
@@ -190,6 +194,7 @@ export class Failover {
 
   /** @param {Edge[]} edges */
   restart(edges = this.#credential.edges) {
+    this.restarts++;
     this.#restartedAt = this.#renewedAt = performance.now();
     [this.#renewals, this.#targets] = [0, edges];
     if (IS_FIREFOX && edges.length > 1) this.#mayHearOthersUntil = performance.now() + CONSENT_MS;

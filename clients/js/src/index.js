@@ -1,35 +1,79 @@
 import { Call } from "./call.js";
 import { isForLibrary } from "./credential.js";
+import { throughEdges } from "./description.js";
+import { SignalledCall } from "./signalled.js";
 
 export { lateFilter } from "./late.js";
-export { joinServer } from "./server.js";
 export { failOverTurn } from "./turn.js";
 
 /** @typedef {import("./credential.js").Credential} Credential */
 /** @typedef {import("./call.js").Call} MeshlineCall */
+/** @typedef {import("./signalled.js").SignalledCall} MeshlineSignalledCall */
+/** @typedef {import("./signalled.js").Description} Description */
 /** @typedef {import("./call.js").Events} Events */
 /** @typedef {import("./call.js").Route} Route */
 /** @typedef {import("./call.js").Refusal} Refusal */
 
 /**
- * @typedef {object} Options
+ * @typedef {object} Options For a call whose descriptions go by Meshline's messages.
  * @property {() => RTCPeerConnection} [newConnection] Makes another connection like the first, with its tracks.
  *   It is needed when a DTLS handshake fails, and in Firefox when the other page has been reloaded.
- * @property {import("./state.js").StateStorage} [storage] Where to keep the cursors, if not in `sessionStorage`.
+ * @property {import("./state.js").StateStorage} [storage] Where to keep the cursors, if not in `sessionStorage`, or without that in memory.
  * @property {number} [window] How many of the other party's messages may come in one round trip, from 1 (the default) to 1,024.
  *   So many can also come again, as `mayBeRepeat`, if this page loses its storage. So raise it only if the app can drop repeats.
  *   See `journal/decisions/call-control/a-window-of-messages.md`.
  */
 
 /**
- * Joins a call. From here on the package makes the offers and answers, and the app only adds and plays tracks.
- * After a reload, join again with the same credential and a new connection.
- *
- * @param {Credential} credential What the app's backend minted for this party, with the claim `pages`.
- * @param {RTCPeerConnection} peerConnection A new one, with `bundlePolicy: "max-bundle"` and no ICE servers.
- * @param {Options} [options]
+ * @typedef {object} SignalledOptions For a call whose descriptions the app carries.
+ * @property {(description: Description) => unknown} sendDescription Takes one of this party's to the other. Give the other's to `handle`.
  */
-export function join(credential, peerConnection, options = {}) {
-  if (isForLibrary(credential)) throw new TypeError("this token is for the library; mint one with the claim `pages`");
+
+/**
+ * Joins a call with any WebRTC party, over the app's own signalling. The package makes the offers and answers, and party A's is first.
+ * @overload
+ * @param {Credential} credential What the app's backend minted for this party.
+ * @param {RTCPeerConnection} peerConnection A new one, with `bundlePolicy: "max-bundle"`.
+ * @param {SignalledOptions} options
+ * @returns {SignalledCall}
+ */
+/**
+ * Joins a call with a party that does the same, over Meshline's messages. The app only adds and plays tracks.
+ * After a reload, join again with the same credential and a new connection.
+ * @overload
+ * @param {Credential} credential What the app's backend minted for this party, with the claim `pages`.
+ * @param {RTCPeerConnection} peerConnection A new one, with `bundlePolicy: "max-bundle"`.
+ * @param {Options} [options]
+ * @returns {Call}
+ */
+/**
+ * @param {Credential} credential
+ * @param {RTCPeerConnection} peerConnection
+ * @param {Options & Partial<SignalledOptions>} [options]
+ */
+export function join(credential, peerConnection, { sendDescription, ...options } = {}) {
+  if (sendDescription !== undefined) {
+    if (typeof sendDescription !== "function") throw new TypeError("`sendDescription` must be a function");
+    return new SignalledCall(credential, peerConnection, sendDescription);
+  }
+  if (!globalThis.crypto?.subtle) throw new TypeError("messages need WebCrypto, which a page has only by HTTPS; provide it, or give `sendDescription`");
+  if (isForLibrary(credential)) throw new TypeError("this token is for the library; mint one with the claim `pages`, or give `sendDescription`");
   return new Call(credential, peerConnection, options);
 }
+
+/**
+ * The same as `join` with the option `sendDescription`.
+ * @param {Credential} credential
+ * @param {RTCPeerConnection} peerConnection
+ * @param {SignalledOptions["sendDescription"]} sendDescription
+ */
+export const joinServer = (credential, peerConnection, sendDescription) => new SignalledCall(credential, peerConnection, sendDescription);
+
+/**
+ * The other party's description, as a party without this package must set it. A backend can do this for an app that knows
+ * nothing of Meshline.
+ * @param {Pick<Credential, "ice">} credential That of the party which gets the description, or a sidecar's answer.
+ * @param {Description} description
+ * @returns {Description}
+ */
+export const descriptionFor = ({ ice }, { type, sdp }) => ({ type, sdp: throughEdges(sdp, ice) });

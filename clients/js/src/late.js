@@ -1,6 +1,7 @@
 // Puts the worker that drops late media between a connection and its codecs.
 
 import { USUAL_DEADLINE_MS } from "./age.js";
+import { startWorker } from "./worker.js";
 
 /**
  * Gives a filter for `failOverTurn`, once its worker runs. `join` has one of its own.
@@ -31,7 +32,7 @@ export class LateFilter {
   constructor(signal, failed) {
     if (!globalThis.RTCRtpScriptTransform) return;
     this.loaded = new Promise((resolve, reject) => {
-      const worker = (this.#worker = new Worker(new URL("./age-worker.js", import.meta.url), { type: "module" }));
+      const worker = (this.#worker = startWorker());
       worker.onmessage = ({ data }) => (data === "late" ? this.count++ : resolve(undefined));
       worker.onerror = reject;
       signal.addEventListener("abort", () => worker.terminate());
@@ -43,6 +44,7 @@ export class LateFilter {
 
   /** A sender or receiver that has the app's own transform is left alone. @param {RTCPeerConnection} peer */
   watch(peer) {
+    if (!this.#worker) return;
     // The older interface, which excludes this one.
     if (Reflect.get(peer.getConfiguration(), "encodedInsertableStreams")) return;
     const attach = () => {

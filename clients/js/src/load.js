@@ -3,7 +3,7 @@
 // Each names itself and its age on its sockets. A relay has one socket for a party, and gives that name to the one that it closes.
 
 export class Load {
-  #id = crypto.getRandomValues(new Uint32Array(1))[0].toString(36);
+  #id = Math.floor(Math.random() * 2 ** 32).toString(36);
   #began = [performance.now(), Date.now()];
 
   get name() {

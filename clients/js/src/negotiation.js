@@ -22,6 +22,8 @@ export class Negotiation {
   ownIce;
   /** @type {string[]} The kinds of media that have gone both ways, on any connection of this call. See `hold.js`. */
   twoWay = [];
+  /** @type {{local: RTCSessionDescription | null, remote: RTCSessionDescription | null}} The current descriptions. React Native gives only the latest. */
+  current = { local: null, remote: null };
   #peer;
   #credential;
   #send;
@@ -58,7 +60,6 @@ export class Negotiation {
     this.#report = trouble;
     this.#candidates = candidates;
     peer.addEventListener("negotiationneeded", () => this.#queue(() => this.#renegotiate()));
-    peer.addEventListener("signalingstatechange", () => (this.ownIce = iceOf(peer.currentLocalDescription)));
   }
 
   get isOffering() {
@@ -117,14 +118,14 @@ export class Negotiation {
    */
   restartAlone(candidates, later = []) {
     return this.#queue(async () => {
-      const remote = this.#peer.currentRemoteDescription;
+      const remote = this.current.remote;
       if (!remote || (this.#isMeeting && this.isOffering)) return;
       // Given the choice, Firefox would now answer as the DTLS client, though it may be the server.
-      const isServer = /^a=setup:passive/m.test(this.#peer.currentLocalDescription?.sdp ?? "");
+      const isServer = /^a=setup:passive/m.test(this.current.local?.sdp ?? "");
       const sdp = IS_FIREFOX && isServer ? remote.sdp.replaceAll("a=setup:actpass", "a=setup:active") : remote.sdp;
       const isSet = this.#peer.signalingState === "have-local-offer";
       this.#isWithdrawn ||= isSet || this.#proposal !== undefined;
-      if (isSet) await this.#peer.setLocalDescription({ type: "rollback" });
+      if (isSet) await this.#peer.setLocalDescription({ type: "rollback", sdp: "" });
       // Firefox still takes itself for the offerer, and would refuse a restart that it had not asked for.
       if (isSet && IS_FIREFOX) await this.#answerAlone(sdp, []);
       await this.#restartAsAnswerer(sdp, candidates, later);
@@ -147,7 +148,7 @@ export class Negotiation {
     const prelude = (IS_FIREFOX && this.#bindings.release(sdp)) || (!this.#peer.remoteDescription && offHold(sdp, this.twoWay));
     if (prelude) await this.#answerAlone(prelude);
     await this.#setRemote("offer", sdp);
-    await this.#peer.setLocalDescription();
+    await this.#setAnswer();
     this.#noteDirections("currentDirection");
     this.#noteTwoWay(twoWayKinds(this.#peer.localDescription?.sdp));
     this.#sendLocal();
@@ -155,8 +156,24 @@ export class Negotiation {
 
   /** Sets a description as an offer, and answers it without a word to the other party. @param {string} sdp @param {string[]} [candidates] */
   async #answerAlone(sdp, candidates) {
-    await this.#setRemote("offer", withStreamIds(sdp, this.#peer.currentLocalDescription), candidates);
-    await this.#peer.setLocalDescription();
+    await this.#setRemote("offer", withStreamIds(sdp, this.current.local), candidates);
+    await this.#setAnswer();
+  }
+
+  async #setAnswer() {
+    try {
+      await this.#peer.setLocalDescription();
+    } catch (error) {
+      // An older binding of libwebrtc demands the argument.
+      if (!(error instanceof TypeError)) throw error;
+      await this.#peer.setLocalDescription(await this.#peer.createAnswer());
+    }
+    this.#noteCurrent();
+  }
+
+  #noteCurrent() {
+    this.current = { local: this.#peer.localDescription, remote: this.#peer.remoteDescription };
+    this.ownIce = iceOf(this.current.local);
   }
 
   /**
@@ -177,7 +194,7 @@ export class Negotiation {
   async #takeAnswer(sdp) {
     this.#lastOffer.hasTakenEffect = true;
     this.#noteTwoWay(twoWayKinds(sdp));
-    const [before, offered] = [this.#peer.currentLocalDescription, this.#peer.pendingLocalDescription].map(ufragOf);
+    const [before, offered] = [this.current.local, this.#peer.localDescription].map(ufragOf);
     if (IS_FIREFOX || before === offered) return this.#setRemote("answer", sdp);
     await this.#setRemote("answer", sdp, []);
     await this.#restartAsAnswerer(sdp, this.#candidates());
@@ -229,12 +246,13 @@ export class Negotiation {
   }
 
   /** @param {"offer" | "answer"} type @param {string} sdp */
-  #setRemote(type, sdp, candidates = this.#candidates()) {
-    const [before, offered] = [this.#peer.currentLocalDescription, this.#peer.pendingLocalDescription].map(ufragOf);
+  async #setRemote(type, sdp, candidates = this.#candidates()) {
+    const [before, offered] = [this.current.local, this.#peer.localDescription].map(ufragOf);
     if (type === "answer" && before && before !== offered) this.#generation++;
     const { ufrag, pwd } = this.#credential.ice;
     const ice = { ufrag: ufrag + (this.#generation || ""), pwd, candidates };
-    return this.#peer.setRemoteDescription({ type, sdp: throughEdges(sdp, ice) });
+    await this.#peer.setRemoteDescription({ type, sdp: throughEdges(sdp, ice) });
+    if (type === "answer") this.#noteCurrent();
   }
 
   /** @param {() => Promise<void>} step */

@@ -1,10 +1,11 @@
-// What `join` and `joinServer` share: a connection's way through the edges, and the sockets that tell of it.
+// What calls share, whoever carries their descriptions: a connection's way through the edges, and the sockets that tell of it.
 
 import { learn, withEdges } from "./credential.js";
 import { IS_FIREFOX } from "./description.js";
 import { Expiry } from "./expiry.js";
 import { Failover } from "./failover.js";
 import { Negotiation } from "./negotiation.js";
+import { Reach } from "./reach.js";
 import { Sockets } from "./sockets.js";
 
 /** @typedef {import("./credential.js").Edge} Edge */
@@ -24,6 +25,7 @@ const [EAGER_MS, STEADY_MS] = [80, 1000];
  * @property {(event: "admitted" | "route", route: Route) => void} routed
  * @property {(message: string) => void} trouble
  * @property {(message: string) => void} turnedAway
+ * @property {(message: string) => void} unreachable No edge has been reached in time. It is said once.
  * @property {() => void} badToken
  * @property {(message: any) => void} [message] Any other than a status.
  * @property {(edges: Edge[]) => void} [learned] All the relays that have been added since the credential was minted.
@@ -48,6 +50,7 @@ export class Transport {
   #learned;
   #incarnation;
   #hooks;
+  #reach;
 
   /**
    * @param {import("./credential.js").Credential} credential
@@ -64,11 +67,16 @@ export class Transport {
     this.#incarnation = incarnation;
     this.#hooks = hooks;
     this.expiry = new Expiry(credential);
+    this.#reach = new Reach(credential.iceServers ?? [], {
+      restart: () => this.failover.restart(this.failover.firstEdges(this.sockets.open)),
+      trouble: hooks.trouble,
+      unreachable: hooks.unreachable,
+    });
     this.sockets = new Sockets(this.#credential, {
       choose: (edges) => this.failover.choose(edges),
       question: (edge) => this.#question(edge),
       message: (edge, message) => (message.type === "status" ? this.#onStatus(edge, message) : hooks.message?.(message)),
-      opened: () => hooks.opened?.(),
+      opened: () => (this.#reach.noteSocket(), hooks.opened?.()),
       lost: (edge) => {
         // The edge has died or is draining, and the socket is the first to say so.
         this.failover.noteFailure(edge, this.sockets.open);
@@ -85,19 +93,26 @@ export class Transport {
   replace(peer) {
     const [{ edge }, { twoWay }] = [this.failover, this.negotiation];
     this.peer = peer;
+    this.#reach.noteConnection(peer);
     [this.negotiation, this.failover] = this.#drive();
     [this.failover.edge, this.negotiation.twoWay] = [edge, twoWay];
   }
 
   /** Follows the device to each new network, until the `signal` is aborted. @param {AbortSignal} signal */
   followNetwork(signal) {
-    globalThis.addEventListener?.("online", () => (this.sockets.close(), this.failover.restart()), { signal });
+    globalThis.addEventListener?.("online", () => this.noteNewNetwork(), { signal });
+  }
+
+  noteNewNetwork() {
+    this.sockets.close();
+    this.failover.restart();
   }
 
   /** @param {import("./arrivals.js").Arrivals} arrivals @param {any[]} stats */
   review(arrivals, stats) {
     this.failover.review(arrivals, stats, this.sockets.open, this.sockets.waitedMs(this.failover.edge));
     this.negotiation.review();
+    this.#reach.review(this.peer, stats, { hasBegun: this.negotiation.current.remote !== null, restarts: this.failover.restarts });
   }
 
   /** @returns {[Negotiation, Failover]} */

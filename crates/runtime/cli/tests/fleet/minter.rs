@@ -262,6 +262,20 @@ fn coturns_client_allocates_with_its_signed_name() {
     }
 }
 
+#[test]
+fn a_credential_has_turn_servers_on_its_own_terms_and_gets_new_ones_when_it_is_renewed() {
+    let mut fleet = Deployment::plan(&["london", "london", "paris"], ipv4, "--turn");
+    fleet.start();
+    let minter = Minter::start(&fleet, "");
+    let [old, _] = minter.mint(&with(ada_calls_bob(), "valid_s", json!(60)));
+    for credential in [minter.renew(&old).unwrap(), old] {
+        let at_home = credential.edges.iter().take(2).map(|it| format!("turn:{}:3478", it.address.ip()));
+        assert!(credential.ice_servers.iter().map(|it| it.urls[0].clone()).eq(at_home));
+        let name = &credential.ice_servers[0].username;
+        assert!(name.starts_with(&format!("{}v900f.", claims(&credential).exp)) && name.ends_with(":ada"));
+    }
+}
+
 /// A fleet with closed admin ports, of which only the file is followed.
 fn closed_fleet() -> Deployment {
     let fleet = Deployment::plan(&["london", "paris"], ipv4, "");

@@ -58,6 +58,14 @@ fn calls_in_browsers_outlive_holds_mutes_new_tracks_reloads_and_faults() {
 }
 
 #[test]
+fn each_kind_of_party_calls_each_other_kind_from_one_credential_and_outlives_an_edge() {
+    if !Command::new("unshare").args(["--map-root-user", "--net", "true"]).status().unwrap().success() {
+        return skip::for_lack_of("network namespaces");
+    }
+    passes(node_test().arg("test/pairs.mjs"));
+}
+
+#[test]
 fn the_example_sfu_numbers_a_seats_packets_on_when_its_page_joins_again() {
     passes(Command::new("go").args(["test", "-C", "../../examples/sfu", "-buildvcs=false"]));
 }

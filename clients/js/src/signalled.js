@@ -1,12 +1,13 @@
-// A page's call with a server that is behind a sidecar. A server can't read what pages say to each other, so the app
-// carries the descriptions, and there are no messages.
+// One party of a call whose descriptions the app carries. The other may be any WebRTC party, so there are no messages.
 
 import { watchArrivals } from "./arrivals.js";
+import { Emitter } from "./emitter.js";
+import { Interruptions } from "./interruptions.js";
 import { Load } from "./load.js";
 import { TICK_MS, Transport } from "./transport.js";
 
 /** @typedef {{type: "offer" | "answer", sdp: string}} Description */
-/** @typedef {Pick<import("./call.js").Events, "admitted" | "route" | "refused" | "error"> & {ended: {reason: "superseded"}}} ServerEvents */
+/** @typedef {Pick<import("./call.js").Events, "admitted" | "route" | "refused" | "error" | "interrupted" | "restored" | "gap"> & {ended: {reason: "superseded"}}} SignalledEvents */
 
 /** A description that the app has failed to carry is given to it again after the first of these, and then ever more slowly. */
 const [RETRY_MS, LONGEST_RETRY_MS] = [1000, 30_000];
@@ -14,16 +15,17 @@ const [RETRY_MS, LONGEST_RETRY_MS] = [1000, 30_000];
 /** A handshake that has taken the first of these in an admitted call may be going to an earlier load. That is sought until the second. */
 const [HANDSHAKE_MS, SEEK_UNTIL_MS] = [1500, 30_000];
 
-/** Between pages, an offer may fix the DTLS roles. A server expects the choice (RFC 5763). @param {Description} description */
+/** Between pages, an offer may fix the DTLS roles. Others expect the choice (RFC 5763). @param {Description} description */
 const asStandard = ({ type, sdp }) => ({
   type,
   sdp: type === "offer" ? sdp.replaceAll("a=setup:active", "a=setup:actpass") : sdp,
 });
 
-export class ServerCall {
+export class SignalledCall {
   /** @type {import("./call.js").Route | undefined} The way that this party's media takes, once the call is admitted. */
   route;
-  #events = new EventTarget();
+  #events = new Emitter();
+  #closed = new AbortController();
   #transport;
   #send;
   /** @type {Description[]} What the app has yet to carry, in order: at most an answer, and then an offer. */
@@ -46,6 +48,7 @@ export class ServerCall {
       status: (admission) => this.#onStatus(admission),
       routed: (name, route) => this.#emit(name, (this.route = route)),
       trouble,
+      unreachable: (message) => this.#emit("error", { message, code: "unreachable" }),
       turnedAway: trouble,
       badToken: () => void (this.route || this.#refuse({ reason: "credential", retryAfterMs: 0 })),
       rivalry: {
@@ -58,40 +61,64 @@ export class ServerCall {
     this.#run();
   }
 
-  /** Takes the server's answer, or an offer of its own. @param {Description} description */
-  handle({ type, sdp }) {
+  /**
+   * Takes the other party's offer or answer, as it made it. Its trickled candidates are of no use, and are ignored.
+   * @param {RTCSessionDescriptionInit | RTCIceCandidateInit} description
+   */
+  handle(description) {
+    const { type, sdp, candidate } = /** @type {RTCSessionDescriptionInit & RTCIceCandidateInit} */ (description);
+    if (candidate !== undefined) return;
+    if ((type !== "offer" && type !== "answer") || typeof sdp !== "string") {
+      return this.#emit("error", { message: "`handle` takes an object with the `type` offer or answer, and an `sdp`" });
+    }
     if (type === "answer") this.#outbox = [];
     this.#transport.negotiation.handle({ to: "", type, sdp });
   }
 
   /**
    * Listens for an event. Returns a function that stops listening.
-   * @template {keyof ServerEvents} Name
+   * @template {keyof SignalledEvents} Name
    * @param {Name} name
-   * @param {(event: ServerEvents[Name]) => void} listener
+   * @param {(event: SignalledEvents[Name]) => void} listener
    */
   on(name, listener) {
-    const handle = (/** @type {Event} */ event) => listener(/** @type {CustomEvent} */ (event).detail);
-    this.#events.addEventListener(name, handle);
-    return () => this.#events.removeEventListener(name, handle);
+    return this.#events.on(name, listener);
+  }
+
+  /** Says that the device is on another network. A page need not, since its browser does. */
+  networkChanged() {
+    this.#transport.noteNewNetwork();
   }
 
   /** Closes the peer connection. */
   hangUp() {
     this.#transport.sockets.sayHungUp();
+    this.#close();
+  }
+
+  /** React Native's connection changes its state only later. */
+  #close() {
+    this.#closed.abort();
     this.#transport.peer.close();
+  }
+
+  get #isOpen() {
+    return !this.#closed.signal.aborted && this.#transport.peer.signalingState !== "closed";
   }
 
   /** Runs until the connection is closed. */
   async #run() {
-    const [{ peer, sockets }, closed] = [this.#transport, new AbortController()];
+    const [{ peer, sockets }, closed, interruptions] = [this.#transport, this.#closed, new Interruptions()];
     const timer = setInterval(() => sockets.tick(), TICK_MS);
     sockets.tick();
     this.#transport.followNetwork(closed.signal);
     await watchArrivals(
       () => peer,
-      undefined,
-      (arrivals, stats) => this.#transport.review(arrivals, stats),
+      closed.signal,
+      (arrivals, stats) => {
+        this.#transport.review(arrivals, stats);
+        for (const [name, detail] of interruptions.eventsOf(arrivals)) this.#emit(name, detail);
+      },
     );
     closed.abort();
     clearInterval(timer);
@@ -100,7 +127,7 @@ export class ServerCall {
 
   /** @param {Description} description */
   #post(description) {
-    // The server has made a new offer, so it has no use for anything earlier.
+    // The other party has made a new offer, so it has no use for anything earlier.
     if (description.type === "answer") this.#outbox = [];
     if (this.#outbox.push(description) === 1) this.#carry(this.#outbox);
   }
@@ -108,7 +135,7 @@ export class ServerCall {
   /** Neither side can negotiate until these have arrived. @param {Description[]} outbox */
   async #carry(outbox) {
     let pauseMs = RETRY_MS;
-    while (outbox.length > 0 && outbox === this.#outbox && this.#transport.peer.signalingState !== "closed") {
+    while (outbox.length > 0 && outbox === this.#outbox && this.#isOpen) {
       try {
         await this.#send(outbox[0]);
         outbox.shift();
@@ -138,26 +165,17 @@ export class ServerCall {
   /** An edge keeps to the load that it hears. This is no hang-up, since the call goes on. */
   #giveWay() {
     this.#emit("ended", { reason: "superseded" });
-    this.#transport.peer.close();
+    this.#close();
   }
 
   /** @param {import("./call.js").Refusal} refusal */
   #refuse(refusal) {
     this.#emit("refused", refusal);
-    this.#transport.peer.close();
+    this.#close();
   }
 
-  /** @template {keyof ServerEvents} Name @param {Name} name @param {ServerEvents[Name]} detail */
+  /** @template {keyof SignalledEvents} Name @param {Name} name @param {SignalledEvents[Name]} detail */
   #emit(name, detail) {
-    if (this.#transport.peer.signalingState !== "closed") this.#events.dispatchEvent(new CustomEvent(name, { detail }));
+    if (this.#isOpen) this.#events.emit(name, detail);
   }
 }
-
-/**
- * Joins a call whose other party is a server with a sidecar. Party A makes the first offer.
- *
- * @param {import("./credential.js").Credential} credential
- * @param {RTCPeerConnection} peerConnection A new one, with `bundlePolicy: "max-bundle"` and no ICE servers.
- * @param {(description: Description) => unknown} send Takes one of this page's descriptions to the server. Give the server's to `handle`.
- */
-export const joinServer = (credential, peerConnection, send) => new ServerCall(credential, peerConnection, send);

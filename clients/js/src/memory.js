@@ -1,0 +1,19 @@
+// Where a call's state is kept, unless the app names a storage.
+
+/** @type {Map<string, string>} */
+const memory = new Map();
+
+/**
+ * A page's `sessionStorage`. Elsewhere it is this process's memory, and an app that is started again counts as a new tab.
+ * @returns {import("./storage.js").StateStorage}
+ */
+export const usualStorage = () =>
+  globalThis.sessionStorage ?? {
+    getItem: (key) => memory.get(key) ?? null,
+    setItem: (key, value) => void memory.set(key, value),
+    removeItem: (key) => void memory.delete(key),
+    key: (place) => [...memory.keys()][place] ?? null,
+    get length() {
+      return memory.size;
+    },
+  };

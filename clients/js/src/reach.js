@@ -1,0 +1,105 @@
+// What a party does when it reaches no edge: it tries the credential's TURN servers, and then tells the app.
+//
+// They are not used from the start, since every call would then take allocations that few need.
+// See journal/decisions/clients/one-way-to-join.md.
+
+/** An edge answers a check at once, whether or not the other party has come. By TCP that takes Chromium up to 1.3 s. */
+const TURN_AFTER_MS = 1500;
+
+/** The app is promised its error within 5 s. */
+const ERROR_AFTER_MS = 4000;
+
+/** A hidden page runs once a second. One that has stood still for longer can't blame the network for that time. */
+const LONGEST_STEP_MS = 1000;
+
+/**
+ * @typedef {object} Hooks
+ * @property {() => void} restart Restarts ICE, which gathers from the new servers.
+ * @property {(message: string) => void} trouble
+ * @property {(message: string) => void} unreachable
+ */
+
+export class Reach {
+  #servers;
+  #hooks;
+  #reviewedAt = performance.now();
+  /** For how long no socket has opened, and for how long ICE has sought an edge in vain. */
+  #dialledMs = 0;
+  #soughtMs = 0;
+  #hasHadSocket = false;
+  /** @type {number | undefined} The connection's count of ICE restarts when an edge last answered it, if one has. */
+  #answeredRestarts;
+  /** @type {Map<string, number>} What has come on each candidate pair. */
+  #counts = new Map();
+  #usesTurn = false;
+  /** The app is told once, and only before the first edge is reached. After that it has `interrupted`. */
+  #mayTell = true;
+
+  /** @param {RTCIceServer[]} servers @param {Hooks} hooks */
+  constructor(servers, hooks) {
+    this.#servers = servers;
+    this.#hooks = hooks;
+  }
+
+  noteSocket() {
+    this.#hasHadSocket = true;
+  }
+
+  /** This `peer` replaces the last, and needs whatever that did. @param {RTCPeerConnection} peer */
+  noteConnection(peer) {
+    [this.#soughtMs, this.#answeredRestarts, this.#counts] = [0, undefined, new Map()];
+    if (this.#usesTurn) this.#addServers(peer);
+  }
+
+  /**
+   * @param {RTCPeerConnection} peer
+   * @param {any[]} stats
+   * @param {{hasBegun: boolean, restarts: number}} ice Whether the connection has its candidates, and how often it was restarted.
+   */
+  review(peer, stats, { hasBegun, restarts }) {
+    const stepMs = Math.min(performance.now() - this.#reviewedAt, LONGEST_STEP_MS);
+    this.#reviewedAt = performance.now();
+    const isFirstAnswer = this.#answeredRestarts === undefined && ["connected", "completed"].includes(peer.iceConnectionState);
+    if (this.#hasAnythingCome(stats) || isFirstAnswer) [this.#answeredRestarts, this.#mayTell] = [restarts, false];
+    this.#soughtMs = hasBegun && restarts !== this.#answeredRestarts ? this.#soughtMs + stepMs : 0;
+    if (!this.#hasHadSocket) this.#dialledMs += stepMs;
+
+    if (this.#soughtMs > TURN_AFTER_MS && !this.#usesTurn && this.#servers.length > 0) {
+      this.#usesTurn = true;
+      if (this.#addServers(peer)) this.#hooks.restart();
+    }
+    if (this.#dialledMs > ERROR_AFTER_MS && !this.#hasHadSocket) this.#tell("no edge can be reached: none of their WebSockets opens");
+    else if (this.#soughtMs > ERROR_AFTER_MS) {
+      const turn = this.#usesTurn ? "or TURN" : "and the credential has no `iceServers`";
+      this.#tell(`no edge can be reached: none answers by UDP, TCP ${turn}`);
+    }
+  }
+
+  /** @param {any[]} stats */
+  #hasAnythingCome(stats) {
+    const [before, pairs] = [this.#counts, stats.filter((it) => it.type === "candidate-pair")];
+    // A report may leave the pairs out while a description is set.
+    if (pairs.length === 0) return false;
+    this.#counts = new Map(pairs.map((it) => [it.id, Number(it.responsesReceived ?? 0) + Number(it.bytesReceived ?? 0)]));
+    return [...this.#counts].some(([id, count]) => count > (before.get(id) ?? 0));
+  }
+
+  /** Says whether the connection took them. @param {RTCPeerConnection} peer */
+  #addServers(peer) {
+    // React Native has no `getConfiguration`.
+    const configuration = peer.getConfiguration?.() ?? { bundlePolicy: "max-bundle" };
+    try {
+      peer.setConfiguration({ ...configuration, iceServers: [...(configuration.iceServers ?? []), ...this.#servers] });
+      return true;
+    } catch (error) {
+      this.#hooks.trouble(`the connection does not take the credential's \`iceServers\`: ${error}`);
+      return false;
+    }
+  }
+
+  /** @param {string} message */
+  #tell(message) {
+    if (this.#mayTell) this.#hooks.unreachable(message);
+    this.#mayTell = false;
+  }
+}
