@@ -22,7 +22,10 @@ export function createBackend(minter) {
   const positions = new Map();
   /** @type {Map<string, NodeJS.Timeout>} For each device that has no stream, what will take it out of its call. */
   const absences = new Map();
-  const board = new Switchboard((user) => streams.forEach((device, stream) => device.user === user && tell(device, stream)));
+  const board = new Switchboard(
+    (user) => streams.forEach((device, stream) => device.user === user && tell(device, stream)),
+    (user) => [...streams.values()].filter((device) => device.user === user),
+  );
 
   /** @param {Device} device @param {Response} stream */
   function tell(device, stream) {

@@ -6,10 +6,13 @@
 /** For how long devices ring, and for how long they are then told how a call ended. */
 const [RING_MS, REMEMBER_MS] = [120_000, 120_000];
 
+/** Time for a device to connect, as after a reload or a push, before the caller is told that the user has none. */
+const WAKE_MS = 5000;
+
 /** @typedef {{id: string, user: string}} Device */
 /** @typedef {import("../../clients/js/src/index.js").Credential} Credential */
 /** @typedef {{call: string, a: Credential, b: Credential}} Minted */
-/** @typedef {"declined" | "cancelled" | "unanswered" | "hung-up"} Ending */
+/** @typedef {"declined" | "cancelled" | "unanswered" | "unavailable" | "busy" | "hung-up"} Ending */
 /** @typedef {{minted: Minted, caller: Device, callee: string, winner?: Device, ending?: Ending}} Call */
 
 /**
@@ -26,10 +29,15 @@ export class Switchboard {
   /** @type {Map<string, Call>} Oldest first. */
   #calls = new Map();
   #onChange;
+  #devicesOf;
 
-  /** @param {(user: string) => void} onChange Called when the views of a user's devices may have changed. */
-  constructor(onChange) {
+  /**
+   * @param {(user: string) => void} onChange Called when the views of a user's devices may have changed.
+   * @param {(user: string) => Device[]} devicesOf Those that are connected.
+   */
+  constructor(onChange, devicesOf) {
     this.#onChange = onChange;
+    this.#devicesOf = devicesOf;
   }
 
   /** Returns false if the `caller` is in a call already. @param {Device} caller @param {string} callee @param {Minted} minted */
@@ -41,8 +49,12 @@ export class Switchboard {
     /** @type {Call} */
     const call = { minted, caller, callee };
     this.#calls.set(minted.call, call);
-    setTimeout(() => call.winner || call.ending || this.#change(call, { ending: "unanswered" }), RING_MS).unref();
-    return this.#change(call, {});
+    const giveUp = (/** @type {Ending} */ ending) => call.winner || call.ending || this.#change(call, { ending });
+    setTimeout(() => giveUp("unanswered"), RING_MS).unref();
+    const devices = this.#devicesOf(callee);
+    if (devices.length === 0) setTimeout(() => this.#devicesOf(callee).length > 0 || giveUp("unavailable"), WAKE_MS).unref();
+    const isBusy = devices.length > 0 && devices.every((device) => this.view(device).credential);
+    return this.#change(call, isBusy ? { ending: "busy" } : {});
   }
 
   /** Returns whether this `device` has won. @param {Device} device @param {string} name */

@@ -1,10 +1,14 @@
 // This device's end of one call: its microphone and camera, and all that the page does with Meshline.
 
 import { join } from "../../../clients/js/src/index.js"; // In your app: from "meshline"
+import { Chat } from "./chat.js";
 
 export class Line {
   /** @type {import("../../../clients/js/src/index.js").MeshlineCall | undefined} */
   call;
+  chat;
+  /** The other party's audio has stopped. */
+  isInterrupted = false;
   /** What this device sends, and what it is sent. */
   near = new MediaStream();
   far = new MediaStream();
@@ -14,25 +18,37 @@ export class Line {
   #video;
   #isClosed = false;
   #wantsCamera = false;
+  #credential;
   #on;
 
-  /** @param {{change: () => void, end: (reason: string) => void, problem: (text: string) => void}} on */
-  constructor(on) {
+  /**
+   * @param {import("../../../clients/js/src/index.js").Credential} credential
+   * @param {{change: () => void, end: (reason: string) => void, problem: (text: string) => void}} on
+   */
+  constructor(credential, on) {
+    this.#credential = credential;
     this.#on = on;
+    this.chat = new Chat(credential.call, on.change);
+    this.#open();
   }
 
   get isConnected() {
     return this.#peer?.connectionState === "connected";
   }
 
-  /** @param {import("../../../clients/js/src/index.js").Credential} credential */
-  async open(credential) {
+  async #open() {
     const microphone = await this.#capture("microphone", { audio: true });
     if (this.#isClosed) return microphone?.stop();
     // The other page judges the call by its audio, so silence is sent in place of none.
     this.near.addTrack(microphone ?? silence());
     const newConnection = () => this.#newConnection();
-    this.call = join(credential, newConnection(), { newConnection, window: 256 });
+    this.call = join(this.#credential, newConnection(), { newConnection, window: 256 });
+    this.chat.follow(this.call);
+    // A reload leaves the camera as it was.
+    if (sessionStorage.getItem("camera") === this.#credential.call && !this.#wantsCamera) this.toggleCamera();
+    this.call.on("interrupted", () => ((this.isInterrupted = true), this.#on.change()));
+    this.call.on("restored", () => ((this.isInterrupted = false), this.#on.change()));
+    this.call.on("error", ({ code }) => code === "unreachable" && this.#on.problem("This network does not let the call through. Still trying."));
     this.call.on("admitted", this.#on.change);
     this.call.on("route", this.#on.change);
     this.call.on("refused", ({ reason }) => this.#on.problem(`The call was refused: ${reason}.`));
@@ -52,6 +68,7 @@ export class Line {
       track.stop();
     }
     this.#wantsCamera = !!camera;
+    sessionStorage.setItem("camera", camera ? this.#credential.call : "");
     if (camera) {
       this.near.addTrack(camera);
       this.#send(camera);

@@ -15,6 +15,8 @@ const WORDS = {
   declined: "Declined",
   cancelled: "Cancelled",
   unanswered: "No answer",
+  unavailable: "Not signed in",
+  busy: "Busy",
   "hung-up": "Call ended",
 };
 
@@ -29,6 +31,8 @@ let view = { state: "idle" };
 let latest = view;
 /** @type {Line | undefined} */
 let line;
+/** @type {import("./chat.js").Chat | undefined} That of this call or the last, whose last messages may come after its end. */
+let chat;
 /** @type {string | undefined} The call that this device has left, which the backend may not know yet. */
 let left;
 
@@ -68,10 +72,11 @@ function leave(reason) {
 function show(next) {
   if (next.credential?.call !== view.credential?.call) {
     line?.close();
-    line = next.credential && new Line({ change: render, end: leave, problem: complain });
-    if (next.credential) line?.open(next.credential);
+    line = next.credential && new Line(next.credential, { change: render, end: leave, problem: complain });
+    chat = line?.chat ?? chat;
   }
   view = next;
+  sessionStorage.setItem("talking", JSON.stringify(view.state === "talking" ? { user, device, view } : {}));
   render();
 }
 
@@ -84,7 +89,7 @@ function render() {
     me: user,
     peer,
     avatar: [...new Intl.Segmenter().segment(peer)][0]?.segment ?? "",
-    status: line?.isConnected ? "Connected" : WORDS[state],
+    status: line?.isInterrupted ? "Reconnecting…" : line?.isConnected ? "Connected" : WORDS[state],
     "last-peer": peer,
     outcome: WORDS[state],
     edge: route?.edge ?? "",
@@ -102,8 +107,11 @@ function render() {
     camera: line,
     "hang-up": line,
     route,
+    chat: line?.call,
+    messages: !isRinging && chat?.lines.length,
   };
   for (const [id, isShown] of Object.entries(shown)) element(id).hidden = !isShown;
+  renderChat();
   element("camera").ariaPressed = String(!!line?.near.getVideoTracks().length);
   for (const side of /** @type {const} */ (["near", "far"])) {
     const [video, stream] = [/** @type {HTMLVideoElement} */ (element(side)), line?.[side] ?? null];
@@ -112,7 +120,22 @@ function render() {
   }
 }
 
+function renderChat() {
+  const [list, lines] = [element("messages"), chat?.lines ?? []];
+  const isLonger = lines.length > list.children.length;
+  while (list.children.length > lines.length) list.lastChild?.remove();
+  for (const [place, { text, state }] of lines.entries()) {
+    const item = list.children[place] ?? list.appendChild(document.createElement("li"));
+    if (item.textContent !== text) item.textContent = text;
+    item.className = state;
+  }
+  if (isLonger) list.scrollTop = list.scrollHeight;
+}
+
 function follow() {
+  // A reload goes on with its call, though the backend may have restarted and forgotten that.
+  const last = JSON.parse(sessionStorage.getItem("talking") ?? "{}");
+  if (last.user === user && last.device === device) show(last.view);
   const [latitude, longitude] = (address.get("at") ?? "51.5,-0.1").split(",");
   new EventSource(`/api/views?${new URLSearchParams({ user, device, latitude, longitude })}`).onmessage = ({ data }) => {
     latest = JSON.parse(data);
@@ -130,7 +153,29 @@ element("answer").onclick = () => ask("answer");
 element("decline").onclick = () => ask("decline");
 element("camera").onclick = () => line?.toggleCamera();
 element("hang-up").onclick = () => leave("hung-up");
-addEventListener("click", () => complain(""), { capture: true });
+element("chat").onsubmit = (event) => {
+  event.preventDefault();
+  const field = /** @type {HTMLInputElement} */ (element("text"));
+  try {
+    if (line?.call) line.chat.send(line.call, field.value);
+    field.value = "";
+  } catch (error) {
+    complain(`That was not sent: ${/** @type {Error} */ (error).message}.`);
+  }
+};
+
+/** @type {EventTarget | null} */
+let clicked = null;
+addEventListener(
+  "click",
+  (event) => {
+    // The second half of a double click must not press the button that the first has put in that place.
+    if (event.detail > 1 && event.target !== clicked) return event.stopPropagation(), event.preventDefault();
+    clicked = event.target;
+    complain("");
+  },
+  { capture: true },
+);
 
 render();
 if (user) follow();
