@@ -11,11 +11,14 @@ use daemon::admin::Console;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use wire::RelayId;
+use wire::{RelayId, UserId};
 
 use crate::Playground;
 use crate::links::Links;
 use crate::rounds::{Rounds, Visit};
+
+/// `meshline trace --user` has the rest.
+const MOST_CALLS_OF_A_USER: usize = 50;
 
 type Shared = State<Arc<Fleet>>;
 type Answer = Result<Json<Value>, (StatusCode, String)>;
@@ -54,6 +57,7 @@ pub fn router(console: Console, lab: Option<Box<dyn Playground>>) -> Router {
         .route("/api/sites/{site}", get(site))
         .route("/api/calls/{call}", get(call))
         .route("/api/records/{call}", get(record))
+        .route("/api/users/{user}", get(user))
         .route("/api/lab/fault", post(fault))
         .route("/api/lab/call/{from}/{to}", post(new_call))
         .with_state(Arc::new(Fleet {
@@ -124,6 +128,22 @@ async fn call(State(fleet): Shared, Path(call): Path<String>, Query(given): Quer
 
 async fn record(State(fleet): Shared, Path(call): Path<String>) -> Answer {
     answer(move || Ok(json!(fleet.console.record(&call)))).await
+}
+
+/// A user's latest calls, as far as relays have logged them.
+async fn user(State(fleet): Shared, Path(user): Path<String>) -> Answer {
+    answer(move || {
+        let query = daemon::records::Query::of_user(UserId::named(&user));
+        let answers = fleet.console.ask_all(&[], |relay| relay.history(&query)).into_values().flatten();
+        let mut reports = relay::reports(answers.flat_map(|found| found.lines));
+        reports.sort_by_key(|it| *it.period.start());
+        let rows = reports.iter().rev().take(MOST_CALLS_OF_A_USER).map(|it| {
+            let is_refused = it.record.is_none() && it.unlogged.is_empty();
+            json!({ "call": it.call, "began": it.period.start(), "is_refused": is_refused })
+        });
+        Ok(rows.collect())
+    })
+    .await
 }
 
 async fn fault(State(fleet): Shared, line: String) -> Answer {

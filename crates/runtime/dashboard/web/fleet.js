@@ -63,6 +63,13 @@ export class Fleet {
     Object.assign(this, { calls, news });
   }
 
+  /** The site that a person means by a name: its own, or one of its relays'. Case and punctuation do not matter. @param {string} name */
+  siteNamed(name) {
+    const plain = (/** @type {string} */ text) => text.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
+    const find = (/** @type {string} */ text) => this.sites.get(text) ?? [...this.sites.values()].find((site) => plain(site.name) === plain(text));
+    return find(name) ?? find(name.replace(/[/ -]\d{1,3}$/, ""));
+  }
+
   link(a, b) {
     return this.#byEnds.get(key(a, b));
   }

@@ -54,9 +54,18 @@ function keepFresh(path, take) {
   });
 }
 
+/** A person may type an address whose % begins no escape. @param {string} part */
+function decode(part) {
+  try {
+    return decodeURIComponent(part);
+  } catch {
+    return part;
+  }
+}
+
 /** Follows whatever the page's address names. */
 function choose() {
-  const [kind, ...names] = location.hash.slice(1).split("/").map(decodeURIComponent);
+  const [kind, ...names] = location.hash.slice(1).split("/").map(decode);
   const chosen = (choice = {});
   following?.abort();
   following = new AbortController();
@@ -90,6 +99,8 @@ async function askCall(chosen) {
   if (legs.some((leg) => leg.stage !== "hung-up")) Object.assign(chosen, { searches: 0, record: null });
   else if (!chosen.record?.is_complete && (chosen.searches = (chosen.searches ?? 0) + 1) <= SEARCHES)
     chosen.record = await get(`records/${encodeURIComponent(chosen.call)}`);
+  // What names no call may name a user.
+  if (!legs.length && chosen.record === null) chosen.history ??= await get(`users/${encodeURIComponent(chosen.call)}`);
 }
 
 function toast(content) {
@@ -117,7 +128,8 @@ $("#search").onsubmit = (event) => {
   event.preventDefault();
   const query = event.target.elements.query.value.trim();
   const before = location.hash;
-  location.hash = address(fleet.sites.has(query) ? "site" : "call", query);
+  const site = fleet.siteNamed(query);
+  location.hash = site ? address("site", site.name) : address("call", query);
   if (location.hash === before) choose();
   event.target.reset();
 };

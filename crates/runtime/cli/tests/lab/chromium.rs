@@ -63,6 +63,11 @@ impl Browser {
         self.ask("Page.navigate", json!({ "url": url }));
     }
 
+    pub fn resize(&mut self, width: u32, height: u32) {
+        let metrics = json!({ "width": width, "height": height, "deviceScaleFactor": 1, "mobile": false });
+        self.ask("Emulation.setDeviceMetricsOverride", metrics);
+    }
+
     pub fn evaluate(&mut self, script: &str) -> Value {
         let script = json!({ "expression": script, "returnByValue": true, "awaitPromise": true });
         self.ask("Runtime.evaluate", script)["result"]["value"].take()

@@ -145,6 +145,34 @@ fn a_call_that_was_sought_too_early_is_found_and_a_link_between_dark_sites_is_no
 }
 
 #[test]
+fn a_visitor_with_a_low_screen_finds_sites_and_relays_and_sees_a_calls_backup_and_its_legend() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let url = format!("{}/#call/50%", lab.cluster()["dashboard"].as_str().unwrap());
+    let mut page = Browser::open(&url, &[]);
+    page.resize(1_366, 650);
+    page.await_text("#inspector", "50%No relay has this call");
+    for (query, site) in [("New York", "new-york"), ("london/1", "london"), ("Paris-0", "paris")] {
+        page.click("#search input");
+        page.type_in(&format!("{query}\r"));
+        page.await_text("#inspector", &format!("{site}Site"));
+    }
+
+    page.evaluate(
+        "Object.assign(phone.elements.from, { value: 'london' }); phone.elements.to.value = 'new-york'",
+    );
+    page.click("#phone [name=dial]");
+    page.await_text(".way.backup", "paris");
+    page.await_text("#legend", "the call's pathits backup");
+    let is_seen = "{
+        const end = document.querySelector('.way.backup').lastElementChild, { x, y, height } = end.getBoundingClientRect();
+        end.contains(document.elementFromPoint(x + 20, y + height - 1));
+    }";
+    assert_eq!(page.evaluate(is_seen), true);
+    assert_eq!(page.errors, [json!(null); 0]);
+}
+
+#[test]
 fn a_slow_link_stays_among_the_troubles_and_a_leaders_death_leaves_its_site_up() {
     let _turn = take_turn();
     let lab = Lab::start(&["--redb"]);

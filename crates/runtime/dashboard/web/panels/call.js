@@ -4,11 +4,12 @@ import { h } from "../dom.js";
 import { delayOf, silence, siteOf, trouble, works } from "../fleet.js";
 import { count, millis, percent } from "../metrics.js";
 import { address, challenges, harm, section, tiles, title } from "./parts.js";
-import { recordPanel } from "./record.js";
+import { recordPanel, userPanel } from "./record.js";
 
-export function callPanel({ fleet, call, legs, leg, record, packets }) {
+export function callPanel({ fleet, call, legs, leg, record, packets, history }) {
   if (record) return recordPanel(record);
-  if (!leg) return title(call, record === null ? "No relay has this call, or its record." : "Looking…");
+  if (!leg && history?.length) return userPanel(call, history);
+  if (!leg) return title(call, history ? "No relay has this call, or its record, or an ended call of such a user." : "Looking…");
   const far = legs.find((other) => other.party !== leg.party && other.edge === leg.far_edge);
   const ends = [leg.edge, leg.far_edge].filter(Boolean).map(siteOf);
   const heading = title(ends.join(" ⇄ "), `${leg.video_kbps > 0 ? "Video" : "Audio"} call ${leg.call}`);

@@ -31,7 +31,7 @@ export function totals({ fleet }) {
   ];
 }
 
-export function legend({ metric }) {
+export function legend({ metric, leg }) {
   const choice = ([name, each]) =>
     h("button", { "data-metric": name, "aria-pressed": `${each === metric}` }, name);
   return [
@@ -39,7 +39,10 @@ export function legend({ metric }) {
     h("span.scale", "0", h("span.ramp", { style: `background: ${GRADIENT}` }), metric.write(metric.worst)),
     h("span.dashed.bad", "down"),
     h("span.dashed.warn", "slow, lossy or congested"),
-    h("span.dashed.move", "on trial"),
+    h("span.dashed.move", "on trial: just failed, so avoided"),
+    h("span.spot.warn", "a relay is not ready"),
+    h("span.spot.bad", "a dark site"),
+    leg && [h("span.solid.good", "the call's path"), h("span.dotted.backup", "its backup")],
   ];
 }
 

@@ -1,9 +1,9 @@
-// A call that has ended: what each party received, and where it was.
+// Calls that have ended: what each party of one received, and where it was; or a user's list of them.
 
 import { h } from "../dom.js";
 import { siteOf } from "../fleet.js";
 import { count, percent } from "../metrics.js";
-import { challenges, section, tiles, title } from "./parts.js";
+import { address, challenges, section, tiles, title } from "./parts.js";
 
 const name = (party) => `party ${party.toUpperCase()}`;
 const culprit = (blame) => (blame === "overlay" ? "the overlay" : `${name(blame["last-mile"])}'s last mile`);
@@ -59,3 +59,12 @@ const placementRow = ({ after_s, cause, edge, path }) =>
     h("span.wide", h("b", edge), path.slice(1).map((site) => ` › ${site}`)),
     h(cause.endsWith("failed") ? "span.bad" : "span.dim", cause.replace("-", " ")),
   );
+
+/** @param {string} user @param {{call: string, began: number, is_refused: boolean}[]} history Newest first. */
+export function userPanel(user, history) {
+  const rows = history.map(({ call, began, is_refused }) => {
+    const when = h("span.wide", new Date(began * 1000).toLocaleString());
+    return is_refused ? h("div.row", when, h("span.bad", "refused")) : h("a.row", { href: address("call", call) }, when, h("span.dim", call));
+  });
+  return [title(user, "User"), section("Calls", "newest first", rows)];
+}
