@@ -63,10 +63,10 @@ export class SignalledCall {
 
   /**
    * Takes the other party's offer or answer, as it made it. Its trickled candidates are of no use, and are ignored.
-   * @param {RTCSessionDescriptionInit | RTCIceCandidateInit} description
+   * @param {RTCSessionDescriptionInit | RTCIceCandidateInit | null} description
    */
   handle(description) {
-    const { type, sdp, candidate } = /** @type {RTCSessionDescriptionInit & RTCIceCandidateInit} */ (description);
+    const { type, sdp, candidate } = /** @type {RTCSessionDescriptionInit & RTCIceCandidateInit} */ (description ?? { candidate: null });
     if (candidate !== undefined) return;
     if ((type !== "offer" && type !== "answer") || typeof sdp !== "string") {
       return this.#emit("error", { message: "`handle` takes an object with the `type` offer or answer, and an `sdp`" });

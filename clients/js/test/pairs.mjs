@@ -2,7 +2,8 @@
 //
 //     test/isolated node --test --test-reporter=spec test/pairs.mjs
 //
-// With ALL=1 each kind calls each, and each party's edge is killed. On a quiet machine, set LONGEST_GAP_MS=500.
+// With ALL=1 each kind calls each, and each party's edge is killed. That takes minutes, and holds gaps to their limits, so it needs
+// a quiet machine. ONLY=WORDS runs the cases that have those in their titles.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -14,8 +15,8 @@ import { until } from "./lab.mjs";
 
 const IS_LONG = Boolean(process.env.ALL);
 
-/** For a machine that may be busy. Without a standby or the package, libwebrtc takes over 3.5 s. */
-const LONGEST_GAP_MS = Number(process.env.LONGEST_GAP_MS ?? 3000);
+/** The limit of any gap in the short form, which must pass on a busy machine. */
+const BUSY_GAP_MS = 10_000;
 
 const KINDS = [Page, Phone, Server, TurnUser];
 const EACH_TWO = [[Page, Phone], [Phone, Server], [Server, TurnUser], [TurnUser, Page], [Page, Server], [TurnUser, Phone]];
@@ -28,13 +29,13 @@ const a = (Kind, settings) => Object.assign(new Kind(), settings);
 const allHear = (parties) => Promise.all(parties.map((it) => it.hears()));
 
 /** Does `harm` to a call, and holds its gaps to the limit. */
-async function outlives(t, parties, what, harm) {
+async function outlives(t, parties, what, limitMs, harm) {
   const began = performance.now();
   await harm();
   await allHear(parties);
   const gaps = parties.map((it) => it.gapSince(began));
   t.diagnostic(`${what}: gaps of ${gaps.join(" and ")} ms`);
-  assert.ok(gaps.every((it) => it < LONGEST_GAP_MS), `${what}: gaps of ${gaps} ms`);
+  assert.ok(gaps.every((it) => it < (IS_LONG ? limitMs : BUSY_GAP_MS)), `${what}: gaps of ${gaps} ms`);
   assert.deepEqual(parties.flatMap((it) => it.errors), []);
 }
 
@@ -58,7 +59,7 @@ test("one credential and one `join`", async (suite) => {
     await fleet.recover();
     await isPrepared(party);
     const edge = await until("an edge", () => party.edge());
-    await outlives(t, parties, `the edge of ${party.credential.party} is killed`, async () => {
+    await outlives(t, parties, `the edge of ${party.credential.party} is killed`, 1000, async () => {
       await fleet.kill(edge);
       await until("another edge", async () => ![edge, undefined].includes(await party.edge()));
     });
@@ -92,13 +93,17 @@ test("one credential and one `join`", async (suite) => {
       const [phone] = parties;
       await allHear(parties);
       if (when.startsWith("later")) phone.findCellular();
-      if (when.endsWith("says")) await outlives(t, parties, "the app says so", () => phone.ask("networkChanged").then(() => sleep(2000)));
+      if (when.endsWith("says")) {
+        // On Linux, libwebrtc looks for new interfaces every 2 s.
+        await sleep(2500);
+        await outlives(t, parties, "the app says so", 500, () => phone.ask("networkChanged").then(() => sleep(2000)));
+      }
       await isPrepared(phone);
       // By then libwebrtc has given up the pairs that it does not need.
       if (IS_LONG) await sleep(15_000);
       // It has no reason to prefer either interface.
       if (phone.latest.from !== phone.wifi.ip) [phone.wifi, phone.cellular] = [phone.cellular, phone.wifi];
-      await outlives(t, parties, "the network changes", async () => {
+      await outlives(t, parties, "the network changes", /all along|says/.test(when) ? 500 : 3000, async () => {
         phone.wifi[how]();
         if (when === "only then") (phone.findCellular(), await phone.ask("networkChanged"));
         await until("the other network", () => phone.latest.from === phone.cellular.ip);
@@ -110,12 +115,20 @@ test("one credential and one `join`", async (suite) => {
     wallPagesIn(t, ONLY_TLS);
     const parties = await call(a(Page, { way: "messages" }), a(Phone, { way: "messages" }));
     await allHear(parties);
-    t.diagnostic(JSON.stringify(parties[0].events));
+    t.diagnostic(`it was admitted after ${(await parties[0].event("admitted")).afterMs} ms`);
     assert.equal(parties[0].latest.by, "tls");
     // On a busy machine it may have been told that it had not connected yet.
     parties[0].events = parties[0].events.filter(({ code }) => code !== "unreachable");
     await killEdge(t, parties, parties[0]);
   });
+
+  if (IS_LONG) {
+    await story("a page whose network begins to pass only TLS goes on", async (t, call) => {
+      const parties = await call(a(Page), a(Server));
+      await allHear(parties);
+      await outlives(t, parties, "the firewall closes", 5000, () => (wallPagesIn(t, ONLY_TLS), until("TLS", () => parties[0].latest.by === "tls")));
+    });
+  }
 
   await story("a phone that may use only TURN's port connects", async (t, call) => {
     const prepare = function () {
@@ -130,6 +143,7 @@ test("one credential and one `join`", async (suite) => {
     const { code, afterMs } = await parties[0].event("error").finally(() => shell("nft delete table inet wall"));
     t.diagnostic(`it was told after ${afterMs} ms`);
     assert.equal(code, "unreachable");
+    assert.ok(afterMs < (IS_LONG ? 5000 : BUSY_GAP_MS), `${afterMs} ms`);
     await allHear(parties);
     assert.deepEqual(parties.map((it) => it.errors.length), [1, 0]);
   });

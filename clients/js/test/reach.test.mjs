@@ -1,0 +1,117 @@
+// When `join` turns to TURN, and when it says that it reaches no edge. The connection and the edges are fakes, and time is virtual.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate as turn } from "node:timers/promises";
+import { descriptionFor, join } from "../src/index.js";
+
+const STEP_MS = 20;
+
+let now = 0;
+performance.now = () => now;
+
+const edges = [{ name: "london/0", id: { site: 0, index: 0 }, address: "192.0.2.1:7400", web: "wss://london-0.example.com" }];
+const ice = { ufrag: "u", pwd: "p", candidates: ["candidate:1 1 udp 1 192.0.2.1 7400 typ host"] };
+const TURN = [{ urls: ["turns:london-0.example.com:443?transport=tcp"], username: "1f:ada", credential: "secret" }];
+const OFFER = { type: "offer", sdp: "a=ice-ufrag:theirs\r\na=ice-pwd:theirs\r\na=mid:0\r\na=candidate:9 1 udp 1 10.0.0.1 1 typ host\r\n" };
+
+/** It has only what React Native's has. Its checks are answered while the `network` lets them through. */
+class Connection extends EventTarget {
+  signalingState = "stable";
+  /** The servers that it was given, and those that it has gathered from. */
+  servers = [];
+  gathered = [];
+  #answers = 0;
+  getSenders = () => [];
+  getTransceivers = () => [];
+  addIceCandidate = async () => {};
+  setConfiguration = ({ iceServers }) => (this.servers = iceServers);
+  setRemoteDescription = async (description) => (this.remoteDescription = description);
+  setLocalDescription = async () => ((this.localDescription = { type: "answer", sdp: "" }), (this.gathered = this.servers));
+  close() {}
+
+  async getStats() {
+    const isOpen = this.network === "open" || (this.network === "only TURN" && this.gathered.length > 0);
+    if (isOpen && this.localDescription) this.#answers++;
+    return [{ type: "candidate-pair", id: "pair", responsesReceived: this.#answers }];
+  }
+}
+
+function start(t, network, iceServers = TURN) {
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const [peer, errors] = [Object.assign(new Connection(), { network }), []];
+  globalThis.WebSocket = class {
+    static OPEN = 1;
+    constructor() {
+      if (peer.network !== "shut") queueMicrotask(() => ((this.readyState = 1), this.onopen?.()));
+    }
+    send() {
+      queueMicrotask(() => this.onmessage?.({ data: '{"type": "status"}' }));
+    }
+    close() {}
+  };
+  const call = join({ party: "b", token: "", edges, ice, iceServers }, peer, { sendDescription() {} });
+  call.on("error", (error) => errors.push(error));
+  t.after(() => call.hangUp());
+  const run = async (ms) => {
+    for (const end = now + ms; now < end; await turn()) (now += STEP_MS), t.mock.timers.tick(STEP_MS);
+  };
+  return { peer, call, errors, run };
+}
+
+test("a party that rings for long, and then reaches its edge, takes no allocation and gets no error", async (t) => {
+  const { peer, call, errors, run } = start(t, "open");
+  await run(30_000);
+  call.handle(OFFER);
+  await run(30_000);
+  assert.deepEqual([peer.servers, errors], [[], []]);
+});
+
+test("a party that reaches only TURN gathers from it within 2 s, and gets no error", async (t) => {
+  const { peer, call, errors, run } = start(t, "only TURN");
+  call.handle(OFFER);
+  await run(2000);
+  assert.deepEqual(peer.gathered, TURN);
+  await run(30_000);
+  assert.deepEqual([peer.servers, errors], [TURN, []]);
+});
+
+test("a party that moves to such a network does the same", async (t) => {
+  const { peer, call, errors, run } = start(t, "open");
+  call.handle(OFFER);
+  await run(5000);
+  peer.network = "only TURN";
+  call.networkChanged();
+  await run(2000);
+  assert.deepEqual([peer.gathered, errors], [TURN, []]);
+});
+
+for (const [network, servers, why] of [["shut", TURN, /WebSockets/], ["only sockets", TURN, /or TURN/], ["only TURN", [], /has no `iceServers`/]]) {
+  test(`a party is told once, within 5 s, if its network is "${network}" and it has ${servers.length} servers`, async (t) => {
+    const { call, errors, run } = start(t, network, servers);
+    if (network !== "shut") call.handle(OFFER);
+    await run(4900);
+    assert.match(errors[0].message, why);
+    await run(60_000);
+    assert.deepEqual(errors.map(({ code }) => code), ["unreachable"]);
+  });
+}
+
+test("a party that has stood still does not blame its network", async (t) => {
+  const { peer, errors, run } = start(t, "shut");
+  now += 20_000;
+  peer.network = "open";
+  await run(10_000);
+  assert.deepEqual(errors, []);
+});
+
+test("a trickled candidate is ignored, and what is no description gives an error and harms nothing", async (t) => {
+  const { peer, call, errors, run } = start(t, "open");
+  for (const it of [{ candidate: "" }, null, { type: "offer" }, "text", OFFER]) call.handle(it);
+  await run(100);
+  assert.deepEqual([errors.length, peer.localDescription.type], [2, "answer"]);
+});
+
+test("a description is edited for a party without the package", () => {
+  assert.deepEqual(descriptionFor({ ice }, OFFER), { type: "offer", sdp: `a=ice-ufrag:u\r\na=ice-pwd:p\r\na=mid:0\r\na=${ice.candidates[0]}\r\n` });
+});
