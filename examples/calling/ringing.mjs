@@ -6,7 +6,7 @@
 /** For how long devices ring, and for how long they are then told how a call ended. */
 const [RING_MS, REMEMBER_MS] = [120_000, 120_000];
 
-/** Time for a device to connect, as after a reload or a push, before the caller is told that the user has none. */
+/** Time for a device to connect, as after a reload, before the caller is told that the user has none. */
 const WAKE_MS = 5000;
 
 /** @typedef {{id: string, user: string}} Device */
@@ -33,7 +33,7 @@ export class Switchboard {
 
   /**
    * @param {(user: string) => void} onChange Called when the views of a user's devices may have changed.
-   * @param {(user: string) => Device[]} devicesOf Those that are connected.
+   * @param {(user: string) => Device[]} [devicesOf] Those that are connected. Without it every call rings, as it should if a push can wake a device.
    */
   constructor(onChange, devicesOf) {
     this.#onChange = onChange;
@@ -51,9 +51,9 @@ export class Switchboard {
     this.#calls.set(minted.call, call);
     const giveUp = (/** @type {Ending} */ ending) => call.winner || call.ending || this.#change(call, { ending });
     setTimeout(() => giveUp("unanswered"), RING_MS).unref();
-    const devices = this.#devicesOf(callee);
-    if (devices.length === 0) setTimeout(() => this.#devicesOf(callee).length > 0 || giveUp("unavailable"), WAKE_MS).unref();
-    const isBusy = devices.length > 0 && devices.every((device) => this.view(device).credential);
+    const devices = this.#devicesOf?.(callee);
+    if (devices?.length === 0) setTimeout(() => this.#devicesOf?.(callee).length || giveUp("unavailable"), WAKE_MS).unref();
+    const isBusy = devices?.length && devices.every((device) => this.view(device).credential);
     return this.#change(call, isBusy ? { ending: "busy" } : {});
   }
 
