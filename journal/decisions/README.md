@@ -56,6 +56,7 @@
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
 - [One reader of RTP, for ICE and TURN](clients/one-reader-of-rtp.md)
 - [One record for a stock party](clients/one-record-for-a-stock-party.md)
+- [One way to join, for pages, phones, servers and TURN users](clients/one-way-to-join.md)
 - [Pages and sidecars sign their echoes](clients/pages-and-sidecars-sign-their-echoes.md)
 - [Peers in the fleet only](clients/peers-in-the-fleet-only.md)
 - [Reaching a relay: two families, TCP, and the nearest site](clients/reaching-a-relay.md)
