@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use wire::{Floating, Instant, RelayId, Span, Succession};
 
-use crate::heir::Heir;
+use crate::heir::{Heir, Origin};
 use crate::holder::Holder;
 use crate::message::{Body, Message, Report, Segment, Stamp, Standing};
 use crate::probes::{INTERVAL, LEASE, Probes};
@@ -59,8 +59,10 @@ pub struct Address {
     unserved: Span,
     /// How often a holder that it can't hear has taken the address back.
     defeats: u32,
-    /// When the last lease that it held ran out.
-    lapsed: Instant,
+    /// As the holder: the address was here then, and no other relay had served it in this term.
+    sure_until: Instant,
+    /// The stream of the last heir that it has given way to.
+    yielded_to: Option<u64>,
     next_probe: Instant,
     /// The holder or the heir must be told something at once.
     has_news: bool,
@@ -79,7 +81,8 @@ impl Address {
             claims: Claims::default(),
             unserved: Span::ZERO,
             defeats: 0,
-            lapsed: now,
+            sure_until: now,
+            yielded_to: None,
             next_probe: now,
             has_news: false,
         }
@@ -102,7 +105,7 @@ impl Address {
 
     fn note_lapse(&mut self, now: Instant, cx: &mut Context) {
         if self.probes.lapse(now) {
-            self.lapsed = self.probes.until();
+            self.sure_until = self.probes.until() - LEASE;
             cx.counters.lapses += u64::from(matches!(&self.role, Role::Holder(it) if !it.is_superseded));
         }
     }
@@ -123,7 +126,7 @@ impl Address {
     pub fn on_loop(&mut self, now: Instant, router: IpAddr, sent: Instant, cx: &mut Context) {
         self.note_lapse(now, cx);
         self.probes.on_loop(now, router, sent);
-        if let (Role::Heir(heir), Some(at)) = (&mut self.role, self.probes.connected_at(now)) {
+        if let (Role::Heir(heir), Some(at)) = (&mut self.role, self.probes.fully_connected_at(now)) {
             heir.on_connected(now, at);
         }
     }
@@ -133,7 +136,7 @@ impl Address {
         let Some(heard) = self.siblings.on_report(now, cx.run, from, stamp, report) else { return };
         self.known = self.known.max(report.held);
         if let Role::Holder(holder) = &mut self.role {
-            holder.on_report(now, from, &heard);
+            self.yielded_to = holder.on_report(now, from, &heard).or(self.yielded_to);
         }
         let Standing::Holder { is_leased, appointment } = report.standing else { return };
         let appointment = appointment.filter(|it| it.run == cx.run && self.is_fit(cx));
@@ -145,7 +148,7 @@ impl Address {
                 let rank = |relay| Reverse((self.siblings.rank(relay), relay));
                 let own = (self.probes.leased_from().is_some(), holder.term, rank(cx.me));
                 holder.is_superseded |=
-                    holder.parent != Some((from, report.held)) && (is_leased, report.held, rank(from)) > own;
+                    !holder.is_heir_of(from, &heard) && (is_leased, report.held, rank(from)) > own;
             }
             (Role::Heir(heir), Some(it)) if heir.appointment.stream == it.stream => {
                 heir.on_confirmed(&heard, it)
@@ -160,7 +163,7 @@ impl Address {
         }
     }
 
-    pub fn on_segment(&mut self, now: Instant, from: (RelayId, u64), segment: &Segment) {
+    pub fn on_segment(&mut self, now: Instant, from: (RelayId, u64), segment: Segment) {
         if let Role::Heir(heir) = &mut self.role
             && ((heir.holder, heir.run), heir.appointment.stream) == (from, segment.stream)
         {
@@ -246,19 +249,17 @@ impl Address {
                 }
             }
             Role::Heir(heir) if heir.is_ready(now) && self.is_fit(cx) => {
-                if here_since.is_some()
+                if self.is_undisputed(now)
                     && let Role::Heir(heir) = std::mem::replace(&mut self.role, Role::Spare)
                 {
                     cx.counters.inherited += 1;
-                    let (parent, floors_hold_until) =
-                        (Some((heir.holder, heir.term)), heir.floors_hold_until());
-                    self.begin(now, heir.copy.records, parent, floors_hold_until, cx);
+                    self.begin(now, Some(heir.origin()), heir.copy.records, cx);
                 }
             }
             _ if !self.is_vacant(now, cx) => {}
             _ if here_since.is_some_and(|since| now >= since + UNCONTESTED) => {
                 cx.counters.begun_empty += 1;
-                self.begin(now, Records::new(), None, Instant::NEVER, cx);
+                self.begin(now, None, Records::new(), cx);
             }
             _ if self.is_claiming && self.claims.lacking_since.is_none() && self.probes.is_elsewhere(now) => {
                 (self.defeats, self.unserved) = ((self.defeats + 1).min(MOST_DOUBLINGS), Span::ZERO);
@@ -267,14 +268,7 @@ impl Address {
         }
     }
 
-    fn begin(
-        &mut self,
-        now: Instant,
-        records: Records,
-        parent: Option<(RelayId, u64)>,
-        floors_hold_until: Instant,
-        cx: &mut Context,
-    ) {
+    fn begin(&mut self, now: Instant, origin: Option<Origin>, records: Records, cx: &mut Context) {
         let number = self.known + 1;
         (self.held, self.known, self.unserved) = (number, number, Span::ZERO);
         let inherited = records.iter().map(|(&key, it)| Record {
@@ -288,7 +282,8 @@ impl Address {
             number,
             records: inherited.collect(),
         }));
-        self.role = Role::Holder(Holder::new(now, number, records, parent, floors_hold_until));
+        self.role = Role::Holder(Holder::new(now, number, origin, records));
+        self.sure_until = now;
         self.siblings.all.values_mut().for_each(|it| it.last_told = None);
     }
 
@@ -300,17 +295,25 @@ impl Address {
         }
     }
 
+    fn is_undisputed(&self, now: Instant) -> bool {
+        self.probes.is_undisputed(now, |since| self.siblings.have_nothing(since))
+    }
+
     /// As the holder: gets the lease, keeps an heir, and tells the shards what is saved.
     fn hold(&mut self, now: Instant, cx: &mut Context) {
+        let is_undisputed = self.is_undisputed(now);
         let Role::Holder(holder) = &mut self.role else { return };
         // An address that comes back with no claim has never left. Otherwise the heir must say that it has not served.
         let may_go_on =
-            |since| self.claims.over + LEASE < self.lapsed || holder.is_unchallenged(&self.siblings, since);
-        if !holder.is_superseded && self.probes.here_since(now).is_some_and(may_go_on) {
-            self.probes.try_lease(now, |since| self.siblings.have_nothing(since));
+            |since| self.claims.over < self.sure_until || holder.is_unchallenged(now, &self.siblings, since);
+        if is_undisputed && !holder.is_superseded && self.probes.here_since(now).is_some_and(may_go_on) {
+            let had_lease = self.probes.leased_from().is_some();
+            self.probes.try_lease(now);
+            if let Some(from) = self.probes.leased_from().filter(|_| !had_lease) {
+                holder.on_leased(from, self.claims.over >= self.sure_until);
+            }
         }
         if let Some(leased_from) = self.probes.leased_from().filter(|_| !holder.is_superseded) {
-            holder.from.get_or_insert(leased_from);
             let stage = |it: &Holder| (it.heir.as_ref().map(|it| it.stream.id), it.bound_heir().is_some());
             let before = stage(holder);
             holder.review_heir(now, leased_from, &self.siblings, cx);
@@ -328,8 +331,10 @@ impl Address {
     fn wants_address(&self, now: Instant, connected: Instant, cx: &Context) -> bool {
         match &self.role {
             Role::Holder(holder) => {
-                let since = if self.probes.leased_from().is_some() { Instant(0) } else { self.lapsed };
-                holder.is_unchallenged(&self.siblings, since)
+                // If every router has turned away, the heir may have taken over unheard.
+                let is_here = self.probes.leased_from().is_some() && self.probes.is_partly_here(now);
+                let since = self.probes.until().max(self.sure_until) - INTERVAL * 2;
+                !holder.is_superseded && (is_here || holder.is_unchallenged(now, &self.siblings, since))
             }
             Role::Heir(heir) if heir.is_ready(now) => self.is_fit(cx) && heir.is_due(connected),
             _ => self.is_vacant(now, cx),
@@ -403,6 +408,7 @@ impl Address {
                 is_claiming: self.is_claiming,
                 left: self.probes.until() - now,
                 held: self.held,
+                yielded_to: self.yielded_to,
                 standing: self.standing(now, relay, cx),
             };
             let message = Message { address: self.floating.address, sent: now, body: Body::Report(report) };

@@ -3,7 +3,7 @@
 //! A holder answers clients without its heir only after it has told the heir so for a whole [`NOTICE`]. So the copy is whole
 //! for that long after the holder has last confirmed it, and then for as long as the heir would have heard the notice.
 
-use wire::{Instant, RelayId, STALL};
+use wire::{Instant, RelayId, STALL, Span};
 
 use crate::NOTICE;
 use crate::message::{Appointment, Standing};
@@ -23,6 +23,19 @@ pub struct Heir {
     whole_until: Instant,
     /// When the holder's lease ends, by its last report.
     holder_until: Instant,
+}
+
+/// What a new holder keeps of its time as the heir.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub holder: RelayId,
+    pub run: u64,
+    pub term: u64,
+    pub stream: u64,
+    /// Until then the former holder surely answered no client without this relay.
+    pub whole_until: Instant,
+    /// Until then it surely sent no packet under a lower floor than the records have.
+    pub floors_until: Instant,
 }
 
 impl Heir {
@@ -45,7 +58,9 @@ impl Heir {
     pub fn on_confirmed(&mut self, heard: &Heard, appointment: Appointment) {
         (self.appointment, self.confirmed) = (appointment, heard.after);
         self.whole_until = self.whole_until.max(heard.after + NOTICE);
-        self.holder_until = self.holder_until.max(heard.at + heard.report.left);
+        if heard.report.left > Span::ZERO {
+            self.holder_until = heard.at + heard.report.left;
+        }
     }
 
     /// This relay could hear its siblings `at` that time.
@@ -64,9 +79,11 @@ impl Heir {
         self.appointment.is_asked || connected >= self.holder_until + INTERVAL
     }
 
-    /// Until when the holder surely sent no packet under a lower floor than the copy has.
-    pub fn floors_hold_until(&self) -> Instant {
-        if self.appointment.vouches_for_floors { self.confirmed + NOTICE } else { Instant(0) }
+    pub fn origin(&self) -> Origin {
+        let Self { holder, run, term, whole_until, .. } = *self;
+        let floors_until =
+            if self.appointment.vouches_for_floors { self.confirmed + NOTICE } else { Instant(0) };
+        Origin { holder, run, term, stream: self.appointment.stream, whole_until, floors_until }
     }
 
     pub fn standing(&self, now: Instant) -> Standing {

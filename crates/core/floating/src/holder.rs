@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use wire::{Deadline, Instant, RelayId, Span};
 
+use crate::heir::Origin;
 use crate::message::{Appointment, Standing};
 use crate::siblings::{Heard, SILENCE, Siblings};
 use crate::stream::{Records, Sender, Stored};
@@ -15,16 +16,19 @@ const SETTLED: Span = Span::from_secs(10);
 /// An heir is dismissed if it takes this long to acknowledge a write.
 const SLOWEST: Span = Span::from_secs(1);
 
+/// The least time between two appointments, each of which copies every record.
+const BETWEEN_HEIRS: Span = Span::from_millis(100);
+
 pub struct Holder {
     pub term: u64,
     began: Instant,
-    /// The relay whose records it began with, and that one's term.
-    pub parent: Option<(RelayId, u64)>,
-    /// When it first had the lease, and until when the floors of its first records held.
+    /// Where its first records came from, if it had any.
+    origin: Option<Origin>,
+    /// No other relay has had the lease since then.
     pub from: Option<Instant>,
-    floors_hold_until: Instant,
     pub records: Records,
     pub heir: Option<Appointee>,
+    next_appointment: Instant,
     /// The writes that are not saved yet, oldest first.
     unsaved: VecDeque<Unsaved>,
     /// Another relay has a later term. This one ends with its lease.
@@ -54,29 +58,35 @@ pub struct Appointee {
 }
 
 impl Holder {
-    pub fn new(
-        now: Instant,
-        term: u64,
-        records: Records,
-        parent: Option<(RelayId, u64)>,
-        floors_hold_until: Instant,
-    ) -> Self {
+    pub fn new(now: Instant, term: u64, origin: Option<Origin>, records: Records) -> Self {
         let (from, heir, unsaved) = (None, None, VecDeque::new());
         Self {
             term,
             began: now,
-            parent,
+            origin,
             from,
-            floors_hold_until,
             records,
             heir,
+            next_appointment: now,
             unsaved,
             is_superseded: false,
         }
     }
 
+    /// It has the lease `from` then. If it `has_claimed` the address back, a relay with other records may have had it meanwhile.
+    pub fn on_leased(&mut self, from: Instant, has_claimed: bool) {
+        if self.from.is_none() || has_claimed {
+            self.from = Some(from);
+        }
+    }
+
     pub fn trusts_floors(&self) -> bool {
-        self.from.is_some_and(|from| from <= self.floors_hold_until)
+        self.from.is_some_and(|from| self.origin.is_some_and(|it| from <= it.floors_until))
+    }
+
+    /// Whether it has taken over from the term that a sibling reports.
+    pub fn is_heir_of(&self, relay: RelayId, heard: &Heard) -> bool {
+        self.origin.is_some_and(|it| (it.holder, it.run, it.term) == (relay, heard.run, heard.report.held))
     }
 
     pub fn write(&mut self, now: Instant, Write { shard, mark, key, record, .. }: Write) {
@@ -110,24 +120,27 @@ impl Holder {
         self.unsaved.drain(..count).map(|it| (it.shard, it.mark)).collect()
     }
 
-    pub fn on_report(&mut self, now: Instant, from: RelayId, heard: &Heard) {
-        let Some(heir) = self.heir.as_mut().filter(|it| (it.relay, it.run) == (from, heard.run)) else {
-            return;
-        };
-        self.is_superseded |= heard.report.held != heir.held;
-        heir.is_ready = false;
-        if let Some((received, is_ready)) = heir.progress(heard) {
-            heir.stream.on_acknowledged(now, received);
-            heir.is_ready = is_ready;
+    /// Takes a sibling's report. If that is the heir and it has taken over, returns its stream.
+    pub fn on_report(&mut self, now: Instant, from: RelayId, heard: &Heard) -> Option<u64> {
+        if let Some(origin) = self.origin.as_mut().filter(|it| heard.report.yielded_to == Some(it.stream)) {
+            origin.whole_until = Instant::NEVER;
         }
+        let heir = self.heir.as_mut().filter(|it| (it.relay, it.run) == (from, heard.run))?;
+        let (received, is_ready) = heir.progress(heard).unwrap_or_default();
+        heir.stream.on_acknowledged(now, received);
+        heir.is_ready = is_ready;
+        let has_taken_over = heard.report.held != heir.held;
+        self.is_superseded |= has_taken_over;
+        has_taken_over.then_some(heir.stream.id)
     }
 
-    /// Whether no heir had taken over, at some time after `since`.
-    pub fn is_unchallenged(&self, siblings: &Siblings, since: Instant) -> bool {
+    /// Whether no other relay had served these clients, at some time after `since`: not its heir, nor the former holder.
+    pub fn is_unchallenged(&self, now: Instant, siblings: &Siblings, since: Instant) -> bool {
         let denies = |heir: &Appointee| {
             siblings.heard(heir.relay).is_some_and(|it| it.run == heir.run && it.after >= since)
         };
-        !self.is_superseded && self.bound_heir().is_none_or(denies)
+        self.bound_heir().is_none_or(denies)
+            && (self.from.is_some() || self.origin.is_none_or(|it| now < it.whole_until))
     }
 
     /// Appoints, dismisses or releases an heir. This relay has had the lease since `leased_from`, so none has served meanwhile.
@@ -150,8 +163,10 @@ impl Holder {
         }
         let is_free = |it: &(RelayId, &Heard)| !matches!(it.1.report.standing, Standing::Holder { .. });
         if self.heir.is_none()
+            && now >= self.next_appointment
             && let Some((relay, heard)) = siblings.fit(now).find(is_free)
         {
+            self.next_appointment = now + BETWEEN_HEIRS;
             cx.streams += 1;
             let stream = Sender::new(wire::mix(cx.run, cx.streams));
             let (run, held) = (heard.run, heard.report.held);
@@ -191,7 +206,7 @@ impl Holder {
             run: heir.run,
             stream: heir.stream.id,
             needs: heir.filled_at.map(|it| it.max(heir.stream.acknowledged())),
-            vouches_for_floors: self.trusts_floors() || is_old,
+            vouches_for_floors: self.origin.is_none() || self.trusts_floors() || is_old,
             is_asked,
         })
     }

@@ -236,7 +236,7 @@ impl Addresses {
             (Body::Probe { router }, true) if run == cx.run => address.on_probe(now, router, sent, cx),
             (Body::Loop { router }, true) if run == cx.run => address.on_loop(now, router, sent, cx),
             (Body::Report(report), false) => address.on_report(now, from, (run, sent), report, cx),
-            (Body::Segment(segment), false) => address.on_segment(now, (from, run), &segment),
+            (Body::Segment(segment), false) => address.on_segment(now, (from, run), segment),
             _ => {}
         }
     }

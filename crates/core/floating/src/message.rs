@@ -42,6 +42,8 @@ pub struct Report {
     /// The latest term that it has held in this run.
     pub held: u64,
     pub standing: Standing,
+    /// The stream of the last heir that took over from it. It answered no client after that.
+    pub yielded_to: Option<u64>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -75,9 +77,10 @@ pub struct Appointment {
 }
 
 /// A piece of a [stream](crate::stream).
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Segment {
     pub stream: u64,
     pub offset: u64,
+    #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }

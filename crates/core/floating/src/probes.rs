@@ -144,19 +144,18 @@ impl Probes {
         self.agreement(now).map(|it| it.began)
     }
 
-    /// Gets the lease, if the probes allow that.
-    ///
+    /// Whether no router can have sent the address to another relay since it came here.
     /// A router that is silent here may be sending the address to another relay. So it is left out only if all the others
     /// `have_nothing` at some time after the one that is given.
-    pub fn try_lease(&mut self, now: Instant, have_nothing: impl FnOnce(Instant) -> bool) {
-        if self.leased_from.is_none()
-            && let Some(Series { began, last }) = self.agreement(now)
-            && last >= began + LEASE
-            && (self.routers.iter().all(|it| it.probes.is_some_and(|it| it.is_alive(now)))
-                || have_nothing(began))
-        {
-            self.leased_from = Some(began + LEASE);
-        }
+    pub fn is_undisputed(&self, now: Instant, have_nothing: impl FnOnce(Instant) -> bool) -> bool {
+        let is_unanimous = self.routers.iter().all(|it| it.probes.is_some_and(|it| it.is_alive(now)));
+        self.here_since(now).is_some_and(|since| is_unanimous || have_nothing(since))
+    }
+
+    /// Gets the lease on an address that [is undisputed](Self::is_undisputed), if it has been here for long enough.
+    pub fn try_lease(&mut self, now: Instant) {
+        let agreed = self.agreement(now).filter(|it| it.last >= it.began + LEASE);
+        self.leased_from = self.leased_from.or(agreed.map(|it| it.began + LEASE));
     }
 
     pub fn leased_from(&self) -> Option<Instant> {
@@ -167,9 +166,19 @@ impl Probes {
         self.until
     }
 
-    /// The latest moment at which this relay could surely hear its siblings, if it still can.
+    /// The latest moment at which this relay could hear a sibling that reaches any router, if it still can.
+    pub fn fully_connected_at(&self, now: Instant) -> Option<Instant> {
+        self.routers.iter().map(|it| it.worked_at(now)).min()?
+    }
+
+    /// The latest moment at which it could hear one that reaches them all.
     pub fn connected_at(&self, now: Instant) -> Option<Instant> {
         self.routers.iter().filter_map(|it| it.worked_at(now)).max()
+    }
+
+    /// Whether a router has just sent the address here.
+    pub fn is_partly_here(&self, now: Instant) -> bool {
+        now + LEASE < self.until + INTERVAL * 2
     }
 
     /// Whether a router that works does not send the address here.

@@ -19,6 +19,9 @@ const SEGMENT: usize = 1_080;
 /// The most bytes that are sent and not acknowledged. They fit a socket's default buffer, and delay no probe by much.
 const WINDOW: usize = 32 * SEGMENT;
 
+/// The most segments that an heir keeps while it lacks an earlier one.
+const MOST_EARLY: usize = 256;
+
 /// What is not acknowledged is sent again after this long with no progress.
 const RETRANSMIT: Span = Span::from_millis(15);
 
@@ -39,6 +42,7 @@ struct Entry {
     key: Key,
     term: u64,
     age: Span,
+    #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
 }
 
@@ -117,17 +121,24 @@ impl Sender {
 #[derive(Default)]
 pub struct Receiver {
     pub received: u64,
+    /// The segments that have come after a gap, by their offsets.
+    early: BTreeMap<u64, Vec<u8>>,
     /// The start of an entry whose end has not come.
     partial: Vec<u8>,
     pub records: Records,
 }
 
 impl Receiver {
-    pub fn on_segment(&mut self, now: Instant, segment: &Segment) {
-        let known = self.received.checked_sub(segment.offset).and_then(|it| usize::try_from(it).ok());
-        let Some(new) = known.and_then(|known| segment.bytes.get(known..)) else { return };
-        self.received += new.len() as u64;
-        self.partial.extend(new);
+    pub fn on_segment(&mut self, now: Instant, segment: Segment) {
+        if segment.offset <= self.received || self.early.len() < MOST_EARLY {
+            self.early.insert(segment.offset, segment.bytes);
+        }
+        while let Some(first) = self.early.first_entry().filter(|it| *it.key() <= self.received) {
+            let (offset, bytes) = first.remove_entry();
+            let new = bytes.get((self.received - offset) as usize..).unwrap_or_default();
+            self.received += new.len() as u64;
+            self.partial.extend(new);
+        }
         let mut rest = &self.partial[..];
         while let Some((&length, after)) = rest.split_first_chunk()
             && let Some((entry, after)) = after.split_at_checked(u32::from_be_bytes(length) as usize)
@@ -170,7 +181,7 @@ mod tests {
                 sender.fill(now, &records);
                 while let Some(segment) = sender.poll_segment(now) {
                     losses = losses.rotate_right(3);
-                    (0..[1, 1, 1, 1, 1, 2, 0, 0][losses as usize % 8]).for_each(|_| receiver.on_segment(now, &segment));
+                    (0..[1, 1, 1, 1, 1, 2, 0, 0][losses as usize % 8]).for_each(|_| receiver.on_segment(now, segment.clone()));
                 }
                 if losses % 3 != 1 {
                     sender.on_acknowledged(now, receiver.received);
@@ -186,8 +197,8 @@ mod tests {
             let mut receiver = Receiver::default();
             for (offset, bytes) in segments {
                 let (before, end) = (receiver.received, offset + bytes.len() as u64);
-                receiver.on_segment(Instant(0), &Segment { stream: 0, offset, bytes });
-                prop_assert_eq!(receiver.received, if offset <= before { before.max(end) } else { before });
+                receiver.on_segment(Instant(0), Segment { stream: 0, offset, bytes });
+                prop_assert!(if offset <= before { receiver.received >= before.max(end) } else { receiver.received == before });
             }
         }
     }
