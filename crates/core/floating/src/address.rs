@@ -148,7 +148,7 @@ impl Address {
                 let rank = |relay| Reverse((self.siblings.rank(relay), relay));
                 let own = (self.probes.leased_from().is_some(), holder.term, rank(cx.me));
                 holder.is_superseded |=
-                    !holder.is_heir_of(from, &heard) && (is_leased, report.held, rank(from)) > own;
+                    !holder.is_succeeding(now, from, &heard) && (is_leased, report.held, rank(from)) > own;
             }
             (Role::Heir(heir), Some(it)) if heir.appointment.stream == it.stream => {
                 heir.on_confirmed(&heard, it)

@@ -84,9 +84,10 @@ impl Holder {
         self.from.is_some_and(|from| self.origin.is_some_and(|it| from <= it.floors_until))
     }
 
-    /// Whether it has taken over from the term that a sibling reports.
-    pub fn is_heir_of(&self, relay: RelayId, heard: &Heard) -> bool {
-        self.origin.is_some_and(|it| (it.holder, it.run, it.term) == (relay, heard.run, heard.report.held))
+    /// Whether it is taking over from the term that a sibling reports, whose lease has yet to run out.
+    pub fn is_succeeding(&self, now: Instant, relay: RelayId, heard: &Heard) -> bool {
+        let origin = self.origin.filter(|it| now < it.whole_until);
+        origin.is_some_and(|it| (it.holder, it.run, it.term) == (relay, heard.run, heard.report.held))
     }
 
     pub fn write(&mut self, now: Instant, Write { shard, mark, key, record, .. }: Write) {

@@ -148,14 +148,19 @@ impl Probes {
     /// A router that is silent here may be sending the address to another relay. So it is left out only if all the others
     /// `have_nothing` at some time after the one that is given.
     pub fn is_undisputed(&self, now: Instant, have_nothing: impl FnOnce(Instant) -> bool) -> bool {
-        let is_unanimous = self.routers.iter().all(|it| it.probes.is_some_and(|it| it.is_alive(now)));
-        self.here_since(now).is_some_and(|since| is_unanimous || have_nothing(since))
+        self.here_since(now).is_some_and(|since| self.is_unanimous(now) || have_nothing(since))
+    }
+
+    fn is_unanimous(&self, now: Instant) -> bool {
+        self.routers.iter().all(|it| it.probes.is_some_and(|it| it.is_alive(now)))
     }
 
     /// Gets the lease on an address that [is undisputed](Self::is_undisputed), if it has been here for long enough.
     pub fn try_lease(&mut self, now: Instant) {
         let agreed = self.agreement(now).filter(|it| it.last >= it.began + LEASE);
-        self.leased_from = self.leased_from.or(agreed.map(|it| it.began + LEASE));
+        // A silent router may have kept another relay's lease alive until just now.
+        let from = agreed.map(|it| if self.is_unanimous(now) { it.began + LEASE } else { now });
+        self.leased_from = self.leased_from.or(from);
     }
 
     pub fn leased_from(&self) -> Option<Instant> {

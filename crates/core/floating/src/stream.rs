@@ -164,42 +164,43 @@ mod tests {
     use super::*;
 
     proptest! {
-        #[test]
-        fn the_copy_is_exact_whatever_is_lost_and_changed_while_it_is_made(
-            first in prop::collection::vec((0..40_u16, 1..5_000_usize), 0..60),
-            steps in prop::collection::vec((0..40_u16, 0..3_000_usize, any::<u64>()), 0..40),
-        ) {
-            let stored = |now: Instant, length| Stored { term: now.0, written: now, bytes: vec![now.0 as u8; length].into() };
-            let mut now = Instant(1);
-            let mut records = Records::from_iter(first.iter().map(|&(port, length)| (Key::Allocation(port), stored(now, length))));
-            let (mut sender, mut receiver) = (Sender::new(1), Receiver::default());
-            for (port, length, mut losses) in steps.into_iter().chain([(0, 0, 0); 40]) {
-                now += RETRANSMIT + Span(1);
-                let key = Key::Allocation(port);
-                _ = if length < 500 { records.remove(&key) } else { records.insert(key, stored(now, length)) };
-                sender.push(now, key, records.get(&key));
-                sender.fill(now, &records);
-                while let Some(segment) = sender.poll_segment(now) {
-                    losses = losses.rotate_right(3);
-                    (0..[1, 1, 1, 1, 1, 2, 0, 0][losses as usize % 8]).for_each(|_| receiver.on_segment(now, segment.clone()));
-                }
-                if losses % 3 != 1 {
-                    sender.on_acknowledged(now, receiver.received);
-                }
-            }
-            let contents = |it: &Records| Vec::from_iter(it.iter().map(|(&key, it)| (key, it.term, it.bytes.clone())));
-            prop_assert!(sender.is_filled() && sender.acknowledged() == sender.end());
-            prop_assert_eq!(contents(&receiver.records), contents(&records));
-        }
+           #[test]
+           fn the_copy_is_exact_whatever_is_lost_and_changed_while_it_is_made(
+               first in prop::collection::vec((0..40_u16, 1..5_000_usize), 0..60),
+               steps in prop::collection::vec((0..40_u16, 0..3_000_usize, any::<u64>()), 0..40),
+           ) {
+               let stored = |now: Instant, length| Stored { term: now.0, written: now, bytes: vec![now.0 as u8; length].into() };
+               let mut now = Instant(1);
+               let mut records = Records::from_iter(first.iter().map(|&(port, length)| (Key::Allocation(port), stored(now, length))));
+               let (mut sender, mut receiver) = (Sender::new(1), Receiver::default());
+               for (port, length, mut losses) in steps.into_iter().chain([(0, 0, 0); 40]) {
+                   now += RETRANSMIT + Span(1);
+                   let key = Key::Allocation(port);
+                   _ = if length < 500 { records.remove(&key) } else { records.insert(key, stored(now, length)) };
+                   sender.push(now, key, records.get(&key));
+                   sender.fill(now, &records);
+                   while let Some(segment) = sender.poll_segment(now) {
+                       losses = losses.rotate_right(3);
+                       (0..[1, 1, 1, 1, 1, 2, 0, 0][losses as usize % 8]).for_each(|_| receiver.on_segment(now, segment.clone()));
+                   }
+                   if losses % 3 != 1 {
+                       sender.on_acknowledged(now, receiver.received);
+                   }
+               }
+               let contents = |it: &Records| Vec::from_iter(it.iter().map(|(&key, it)| (key, it.term, it.bytes.clone())));
+               prop_assert!(sender.is_filled() && sender.acknowledged() == sender.end());
+               prop_assert_eq!(contents(&receiver.records), contents(&records));
+           }
 
-        #[test]
-        fn any_bytes_can_be_received(segments in prop::collection::vec((0..40_u64, prop::collection::vec(0..4_u8, 0..40)), 0..20)) {
-            let mut receiver = Receiver::default();
-            for (offset, bytes) in segments {
-                let (before, end) = (receiver.received, offset + bytes.len() as u64);
-                receiver.on_segment(Instant(0), Segment { stream: 0, offset, bytes });
-                prop_assert!(if offset <= before { receiver.received >= before.max(end) } else { receiver.received == before });
-            }
-        }
-    }
+           #[test]
+           fn any_bytes_can_be_received(segments in prop::collection::vec((0..40_u64, prop::collection::vec(0..4_u8, 0..40)), 0..20)) {
+               let mut receiver = Receiver::default();
+               for (offset, bytes) in segments {
+                   let (before, end) = (receiver.received, offset + bytes.len() as u64);
+                   receiver.on_segment(Instant(0), Segment { stream: 0, offset, bytes });
+                   let allowed = if offset <= before { before.max(end)..=80 } else { before..=before };
+    prop_assert!(allowed.contains(&receiver.received));
+               }
+           }
+       }
 }

@@ -29,7 +29,7 @@ impl EmbeddedParties {
 
     /// Gives a `post` from another TURN server to the workers that it is for. A relay without TURN has none.
     pub fn deliver_post(&mut self, now: Instant, postmark: Postmark, post: &[u8]) {
-        let packet = Packet { leg: NO_LEG, kind: Kind::Signal, sent_at: now };
+        let packet = Packet { leg: NO_LEG, kind: Kind::Signal, sent_at: now, error: Span::ZERO };
         for (worker, outbox) in self.outboxes.iter_mut().enumerate() {
             if postmark.worker.is_none_or(|it| usize::from(it) == worker) {
                 outbox.send(packet, &postmark.to_bytes(), post);
@@ -51,7 +51,8 @@ impl EmbeddedParties {
         // A payload that has waited in the scheduler is in one piece.
         let (([kind], body) | ([], [kind, body @ ..])) = (payload.head, payload.body) else { return };
         if let Some(kind) = Kind::from_byte(*kind) {
-            let packet = Packet { leg, kind, sent_at: payload.sent_at.earliest() };
+            let packet =
+                Packet { leg, kind, sent_at: payload.sent_at.earliest(), error: payload.sent_at.error };
             self.outboxes[handle as usize].send(packet, &[], body);
         }
     }

@@ -25,12 +25,16 @@ impl ClockReading {
         now >= self.at + INTERVAL || (self.clock[0] == ssrc && self.lag(timestamp, now).is_some())
     }
 
-    /// How long before this `time` a `timestamp` was due, if that is more than jitter and a sender may resend after as long.
-    fn lag(self, timestamp: u32, time: Instant) -> Option<Span> {
+    /// When a packet with this `timestamp` would arrive if it met no queue.
+    pub fn due(self, timestamp: u32) -> Option<Instant> {
         let [_, start, hertz] = self.clock;
         let ticks = i64::from(timestamp.wrapping_sub(start).cast_signed());
-        let due = Instant(self.at.0.saturating_add_signed((ticks * 1_000_000).checked_div(hertz.into())?));
-        Some(time - due).filter(|lag| (NOTABLE..OLDEST_RESENT).contains(lag))
+        Some(Instant(self.at.0.saturating_add_signed((ticks * 1_000_000).checked_div(hertz.into())?)))
+    }
+
+    /// How long before this `time` a `timestamp` was due, if that is more than jitter and a sender may resend after as long.
+    fn lag(self, timestamp: u32, time: Instant) -> Option<Span> {
+        Some(time - self.due(timestamp)?).filter(|lag| (NOTABLE..OLDEST_RESENT).contains(lag))
     }
 }
 

@@ -75,6 +75,18 @@ impl Grants {
         Ok(())
     }
 
+    /// The same grants by another clock, which reads `convert` of each time.
+    pub fn with_times(&self, convert: impl Fn(Instant) -> Instant) -> Self {
+        Self {
+            permissions: self.permissions.iter().map(|&(ip, expires)| (ip, convert(expires))).collect(),
+            channels: self
+                .channels
+                .iter()
+                .map(|it| Channel { expires: convert(it.expires), ..*it })
+                .collect(),
+        }
+    }
+
     /// Forgets a channel.
     pub fn unbind(&mut self, number: u16) {
         self.channels.retain(|channel| channel.number != number);

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use wire::access::{Epoch, Ticket};
-use wire::{Leg, PublicKey, Span, VideoRate};
+use wire::{Deadline, Instant, Leg, PublicKey, RelayId, Span, VideoRate};
 
 use crate::Grants;
 
@@ -50,6 +50,90 @@ pub struct Carried {
 pub enum Proof {
     /// It signs its checks.
     Ice(IceProof),
+    /// It signs its requests for an allocation.
+    Turn(TurnProof),
+}
+
+/// An allocation's credential, and what was agreed when it was made. Its times, and those of its grants, count from the writing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TurnProof {
+    /// The credential's name.
+    pub username: String,
+    /// The realm that its key was made with.
+    pub realm: String,
+    /// Its password. The shared secret that it was derived from may have been removed.
+    pub password: String,
+    /// The issuer that has signed its name.
+    pub issuer: Option<PublicKey>,
+    /// The two halves of the transaction that made it.
+    pub made_by: (u64, u64),
+    /// Distinguishes it from other allocations that have had its port.
+    pub incarnation: u64,
+    /// Its relayed address is the one of IPv6.
+    pub is_second: bool,
+    /// The token for the next port, if it asked for that to be kept.
+    pub reservation: Option<u64>,
+    /// When it was made.
+    pub made_at: Instant,
+    /// When it ends.
+    pub expires: Instant,
+    /// Its RTT is known well enough to admit a call by.
+    pub is_timed: bool,
+    /// Another client has shown a credential at its address.
+    pub is_in_doubt: bool,
+    /// The allocations of the fleet that it has named or heard.
+    pub pairs: Vec<Pairing>,
+}
+
+/// One allocation's side of a pair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pairing {
+    /// The other's relayed address.
+    pub far: SocketAddr,
+    /// Which allocation at that address it is, if that has said so.
+    pub far_incarnation: Option<u64>,
+    /// Otherwise it is one that is at least this old.
+    pub far_age: Span,
+    /// What its server has said of it.
+    pub far_end: Option<FarEnd>,
+    /// A digest of the user name in the client's latest check.
+    pub session: Option<u64>,
+    /// It has had a call.
+    pub was_admitted: bool,
+    /// The client has used its present call, and so that counts against its user.
+    pub is_used: bool,
+    /// How the client can be timed on it.
+    pub habits: Habits,
+    /// The RTT that this has shown, with no queue.
+    pub least_round_trip: Span,
+    /// The [clock](crate::ClockReading::clock) of the client's audio, at the writing.
+    pub audio_clock: Option<[u32; 3]>,
+}
+
+/// The other allocation of a pair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FarEnd {
+    /// Its relay, when that last wrote.
+    pub relay: RelayId,
+    /// The hash of its user.
+    pub owner: u64,
+    /// The RTT to its client.
+    pub last_mile: Span,
+    /// That client's.
+    pub deadline: Deadline,
+    /// What its calls begin with.
+    pub video: VideoRate,
+}
+
+/// What a TURN client has been seen to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Habits {
+    /// It sends checks of ICE.
+    pub is_ice: bool,
+    /// It answers challenges.
+    pub echoes: bool,
+    /// It has sent more than checks and handshakes.
+    pub has_sent_data: bool,
 }
 
 /// What a party's checks have shown.

@@ -1,6 +1,8 @@
 //! TURN allocations (RFC 8656): each client's relayed port, permissions and channels.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use party::Grants;
@@ -103,6 +105,12 @@ impl Allocation {
         ((self.expires - now).0 / Span::from_secs(1).0) as u32
     }
 
+    /// Takes the `life` that a former holder of its address had given it, and what that knew of its RTT.
+    pub fn resume(&mut self, life: Range<Instant>, round_trip: Span, is_timed: bool) {
+        (self.made_at, self.expires) = (life.start, life.end);
+        (self.round_trip, self.is_timed_again) = (round_trip, is_timed);
+    }
+
     /// Notes the `round_trip` of the nonce in the request that made it.
     pub fn time_first(&mut self, round_trip: Span) {
         self.round_trip = round_trip;
@@ -156,6 +164,11 @@ pub struct Allocations {
 impl Allocations {
     pub fn len(&self) -> usize {
         self.ports.len()
+    }
+
+    /// The port of each, in order.
+    pub fn ports(&self) -> BTreeSet<u16> {
+        self.ports.values().copied().collect()
     }
 
     pub fn port_of(&self, client: Client) -> Option<u16> {

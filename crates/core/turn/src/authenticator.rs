@@ -42,6 +42,7 @@ pub fn password(shared_secret: &str, username: &str) -> String {
 #[derive(Clone)]
 pub struct Login {
     pub username: String,
+    pub password: String,
     pub key: IntegrityKey,
     /// The realm that the key was made with. An allocation keeps it through a reload.
     pub realm: String,
@@ -53,6 +54,22 @@ pub struct Login {
 }
 
 impl Login {
+    /// One with no signer, if its name is well formed.
+    pub fn new(username: &str, password: String, realm: &str) -> Option<Self> {
+        let (terms, name) = terms::split(username)?;
+        let key = LongTermKeyCredentials::new(username.into(), password.clone(), realm.into())
+            .make_key(IntegrityAlgorithm::Sha1);
+        let user_id = name.map(UserId::named);
+        Some(Self {
+            username: username.into(),
+            password,
+            key,
+            realm: realm.into(),
+            signer: None,
+            terms,
+            user_id,
+        })
+    }
     /// The user whose quota it uses. Without a name, each expiry counts as a user.
     pub fn user(&self) -> &str {
         terms::split(&self.username).and_then(|(_, name)| name).unwrap_or(&self.username)
@@ -137,19 +154,15 @@ impl Authenticator {
         if let Some(held) = held.filter(|held| held.username == username && is_signed_by(&held.key)) {
             return Ok(held.clone());
         }
-        let (terms, name) = terms::split(username).ok_or(Denial::BadCredential)?;
+
         let realm = realm.realm();
         if ![self.realm.as_str(), self.realm_of(held)].contains(&realm) {
             return Err(Denial::BadCredential);
         }
-        let mut keys = self.shared_secrets.iter().map(|secret| {
-            LongTermKeyCredentials::new(username.into(), password(secret, username), realm.into())
-                .make_key(IntegrityAlgorithm::Sha1)
-        });
-        let key = keys.find(is_signed_by).ok_or(Denial::BadCredential)?;
-        let user_id = name.map(UserId::named);
-        let login =
-            Login { username: username.into(), key, realm: realm.into(), signer: None, terms, user_id };
+        let mut logins =
+            self.shared_secrets.iter().filter_map(|it| Login::new(username, password(it, username), realm));
+        let login @ Login { terms, user_id, .. } =
+            logins.find(|it| is_signed_by(&it.key)).ok_or(Denial::BadCredential)?;
         if terms.expires < unix_time {
             Err(Denial::Void(user_id, Reason::Expired))
         } else if self.is_denied(&login) {

@@ -2,7 +2,7 @@
 //!
 //! A packet on the overlay takes no lock.
 
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::Rules;
 use crate::authenticator::ReplyLimit;
@@ -13,11 +13,11 @@ use crate::users::{Quota, Usage, Users};
 /// The state that is common to the [`Server`](crate::Server)s of one relay.
 pub struct Commons {
     pub(crate) ports: Lock<Ports>,
-    pub(crate) users: Lock<Users>,
-    pub(crate) direct: Lock<DirectLimit>,
-    pub(crate) replies: Lock<ReplyLimit>,
-    allocations: Usage,
-    calls: Usage,
+    pub(crate) users: Arc<Lock<Users>>,
+    pub(crate) direct: Arc<Lock<DirectLimit>>,
+    pub(crate) replies: Arc<Lock<ReplyLimit>>,
+    allocations: Arc<Usage>,
+    calls: Arc<Usage>,
 }
 
 impl Commons {
@@ -25,11 +25,23 @@ impl Commons {
     pub fn new(rules: &Rules, salt: u64) -> Self {
         Self {
             ports: Lock(Ports::new(rules.ports).into()),
-            users: Lock::default(),
-            direct: Lock::default(),
-            replies: Lock(ReplyLimit::new(salt).into()),
-            allocations: Usage::default(),
-            calls: Usage::default(),
+            users: Arc::default(),
+            direct: Arc::default(),
+            replies: Lock(ReplyLimit::new(salt).into()).into(),
+            allocations: Arc::default(),
+            calls: Arc::default(),
+        }
+    }
+
+    /// For the servers of a floating address of the same relay. They share its users and limits, and hand out their own `ports`.
+    pub fn beside(&self, ports: (u16, u16)) -> Self {
+        Self {
+            ports: Lock(Ports::new(ports).into()),
+            users: self.users.clone(),
+            direct: self.direct.clone(),
+            replies: self.replies.clone(),
+            allocations: self.allocations.clone(),
+            calls: self.calls.clone(),
         }
     }
 

@@ -58,6 +58,15 @@ pub struct Counters {
     /// Ends of overlay calls that gave their reservation to another pair of the same call.
     #[serde(default)]
     pub calls_yielded: u64,
+    /// Allocations carried on from a former holder of their floating address.
+    #[serde(default)]
+    pub inherited: u64,
+    /// Of those, the ones whose relayed port another program had. They reach only the fleet's own allocations.
+    #[serde(default)]
+    pub ports_lost: u64,
+    /// Packets not sent from a floating address, for want of its lease or because a former holder may have sent them.
+    #[serde(default)]
+    pub unleased: u64,
 }
 
 /// What a server holds at one moment.

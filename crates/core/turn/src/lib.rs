@@ -11,6 +11,7 @@
 //! - `presence` finds that a client has left its address.
 //! - `users` enforces each user's quotas, and `direct` shares the rate for peers outside the fleet.
 //! - `overlay` turns two allocations of the fleet into the two parties of a call.
+//! - `handover` copies allocations to the heir of a floating address, and carries on those of its former holder.
 
 mod allocation;
 mod authenticator;
@@ -18,6 +19,7 @@ mod by_port;
 mod commons;
 mod counters;
 mod direct;
+mod handover;
 mod message;
 mod overlay;
 mod peers;
@@ -45,10 +47,11 @@ use wire::prefetch::{Pass, Pipeline, Way};
 use wire::{Instant, WallClock};
 
 use crate::allocation::Allocations;
-use crate::authenticator::Authenticator;
 pub use crate::authenticator::password;
+use crate::authenticator::{Authenticator, Login};
 pub use crate::commons::Commons;
 pub use crate::counters::{Counters, Population};
+use crate::handover::Handover;
 pub use crate::message::{MAX_PAYLOAD, framed_length};
 use crate::overlay::{News, Overlay};
 use crate::peers::Peers;
@@ -120,6 +123,7 @@ pub struct Server {
     /// The requests that have come over TCP meanwhile, which their clients will not repeat (RFC 8489, section 6.2.2).
     waiting: BTreeMap<u64, (Client, Vec<u8>)>,
     current_until: Instant,
+    handover: Handover,
     counters: Counters,
     scratch: Vec<u8>,
 }
@@ -149,6 +153,7 @@ impl Server {
             is_catching_up: false,
             waiting: BTreeMap::new(),
             current_until: Instant::NEVER,
+            handover: Handover::default(),
             counters: Counters::default(),
             scratch: Vec::new(),
         }
@@ -158,9 +163,7 @@ impl Server {
     /// the secret that authenticated them, but not the denial of their user, or a demand for a signature that they lack.
     pub fn follow(&mut self, settings: Settings) {
         self.authenticator.follow(&settings);
-        self.allocations.expire(|login| {
-            self.authenticator.is_denied(login) || (settings.rules.signed_names && login.signer.is_none())
-        });
+        self.allocations.expire(|login| is_barred(&self.authenticator, &settings.rules, login));
         self.overlay.follow(&settings);
         self.peers.follow(&settings);
         self.is_drained = settings.directory.drained.has_relay(settings.relay);
@@ -253,6 +256,13 @@ impl Server {
 
     /// Runs the timers that are due. The shell must then empty the [outboxes](Self::outboxes).
     pub fn advance(&mut self, now: Instant, sockets: &mut dyn Sockets) {
+        if self.attend_term(now, sockets) {
+            self.run_timers(now, sockets);
+        }
+        self.write_records(now);
+    }
+
+    fn run_timers(&mut self, now: Instant, sockets: &mut dyn Sockets) {
         while !self.is_catching_up
             && let Some((_, (client, request))) = self.waiting.pop_first()
         {
@@ -285,7 +295,7 @@ impl Server {
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
         match self.is_catching_up || self.waiting.is_empty() {
-            true => self.allocations.deadline().min(self.overlay.deadline()),
+            true => self.deadline_in_term(self.allocations.deadline().min(self.overlay.deadline())),
             false => Instant(0),
         }
     }
@@ -324,4 +334,9 @@ impl Server {
     pub fn population(&self) -> Population {
         Population { allocations: self.allocations.len() as u64, calls: self.overlay.calls() as u64 }
     }
+}
+
+/// Whether an allocation that was made with `login` may not go on.
+fn is_barred(authenticator: &Authenticator, rules: &Rules, login: &Login) -> bool {
+    authenticator.is_denied(login) || (rules.signed_names && login.signer.is_none())
 }

@@ -56,6 +56,8 @@ pub enum Way {
 pub struct Peers {
     /// The IP address of this server's allocations.
     pub own: IpAddr,
+    /// That is a floating address, and not the relay's own.
+    is_floating: bool,
     /// The sites from which the next two were made.
     sites: Shared<BTreeMap<SiteId, Site>>,
     fleet: FxHashMap<IpAddr, SiteId>,
@@ -75,6 +77,7 @@ impl Peers {
         let (sites, fleet, twins, lanes, others, allowed, denied) = Default::default();
         let mut this = Self {
             own: Ipv4Addr::UNSPECIFIED.into(),
+            is_floating: false,
             sites,
             fleet,
             twins,
@@ -90,7 +93,9 @@ impl Peers {
 
     /// It runs on a worker's thread, so a change that leaves the relays as they are does not walk them.
     pub fn follow(&mut self, Settings { relay, directory, rules, .. }: &Settings) {
-        self.own = directory.member(*relay).expect("the relay is in the directory").address.ip();
+        if !self.is_floating {
+            self.own = directory.member(*relay).expect("the relay is in the directory").address.ip();
+        }
         self.ports = rules.ports.0..=rules.ports.1;
         (self.allowed, self.denied) = (rules.allow_peers.clone(), rules.deny_peers.clone());
         if std::mem::replace(&mut self.sites, directory.sites.clone()) == self.sites {
@@ -102,15 +107,24 @@ impl Peers {
         self.others.clear();
         for (&id, site) in &self.sites {
             for member in site.relays.values() {
-                let (first, second) = (member.address.ip(), member.ipv6.map(IpAddr::V6));
-                for ip in second.into_iter().chain([first]) {
-                    self.fleet.insert(ip, id);
-                    self.lanes.insert((ip, member.address.port()).into(), member.lanes);
+                let floating = member.floating.iter().map(|it| (it.address, it.ipv6));
+                for (first, second) in floating.chain([(member.address.ip(), member.ipv6)]) {
+                    let second = second.map(IpAddr::V6);
+                    for ip in second.into_iter().chain([first]) {
+                        self.fleet.insert(ip, id);
+                        self.lanes.insert((ip, member.address.port()).into(), member.lanes);
+                    }
+                    self.twins
+                        .extend(second.into_iter().flat_map(|second| [(first, second), (second, first)]));
                 }
-                self.twins.extend(second.into_iter().flat_map(|second| [(first, second), (second, first)]));
                 self.others.extend(member.private);
             }
         }
+    }
+
+    /// Puts this server's allocations at a floating `address`.
+    pub fn float_at(&mut self, address: IpAddr) {
+        (self.own, self.is_floating) = (address, true);
     }
 
     pub fn way_to(&self, peer: SocketAddr) -> Way {

@@ -107,9 +107,19 @@ impl Ports {
         None
     }
 
-    pub fn free(&mut self, now: Instant, port: u16, sockets: &mut dyn Sockets) {
-        sockets.close(port);
+    /// Notes a port that a former holder of the address has handed out. It may be outside this relay's range.
+    pub fn retake(&mut self, port: u16) {
+        self.set(port, State::Taken);
+    }
+
+    /// Begins the quarantine of a port that has been closed.
+    pub fn rest(&mut self, now: Instant, port: u16) {
         self.set(port, State::Freed(now));
+    }
+
+    fn free(&mut self, now: Instant, port: u16, sockets: &mut dyn Sockets) {
+        sockets.close(port);
+        self.rest(now, port);
     }
 
     fn open(&mut self, now: Instant, port: u16, rest: Span, sockets: &mut dyn Sockets) -> bool {
@@ -130,6 +140,9 @@ impl Ports {
     }
 
     fn set(&mut self, port: u16, state: State) {
-        self.states[usize::from(port - self.first)] = state;
+        if let Some(place) = port.checked_sub(self.first).and_then(|it| self.states.get_mut(usize::from(it)))
+        {
+            *place = state;
+        }
     }
 }

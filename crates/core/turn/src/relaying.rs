@@ -179,6 +179,9 @@ impl Server {
                 return None;
             }
         };
+        if !self.overlay.is_addressee(&letter) {
+            return None;
+        }
         // An invitation is repeated, and admission needs the client's last mile.
         let allocation = self.allocations.at(letter.to).filter(|it| it.is_timed())?;
         let (near, quotas) = (allocation.near(), allocation.user.calls(&self.rules));
@@ -238,6 +241,7 @@ impl Server {
             return;
         };
         let (client, expires) = (allocation.client, sent_at + allocation.login.terms.deadline.max_age());
+        let expires = expires.min(self.overlay.lease_end());
         self.counters.delivered += 1;
         if let Some(channel) = allocation.peers.channel_of(now, peer) {
             let (head, padding) =

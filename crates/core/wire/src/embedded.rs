@@ -3,7 +3,9 @@
 
 use crate::access::Up;
 use crate::reception::Echoes;
-use crate::{CallId, Deadline, Instant, Kind, Leg, Party, RelayId, SiteId, Span, Trouble, UserId, VideoRate};
+use crate::{
+    CallId, Deadline, Instant, Kind, Leg, Party, RelayId, SiteId, Span, Timestamp, Trouble, UserId, VideoRate,
+};
 
 /// Stands for the party in what concerns none.
 pub const NO_LEG: Leg = Leg { call: CallId(0), party: Party::A };
@@ -76,6 +78,15 @@ pub struct Packet {
     pub kind: Kind,
     /// The earliest that it may have been sent.
     pub sent_at: Instant,
+    /// The [error](Timestamp::error) of that time. A packet from a party has none.
+    pub error: Span,
+}
+
+impl Packet {
+    /// When it was sent.
+    pub fn sent(self) -> Timestamp {
+        Timestamp { at: self.sent_at + self.error, error: self.error }
+    }
 }
 
 /// The start of a *post*: a message from one TURN server to another, which relays carry as a signal and do not read.

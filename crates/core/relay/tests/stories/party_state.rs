@@ -21,7 +21,9 @@ fn a_partys_state_is_small_and_whole_and_its_packets_do_not_change_it() {
     world.run(Span::from_secs(3));
     let edge = edge_of(&mut world, page);
     let state = state_at(&mut world, edge, &credential).unwrap();
-    let (Proof::Ice(proof), [ufrag, password]) = (&state.proof, world.browser(page).client.own_ice());
+    let (Proof::Ice(proof), [ufrag, password]) = (&state.proof, world.browser(page).client.own_ice()) else {
+        panic!("it has come by ICE")
+    };
     let (ice, signing) = (credential.ice.as_ref().unwrap(), proof.signing.as_ref().unwrap());
     assert_eq!((state.address, &proof.password, state.calls[0].streams.len()), (page, &ice.pwd, 2));
     assert_eq!(

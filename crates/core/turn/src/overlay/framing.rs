@@ -61,8 +61,11 @@ impl Framer {
 
 #[derive(Default)]
 pub struct Deframer {
+    has_series: bool,
     series: u16,
     windows: [Window; 3],
+    /// Those of the series before. When an address moves, replays of its former holder's packets come among its heir's.
+    former: Option<Box<(u16, [Window; 3])>>,
     /// Pieces with their number and kind, the oldest first.
     held: VecDeque<((u32, usize), Vec<u8>)>,
 }
@@ -85,7 +88,10 @@ impl Deframer {
         let (number, series, stream) =
             (u32::from_be_bytes([a, b, c, d]), u16::from_be_bytes([high, low]), stream_of(kind));
         if series != self.series {
-            *self = Self { series, ..Self::default() };
+            let windows = self.former.take().filter(|it| it.0 == series).map(|it| it.1).unwrap_or_default();
+            let former = (self.series, std::mem::replace(&mut self.windows, windows));
+            (self.series, self.held) = (series, VecDeque::new());
+            self.former = std::mem::replace(&mut self.has_series, true).then(|| former.into());
         }
         if self.windows[stream].mark(number) != Seen::Never {
             return Deframed::Duplicate;
@@ -143,6 +149,20 @@ mod tests {
         };
         assert!(!(0..2 * MOST_HELD).any(|_| pass(Kind::Video, 1_400, 1)));
         assert!(pass(Kind::Audio, 3_000, 3));
+    }
+
+    #[test]
+    fn a_former_holders_packet_is_known_again_after_one_of_its_heirs() {
+        let mut deframer = Deframer::default();
+        let bodies = [1, 2].map(|series| {
+            Framer::new(series)
+                .frame(Kind::Audio, b"hi", PIECE)
+                .map(|(head, piece)| [&head, piece].concat())
+                .next()
+                .unwrap()
+        });
+        let is_new = [0, 1, 0, 1].map(|it| deframer.deframe(Kind::Audio, &bodies[it]) != Deframed::Duplicate);
+        assert_eq!(is_new, [true, true, false, false]);
     }
 
     #[test]

@@ -14,6 +14,7 @@
 
 use std::ops::RangeInclusive;
 
+use party::{ClockReading, Habits, Pairing};
 use rtp::age::{NOTABLE, PAUSE, STOPPED, Uplink};
 use rtp::{Challenge, Protocol};
 use wire::prefetch::Pass;
@@ -52,6 +53,8 @@ pub struct LastMile {
     echoes: Echoes,
     measured: Measured,
     first_packets: FirstPackets,
+    /// The clock of its audio, from a former holder of the address, until a packet has been dated by it.
+    inherited_clock: Option<ClockReading>,
     /// This call has had a packet that is neither STUN, DTLS nor RTP.
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
@@ -104,6 +107,7 @@ impl LastMile {
             echoes: Echoes::default(),
             measured: Measured::default(),
             first_packets: FirstPackets::Awaited(now),
+            inherited_clock: None,
             has_own_format: false,
             answered: None,
             data_since: None,
@@ -193,6 +197,9 @@ impl LastMile {
 
     /// If a `packet` can't be dated [until the client has answered](super::first_packets), the request that it is due, if any.
     pub fn doubt(&mut self, now: Instant, packet: &[u8]) -> Option<Option<Vec<u8>>> {
+        if let Some(clock) = self.inherited_clock {
+            self.date_by(now, clock, packet);
+        }
         let (&Measured { asked, echoes, ref uplink, .. }, least) = (&self.measured, self.least());
         let is_held = !uplink.has_streams()
             && self.is_ice
@@ -379,6 +386,38 @@ impl LastMile {
     pub fn inherit(&mut self, measured: Measured) {
         self.measured = measured;
         self.measured.delays.void_challenges();
+    }
+
+    pub fn habits(&self) -> Habits {
+        Habits { is_ice: self.is_ice, echoes: self.measured.echoes, has_sent_data: self.has_sent_data }
+    }
+
+    pub fn audio_clock(&self, now: Instant) -> Option<[u32; 3]> {
+        self.measured.uplink.audio_clock(now)
+    }
+
+    /// Begins with what a former holder of its address had `written` then. The client has been sending all along, so its first
+    /// packets here may have waited. They are dated by the clock of its audio, or else held until it has answered.
+    pub fn resume(&mut self, now: Instant, pairing: &Pairing, written: Instant) {
+        Habits { is_ice: self.is_ice, echoes: self.measured.echoes, has_sent_data: self.has_sent_data } =
+            pairing.habits;
+        self.measured.delays.begin_with(pairing.least_round_trip);
+        self.measured.asked = now - pairing.least_round_trip - self.max_age;
+        (self.first_packets, self.has_succeeded) = (FirstPackets::Awaited(Instant(0)), self.has_sent_data);
+        self.inherited_clock = pairing.audio_clock.map(|clock| ClockReading { clock, at: written });
+        // No challenge can leave before the lease begins.
+        self.challenges.1 = now + floating::LEASE + floating::INTERVAL / 2 - INTERVALS.0;
+    }
+
+    /// Takes a `packet` that the inherited `clock` shows to be fresh as if it were an answer.
+    fn date_by(&mut self, now: Instant, clock: ClockReading, packet: &[u8]) {
+        let Some(header) = rtp::Header::of(packet).filter(|it| it.ssrc == clock.clock[0]) else { return };
+        self.inherited_clock = None;
+        if let Some(due) = clock.due(header.timestamp).filter(|&due| due < now + NOTABLE && now < due + PAUSE)
+        {
+            self.measured.asked = self.measured.asked.max(due.min(now) - self.least());
+            self.first_packets = FirstPackets::Answered(now);
+        }
     }
 
     /// When a request is next due though no packet comes.

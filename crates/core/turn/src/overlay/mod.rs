@@ -10,10 +10,12 @@
 //! - `first_packets`: holding a pair's first packets until they can be dated
 //! - `peer_checks`: timing a client that ignores challenges
 //! - `video`: reserving video while it is sent
+//! - `handover`: what the heir of a floating address is told of a pair
 //! - `framing`: delivering each packet whole, and at most once
 
 mod first_packets;
 mod framing;
+mod handover;
 mod hello;
 mod last_mile;
 mod pair;
@@ -25,10 +27,11 @@ mod usage;
 mod video;
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use floating::Holding;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rustc_hash::FxHashMap;
@@ -36,7 +39,7 @@ use wire::access::Down;
 use wire::embedded::{self, Batch, Envelope, ToEdge};
 use wire::prefetch::Pass;
 use wire::{
-    Bucket, CallId, Claims, Instant, Leg, Party, Rate, RelayId, Shared, Site, SiteId, Span, Trouble, UserId,
+    Bucket, CallId, Claims, Directory, Instant, Leg, Party, Rate, RelayId, SiteId, Span, Trouble, UserId,
 };
 
 use self::hello::Hellos;
@@ -134,7 +137,9 @@ pub struct Overlay {
 /// What all pairs share.
 struct SharedState {
     site: SiteId,
-    sites: Shared<BTreeMap<SiteId, Site>>,
+    directory: Arc<Directory>,
+    /// The relays that may hold each floating address that it has written to or heard from.
+    holders: FxHashMap<IpAddr, Vec<RelayId>>,
     hellos: Hellos,
     /// The pair of each call that is open.
     calls: FxHashMap<Leg, PairId>,
@@ -147,6 +152,9 @@ struct SharedState {
     outboxes: Vec<Batch<ToEdge>>,
     refusals_told: Bucket,
     refusals: Refusals,
+    /// Its part in a term, if it is on a floating address, and the ports whose records have changed.
+    holding: Option<Holding>,
+    touched: BTreeSet<u16>,
     random: ChaCha20Rng,
 }
 
@@ -177,7 +185,8 @@ impl Overlay {
     pub fn new(settings: &Settings, own: IpAddr, commons: Arc<Commons>, seed: [u8; 32]) -> Self {
         let shared = SharedState {
             site: settings.relay.site,
-            sites: settings.directory.sites.clone(),
+            directory: settings.directory.clone(),
+            holders: FxHashMap::default(),
             hellos: Hellos::new(own, &settings.fleet_secrets),
             calls: FxHashMap::default(),
             calls_by_owner: BTreeSet::new(),
@@ -188,6 +197,8 @@ impl Overlay {
             outboxes: Vec::new(),
             refusals_told: Bucket::default(),
             refusals: Refusals::default(),
+            holding: None,
+            touched: BTreeSet::new(),
             random: ChaCha20Rng::from_seed(seed),
         };
         let mut overlay = Self { pairs: ByPort::default(), alarms: PortTimers::default(), shared };
@@ -198,7 +209,8 @@ impl Overlay {
     pub fn follow(&mut self, settings: &Settings) {
         self.shared.hellos = Hellos::new(self.shared.hellos.own, &settings.fleet_secrets);
         self.shared.most_calls = most_calls(settings);
-        self.shared.sites = settings.directory.sites.clone();
+        self.shared.directory = settings.directory.clone();
+        self.shared.holders.clear();
     }
 
     pub fn calls(&self) -> usize {
@@ -293,8 +305,16 @@ impl Overlay {
     }
 
     /// The relayed address from which `relay` has sent a `letter`.
-    pub fn author_of(&self, relay: RelayId, letter: &Letter) -> Option<Far> {
-        Some(Far { address: self.shared.address_at(relay, letter.from)?, site: relay.site })
+    pub fn author_of(&mut self, relay: RelayId, letter: &Letter) -> Option<Far> {
+        Some(Far {
+            address: (self.shared.address_at(relay, letter.floating[0])?, letter.from).into(),
+            site: relay.site,
+        })
+    }
+
+    /// Whether a `letter` is for this server's address. Every server of the relay may get it.
+    pub fn is_addressee(&self, letter: &Letter) -> bool {
+        letter.floating[1] == self.shared.floating()
     }
 
     /// Takes a `letter` from `far`, at `relay`. Returns the payload for the client, if that is what it brought.

@@ -3,7 +3,7 @@
 //! They cross the overlay as signals, so they go round a link that is down, and only a relay of the fleet can make one.
 //! They reserve nothing, and nearly all are best effort. Any may be lost, duplicated or reordered.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 use wire::embedded::{self, Postmark};
@@ -11,7 +11,7 @@ use wire::{Deadline, Instant, Kind, Leg, RelayId, SiteId, Span, VideoRate};
 
 use super::refusals::Session;
 use super::takeover::{Claim, Evidence};
-use super::{Near, SharedState};
+use super::{Far, Near, SharedState};
 
 /// The most bytes of a client's packet in one post. The rest of a signal's room is for the headers.
 pub const PIECE: usize = 1_100;
@@ -31,6 +31,8 @@ pub struct Letter {
     /// The two relayed ports.
     pub from: u16,
     pub to: u16,
+    /// Their addresses, where those are floating and so not their relays' own.
+    pub floating: [Option<IpAddr>; 2],
     pub addressee: Addressee,
     pub author: Author,
     pub content: Content,
@@ -47,8 +49,8 @@ pub enum Addressee {
 /// What one end of a pair knows of the other.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Author {
-    /// The worker that has its allocation.
-    pub worker: u8,
+    /// The worker that has its allocation, unless that may move.
+    pub worker: Option<u8>,
     /// The hash of its user.
     pub owner: u64,
     /// The RTT to its client.
@@ -76,29 +78,57 @@ impl Addressee {
 }
 
 impl SharedState {
-    /// Sends a `post` by the lane of `leg` to each relay at `site` whose address `is_meant`, for one `worker` or for all.
+    /// Sends a `post` by the lane of `leg` to each of some `relays`, for one `worker` or for all.
     /// Unless it `is_assured`, it waits behind the checks of every new call.
     pub(super) fn post(
         &mut self,
         now: Instant,
         leg: Leg,
-        (site, worker): (SiteId, Option<u8>),
-        is_meant: impl Fn(IpAddr) -> bool,
+        (relays, worker): (Vec<RelayId>, Option<u8>),
         (post, is_assured): (&Post, bool),
     ) {
-        let (body, sites) = (wire::encode(post), self.sites.clone());
-        let packet = embedded::Packet { leg, kind: Kind::Signal, sent_at: now };
-        for (&index, member) in sites.get(&site).into_iter().flat_map(|it| it.relays.iter()) {
-            let relay = RelayId { site, index };
-            if is_meant(member.address.ip()) {
-                self.outbox(leg).send(packet, &Postmark { relay, worker, is_assured }.to_bytes(), &body);
-            }
+        let body = wire::encode(post);
+        let packet = embedded::Packet { leg, kind: Kind::Signal, sent_at: now, error: Span::ZERO };
+        for relay in relays {
+            self.outbox(leg).send(packet, &Postmark { relay, worker, is_assured }.to_bytes(), &body);
         }
     }
 
-    /// The relayed address with this `port` at `relay`.
-    pub(super) fn address_at(&self, relay: RelayId, port: u16) -> Option<SocketAddr> {
-        Some((self.sites.get(&relay.site)?.relays.get(&relay.index)?.address.ip(), port).into())
+    /// The relays of this server's site.
+    pub(super) fn site_relays(&self) -> Vec<RelayId> {
+        self.directory.relays_at(self.site).collect()
+    }
+
+    /// The relays that may serve a `far` allocation, and its IP address if that is floating.
+    pub(super) fn relays_of(&mut self, far: Far) -> (Vec<RelayId>, Option<IpAddr>) {
+        let (directory, ip) = (&self.directory, far.address.ip());
+        let is_own = |it: &RelayId| directory.member(*it).is_some_and(|it| it.address.ip() == ip);
+        match Vec::from_iter(directory.relays_at(far.site).filter(is_own)) {
+            relays if relays.is_empty() => (self.holders_of(far.site, ip).into(), Some(ip)),
+            relays => (relays, None),
+        }
+    }
+
+    /// The relays that may hold a floating address of `site`.
+    fn holders_of(&mut self, site: SiteId, ip: IpAddr) -> &[RelayId] {
+        if !self.holders.contains_key(&ip) {
+            let all = self.directory.floating_at(site);
+            self.holders.extend(all.into_iter().map(|it| (it.floating.address, it.relays)));
+        }
+        self.holders.get(&ip).map_or(&[], |it| it)
+    }
+
+    /// The IP address of an allocation at `relay`: its own, or a `floating` one that it may hold.
+    pub(super) fn address_at(&mut self, relay: RelayId, floating: Option<IpAddr>) -> Option<IpAddr> {
+        match floating {
+            Some(ip) => self.holders_of(relay.site, ip).contains(&relay).then_some(ip),
+            None => Some(self.directory.member(relay)?.address.ip()),
+        }
+    }
+
+    /// This server's address, if that is floating.
+    pub(super) fn floating(&self) -> Option<IpAddr> {
+        self.holding.as_ref().map(|it| it.floating().address)
     }
 }
 
@@ -108,8 +138,15 @@ fn the_longest_letter_leaves_room_for_a_signals_envelope() {
     let letter = Letter {
         from: u16::MAX,
         to: u16::MAX,
+        floating: [Some([u16::MAX; 8].into()); 2],
         addressee: Addressee::Incarnation(u64::MAX),
-        author: Author { worker: u8::MAX, owner: u64::MAX, last_mile, deadline, video: VideoRate::MOST },
+        author: Author {
+            worker: Some(u8::MAX),
+            owner: u64::MAX,
+            last_mile,
+            deadline,
+            video: VideoRate::MOST,
+        },
         content: Content::Piece(vec![u8::MAX; super::framing::HEADER + PIECE]),
     };
     assert!(wire::encode(&Post::Letter(letter)).len() + 64 <= wire::MAX_SEALED);

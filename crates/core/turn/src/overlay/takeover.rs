@@ -93,6 +93,10 @@ pub enum Tenure {
 }
 
 impl Tenure {
+    /// That of an end whose claims are long over.
+    pub fn settled() -> Self {
+        Self::Claimed { since: Instant(0), next: Instant::NEVER }
+    }
     /// Notes that the client uses the call, and says whether to send a claim.
     pub fn is_claim_due(&mut self, now: Instant) -> bool {
         let since = match *self {

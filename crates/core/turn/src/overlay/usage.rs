@@ -50,6 +50,12 @@ impl Usage {
         Self { began: now, used: now, data, streams, is_new_connection, is_established, is_closing }
     }
 
+    /// Notes that it continues a call with these `streams`, from a former holder of its address.
+    pub fn resume(&mut self, streams: &[u32]) {
+        (self.streams, self.is_established) = (streams.into(), true);
+        self.began = self.began - SETTLING;
+    }
+
     pub fn on_admitted(&mut self, now: Instant) {
         (self.began, self.used) = (now, now);
     }

@@ -36,6 +36,16 @@ impl Video {
         Self { follower, terms, reserved, ahead: Bucket::default(), last_packet: now, permit }
     }
 
+    /// Begins with what a former holder of its address had `reserved`.
+    pub fn resume(&mut self, now: Instant, reserved: VideoRate, quota: Quota) {
+        (self.reserved, self.permit) = (reserved, reserved.is_some().then(|| quota.take_anyway()));
+        self.follower = Follower::new(now, reserved);
+    }
+
+    pub fn reserved(&self) -> VideoRate {
+        self.reserved
+    }
+
     pub fn request(&self) -> VideoRequest {
         self.follower.request()
     }

@@ -3,6 +3,7 @@
 mod connection;
 mod first_packets;
 mod first_use;
+pub mod handover;
 mod readmission;
 mod takeover;
 

@@ -9,6 +9,8 @@ use relay::{Policy, Relay, Setup};
 use wire::embedded::{Batch, Item};
 use wire::{Directory, Identity, Instant, Issuer, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span};
 
+use crate::overlay::handover::Tenure;
+
 pub const LONDON: RelayId = RelayId { site: SiteId(0), index: 0 };
 pub const PARIS: RelayId = RelayId { site: SiteId(1), index: 0 };
 pub const NEW_YORK: RelayId = RelayId { site: SiteId(2), index: 0 };
@@ -26,6 +28,10 @@ const RELAY_PORT: u16 = 7_400;
 
 pub fn ip(relay: RelayId) -> IpAddr {
     Ipv4Addr::new(198, 51, relay.site.0, relay.index + 1).into()
+}
+
+pub fn floating_address(relay: RelayId) -> IpAddr {
+    Ipv4Addr::new(198, 51, relay.site.0, relay.index + 101).into()
 }
 
 /// What a server has done with its sockets.
@@ -73,6 +79,8 @@ pub struct Host {
     pub wires: Wires,
     /// How long the server's input waits, if it has piled up.
     pub backlog: Option<Span>,
+    /// Its server is on a floating address.
+    pub tenure: Option<Tenure>,
 }
 
 pub struct World {
@@ -111,7 +119,21 @@ fn directory(link_mbps: f64) -> Directory {
 impl World {
     /// A whole fleet, ready for calls.
     pub fn new(link_mbps: f64, rules: Rules) -> Self {
-        let mut world = Self::cold(link_mbps, &rules);
+        Self::warm(directory(link_mbps), &rules)
+    }
+
+    /// The same, with a floating address listed for each relay.
+    pub fn with_floating_addresses(rules: Rules) -> Self {
+        let mut directory = directory(100.0);
+        for relay in Vec::from_iter(directory.relays()) {
+            let member = directory.sites.get_mut(&relay.site).unwrap().relays.get_mut(&relay.index).unwrap();
+            member.floating = vec![floating_address(relay).into()];
+        }
+        Self::warm(directory, &rules)
+    }
+
+    fn warm(directory: Directory, rules: &Rules) -> Self {
+        let mut world = Self::cold(directory, rules);
         world.run(Span::from_secs(12));
         assert!(world.hosts.values().all(|host| host.relay.is_ready()));
         world
@@ -119,13 +141,13 @@ impl World {
 
     /// London's first host alone, for stories that need no overlay.
     pub fn lone(rules: Rules) -> Self {
-        let mut world = Self::cold(100.0, &rules);
+        let mut world = Self::cold(directory(100.0), &rules);
         world.hosts.retain(|&id, _| id == LONDON);
         world
     }
 
-    fn cold(link_mbps: f64, rules: &Rules) -> Self {
-        let directory = Arc::new(directory(link_mbps));
+    fn cold(directory: Directory, rules: &Rules) -> Self {
+        let directory = Arc::new(directory);
         let host = |id: RelayId| {
             let (fleet_secrets, policy) = (vec![FLEET_SECRET], Policy::default());
             let settings = Settings {
@@ -152,7 +174,7 @@ impl World {
             );
             let server =
                 Server::new(START, unix_time, settings.clone(), Commons::new(rules, 1).into(), other_seed);
-            (id, Host { relay, server, settings, wires: Wires::default(), backlog: None })
+            (id, Host { relay, server, settings, wires: Wires::default(), backlog: None, tenure: None })
         };
         Self {
             now: START,
@@ -208,9 +230,11 @@ impl World {
 
     fn advance(&mut self, id: RelayId) {
         let (now, mut relayed) = (self.now, Outbox::default());
-        let Host { relay, server, wires, backlog, .. } = self.hosts.get_mut(&id).unwrap();
+        let Host { relay, server, wires, backlog, tenure, .. } = self.hosts.get_mut(&id).unwrap();
         backlog.iter().for_each(|&wait| relay.note_embedded_backlog(wait));
+        tenure.iter_mut().for_each(|it| it.attend(now, server));
         server.advance(now, wires);
+        tenure.iter_mut().for_each(|it| it.attend(now, server));
         if self.without_posts == Some(id) {
             drop_posts(server.outboxes());
         }

@@ -161,8 +161,13 @@ mod tests {
         };
         let (leg, mut batches) = (Leg { call: CallId(1), party: Party::A }, [Batch::default()]);
         for (message, kind) in (0..).zip([Kind::Video, Kind::Video, Kind::Audio, Kind::Audio]) {
-            (1..MOST_WITH_VIDEO)
-                .for_each(|_| batches[0].send(Packet { leg, kind, sent_at: Instant(0) }, &[], &[message]));
+            (1..MOST_WITH_VIDEO).for_each(|_| {
+                batches[0].send(
+                    Packet { leg, kind, sent_at: Instant(0), error: Default::default() },
+                    &[],
+                    &[message],
+                )
+            });
             batches[0].tell(Envelope { worker: 0, leg, message });
             writer.send(&mut batches);
         }

@@ -82,7 +82,11 @@ pub fn turn(input: &[u8]) {
             2 if step.detail >= 128 => {
                 let post = step.pick(&posts).map_or(step.bytes.clone(), |it: &Vec<u8>| step.patch(it));
                 let mut batch = Batch::default();
-                batch.send(Packet { leg: NO_LEG, kind: Kind::Signal, sent_at: now }, &[], &post);
+                batch.send(
+                    Packet { leg: NO_LEG, kind: Kind::Signal, sent_at: now, error: Default::default() },
+                    &[],
+                    &post,
+                );
                 server.handle_edge(now, &mut batch, &mut wires);
             }
             2 => {

@@ -159,7 +159,8 @@ impl Ground for BehindEdges<'_> {
             parties.speak(began, talk, |parties, party, said| match parties.get_mut(party) {
                 Party::Embedded(_) => {
                     let kind = if said.track == Track::Video { Kind::Video } else { Kind::Audio };
-                    let packet = Packet { leg: leg_of(lane, party), kind, sent_at: began };
+                    let packet =
+                        Packet { leg: leg_of(lane, party), kind, sent_at: began, error: Default::default() };
                     self.embedded[party % 2].send(packet, &SEAL, said.bytes);
                 }
                 _ => parties.say(began, party, said, &mut self.up),

@@ -8,6 +8,7 @@ use wire::embedded::ToEdge;
 use wire::{Instant, Kind, Span, Trouble};
 
 use super::Pair;
+use super::handover::Succession;
 use crate::overlay::hello::Meant;
 use crate::overlay::post::Author;
 use crate::overlay::takeover::Tenure;
@@ -50,7 +51,7 @@ enum Note {
 
 /// A call, from its opening to its end.
 pub struct Call {
-    epoch: Epoch,
+    pub epoch: Epoch,
     pub is_admitted: bool,
     /// When it opened, or the far server was last heard.
     pub heard: Instant,
@@ -61,6 +62,7 @@ pub struct Call {
     pub video: Video,
     /// What the client has lately been handed.
     pub handed: RecentPackets,
+    pub succession: Option<Box<Succession>>,
     /// Its unit of the server's limit.
     _permit: Permit,
 }
@@ -88,9 +90,25 @@ impl Pair {
             cx.shared.note_refusal(cx.now, self.leg, self.near.user, Trouble::Refused(Reason::Capacity));
             return self.decide(cx, Verdict::Refused);
         };
+        let epoch = Epoch { incarnation: cx.shared.random.random(), moves: 0 };
+        self.open(cx, epoch, video_quota, _permit);
+        self.attach(cx, false);
+        if let Some((edge, Author { last_mile, deadline, video, .. })) = self.far_end {
+            self.tell_edge(cx, ToEdge::Expect { edge, last_mile, deadline, video });
+        }
+    }
+
+    /// Opens the call, and its session at the edge.
+    pub(super) fn open(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        video_quota: Option<Quota>,
+        _permit: Permit,
+    ) -> &mut Call {
         let (terms, id) = (self.near.terms, (self.near.port, self.far.address));
-        self.call = Some(Box::new(Call {
-            epoch: Epoch { incarnation: cx.shared.random.random(), moves: 0 },
+        let call = Box::new(Call {
+            epoch,
             is_admitted: false,
             heard: cx.now,
             next_note: cx.now,
@@ -98,8 +116,9 @@ impl Pair {
             tenure: Tenure::default(),
             video: Video::new(cx.now, terms, video_quota),
             handed: RecentPackets::new(COPY_MEMORY + terms.deadline.extra()),
+            succession: Succession::new(cx),
             _permit,
-        }));
+        });
         cx.shared.calls.insert(self.leg, id);
         cx.shared.calls_by_owner.insert((self.near.owner, id));
         self.decide(cx, Verdict::Pending);
@@ -113,11 +132,8 @@ impl Pair {
                 deadline: terms.deadline,
             },
         );
-        self.attach(cx, false);
-        if let Some((edge, Author { last_mile, deadline, video, .. })) = self.far_end {
-            self.tell_edge(cx, ToEdge::Expect { edge, last_mile, deadline, video });
-        }
         self.alarm = cx.now;
+        self.call.insert(call)
     }
 
     /// Wants the call for the local user. Returns false if that would exceed the quota.
@@ -151,9 +167,9 @@ impl Pair {
     }
 
     fn on_status(&mut self, cx: &mut Context, state: State) {
-        let (video, call) = match (state, &mut self.call) {
+        let (video, ticket, call) = match (state, &mut self.call) {
             (State::Refused(refusal), _) => return self.on_refusal(cx, refusal),
-            (State::Admitted { video, .. }, Some(call)) => (video, call),
+            (State::Admitted { video, ticket, .. }, Some(call)) => (video, ticket, call),
             _ => return,
         };
         let is_news = !std::mem::replace(&mut call.is_admitted, true);
@@ -167,6 +183,7 @@ impl Pair {
             Some(Outcome::Inherited) => self.attach(cx, false),
             None => {}
         }
+        self.on_ticket(cx, ticket);
         if is_news {
             cx.counters.calls_admitted += 1;
             self.decide(cx, Verdict::Admitted);
@@ -215,7 +232,7 @@ impl Pair {
                     self.invite(cx, None);
                 }
                 self.say(cx, &Note::Here(self.near.incarnation));
-                if has_asked {
+                if self.review_succession(cx) | has_asked {
                     self.attach(cx, false);
                 }
                 self.report_echoes(cx);
@@ -259,6 +276,7 @@ impl Pair {
         self.attach(cx, true);
         self.last_mile.end_call();
         if self.call.take().is_some() {
+            cx.shared.touch(self.near.port);
             self.tell_edge(cx, ToEdge::Signal(Up::Leave));
             cx.shared.calls.remove(&self.leg);
             cx.shared.calls_by_owner.remove(&(self.near.owner, (self.near.port, self.far.address)));
@@ -276,8 +294,8 @@ impl Pair {
         let Some(call) = &self.call else { return };
         let attach = Up::Attach {
             epoch: call.epoch,
-            standby: None,
-            ticket: None,
+            standby: call.succession.as_ref().and_then(|it| it.standby),
+            ticket: call.succession.as_ref().and_then(|it| it.ticket.clone()),
             hung_up,
             is_goodbye: false,
             last_mile: None,

@@ -72,21 +72,17 @@ impl Pair {
             Meant::Incarnation(incarnation) => Addressee::Incarnation(incarnation),
         };
         let author = Author {
-            worker: cx.shared.worker,
+            worker: Some(cx.shared.worker).filter(|_| cx.shared.holding.is_none()),
             owner: self.near.owner.0,
             last_mile: self.last_mile.least(),
             deadline: self.near.terms.deadline,
             video: self.near.terms.video.unwrap_or_default(),
         };
-        let (far, worker) = (self.far, self.far_end.map(|(_, it)| it.worker));
-        let letter = Letter { from: self.near.port, to: far.address.port(), addressee, author, content };
-        cx.shared.post(
-            cx.now,
-            self.leg,
-            (far.site, worker),
-            |ip| ip == far.address.ip(),
-            (&Post::Letter(letter), is_assured),
-        );
+        let ((relays, far_ip), worker) =
+            (cx.shared.relays_of(self.far), self.far_end.and_then(|(_, it)| it.worker));
+        let (from, to, floating) = (self.near.port, self.far.address.port(), [cx.shared.floating(), far_ip]);
+        let letter = Letter { from, to, floating, addressee, author, content };
+        cx.shared.post(cx.now, self.leg, (relays, worker), (&Post::Letter(letter), is_assured));
     }
 
     /// Claims, at both sites, the place of the call that this one continues, if that is due. Says whether it has.
@@ -123,8 +119,7 @@ impl Pair {
         cx.shared.post(
             cx.now,
             self.leg,
-            (cx.shared.site, None),
-            |_| true,
+            (cx.shared.site_relays(), None),
             (&Post::Claim(claim), evidence.is_of_restart()),
         );
     }
@@ -144,8 +139,7 @@ impl Pair {
             cx.shared.post(
                 cx.now,
                 self.leg,
-                (cx.shared.site, None),
-                |_| true,
+                (cx.shared.site_relays(), None),
                 (&Post::Refusal(session), false),
             );
         }

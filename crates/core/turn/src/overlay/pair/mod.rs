@@ -6,6 +6,7 @@
 
 mod call;
 mod far_end;
+mod handover;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -293,6 +294,7 @@ impl Pair {
         call.heard = cx.now;
         match self.deframer.deframe(packet.kind, body) {
             Deframed::Payload(payload) if packet.kind.is_media() => {
+                self.has_right_to(cx, packet).then_some(())?;
                 return Some((self.hand_over(cx, packet.sent_at, &payload)?, payload));
             }
             Deframed::Payload(note) => self.on_note(cx, &note),
@@ -316,8 +318,10 @@ impl Pair {
     }
 
     fn write(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
-        let (packet, outbox) =
-            (embedded::Packet { leg: self.leg, kind, sent_at }, cx.shared.outbox(self.leg));
+        let (packet, outbox) = (
+            embedded::Packet { leg: self.leg, kind, sent_at, error: wire::Span::ZERO },
+            cx.shared.outbox(self.leg),
+        );
         self.framer
             .frame(kind, payload, framing::PIECE)
             .for_each(|(head, piece)| outbox.send(packet, &head, piece));

@@ -1,0 +1,220 @@
+//! A server on a floating address: it copies each allocation to the heir, and carries on those of a former holder.
+//!
+//! Such a server lasts for one term. It sends to clients only under the lease, and answers a request only once the heir has
+//! its effect. Nonces, windows of copies and the dating of streams begin afresh.
+
+use std::collections::VecDeque;
+
+use floating::{Holding, Key, Lease, Record, Shard, Term, Write};
+use party::{Proof, State, TurnProof};
+use wire::{Instant, Span};
+
+use crate::allocation::Allocation;
+use crate::authenticator::Login;
+use crate::overlay::Far;
+use crate::peers::Way;
+use crate::ports::Grant;
+use crate::{Client, Server, Sockets, is_barred, worker_of};
+
+/// The time of writing, in a record's own times. It is later than any allocation is old.
+const WRITTEN: Instant = Instant(Span::from_secs(7 * 24 * 3_600).0);
+
+/// How many relayed ports are opened in one turn. All at once would delay the calls by 50 µs each, and few need theirs.
+const OPENED_AT_ONCE: usize = 16;
+
+/// The most answers that wait. A client on UDP asks again.
+const MOST_ANSWERS: usize = 4_096;
+
+/// How often a server with no lease looks for one.
+const LOOK_EVERY: Span = Span::from_millis(2);
+
+/// What a server on a floating address has left to do.
+#[derive(Default)]
+pub struct Handover {
+    /// Each with the mark of the write that it waits for.
+    answers: VecDeque<(u64, Client, Vec<u8>)>,
+    /// The inherited allocations whose ports are not open yet. The last is opened first.
+    unopened: Vec<u16>,
+    /// When it last found that it had no lease.
+    unleased_at: Option<Instant>,
+}
+
+impl Server {
+    /// Makes a new server that of a floating address, as this `worker` of so many. It carries on the allocations of its clients.
+    pub fn begin_term(&mut self, now: Instant, term: &Term, (worker, workers): (u8, u8)) {
+        self.peers.float_at(term.floating.address);
+        self.overlay.begin_term(Holding::new(term, Shard::Turn(worker)));
+        self.handover.unleased_at = Some(now);
+        let mut with_calls = Vec::new();
+        for record in term.records.iter() {
+            let Key::Allocation(port) = record.key else { continue };
+            let state = wire::decode::<State>(&record.bytes).ok();
+            if state.as_ref().map_or(0, |it| worker_of(it.address, workers)) != worker {
+                continue;
+            }
+            // An allocation with no call may have a peer outside the fleet, which needs its port.
+            let has_call = state.as_ref().is_some_and(|it| !it.calls.is_empty());
+            match state.and_then(|state| self.adopt(now, port, record, state)) {
+                Some(()) if has_call => with_calls.push(port),
+                Some(()) => self.handover.unopened.push(port),
+                None => self.overlay.touch(port),
+            }
+        }
+        self.handover.unopened.splice(..0, with_calls);
+    }
+
+    fn adopt(&mut self, now: Instant, port: u16, record: &Record, state: State) -> Option<()> {
+        let State { address, proof: Proof::Turn(proof), least_round_trip, calls, grants } = state else {
+            return None;
+        };
+        let own_time = |time: Instant| record.written + (time - WRITTEN) - (WRITTEN - time);
+        let client = Client { address, connection: None };
+        let login =
+            Login { signer: proof.issuer, ..Login::new(&proof.username, proof.password, &proof.realm)? };
+        if is_barred(&self.authenticator, &self.rules, &login)
+            || now >= own_time(proof.expires)
+            || self.serves(client)
+        {
+            return None;
+        }
+        let user = self.commons.users.lock().get_or_insert(now, login.user());
+        let permits = [user.readmit(), self.commons.allocations(0).take_anyway()];
+        let grant = Grant { port, token: proof.reservation, is_second: proof.is_second };
+        let made_by = (u128::from(proof.made_by.0) << 64 | u128::from(proof.made_by.1)).into();
+        let mut allocation =
+            Allocation::new(now, client, login, grant, made_by, proof.incarnation, (user, permits));
+        allocation.resume(own_time(proof.made_at)..own_time(proof.expires), least_round_trip, proof.is_timed);
+        (allocation.peers, allocation.is_in_doubt) = (grants.with_times(own_time), proof.is_in_doubt);
+        allocation.presence.on_heard(now);
+        for pairing in proof.pairs {
+            let Way::Overlay(site) = self.peers.way_to(pairing.far) else { continue };
+            let (ends, quotas) =
+                ((allocation.near(), Far { address: pairing.far, site }), allocation.user.calls(&self.rules));
+            self.overlay.resume(now, ends, (pairing, &calls, record), quotas, &mut self.counters);
+        }
+        self.commons.ports.lock().retake(port);
+        self.allocations.insert(allocation);
+        self.counters.inherited += 1;
+        Some(())
+    }
+
+    fn state(&mut self, now: Instant, port: u16) -> Option<State> {
+        let it = self.allocations.at(port)?;
+        let record_time = |time: Instant| WRITTEN + (time - now) - (now - time);
+        let (made_by, near) = (u128::from(it.made_by), it.near());
+        let (pairs, calls) = self.overlay.state(now, port);
+        let proof = TurnProof {
+            username: it.login.username.clone(),
+            realm: it.login.realm.clone(),
+            password: it.login.password.clone(),
+            issuer: it.login.signer,
+            made_by: ((made_by >> 64) as u64, made_by as u64),
+            incarnation: near.incarnation,
+            is_second: it.grant.is_second,
+            reservation: it.grant.token,
+            made_at: record_time(near.made_at),
+            expires: record_time(it.expires),
+            is_timed: it.is_timed(),
+            is_in_doubt: it.is_in_doubt,
+            pairs,
+        };
+        let (address, least_round_trip, grants) =
+            (it.client.address, it.round_trip, it.peers.with_times(record_time));
+        Some(State { address, proof: Proof::Turn(proof), least_round_trip, calls, grants })
+    }
+
+    /// Forgets every allocation and tells no far server, since another relay may have them. Empty its outboxes, and drop it.
+    pub fn end_term(&mut self, now: Instant, sockets: &mut dyn Sockets) {
+        for port in self.allocations.ports() {
+            self.allocations.remove(port);
+            self.free_port(now, port, sockets);
+        }
+        self.overlay.end_term(now, &mut self.counters);
+        self.handover = Handover::default();
+    }
+
+    /// Takes the relay's latest lease on its address.
+    pub fn set_lease(&mut self, lease: Lease) {
+        self.overlay.holding_mut().into_iter().for_each(|it| it.set_lease(lease));
+    }
+
+    /// The heir has its writes up to this `mark`. [`Self::advance`] must follow.
+    pub fn handle_saved(&mut self, mark: u64) {
+        self.overlay.holding_mut().into_iter().for_each(|it| it.on_saved(mark));
+    }
+
+    /// The next change for the heir. Take them all after [`Self::advance`].
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.overlay.holding_mut()?.poll_write()
+    }
+
+    /// Sends a client a `message` that rests on no state.
+    pub(crate) fn reply(&self, client: Client, message: &[u8], sockets: &mut dyn Sockets) {
+        match self.overlay.holding() {
+            None => sockets.send_to_client(client, message),
+            Some(holding) => sockets.relay_to_client(client, &[message], holding.lease().until),
+        }
+    }
+
+    /// Sends a client the answer to a request that may have changed its allocation, once the heir knows of that.
+    pub(crate) fn answer(
+        &mut self,
+        now: Instant,
+        client: Client,
+        message: Vec<u8>,
+        sockets: &mut dyn Sockets,
+    ) {
+        self.allocations.port_of(client).into_iter().for_each(|port| self.overlay.touch(port));
+        self.write_records(now);
+        match self.overlay.holding() {
+            None => sockets.send_to_client(client, &message),
+            Some(_) if self.handover.answers.len() == MOST_ANSWERS => self.counters.rationed += 1,
+            Some(holding) => self.handover.answers.push_back((holding.written(), client, message)),
+        }
+    }
+
+    pub(crate) fn write_records(&mut self, now: Instant) {
+        while let Some(port) = self.overlay.poll_touched() {
+            let record = self.state(now, port).map(|it| wire::encode(&it));
+            self.overlay.write(port, record);
+        }
+    }
+
+    /// Does what a floating address needs at each turn, and says whether timers may run.
+    ///
+    /// With no lease they may not. The clients may be another relay's by now, and a timeout here would end their calls.
+    pub(crate) fn attend_term(&mut self, now: Instant, sockets: &mut dyn Sockets) -> bool {
+        let Some(holding) = self.overlay.holding() else { return true };
+        let is_leased = holding.is_leased(now);
+        self.handover.unleased_at = (!is_leased).then_some(now);
+        while let Some((_, client, message)) =
+            self.handover.answers.pop_front_if(|it| is_leased && holding.is_saved(it.0))
+        {
+            self.reply(client, &message, sockets);
+        }
+        let unopened = &mut self.handover.unopened;
+        for port in unopened.split_off(unopened.len().saturating_sub(OPENED_AT_ONCE)) {
+            let is_second = self.allocations.at(port).is_some_and(|it| it.grant.is_second);
+            let is_open = sockets.open(port) && (!is_second || sockets.open_second(port));
+            self.counters.ports_lost += u64::from(!is_open);
+        }
+        is_leased
+    }
+
+    /// The deadline of a server whose timers are due `then`.
+    pub(crate) fn deadline_in_term(&self, then: Instant) -> Instant {
+        match self.handover.unleased_at {
+            _ if !self.handover.unopened.is_empty() => Instant(0),
+            Some(at) => at + LOOK_EVERY,
+            None => then,
+        }
+    }
+
+    pub(crate) fn free_port(&mut self, now: Instant, port: u16, sockets: &mut dyn Sockets) {
+        match self.handover.unopened.iter().position(|&it| it == port) {
+            Some(index) => _ = self.handover.unopened.swap_remove(index),
+            None => sockets.close(port),
+        }
+        self.commons.ports.lock().rest(now, port);
+    }
+}

@@ -1,0 +1,178 @@
+//! A pair on a floating address: what its heir is told of it, and how that carries its call on.
+
+use floating::{Floor, Record};
+use party::{Carried, FarEnd, Habits, Pairing};
+use wire::access::{Epoch, Ticket, Up};
+use wire::embedded::{self, ToEdge};
+use wire::{Instant, RelayId, Span};
+
+use super::Pair;
+use crate::overlay::hello::Meant;
+use crate::overlay::post::Author;
+use crate::overlay::takeover::Tenure;
+use crate::overlay::{Context, Verdict};
+use crate::users::CallQuotas;
+
+/// How often a call asks for a new ticket, as the library does.
+const TICKET_EVERY: Span = Span::from_secs(10);
+
+/// What a call keeps so that another relay can carry it on.
+pub struct Succession {
+    pub ticket: Option<Ticket>,
+    /// The heir that its edge was last told of, and when.
+    pub standby: Option<RelayId>,
+    attached: Instant,
+    floor: Floor,
+    /// What its record says of its client, and whether it has the clock of its audio.
+    recorded: (Habits, bool),
+}
+
+impl Succession {
+    /// There is none unless the server is on a floating address.
+    pub fn new(cx: &Context) -> Option<Box<Self>> {
+        let standby = cx.shared.holding.as_ref()?.lease().heir;
+        let (floor, recorded) = Default::default();
+        Some(Box::new(Self { ticket: None, standby, attached: cx.now, floor, recorded }))
+    }
+}
+
+impl Pair {
+    pub fn is_released(&self) -> bool {
+        self.kept_until.is_some()
+    }
+
+    pub fn pairing(&self, now: Instant) -> Pairing {
+        let far_end = |(relay, Author { owner, last_mile, deadline, video, .. })| FarEnd {
+            relay,
+            owner,
+            last_mile,
+            deadline,
+            video,
+        };
+        let (far_incarnation, far_age) = match self.meant {
+            Meant::Incarnation(incarnation) => (Some(incarnation), Span::ZERO),
+            Meant::MadeBy(time) => (None, now - time),
+        };
+        Pairing {
+            far: self.far.address,
+            far_incarnation,
+            far_age,
+            far_end: self.far_end.map(far_end),
+            session: self.session,
+            was_admitted: self.verdict == Verdict::Admitted,
+            is_used: self.permit.is_some(),
+            habits: self.last_mile.habits(),
+            least_round_trip: self.last_mile.least(),
+            audio_clock: self.last_mile.audio_clock(now),
+        }
+    }
+
+    pub fn carried(&self) -> Option<Carried> {
+        let call = self.call.as_ref()?;
+        let succession = call.succession.as_ref()?;
+        Some(Carried {
+            leg: self.leg,
+            epoch: call.epoch,
+            ticket: succession.ticket.clone()?,
+            video: call.video.reserved(),
+            least_age: succession.floor.named(),
+            streams: call.usage.streams().into(),
+            repeats_within: Span::ZERO,
+        })
+    }
+
+    pub fn on_written(&mut self, mark: u64) {
+        self.succession().into_iter().for_each(|it| it.floor.on_written(mark));
+    }
+
+    fn succession(&mut self) -> Option<&mut Succession> {
+        self.call.as_mut()?.succession.as_deref_mut()
+    }
+
+    pub fn resume(
+        &mut self,
+        cx: &mut Context,
+        pairing: Pairing,
+        call: Option<&Carried>,
+        record: &Record,
+        quotas: CallQuotas,
+    ) {
+        let author = |FarEnd { relay, owner, last_mile, deadline, video }| {
+            (relay, Author { worker: None, owner, last_mile, deadline, video })
+        };
+        self.meant = pairing
+            .far_incarnation
+            .map_or(Meant::MadeBy(record.written - pairing.far_age), Meant::Incarnation);
+        (self.far_end, self.session) = (pairing.far_end.map(author), pairing.session);
+        self.last_mile.resume(cx.now, &pairing, record.written);
+        if pairing.was_admitted {
+            self.verdict = Verdict::Admitted;
+        }
+        let Some(carried) = call else { return };
+        let permit = cx.shared.commons.calls(0).take_anyway();
+        let moves = carried.epoch.moves.saturating_add(record.moves.try_into().unwrap_or(u32::MAX));
+        let call = self.open(cx, Epoch { moves, ..carried.epoch }, None, permit);
+        call.is_admitted = true;
+        call.usage.resume(&carried.streams);
+        call.video.resume(cx.now, carried.video, quotas.video);
+        if pairing.is_used {
+            call.tenure = Tenure::settled();
+        }
+        if let Some(succession) = &mut call.succession {
+            (succession.ticket, succession.floor) =
+                (Some(carried.ticket.clone()), Floor::inherit(carried.least_age));
+        }
+        self.permit = pairing.is_used.then(|| quotas.audio.take_anyway());
+        self.attach(cx, false);
+    }
+
+    /// Tells its edge that the call has moved, which keeps its reservation.
+    pub fn abandon(&self, cx: &mut Context) {
+        if let Some(call) = &self.call {
+            self.tell_edge(cx, ToEdge::Signal(Up::StandBy { epoch: call.epoch, wants_room: None }));
+            self.tell_edge(cx, ToEdge::Signal(Up::Leave));
+        }
+    }
+
+    /// Takes the `ticket` in a status of its admitted call.
+    pub(super) fn on_ticket(&mut self, cx: &mut Context, ticket: Ticket) {
+        if let Some(succession) = self.succession() {
+            succession.ticket = Some(ticket);
+            cx.shared.touch(self.near.port);
+        }
+    }
+
+    /// Keeps the record of an admitted call current, and says whether it must attach again, for a ticket or with a new heir.
+    pub(super) fn review_succession(&mut self, cx: &mut Context) -> bool {
+        let heir = cx.shared.holding.as_ref().and_then(|it| it.lease().heir);
+        let Some(succession) = self.call.as_mut().and_then(|it| it.succession.as_deref_mut()) else {
+            return false;
+        };
+        let present =
+            (self.last_mile.habits(), self.last_mile.audio_clock(cx.now).is_some() || succession.recorded.1);
+        if std::mem::replace(&mut succession.recorded, present) != present {
+            cx.shared.touch(self.near.port);
+        }
+        let is_due = succession.standby != heir || cx.now >= succession.attached + TICKET_EVERY;
+        if is_due {
+            (succession.standby, succession.attached) = (heir, cx.now);
+        }
+        is_due
+    }
+
+    /// Whether a `packet` for the client is this relay's to send, and not a former or a later holder's.
+    #[inline]
+    pub(super) fn has_right_to(&mut self, cx: &mut Context, packet: embedded::Packet) -> bool {
+        let Some((holding, succession)) =
+            cx.shared.holding.as_ref().and_then(|it| Some((it, self.succession()?)))
+        else {
+            return true;
+        };
+        let has_right = succession.floor.admits(cx.now, packet.sent(), holding);
+        if succession.floor.has_changed() {
+            cx.shared.touch(self.near.port);
+        }
+        cx.counters.unleased += u64::from(!has_right);
+        has_right
+    }
+}

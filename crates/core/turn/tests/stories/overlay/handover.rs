@@ -1,0 +1,229 @@
+//! Allocations on a floating address, and their move to its heir. The lease and the copying are played by the world.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floating::{Key, Lease, Record, Term};
+use meshline_turn::{Commons, Rules, Server};
+use stun_types::message::MessageClass;
+use turn_types::message::REFRESH;
+use wire::{Instant, RelayId, Span, UserId};
+
+use super::{AUDIO, Conversation, VIDEO, calls, cameras};
+use crate::client::{CHANNEL, User};
+use crate::world::{LONDON, NEW_YORK, UNIX_START, World, floating_address};
+
+const HEIR: RelayId = RelayId { index: 1, ..LONDON };
+
+const fn ms(millis: u64) -> Span {
+    Span::from_millis(millis)
+}
+
+/// What the world knows of one relay's term.
+pub struct Tenure {
+    /// Its end moves on with time, from when it begins.
+    pub lease: Lease,
+    pub records: BTreeMap<Key, Record>,
+    /// The last write, and whether the heir acknowledges it.
+    pub mark: u64,
+    pub is_saving: bool,
+}
+
+impl Tenure {
+    pub fn attend(&mut self, now: Instant, server: &mut Server) {
+        while let Some(write) = server.poll_write() {
+            let record =
+                write.record.map(|it| Record { key: write.key, written: now, moves: 1, bytes: it.into() });
+            match record {
+                Some(record) => self.records.insert(write.key, record),
+                None => self.records.remove(&write.key),
+            };
+            self.mark = write.mark;
+        }
+        if self.is_saving {
+            server.handle_saved(self.mark);
+        }
+        let until = if now >= self.lease.from { now + floating::LEASE } else { Instant(0) };
+        server.set_lease(Lease { until, ..self.lease });
+    }
+}
+
+/// Has `relay` serve the floating address of its site's first relay, in place of its own.
+fn begin_term(world: &mut World, relay: RelayId, records: BTreeMap<Key, Record>) {
+    let (now, number) = (world.now, world.now.0);
+    let host = world.host(relay);
+    let (settings, commons) = (host.settings.clone(), Commons::new(&host.settings.rules, 1));
+    let floating = floating_address(RelayId { index: 0, ..relay }).into();
+    host.server = Server::new(now, UNIX_START, settings, commons.into(), [number as u8; 32]);
+    host.server.begin_term(
+        now,
+        &Term { floating, number, records: records.values().cloned().collect() },
+        (0, 1),
+    );
+    let heir = Some(RelayId { index: 1 - relay.index, ..relay });
+    let lease = Lease { term: number, from: now + floating::LEASE, until: now, heir, trusts_floors: true };
+    host.tenure = Some(Tenure { lease, records, mark: 0, is_saving: true });
+}
+
+fn floating_world(rules: Rules) -> World {
+    let mut world = World::with_floating_addresses(rules);
+    [LONDON, NEW_YORK].into_iter().for_each(|relay| begin_term(&mut world, relay, BTreeMap::new()));
+    world.run(ms(50));
+    world
+}
+
+fn records(world: &mut World, relay: RelayId) -> BTreeMap<Key, Record> {
+    world.host(relay).tenure.as_ref().unwrap().records.clone()
+}
+
+/// London's first relay dies, and its heir notices a lease later.
+fn crash(world: &mut World, call: &mut Conversation) {
+    let records = records(world, LONDON);
+    world.hosts.remove(&LONDON);
+    world.run(floating::LEASE);
+    begin_term(world, HEIR, records);
+    call.parties.iter_mut().filter(|it| it.server == LONDON).for_each(|it| it.server = HEIR);
+}
+
+#[test]
+fn a_call_outlives_its_server_with_its_video_and_its_reservation() {
+    for far in [NEW_YORK, LONDON] {
+        let mut world = floating_world(Rules::default());
+        let mut call = Conversation::open(&mut world, [LONDON, far], 1).unwrap();
+        assert_eq!(call.parties[0].relayed.ip(), floating_address(LONDON));
+        call.talk(&mut world, &[AUDIO, VIDEO], 3);
+        crash(&mut world, &mut call);
+        call.talk(&mut world, &[AUDIO, VIDEO], 3);
+        assert_eq!((calls(&world), cameras(&world)), (1, 2));
+        let [audio, video] = call.fates(&mut world, [AUDIO, VIDEO]);
+        assert!(audio.longest_gap_ms < 200 && video.longest_gap_ms < 200 && audio.lost <= 5);
+        assert_eq!(world.host(HEIR).server.counters().calls_admitted, 0, "it was admitted again");
+    }
+}
+
+#[test]
+fn a_call_outlives_its_server_long_after_its_first_ticket_and_goes_on_being_refreshed() {
+    let mut world = floating_world(Rules::default());
+    let mut call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
+    for _ in 0..310 {
+        call.say(&mut world, AUDIO);
+        world.run(ms(1_000));
+    }
+    crash(&mut world, &mut call);
+    world.run(ms(1_000));
+    call.parties.iter().for_each(|it| drop(it.collect(&mut world)));
+    call.sent.clear();
+    call.talk(&mut world, &[AUDIO], 1);
+    assert_eq!(call.fates(&mut world, [AUDIO])[0].lost, 0);
+    assert_eq!(world.host(HEIR).relay.status(Instant(0)).counters.bad_tickets, 0);
+    let [near, far] = &mut call.parties;
+    assert_eq!(
+        (near.refresh(&mut world, 600), near.bind(&mut world, CHANNEL, far.relayed)),
+        (Ok(600), Ok(()))
+    );
+}
+
+#[test]
+fn a_drained_holder_gives_its_call_up_without_ending_it() {
+    let mut world = floating_world(Rules::default());
+    let mut call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
+    call.talk(&mut world, &[AUDIO], 2);
+    let records = records(&mut world, LONDON);
+    begin_term(&mut world, HEIR, records);
+    call.parties[0].server = HEIR;
+    let (now, host) = (world.now, world.host(LONDON));
+    host.server.end_term(now, &mut host.wires);
+    assert!(host.wires.open.is_empty());
+    call.talk(&mut world, &[AUDIO], 12);
+    assert_eq!(calls(&world), 1);
+    let [fate] = call.fates(&mut world, [AUDIO]);
+    assert!(fate.longest_gap_ms <= 80 && fate.lossy_for_ms < 2_100);
+}
+
+#[test]
+fn a_request_is_answered_only_once_the_heir_has_it_and_never_without_the_lease() {
+    let mut world = floating_world(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let mut is_answered_until = |world: &mut World, change: &dyn Fn(&mut Tenure, bool)| {
+        change(world.host(LONDON).tenure.as_mut().unwrap(), false);
+        world.run(ms(1));
+        let request = user.write(MessageClass::Request, REFRESH, &[], &[]);
+        world.client_sends(user.client, LONDON, &request);
+        [true, true].map(|is_mended| {
+            world.run(ms(100));
+            change(world.host(LONDON).tenure.as_mut().unwrap(), is_mended);
+            world.inboxes.remove(&user.client.address).is_some_and(|it| !it.is_empty())
+        })
+    };
+    assert_eq!(is_answered_until(&mut world, &|it, is_mended| it.is_saving = is_mended), [false, true]);
+    let lease =
+        |it: &mut Tenure, is_mended| it.lease.from = if is_mended { Instant(0) } else { Instant::NEVER };
+    assert_eq!(is_answered_until(&mut world, &lease), [false, true]);
+}
+
+#[test]
+fn the_heir_carries_on_no_allocation_that_was_released_has_expired_or_is_denied() {
+    let mut world = floating_world(Rules::default());
+    let named = |number, name| User::new(LONDON, number).named(format!("{}:{name}", UNIX_START + 600));
+    let mut users = [named(1, "ada"), named(2, "bob"), named(3, "eve"), named(4, "ian")];
+    users.iter_mut().for_each(|it| drop(it.allocate(&mut world, &[]).unwrap()));
+    [0, 1, 2].into_iter().for_each(|it| assert_eq!(users[it].refresh(&mut world, 3_600), Ok(3_600)));
+    assert_eq!(users[1].refresh(&mut world, 0), Ok(0));
+    let mut records = records(&mut world, LONDON);
+    records.values_mut().for_each(|it| it.written = it.written - Span::from_secs(601));
+
+    // The secret that made their passwords has gone too, which ends no allocation.
+    let settings = &mut world.host(HEIR).settings;
+    Arc::make_mut(&mut settings.directory).denied.users.insert(UserId::named("eve"));
+    settings.shared_secrets = vec!["another".into()];
+    begin_term(&mut world, HEIR, records);
+    world.run(ms(50));
+    users.iter_mut().for_each(|it| it.server = HEIR);
+    let refreshed = users.map(|mut it| it.refresh(&mut world, 600).is_ok());
+    assert_eq!(refreshed, [true, false, false, false]);
+    assert_eq!((self::records(&mut world, HEIR).len(), world.host(HEIR).wires.open.len()), (1, 1));
+}
+
+#[test]
+fn a_pair_that_is_named_before_a_move_is_called_after_it() {
+    let mut world = floating_world(Rules::default());
+    let parties =
+        [(LONDON, 1), (NEW_YORK, 2)].map(|(server, number)| User::allocated(&mut world, server, number));
+    let mut call = Conversation { parties, sent: Vec::new() };
+    crash(&mut world, &mut call);
+    world.run(ms(50));
+    let [near, far] = &mut call.parties;
+    assert_eq!(
+        (far.bind(&mut world, CHANNEL, near.relayed), near.bind(&mut world, CHANNEL, far.relayed)),
+        (Ok(()), Ok(()))
+    );
+    call.talk(&mut world, &[AUDIO], 1);
+    assert_eq!(call.fates(&mut world, [AUDIO])[0].lost, 0);
+}
+
+#[test]
+fn a_holder_with_no_lease_ends_no_call_that_may_have_moved() {
+    let mut world = floating_world(Rules::default());
+    let mut call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
+    call.talk(&mut world, &[AUDIO], 1);
+    let records = records(&mut world, LONDON);
+    world.host(LONDON).tenure.as_mut().unwrap().lease.from = Instant::NEVER;
+    begin_term(&mut world, HEIR, records);
+    call.parties[0].server = HEIR;
+    for _ in 0..700 {
+        call.say(&mut world, AUDIO);
+        world.run(ms(100));
+    }
+    assert!(call.fates(&mut world, [AUDIO])[0].lossy_for_ms < 1_200);
+}
+
+proptest::proptest! {
+    #[test]
+    fn a_record_that_is_malformed_is_deleted(bytes: Vec<u8>) {
+        let mut world = World::lone(Rules::default());
+        let (key, bytes) = (Key::Allocation(50_000), [&[1][..], &bytes].concat().into());
+        begin_term(&mut world, LONDON, [(key, Record { key, written: Instant(0), moves: 1, bytes })].into());
+        world.run(ms(1));
+        assert!(records(&mut world, LONDON).is_empty());
+    }
+}
