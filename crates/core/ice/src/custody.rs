@@ -21,7 +21,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use wire::{Directory, Instant, RelayId, Span, Timestamp};
+use wire::{Directory, Instant, Lane, LaneId, RelayId, Span, Timestamp};
 
 /// A sibling's trunk is read every 20 ms, and probed if nothing of the last 10 is confirmed. So this just lasts.
 const LEASE: Span = Span::from_millis(52);
@@ -72,6 +72,15 @@ struct Lease {
     /// The standby takes no packet that is sent in this time, and was last asked for that then.
     waived: Range<Instant>,
     asked: Instant,
+    /// The waiver of each of its lanes that shares calls with this one. `waived` is the time that all of them cover.
+    waivers: Vec<(Lane, Range<Instant>)>,
+}
+
+impl Lease {
+    fn new(now: Instant, witness: RelayId) -> Self {
+        let (clear_since, asked, waivers) = (Instant::NEVER, Instant(0), Vec::new());
+        Self { witness, until: now, clear_since, watched: now, waived: now..now, asked, waivers }
+    }
 }
 
 /// What a standby knows of one edge.
@@ -121,14 +130,7 @@ impl Custody {
         }
         let before = self.leases.remove(&standby);
         let witness = witness(directory, me, standby)?;
-        let new = Lease {
-            witness,
-            until: now,
-            clear_since: Instant::NEVER,
-            watched: now,
-            waived: now..now,
-            asked: Instant(0),
-        };
+        let new = Lease::new(now, witness);
         self.leases.insert(standby, Lease { witness, watched: now, ..before.unwrap_or(new) });
         Some([standby, witness])
     }
@@ -183,12 +185,20 @@ impl Custody {
         now - lapse.taking_until.max(self.started)
     }
 
-    /// Takes the waiver that was `asked` for then, of a `standby` that had been `idle` for so long.
-    pub fn on_waiver(&mut self, now: Instant, standby: RelayId, asked: Instant, idle: Span) {
-        if let Some(Lease { waived, .. }) = self.leases.get_mut(&standby).filter(|it| asked <= it.asked) {
+    /// Takes the waiver that was `asked` for then, of a lane of a `standby` that had been `idle` for so long. This lane is `own`.
+    pub fn on_waiver(&mut self, now: Instant, own: Lane, standby: LaneId, asked: Instant, idle: Span) {
+        let Some(lease) = self.leases.get_mut(&standby.relay).filter(|it| asked <= it.asked) else { return };
+        let (waivers, count) = (&mut lease.waivers, standby.lane.count());
+        if waivers.first().is_none_or(|(lane, _)| lane.count() != count) {
+            *waivers = Lane::covering(own.keys(), count).map(|lane| (lane, now..now)).collect();
+        }
+        if let Some((_, waived)) = waivers.iter_mut().find(|(lane, _)| *lane == standby.lane) {
             let start = if now < waived.end { waived.start.min(now - idle) } else { now - idle };
             *waived = start..waived.end.max(asked + WAIVER);
         }
+        let always = Instant(0)..Instant::NEVER;
+        lease.waived =
+            waivers.iter().fold(always, |all, (_, it)| all.start.max(it.start)..all.end.min(it.end));
     }
 
     /// Whether the `standby` has promised not to take a packet that was `sent` then.
@@ -233,4 +243,28 @@ impl Custody {
 /// The [floor](party::Floor) that would just let a packet pass that was `sent` then.
 pub fn fitting_floor(now: Instant, sent: Timestamp) -> Span {
     now - (sent.at + sent.error) + (LEASE - COVER)
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::SiteId;
+
+    use super::*;
+
+    #[test]
+    fn a_waiver_holds_only_while_every_lane_that_shares_calls_has_given_one() {
+        let (standby, at) = (RelayId { site: SiteId(0), index: 1 }, |ms| Instant(0) + Span::from_millis(ms));
+        let mut custody = Custody::new(at(0));
+        custody.leases.insert(standby, Lease { asked: at(5_500), ..Lease::new(at(0), standby) });
+        let own = Lane::new(0, 2).unwrap();
+        let mut answer = |index, asked, now| {
+            let lane = LaneId { relay: standby, lane: Lane::new(index, 3).unwrap() };
+            custody.on_waiver(at(now), own, lane, at(asked), Span::from_millis(100));
+            [5_450, 5_600]
+                .map(|sent| [5_700, 6_100].map(|now| custody.is_waived(at(now), standby, at(sent).into())))
+        };
+        assert_eq!(answer(0, 5_000, 5_001), [[false; 2]; 2]);
+        assert_eq!(answer(2, 5_500, 5_600), [[false; 2]; 2], "that lane has none of these calls");
+        assert_eq!(answer(1, 5_500, 5_600), [[false; 2], [true, false]]);
+    }
 }

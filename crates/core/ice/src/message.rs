@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use wire::access::{Epoch, Reason, Refusal, Ticket};
-use wire::{Instant, Leg, RelayId, Span, VideoRate};
+use wire::{Instant, Lane, Leg, RelayId, Span, VideoRate};
 
 use crate::liveness::Watched;
 
@@ -109,7 +109,7 @@ pub enum Message {
     Waive {
         /// The edge's clock.
         asked: Instant,
-        /// How many lanes it has. Only a standby with as many can answer for all of the asking lane's calls.
+        /// How many lanes it has. Only a standby with as many can answer for all of the asking lane's calls at once.
         lanes: u8,
     },
     /// The answer.
@@ -133,6 +133,17 @@ pub enum Message {
         /// The SSRCs of all its streams, by which the reader can tell it from the former owner of an address.
         /// They are no proof of it, since the newest may be from the next owner of its own.
         streams: Vec<u32>,
+    },
+    /// To every sibling: "I am taking over a failed edge's parties, and am behind with my leads. Wait for them."
+    CatchingUp,
+    /// The answer to [`Self::Waive`] from a relay with another number of lanes. Each that shares calls with the edge's gives one.
+    WaivedInPart {
+        /// As in the question.
+        asked: Instant,
+        /// For how long it has already taken none.
+        idle: Span,
+        /// The lane that makes this promise.
+        lane: Lane,
     },
 }
 

@@ -37,8 +37,8 @@ pub enum Action {
         /// The message.
         message: Message,
     },
-    /// Send a message to this relay's agent when there is time. No packet waits for it.
-    Update(RelayId, Message),
+    /// Call [`Agent::send_owed_leads`](crate::Agent::send_owed_leads) for this party when there is time. No packet waits for it.
+    Owes(Leg),
     /// Send a [`Message::Ping`] to another site. If the relay knows by other means that the target is alive, give the
     /// agent the pong at once instead: on an overloaded link, pings are lost as well.
     Ping {

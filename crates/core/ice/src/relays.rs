@@ -1,6 +1,6 @@
 //! News of the other relays: their agents' messages, and their health.
 
-use wire::{Address, Instant, RelayId, SiteId, Span};
+use wire::{Address, Instant, Lane, LaneId, RelayId, SiteId, Span};
 
 use crate::session::Shared;
 use crate::{Agent, BATCH, Message, Watched, custody};
@@ -85,16 +85,28 @@ impl Agent {
                     self.shared.custody.on_testimony(now, edge, asked, silence);
                 }
             }
-            Message::Waive { asked, .. } => {
-                let idle = self.shared.custody.waive(now, from);
-                self.shared.tell(from, Message::Waived { asked, idle });
-            }
-            Message::Waived { asked, idle } => self.shared.custody.on_waiver(now, from, asked, idle),
+            Message::Waive { asked, lanes } => self.give_waiver(now, from, asked, lanes),
+            Message::Waived { asked, idle } => self.take_waiver(now, from, self.lane, asked, idle),
+            Message::WaivedInPart { asked, idle, lane } => self.take_waiver(now, from, lane, asked, idle),
+            Message::CatchingUp => self.shared.succession.on_message(now, from),
             // The relay answers it, from its trunk.
             Message::Missed { .. } => {}
             Message::Ping(target) => self.shared.tell(from, Message::Pong(target)),
             Message::Pong(target) => self.shared.liveness.on_pong(now, target),
         }
+    }
+
+    /// Answers an `edge` that has so many `lanes`.
+    fn give_waiver(&mut self, now: Instant, edge: RelayId, asked: Instant, lanes: u8) {
+        let (idle, lane) = (self.shared.custody.waive(now, edge), self.lane);
+        match lanes == lane.count() {
+            true => self.shared.tell(edge, Message::Waived { asked, idle }),
+            false => self.shared.tell(edge, Message::WaivedInPart { asked, idle, lane }),
+        }
+    }
+
+    fn take_waiver(&mut self, now: Instant, relay: RelayId, lane: Lane, asked: Instant, idle: Span) {
+        self.shared.custody.on_waiver(now, self.lane, LaneId { relay, lane }, asked, idle);
     }
 
     /// Asks those standbys for a waiver with which a backlog `is_likely`. This relay has so many `lanes`.
@@ -108,6 +120,7 @@ impl Agent {
     pub fn handle_restart(&mut self, now: Instant, relay: RelayId) {
         self.shared.liveness.on_restart(now, relay);
         if relay.site == self.shared.me.site {
+            self.shared.succession.note_failure(now);
             for slot in self.sessions.slots() {
                 self.with(Some(slot), |session, shared| session.on_sibling_restart(now, shared, relay));
             }
@@ -116,9 +129,12 @@ impl Agent {
 
     /// Takes the verdict of the trunk to another relay of this site.
     pub fn handle_sibling(&mut self, now: Instant, sibling: RelayId, has_failed: bool) {
+        // Its acknowledgements wait in its backlog, but its own messages show that it is alive.
+        let has_failed = has_failed && !self.shared.succession.is_catching_up(now, sibling);
         if self.shared.liveness.set_failed(Watched::Sibling(sibling), has_failed) {
             if has_failed {
                 self.shared.liveness.note_loss(now, sibling);
+                self.shared.succession.note_failure(now);
             }
             self.handle_verdict(now, Watched::Sibling(sibling));
         }

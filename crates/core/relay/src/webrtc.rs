@@ -43,7 +43,6 @@ impl Relay {
                 }
                 return;
             }
-            Message::Waive { lanes, .. } if lanes != parts.view.lane.count() => return,
             Message::Offer { leg, .. } => self.edge.share_page(now, parts, from, leg),
             Message::Pong(_) => self.edge.on_pong(now, from),
             _ => {}
@@ -75,7 +74,7 @@ impl Relay {
         }
     }
 
-    pub(super) fn send_for_agent(&mut self, site: SiteId, to: Address, message: Message) {
+    fn send_for_agent(&mut self, site: SiteId, to: Address, message: Message) {
         // One credential can be shown at every relay of the fleet.
         let is_assured = !self.parts.webrtc.agent.is_stray(site, to, &message);
         self.parts.out.signal_of_call(site, to, Signal::Ice(message), is_assured);
@@ -104,9 +103,9 @@ impl Relay {
             Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, parts, leg, Ending::Vanished),
             Some(Action::Forgotten(claims, lead)) => edge.on_forgotten_lead(now, parts, claims, lead),
             Some(Action::Send { site, to, message }) => self.send_for_agent(site, to, message),
-            Some(Action::Update(to, message)) => match parts.load.chores.try_now() {
-                true => self.send_for_agent(to.site, Address::Relay(to.index), message),
-                false => parts.load.chores.postpone(now, Chore::Ice(to, Box::new(message))),
+            Some(Action::Owes(leg)) => match parts.load.chores.try_now() {
+                true => parts.webrtc.agent.send_owed_leads(leg),
+                false => parts.load.chores.postpone(now, Chore::Leads(leg)),
             },
             Some(Action::Ping { target, site, to, since }) => match hears(parts, target, site, since) {
                 true => parts.webrtc.agent.handle_message(now, parts.view.me, Message::Pong(target)),

@@ -1,4 +1,4 @@
-//! Work that a failover causes but no packet waits for: new tickets, and news for successors at other sites.
+//! Work that a failover causes but no packet waits for: new tickets, and leads for a WebRTC party's successors.
 //!
 //! A standby takes over hundreds of callers within a few milliseconds, and each must be heard again within 200. So a
 //! lane does only a few chores in each turn of its event loop, and none while input is left unread.
@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use trunk::AccessId;
-use wire::{Instant, RelayId, Span};
+use wire::{Instant, Leg, Span};
 
 /// The chores of one turn, which take about a third of a millisecond.
 const PER_TURN: u8 = 16;
@@ -23,8 +23,8 @@ const MOST_WAITING: usize = 1 << 16;
 pub enum Chore {
     /// Send this caller its status, with a new ticket.
     Status(AccessId),
-    /// Send this to another relay's ICE agent.
-    Ice(RelayId, Box<ice::Message>),
+    /// Send this WebRTC party's other candidates the leads that they are owed.
+    Leads(Leg),
 }
 
 #[derive(Default)]
@@ -72,6 +72,10 @@ impl Chores {
         Some(chore)
     }
 
+    pub fn are_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub fn deadline(&self) -> Instant {
         if self.waiting.is_empty() { Instant::NEVER } else { self.turn_began + TURN }
     }
@@ -84,13 +88,12 @@ mod tests {
     #[test]
     fn a_burst_is_done_a_few_at_a_time_and_input_goes_first_unless_a_chore_is_overdue() {
         let (mut chores, start) = (Chores::default(), Instant(0));
-        let to = RelayId { site: wire::SiteId(0), index: 0 };
+        let leg = Leg { call: wire::CallId(1), party: wire::Party::A };
         let mut at_once = 0;
         for _ in 0..60 {
             match chores.try_now() {
                 true => at_once += 1,
-                false => chores
-                    .postpone(start, Chore::Ice(to, Box::new(ice::Message::Ping(ice::Watched::Relay(to))))),
+                false => chores.postpone(start, Chore::Leads(leg)),
             }
         }
         let done =

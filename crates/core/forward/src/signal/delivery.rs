@@ -180,9 +180,11 @@ fn audience_of_ice(message: &Message) -> Audience {
         | Message::AudioClock { leg, .. } => Audience::Call(*leg),
         Message::Ping(_) => Audience::FirstFacing,
         Message::Pong(_)
+        | Message::CatchingUp
         | Message::Missed { .. }
         | Message::Unheard { .. }
         | Message::Waive { .. }
+        | Message::WaivedInPart { .. }
         | Message::Waived { .. } => Audience::Facing,
     }
 }
@@ -202,6 +204,8 @@ fn is_ice_assured(message: &Message) -> bool {
         | Message::Moved { .. }
         | Message::Waive { .. }
         | Message::Waived { .. }
+        | Message::WaivedInPart { .. }
+        | Message::CatchingUp
         | Message::AudioClock { .. } => true,
     }
 }

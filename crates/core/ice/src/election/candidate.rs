@@ -13,6 +13,9 @@ use crate::{Action, Lead, Message, Watched};
 /// A known edge is given up after this many unanswered offers: about the one second promised for any failover.
 const PATIENCE: u8 = 7;
 
+/// An offer to an edge that is catching up is repeated after this long, which outlasts any backlog.
+const BUSY_OFFER_INTERVAL: Span = Span::from_millis(500);
+
 /// A party forgets a candidate after this long without a response, and would not follow it. Until then a candidate may
 /// bid: with all of a credential's addresses and two interfaces, the party's checks can be 12 s apart.
 const REMEMBERED: Span = Span::from_secs(15);
@@ -39,6 +42,12 @@ impl Session {
         if self.election.is_edge() || self.election.is_refused() {
             return;
         }
+        // It is known to be alive, and asking again, or asking the others, would only add to their work.
+        if let Some(edge) = self.busy_edge(now, shared) {
+            self.send_offer(now, shared, vec![edge]);
+            self.election.unanswered_offers = 1;
+            return self.election.timers.set(Timer::Offer, Some(now + BUSY_OFFER_INTERVAL));
+        }
         let (edge, tries) =
             (self.election.lead.as_ref().map(|lead| lead.edge), self.election.unanswered_offers);
         if self.is_unanswered(shared) {
@@ -61,13 +70,17 @@ impl Session {
             Some(likeliest) if !addressees.contains(&likeliest) => addressees.push(likeliest),
             _ => {}
         }
+        self.send_offer(now, shared, addressees);
+        self.election.unanswered_offers = tries.saturating_add(1);
+        self.election.vain_offers = self.election.vain_offers.saturating_add(1);
+        self.election.timers.set(Timer::Offer, Some(now + TURN));
+    }
+
+    fn send_offer(&mut self, now: Instant, shared: &mut Shared, addressees: Vec<RelayId>) {
         let (me, heard_at) = (shared.me, self.name_address(now));
         let ports = heard_at.into_iter().flat_map(|address| self.paths.usable_ports(now, address)).collect();
         let offer = Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at, ports };
         addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
-        self.election.unanswered_offers = tries.saturating_add(1);
-        self.election.vain_offers = self.election.vain_offers.saturating_add(1);
-        self.election.timers.set(Timer::Offer, Some(now + TURN));
     }
 
     pub(super) fn is_able(&self, now: Instant) -> bool {
@@ -279,7 +292,16 @@ impl Session {
         }
     }
 
-    pub(super) fn repeat_bid(&mut self, now: Instant, shared: &mut Shared) {
+    /// Repeats a bid, unless the party's answer may be in this relay's backlog.
+    pub(super) fn review_bid(&mut self, now: Instant, shared: &mut Shared) {
+        let began = self.election.timers.end(Period::Bid) - BID_LIFETIME;
+        match shared.backlog.map(|wait| began + wait + BID_INTERVAL) {
+            Some(read) if now < read => self.election.timers.set(Timer::Bid, Some(read + BID_INTERVAL)),
+            _ => self.repeat_bid(now, shared),
+        }
+    }
+
+    fn repeat_bid(&mut self, now: Instant, shared: &mut Shared) {
         let may_bid = self.election.timers.is_running(now, Period::Bid) && !shared.is_cut_off;
         let Some(path) = self.paths.best(now).filter(|path| may_bid && !path.is_given_up(now)) else {
             return;

@@ -22,8 +22,8 @@ impl Session {
             return None;
         };
         let dated = self.carrier(shared).date((now, arrived), shared, place, packet)?;
-        // A packet that was queued here during a pause does not show where the party sends now.
-        if now - arrived <= wire::STALL {
+        // A packet that was queued here during a pause does not show where the party sends now. In a backlog all are queued.
+        if now - arrived <= wire::STALL || (shared.backlog.is_some() && self.election.is_bidding()) {
             self.on_party_sends(now, shared, from);
         }
         if is_handshake(packet) {

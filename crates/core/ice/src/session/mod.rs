@@ -27,7 +27,7 @@ use self::new_streams::NewStreams;
 use crate::custody::Custody;
 use crate::denials::Shown;
 use crate::dtls::RecordNumbers;
-use crate::election::Election;
+use crate::election::{Election, Succession};
 use crate::liveness::Liveness;
 use crate::message::OwnPassword;
 use crate::newcomer::Newcomer;
@@ -54,6 +54,7 @@ pub struct Shared {
     pub directory: Arc<Directory>,
     pub liveness: Liveness,
     pub custody: Custody,
+    pub succession: Succession,
     /// This relay has lost the others. Every edge then seems to have failed, but it must draw no party from one.
     pub is_cut_off: bool,
     /// How long its input waits, while it is short of CPU time. Echoes are then late by its own fault, and challenges
