@@ -5,6 +5,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::{Signal, kill};
 use nix::time::ClockId;
 use nix::unistd::Pid;
 use wire::Span;
@@ -37,6 +38,10 @@ impl Process {
     /// Sends it SIGKILL, and does not wait for it to go.
     pub fn kill(&mut self) -> Result<()> {
         Ok(self.child.kill()?)
+    }
+
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill(Pid::from_raw(self.child.id() as i32), signal)?)
     }
 
     pub fn is_running(&mut self) -> Result<bool> {

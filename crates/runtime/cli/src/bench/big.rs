@@ -46,6 +46,9 @@ pub struct Args {
     /// Kill nothing, to see what the load alone does
     #[arg(long)]
     no_kill: bool,
+    /// Stop the relay for 100 ms, and do not kill it
+    #[arg(long, conflicts_with = "no_kill")]
+    stall: bool,
     /// Admit calls whatever processor time they take, to try a load that this machine's relay would refuse
     #[arg(long)]
     admit_all: bool,
@@ -94,7 +97,11 @@ impl Args {
         let setting = Setting {
             program: self.program.map_or_else(std::env::current_exe, Ok)?,
             victim,
-            fault: if self.no_kill { Fault::None } else { Fault::Kill },
+            fault: match (self.no_kill, self.stall) {
+                (true, _) => Fault::None,
+                (_, true) => Fault::Stall,
+                _ => Fault::Kill,
+            },
             lanes: self.lanes.unwrap_or(lanes),
             calls: calls - library_calls,
             library_calls,

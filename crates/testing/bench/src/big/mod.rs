@@ -36,6 +36,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread::{Builder, Scope, ScopedJoinHandle};
 
 use anyhow::{Result, anyhow, ensure};
+use nix::sys::signal::Signal;
 use wire::{Instant, Lane, Span};
 
 use self::crowd::{Crowd, Harvest};
@@ -65,6 +66,8 @@ pub enum Victim {
 pub enum Fault {
     /// The victim gets SIGKILL.
     Kill,
+    /// It is stopped for 100 ms, which its siblings can't tell from its death.
+    Stall,
     /// Nothing, as a control.
     None,
 }
@@ -205,10 +208,14 @@ fn direct(world: &World, relays: &mut world::Relays, progress: &Progress) -> Res
     let mut readings = vec![machine::read(world, relays)?];
     match setting.fault {
         Fault::Kill => relays.site[0].kill()?,
+        Fault::Stall => relays.site[0].signal(Signal::SIGSTOP)?,
         Fault::None => {}
     }
     for step in 1..=BURST.0 {
         sleep_until(fault + BURST.1 * step);
+        if (setting.fault, step) == (Fault::Stall, 1) {
+            relays.site[0].signal(Signal::SIGCONT)?;
+        }
         readings.push(machine::read(world, relays)?);
     }
     let burst = readings.windows(2).map(|it| it[1].since(&it[0])).collect();
