@@ -40,7 +40,7 @@ An edge sends a WebRTC party a packet only while it holds a lease of 52 ms from 
 and lending then triples the work that caused the backlog. A site of two has no leases, which is why only larger ones collapsed.
 
 A longer lease for an overloaded relay would not be safe: the edge can't know that the standby has seen its flag. So the edge asks, and the standby promises to take no packet of the next second.
-If the edge dies in that second, what is sent to it is lost, as in a site of two. Relays with different numbers of lanes give each other no waiver, and neither do those of `61ee3f41`.
+If the edge dies in that second, what is sent to it is lost, as in a site of two. Relays with different numbers of lanes gave each other no waiver ([they do now](catching-up-after-a-takeover.md)), and neither do those of `61ee3f41`.
 
 ## The cost of a takeover
 
