@@ -8,6 +8,7 @@
 - [Bidding for all of a dead edge's parties at once](admission/bidding-for-all-parties-at-once.md)
 - [Bundling under overload, and what else kept the rows at peak load from their aims](admission/bundling-under-overload.md)
 - [Calls admitted into a failure](admission/calls-admitted-into-a-failure.md)
+- [Catching up after a takeover](admission/catching-up-after-a-takeover.md)
 - [Counting the kernel's receiving](admission/counting-the-kernels-receiving.md)
 - [How much is admitted](admission/how-much-is-admitted.md)
 - [Moving without a stampede](admission/moving-without-a-stampede.md)
