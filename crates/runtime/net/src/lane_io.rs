@@ -1,6 +1,6 @@
 //! The one interface through which a lane receives and sends, on sockets or on AF_XDP.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +47,8 @@ pub struct LaneIo {
     /// They only send, so all lanes share them.
     spares: Arc<[Socket]>,
     xdp: Option<xdp::Lane>,
+    /// AF_XDP knows only the host's own addresses, so the peers of these are served by the socket.
+    floating: Vec<IpAddr>,
 }
 
 /// One batch of input.
@@ -83,7 +85,7 @@ impl LaneIo {
         let (mut xdp, spares) = (xdp.into_iter().flatten(), Arc::<[_]>::from(spares));
         Ok(sockets
             .into_iter()
-            .map(|socket| Self { socket, spares: spares.clone(), xdp: xdp.next() })
+            .map(|socket| Self { socket, spares: spares.clone(), xdp: xdp.next(), floating: Vec::new() })
             .collect())
     }
 
@@ -91,6 +93,16 @@ impl LaneIo {
     pub fn sources(&self) -> std::io::Result<Vec<OwnedFd>> {
         let rings = self.xdp.iter().flat_map(|xdp| xdp.input.sources());
         rings.chain([self.socket.as_fd()]).map(|source| source.try_clone_to_owned()).collect()
+    }
+
+    /// The lane's own socket.
+    pub fn socket(&self) -> &Socket {
+        &self.socket
+    }
+
+    /// Sets the floating addresses at which it serves.
+    pub fn set_floating(&mut self, addresses: Vec<IpAddr>) {
+        self.floating = addresses;
     }
 
     /// Reads one batch.
@@ -117,8 +129,15 @@ impl LaneIo {
         let Some(xdp) = &mut self.xdp else {
             return Sent { refused: self.send_by_sockets(sender, datagrams), by_xdp: 0 };
         };
-        let mut unrouted = Vec::new();
-        let sent = xdp.output.send(datagrams(), |datagram| unrouted.push(datagram));
+        let (mut unrouted, mut floating) = (Vec::new(), Vec::new());
+        let is_direct = |datagram: &Outgoing<'a>| {
+            let floats = !self.floating.is_empty()
+                && self.socket.asked_by(datagram.to).is_some_and(|it| self.floating.contains(&it));
+            floating.extend(floats.then_some(*datagram));
+            !floats
+        };
+        let sent = xdp.output.send(datagrams().filter(is_direct), |datagram| unrouted.push(datagram));
+        unrouted.append(&mut floating);
         Sent { refused: sent.refused + self.send_by_sockets(sender, || unrouted.iter().copied()), ..sent }
     }
 

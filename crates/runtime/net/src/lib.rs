@@ -2,12 +2,14 @@
 //!
 //! A lane has one [`LaneIo`]. Behind it are UDP sockets that move many datagrams in a system call (`socket`) and, if
 //! the relay is given a device, AF_XDP (`xdp`). Either way each datagram is dated when it reaches the host, and one that
-//! has an [`expiry`] never leaves after it.
+//! has an [`expiry`] never leaves after it. A relay that has floating addresses also has a [`Segment`].
 
 pub mod expiry;
 mod files;
+mod frame;
 mod host;
 mod lane_io;
+mod segment;
 mod socket;
 mod wait;
 mod xdp;
@@ -17,6 +19,7 @@ use std::time::Duration;
 pub use files::{files_for_clients, is_for_clients, open_more_files};
 pub use lane_io::{Incoming, LaneIo, Outgoing, Received, Sent};
 use nix::time::ClockId;
+pub use segment::{Heard, Macs, Question, Segment, has_rights_for_segment};
 pub use socket::{BUFFER_BYTES, Inbox, Sender, Socket, overflows};
 pub use wait::{Bell, Waiter};
 pub use xdp::DeviceError;

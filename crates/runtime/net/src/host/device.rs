@@ -42,6 +42,21 @@ impl Device {
         })
     }
 
+    /// The one that has this `address`.
+    pub fn with_address(address: IpAddr) -> io::Result<Self> {
+        let has_it = |it: &nix::ifaddrs::InterfaceAddress| {
+            let v4 = it.address.and_then(|it| Some(it.as_sockaddr_in()?.ip().into()));
+            v4.or_else(|| Some(it.address?.as_sockaddr_in6()?.ip().into())) == Some(address)
+        };
+        let missing =
+            || io::Error::new(io::ErrorKind::NotFound, format!("no device has the address {address}"));
+        Self::find(&nix::ifaddrs::getifaddrs()?.find(has_it).ok_or_else(missing)?.interface_name)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     /// The queue on which a lane sends.
     pub fn sending_queue(&self, lane: usize) -> usize {
         lane % self.send_queues

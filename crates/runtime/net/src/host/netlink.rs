@@ -1,16 +1,19 @@
-//! Reads the kernel's routes and neighbours, by rtnetlink.
+//! Reads and changes the kernel's routes and neighbours, by rtnetlink.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use netlink_packet_core::{
-    Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage, NetlinkPayload,
+    Emitable, NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_REQUEST, NetlinkHeader, NetlinkMessage,
+    NetlinkPayload,
 };
 use netlink_packet_route::neighbour::{
     NeighbourAddress, NeighbourAttribute, NeighbourFlags, NeighbourMessage, NeighbourState,
 };
-use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteHeader, RouteMessage, RouteType};
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteHeader, RouteMessage, RouteNextHopAttribute, RouteType,
+};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use netlink_sys::Socket;
 
@@ -57,16 +60,62 @@ pub fn prefixes_by(devices: &[u32]) -> io::Result<Vec<(IpAddr, u8)>> {
     Ok(dump(Message::GetRoute(RouteMessage::default()))?.into_iter().filter_map(read).collect())
 }
 
+/// The gateways on a `device` of the main table's default routes, in order.
+pub fn default_gateways(device: u32) -> io::Result<Vec<IpAddr>> {
+    let mut all = BTreeSet::new();
+    for message in dump(Message::GetRoute(RouteMessage::default()))? {
+        let Message::NewRoute(RouteMessage { header, attributes, .. }) = message else { continue };
+        if header.table != RouteHeader::RT_TABLE_MAIN || header.destination_prefix_length > 0 {
+            continue;
+        }
+        for attribute in &attributes {
+            match attribute {
+                RouteAttribute::Gateway(gateway) if attributes.contains(&RouteAttribute::Oif(device)) => {
+                    all.extend(ip(gateway))
+                }
+                RouteAttribute::MultiPath(hops) => {
+                    let own =
+                        hops.iter().filter(|it| it.interface_index == device).flat_map(|it| &it.attributes);
+                    all.extend(own.filter_map(|it| match it {
+                        RouteNextHopAttribute::Gateway(gateway) => ip(gateway),
+                        _ => None,
+                    }));
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(all.into_iter().collect())
+}
+
+/// The destinations of the routes in one `table`.
+pub fn destinations_in(table: u32) -> io::Result<BTreeSet<IpAddr>> {
+    let read = |message| match message {
+        Message::NewRoute(route) if route.attributes.contains(&RouteAttribute::Table(table)) => {
+            Some(read_route(&route, 0)?.prefix.0)
+        }
+        _ => None,
+    };
+    Ok(dump(Message::GetRoute(RouteMessage::default()))?.into_iter().filter_map(read).collect())
+}
+
+pub fn family_of(ip: IpAddr) -> AddressFamily {
+    if ip.is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 }
+}
+
+fn ip(address: &RouteAddress) -> Option<IpAddr> {
+    match *address {
+        RouteAddress::Inet(ip) => Some(IpAddr::V4(ip)),
+        RouteAddress::Inet6(ip) => Some(IpAddr::V6(ip)),
+        _ => None,
+    }
+}
+
 fn read_route(RouteMessage { header, attributes, .. }: &RouteMessage, device: u32) -> Option<Route> {
     let mut destination = match header.address_family {
         AddressFamily::Inet => Ipv4Addr::UNSPECIFIED.into(),
         AddressFamily::Inet6 => Ipv6Addr::UNSPECIFIED.into(),
         _ => return None,
-    };
-    let ip = |address: &RouteAddress| match *address {
-        RouteAddress::Inet(ip) => Some(IpAddr::V4(ip)),
-        RouteAddress::Inet6(ip) => Some(IpAddr::V6(ip)),
-        _ => None,
     };
     let mut is_plain =
         header.kind == RouteType::Unicast && (header.tos, header.source_prefix_length) == (0, 0);
@@ -104,12 +153,9 @@ pub fn neighbours(device: u32) -> io::Result<BTreeMap<IpAddr, Mac>> {
             NeighbourAttribute::Destination(NeighbourAddress::Inet6(ip)) => Some(IpAddr::V6(ip)),
             _ => None,
         });
-        // The kernel gives none for a neighbour that has not answered.
-        let mac = entry.attributes.iter().find_map(|attribute| match attribute {
-            NeighbourAttribute::LinkLayerAddress(bytes) => Mac::try_from(&bytes[..]).ok(),
-            _ => None,
-        });
-        let Some((ip, mac)) = ip.zip(mac).filter(|_| entry.header.ifindex == device) else { continue };
+        let Some((ip, mac)) = ip.zip(mac_of(&entry)).filter(|_| entry.header.ifindex == device) else {
+            continue;
+        };
         known.insert(ip, mac);
         if entry.header.state == NeighbourState::Stale {
             entry.header.flags |= NeighbourFlags::Use;
@@ -118,6 +164,41 @@ pub fn neighbours(device: u32) -> io::Result<BTreeMap<IpAddr, Mac>> {
         }
     }
     Ok(known)
+}
+
+/// The MAC address of one neighbour on a `device`. If the kernel does not know it, it is told to find out.
+pub fn neighbour(device: u32, ip: IpAddr) -> io::Result<Option<Mac>> {
+    let mut entry = NeighbourMessage::default();
+    (entry.header.family, entry.header.ifindex) = (family_of(ip), device);
+    entry.attributes.push(NeighbourAttribute::Destination(match ip {
+        IpAddr::V4(ip) => NeighbourAddress::Inet(ip),
+        IpAddr::V6(ip) => NeighbourAddress::Inet6(ip),
+    }));
+    let known = match answers(&request(Message::GetNeighbour(entry.clone()), NLM_F_ACK)?) {
+        Ok(mut found) => found.pop(),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        Err(error) => return Err(error),
+    };
+    let known = known.and_then(|it| if let Message::NewNeighbour(it) = it { Some(it) } else { None });
+    let mac = known.as_ref().and_then(mac_of);
+    if mac.is_none() || known.is_some_and(|it| it.header.state == NeighbourState::Stale) {
+        entry.header.flags = NeighbourFlags::Use;
+        request(Message::NewNeighbour(entry), NLM_F_CREATE)?;
+    }
+    Ok(mac)
+}
+
+/// The kernel gives none for a neighbour that has not answered.
+fn mac_of(entry: &NeighbourMessage) -> Option<Mac> {
+    entry.attributes.iter().find_map(|attribute| match attribute {
+        NeighbourAttribute::LinkLayerAddress(bytes) => Mac::try_from(&bytes[..]).ok(),
+        _ => None,
+    })
+}
+
+/// Makes a change, and waits for the kernel's verdict.
+pub fn change(message: Message, flags: u16) -> io::Result<()> {
+    answers(&request(message, NLM_F_ACK | flags)?).map(drop)
 }
 
 /// Sends a request, and returns the socket for its answers.
@@ -131,7 +212,12 @@ fn request(message: Message, flags: u16) -> io::Result<Socket> {
 }
 
 fn dump(question: Message) -> io::Result<Vec<Message>> {
-    let (socket, mut all) = (request(question, NLM_F_DUMP)?, Vec::new());
+    answers(&request(question, NLM_F_DUMP)?)
+}
+
+/// Reads up to the end of a dump, or to an acknowledgement.
+fn answers(socket: &Socket) -> io::Result<Vec<Message>> {
+    let mut all = Vec::new();
     while all.len() <= MOST_ENTRIES {
         let (bytes, _) = socket.recv_from_full()?;
         let mut rest = &bytes[..];
@@ -142,6 +228,7 @@ fn dump(question: Message) -> io::Result<Vec<Message>> {
             match message.payload {
                 NetlinkPayload::InnerMessage(message) => all.push(message),
                 NetlinkPayload::Done(_) => return Ok(all),
+                NetlinkPayload::Error(error) if error.code == 0 => return Ok(all),
                 NetlinkPayload::Error(error) => return Err(error.into()),
                 _ => {}
             }

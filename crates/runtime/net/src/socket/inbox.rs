@@ -66,8 +66,17 @@ impl Inbox {
 
     /// The same, each with the earliest that it can have reached the host, counted from boot.
     pub fn with_arrivals(&mut self) -> impl Iterator<Item = (Duration, SocketAddr, &mut [u8])> {
+        self.sent_to(|_| true)
+    }
+
+    /// Those of them that were sent to an address that is `wanted`. It is `None` unless the socket asks the kernel for it.
+    pub fn sent_to(
+        &mut self,
+        wanted: impl Fn(Option<IpAddr>) -> bool,
+    ) -> impl Iterator<Item = (Duration, SocketAddr, &mut [u8])> {
         let filled = self.headers[..self.filled].iter().zip(&self.slots);
-        filled.zip(self.bytes.chunks_exact_mut(SLOT_BYTES)).flat_map(|((header, slot), bytes)| {
+        let filled = filled.zip(self.bytes.chunks_exact_mut(SLOT_BYTES));
+        filled.filter(move |((_, slot), _)| wanted(slot.asked)).flat_map(|((header, slot), bytes)| {
             let (arrived, from) = (slot.arrived, slot.from.get());
             bytes[..header.msg_len as usize].chunks_mut(slot.size).map(move |it| (arrived, from, it))
         })

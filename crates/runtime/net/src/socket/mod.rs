@@ -10,7 +10,7 @@ mod source;
 mod tests;
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, OnceLock};
@@ -108,10 +108,28 @@ impl Socket {
     }
 
     fn set_option(&self, level: libc::c_int, name: libc::c_int, value: libc::c_int) -> io::Result<()> {
-        let (fd, len) = (self.socket.as_raw_fd(), size_of_val(&value) as libc::socklen_t);
-        // SAFETY: the kernel reads `len` bytes, which is the size of `value`.
-        let result = unsafe { libc::setsockopt(fd, level, name, (&raw const value).cast(), len) };
-        if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+        set_option(self.as_fd(), level, name, value)
+    }
+
+    /// Lets a wildcard socket receive at floating addresses, and send from them. That needs `CAP_NET_RAW`.
+    pub fn allow_floating(&self) -> io::Result<()> {
+        self.set_option(libc::IPPROTO_IP, libc::IP_TRANSPARENT, 1)?;
+        self.source_switch()?()
+    }
+
+    /// The address of this host to which `peer` has last sent, if the socket keeps track of that.
+    pub fn asked_by(&self, peer: SocketAddr) -> Option<IpAddr> {
+        self.sources.get()?.lock().get(peer)
+    }
+
+    /// Answers `peer` from this `source`, until it sends to another.
+    pub fn answer_from(&self, peer: SocketAddr, source: IpAddr) {
+        self.sources.get_or_init(Default::default).lock().note(peer, source);
+    }
+
+    /// Keeps no track of the peers that send to these `addresses`. [`Sender::send_from`] answers them.
+    pub fn set_untracked(&self, addresses: Vec<IpAddr>) {
+        self.sources.get_or_init(Default::default).lock().untracked = addresses;
     }
 
     /// Where it listens.
@@ -141,6 +159,17 @@ impl Socket {
     pub fn overflows(&self) -> u64 {
         overflows(&self.socket)
     }
+}
+
+pub(crate) fn set_option(
+    socket: BorrowedFd,
+    level: libc::c_int,
+    name: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    let (fd, len) = (socket.as_raw_fd(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the kernel reads `len` bytes, which is the size of `value`.
+    crate::checked(unsafe { libc::setsockopt(fd, level, name, (&raw const value).cast(), len) }).map(drop)
 }
 
 /// How often the kernel has dropped input because a `socket` was not read in time.

@@ -32,6 +32,8 @@ pub struct Sender {
     peers: Vec<(SocketAddr, Duration)>,
     runs: Vec<Run>,
     headers: Vec<libc::mmsghdr>,
+    /// The source for each family, during [`Sender::send_from`].
+    sources: Vec<IpAddr>,
 }
 
 // SAFETY: the raw pointers are set afresh by each `flush`, and only the kernel follows them, during it.
@@ -128,6 +130,19 @@ impl Sender {
         self.send_batches(socket, timely, Self::flush_in_time) + expired
     }
 
+    /// The same, from whichever of these `sources` is of each peer's family.
+    pub fn send_from<'a>(
+        &mut self,
+        socket: &Socket,
+        sources: impl IntoIterator<Item = IpAddr>,
+        datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8], Duration)>,
+    ) -> usize {
+        self.sources.extend(sources);
+        let refused = self.send_in_time(socket, datagrams);
+        self.sources.clear();
+        refused
+    }
+
     fn send_batches<'a>(
         &mut self,
         socket: &Socket,
@@ -146,7 +161,11 @@ impl Sender {
                 self.peers.push((to, expires));
             }
             let batch = self.form_runs(&given, takes_runs);
-            if let Some(sources) = socket.sources.get().map(|it| it.lock()) {
+            if !self.sources.is_empty() {
+                for run in &mut self.runs {
+                    run.source = self.sources.iter().copied().find(|it| it.is_ipv4() == run.to.is_ipv4());
+                }
+            } else if let Some(sources) = socket.sources.get().map(|it| it.lock()) {
                 self.runs.iter_mut().for_each(|run| run.source = sources.get(run.to));
             }
             refused += flush(self, socket, &batch);

@@ -9,26 +9,33 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 /// At least so many peers are remembered, and at most twice as many. One that is forgotten is known again by its next datagram.
 const REMEMBERED: usize = 1 << 16;
 
-/// The address that each peer has last sent to. The newer generation comes first.
+/// The address that each peer has last sent to.
 #[derive(Debug, Default)]
-pub(super) struct Sources([HashMap<SocketAddr, IpAddr>; 2]);
+pub(super) struct Sources {
+    /// The newer comes first.
+    generations: [HashMap<SocketAddr, IpAddr>; 2],
+    /// A datagram to one of these changes nothing.
+    pub untracked: Vec<IpAddr>,
+}
 
 impl Sources {
     pub fn note(&mut self, peer: SocketAddr, asked: IpAddr) {
-        if self.0[0].len() == REMEMBERED {
-            self.0.swap(0, 1);
-            self.0[0].clear();
+        if self.untracked.contains(&asked) {
+            return;
+        } else if self.generations[0].len() == REMEMBERED {
+            self.generations.swap(0, 1);
+            self.generations[0].clear();
         }
-        self.0[0].insert(peer, asked);
+        self.generations[0].insert(peer, asked);
     }
 
     pub fn get(&self, peer: SocketAddr) -> Option<IpAddr> {
-        self.0.iter().find_map(|generation| generation.get(&peer).copied())
+        self.generations.iter().find_map(|generation| generation.get(&peer).copied())
     }
 
     /// Forgets a peer, since its address may have been taken from this host.
     pub fn forget(&mut self, peer: SocketAddr) {
-        self.0.iter_mut().for_each(|generation| _ = generation.remove(&peer));
+        self.generations.iter_mut().for_each(|generation| _ = generation.remove(&peer));
     }
 }
 

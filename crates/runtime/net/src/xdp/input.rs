@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::clock::Offset;
-use super::frame;
 use super::queue::{HELD_FRAMES, Queue};
 use super::ring::{self, RingSocket};
 use crate::Incoming;
+use crate::frame;
 use crate::host::device::Device;
 
 /// The most frames in a batch, and from one of several rings before the others are looked at again.

@@ -13,7 +13,6 @@
 
 mod bpf;
 mod clock;
-mod frame;
 mod input;
 mod output;
 mod program;

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
 
-use super::frame::{self, ETHERNET, ETHERTYPE, LONGEST_FRAME, Version};
 use super::queue::Queue;
 use super::ring::{self, RingSocket};
 use super::watcher::Watcher;
+use crate::frame::{self, ETHERNET, ETHERTYPE, LONGEST_FRAME, Version};
 use crate::socket::Plain;
 use crate::{BUFFER_BYTES, Outgoing, Sent, expiry, since_boot};
 

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use super::bpf::{self, Assembler, Label, Operation::*, Register, Test::*, Width::*};
-use super::frame::{ETHERNET, ETHERTYPE, IPV4, IPV6, LONGEST_FRAME, UDP, Version};
+use crate::frame::{ETHERNET, ETHERTYPE, IPV4, IPV6, LONGEST_FRAME, UDP, Version};
 use crate::host::device::Device;
 
 // From `linux/bpf.h`: verdicts, helpers, and the fields of `xdp_md`.

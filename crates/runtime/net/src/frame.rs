@@ -57,7 +57,17 @@ pub fn stamp(frame: &[u8]) -> Duration {
     Duration::from_nanos(high << 32 | low)
 }
 
-/// The sender and the place of the payload, of a frame that the XDP program has taken for UDP. `None` if the kernel
+/// Whether a frame has UDP straight after an IP header with no options.
+pub fn is_udp(frame: &[u8]) -> bool {
+    let has = |it: Version| {
+        frame.len() > it.headers()
+            && number(frame, ETHERTYPE) == it.ethertype.into()
+            && frame[it.protocol] == UDP
+    };
+    has(IPV4) && frame[ETHERNET] == 0x45 || has(IPV6)
+}
+
+/// The sender and the place of the payload, of a frame that [`is_udp`]. `None` if the kernel
 /// would have dropped it, or if it is empty.
 pub fn parse(frame: &[u8], device: u32) -> Option<(SocketAddr, Range<usize>)> {
     if frame.len() > IPV4.headers() && number(frame, ETHERTYPE) == IPV4.ethertype.into() {
@@ -150,14 +160,14 @@ fn put<const N: usize>(bytes: &mut [u8], at: usize, field: [u8; N]) {
 
 /// Adds up `bytes` in words, in the host's byte order, which gives the same checksum as any other.
 #[inline(always)]
-fn sum(bytes: &[u8]) -> u64 {
+pub fn sum(bytes: &[u8]) -> u64 {
     let (words, rest) = bytes.as_chunks();
     let last = u32::from_ne_bytes(std::array::from_fn(|at| rest.get(at).copied().unwrap_or(0)));
     words.iter().map(|&word| u64::from(u32::from_ne_bytes(word))).sum::<u64>() + u64::from(last)
 }
 
 /// The one's complement sum of 16 bits.
-fn fold(sum: u64) -> u16 {
+pub fn fold(sum: u64) -> u16 {
     let word = (sum.wrapping_add(sum.rotate_right(32)) >> 32) as u32;
     (word.wrapping_add(word.rotate_right(16)) >> 16) as u16
 }

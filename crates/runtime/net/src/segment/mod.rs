@@ -1,0 +1,175 @@
+//! This host's Ethernet segment, for floating addresses.
+//!
+//! A floating address is never an address of the host, so the kernel answers no ARP request for it and never picks it as a
+//! source. A routing rule gives its UDP to the sockets (`delivery`), and the relay itself says where it is (`discovery`).
+//! Probes pass as raw frames, since the kernel would not send to a router what is meant for this host or its neighbour.
+
+mod delivery;
+mod discovery;
+mod filter;
+
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+use socket2::{Domain, Type};
+
+pub use self::discovery::Question;
+use crate::frame::{self, LONGEST_FRAME};
+use crate::host::device::{Device, Mac};
+use crate::host::netlink;
+use crate::host::routes::NextHop;
+use crate::socket::{Plain, set_option};
+use crate::{BUFFER_BYTES, checked};
+
+/// From `linux/if_packet.h`.
+const PACKET_IGNORE_OUTGOING: libc::c_int = 23;
+
+/// The bits of `CAP_NET_ADMIN` and `CAP_NET_RAW`, from `linux/capability.h`.
+const RIGHTS: u64 = 1 << 12 | 1 << 13;
+
+/// The device that has the relay's address.
+pub struct Segment {
+    socket: socket2::Socket,
+    device: Device,
+    /// The relay's address in each family that it has.
+    own: Vec<IpAddr>,
+    port: u16,
+    /// It is never read. It keeps the kernel from refusing the port, and is a member of the addresses' multicast groups.
+    sink: UdpSocket,
+}
+
+/// The MAC addresses of this host and of the routers that have answered.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Macs {
+    own: Mac,
+    routers: BTreeMap<IpAddr, Mac>,
+}
+
+/// What a frame has brought.
+pub enum Heard<'a> {
+    /// The payload of a datagram for the port.
+    Datagram(&'a [u8]),
+    /// A neighbour asks who has an address.
+    Question(Question),
+    /// Neither.
+    Nothing,
+}
+
+/// Whether this process has the capabilities that a [`Segment`] needs.
+pub fn has_rights_for_segment() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let bits = status.lines().find_map(|it| u64::from_str_radix(it.strip_prefix("CapEff:")?.trim(), 16).ok());
+    bits.is_some_and(|bits| bits & RIGHTS == RIGHTS)
+}
+
+impl Segment {
+    /// Opens the device that has the first of the relay's `own` addresses, for datagrams at this `port`.
+    pub fn open(own: Vec<IpAddr>, port: u16) -> io::Result<Self> {
+        let device = Device::with_address(own[0])?;
+        let wildcard: IpAddr = match own.iter().any(IpAddr::is_ipv6) {
+            true => Ipv6Addr::UNSPECIFIED.into(),
+            false => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let sink = UdpSocket::bind((wildcard, port))?;
+        socket2::SockRef::from(&sink).attach_filter(&filter::nothing())?;
+        // It has no protocol until it is bound, so that no frame slips in before the filter.
+        let socket = socket2::Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
+        socket.attach_filter(&filter::for_port(port, &own))?;
+        socket.set_recv_buffer_size(BUFFER_BYTES)?;
+        set_option(socket.as_fd(), libc::SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)?;
+        // A socket for one protocol would come after the IP stack, which would then have to clone every packet.
+        let mut place = libc::sockaddr_ll::zeroed();
+        (place.sll_family, place.sll_protocol) = (libc::AF_PACKET as _, (libc::ETH_P_ALL as u16).to_be());
+        place.sll_ifindex = device.index as _;
+        // SAFETY: the kernel reads `place`, whose size is given.
+        checked(unsafe {
+            libc::bind(socket.as_raw_fd(), (&raw const place).cast(), size_of_val(&place) as _)
+        })?;
+        Ok(Self { socket, device, own, port, sink })
+    }
+
+    /// The gateways of the default routes by this device, in the relay's families.
+    pub fn gateways(&self) -> io::Result<Vec<IpAddr>> {
+        let mut all = netlink::default_gateways(self.device.index)?;
+        all.retain(|&it| self.source_for(it).is_some());
+        Ok(all)
+    }
+
+    /// Brings the `macs` of these `routers` up to date. The kernel is asked to find those that it lacks, and until then they
+    /// stay as they were: it forgets them all when a cable is pulled.
+    pub fn resolve(&self, routers: &[IpAddr], macs: &mut Macs) -> io::Result<()> {
+        macs.own = self.device.mac()?;
+        for &router in routers {
+            macs.routers.extend(netlink::neighbour(self.device.index, router)?.map(|mac| (router, mac)));
+        }
+        Ok(())
+    }
+
+    /// Takes datagrams only from these `siblings` and from this host, since no firewall of the host protects the port.
+    pub fn listen_to(&self, siblings: impl IntoIterator<Item = IpAddr>) -> io::Result<()> {
+        let sources = Vec::from_iter(siblings.into_iter().chain(self.own.iter().copied()));
+        self.socket.attach_filter(&filter::for_port(self.port, &sources))
+    }
+
+    /// Has the kernel give sockets the UDP that comes for these `addresses` and no others, and what this host itself sends
+    /// to those that are `held`. It mends whatever another program has removed.
+    pub fn deliver(&self, addresses: &[IpAddr], held: &[IpAddr]) -> io::Result<()> {
+        for address in addresses {
+            if let IpAddr::V6(ip) = *address {
+                // It fails if the socket is a member already.
+                self.sink.join_multicast_v6(&discovery::solicited_node(ip), self.device.index).ok();
+            }
+        }
+        delivery::set(self.device.name(), addresses, held)
+    }
+
+    /// Sends a datagram `to` the port at that address, by this `router`. It is dropped if that has not been resolved.
+    pub fn send(&self, macs: &Macs, router: IpAddr, to: IpAddr, payload: &[u8]) {
+        let (Some(&mac), Some(source)) = (macs.routers.get(&router), self.source_for(to)) else { return };
+        let (hop, mut bytes) = (NextHop { mac, own_mac: macs.own, source }, [0; LONGEST_FRAME]);
+        let length = frame::write(&mut bytes, &hop, self.port, (to, self.port).into(), payload);
+        self.write(&bytes[..length]);
+    }
+
+    /// Tells the whole segment that an `address` is now at this host.
+    pub fn announce(&self, macs: &Macs, address: IpAddr) {
+        self.write(&discovery::announcement(macs.own, address));
+    }
+
+    /// Tells one who has asked that the address is at this host.
+    pub fn answer(&self, macs: &Macs, question: &Question) {
+        self.write(&question.answer(macs.own));
+    }
+
+    /// Reads one frame into the `buffer`, if any is waiting.
+    pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> Option<Heard<'a>> {
+        let length = (&self.socket).read(buffer).ok()?;
+        let bytes = &buffer[..length];
+        Some(match Question::parse(bytes) {
+            Some(question) => Heard::Question(question),
+            None if frame::is_udp(bytes) => frame::parse(bytes, self.device.index)
+                .map_or(Heard::Nothing, |(_, payload)| Heard::Datagram(&bytes[payload])),
+            None => Heard::Nothing,
+        })
+    }
+
+    fn source_for(&self, to: IpAddr) -> Option<IpAddr> {
+        self.own.iter().copied().find(|own| own.is_ipv4() == to.is_ipv4())
+    }
+
+    /// A frame that the device has no room for is lost, like any other.
+    fn write(&self, frame: &[u8]) {
+        self.socket.send(frame).ok();
+    }
+}
+
+impl AsFd for Segment {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+// SAFETY: integers only.
+unsafe impl Plain for libc::sockaddr_ll {}
