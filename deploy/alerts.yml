@@ -122,3 +122,21 @@ groups:
         expr: increase(meshline_records_unwritten_total[10m]) > 0
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} can't keep its call records on disk" }
+
+      - alert: MeshlineFloatingUnserved
+        expr: meshline_floating_without_holder > 0 and meshline_ready == 1
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} knows of no holder for {{ $value }} floating addresses" }
+
+      - alert: MeshlineFloatingAtRisk
+        expr: meshline_floating_without_heir + meshline_floating_silent_routers + meshline_floating_problem > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Stock clients would not outlive {{ $labels.instance }}" }
+
+      # An upgrade moves each address twice, so up to six leases end at one relay.
+      - alert: MeshlineFloatingUnsteady
+        expr: increase(meshline_floating_lapses_total[15m]) > 12
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} keeps losing its floating addresses" }

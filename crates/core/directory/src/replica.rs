@@ -112,6 +112,7 @@ pub struct Replica {
     stored_promise: Version,
     secrets: Fingerprints,
     lanes: u8,
+    lacks_rights: bool,
     fetch: Option<Fetch>,
     fetch_pace: Bucket,
     /// The bytes in which the directory differs from the one before, which is what a neighbour is likely to fetch.
@@ -153,6 +154,7 @@ impl Replica {
             stored_promise: Version::default(),
             secrets: Fingerprints::new(),
             lanes: 0,
+            lacks_rights: false,
             promised: Ballot::default(),
             fetch,
             fetch_pace,
@@ -217,8 +219,8 @@ impl Replica {
     }
 
     /// Sets what its votes say of the running relay.
-    pub fn describe_relay(&mut self, secrets: Fingerprints, lanes: u8) {
-        (self.secrets, self.lanes) = (secrets, lanes);
+    pub fn describe_relay(&mut self, secrets: Fingerprints, lanes: u8, lacks_rights: bool) {
+        (self.secrets, self.lanes, self.lacks_rights) = (secrets, lanes, lacks_rights);
     }
 
     /// Notes the directory that is both in force and on disk.
@@ -256,6 +258,7 @@ impl Replica {
             incarnation: self.lease.incarnation,
             lanes: self.lanes,
             knows_floating: true,
+            lacks_rights: self.lacks_rights,
         })
     }
 

@@ -75,6 +75,9 @@ pub struct Vote {
     /// Whether its program can read a directory that has floating addresses.
     #[serde(default)]
     pub knows_floating: bool,
+    /// Whether it lacks the rights to move such an address.
+    #[serde(default)]
+    pub lacks_rights: bool,
 }
 
 impl Vote {

@@ -252,6 +252,11 @@ impl CallLeg {
             let others = cx.view.directory.edges_for(home, self.pass.leg.call);
             relays.extend(others.filter(|relay| !relays.contains(relay)).collect::<Vec<_>>());
         }
+        // Both parties may be at one floating address, and have come here together. Their old edge would answer for a moment.
+        let floats = cx.view.directory.member(cx.view.me).is_some_and(|it| !it.floating.is_empty());
+        if floats && !relays.contains(&cx.view.me) && cx.flows.get(&self.pass.leg.other()).is_some() {
+            relays.push(cx.view.me);
+        }
         relays
     }
 

@@ -63,8 +63,14 @@ impl Args {
             urls: self.turn.turn_urls,
             without: Default::default(),
         });
-        let mint =
-            Mint { listing: listing.into(), issuer, ice_key, turn, out_of_service: Default::default() };
+        let mint = Mint {
+            listing: listing.into(),
+            issuer,
+            ice_key,
+            turn,
+            out_of_service: Default::default(),
+            without_floating: Default::default(),
+        };
         let credentials = mint.call(&order, minter::unix_time())?;
         self.new_call.write(&credentials)?;
         println!("{}", credentials[0].call);

@@ -83,5 +83,11 @@ fn print_relay(name: &str, answer: &Result<Report, Problem>, all: &[&Report]) {
     for file in report.secrets.unshared(all) {
         println!("  its {file} is not one that most relays have");
     }
+    for it in report.floating.addresses.iter().filter(|it| it.is_held()) {
+        let (heir, whose) =
+            (it.heir.as_deref().unwrap_or("none"), if it.is_own { "" } else { " for a sibling" });
+        println!("  holds {}{whose}: {} clients, heir {heir}", it.address, it.clients);
+    }
+    report.floating.troubles().iter().for_each(|trouble| println!("  {trouble}"));
     report.cell_troubles().iter().for_each(|(_, trouble)| println!("  {trouble}"));
 }

@@ -10,7 +10,7 @@ use wire::{CellId, PublicKey};
 
 use crate::document::{self, Document};
 use crate::records::RecordsConfig;
-use crate::{Problem, TcpConfig, TurnConfig};
+use crate::{FloatingConfig, Problem, TcpConfig, TurnConfig};
 
 /// The admin API's usual port.
 pub const ADMIN_PORT: u16 = 9400;
@@ -55,6 +55,9 @@ pub struct Config {
     /// How log lines are written.
     #[serde(default)]
     pub log: LogFormat,
+    /// How its floating addresses move, if the directory gives it any.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub floating: FloatingConfig,
     /// Where call records are kept, and how many.
     #[serde(default, skip_serializing_if = "is_default")]
     pub records: RecordsConfig,
@@ -76,8 +79,8 @@ pub struct Config {
     /// and for callers behind firewalls. See `journal/decisions/clients/reaching-a-relay.md`.
     pub tcp: Option<TcpConfig>,
     /// The STUN and TURN server, if there is one.
-    /// It serves any WebRTC stack unchanged. It is off by default because it opens many ports, and its calls don't outlive
-    /// their relay. Turn it on for clients that can't use ICE with an edge. See
+    /// It serves any WebRTC stack unchanged. It is off by default because it opens many ports, and its calls outlive
+    /// their relay only at a floating address. Turn it on for clients that can't use ICE with an edge. See
     /// `journal/decisions/clients/turn-on-the-overlay.md`.
     pub turn: Option<TurnConfig>,
 }
@@ -141,6 +144,7 @@ impl Config {
             seeds: Vec::new(),
             threads: None,
             log: LogFormat::default(),
+            floating: FloatingConfig::default(),
             records: RecordsConfig::default(),
             admin: AdminConfig::default(),
             policy: relay::Policy::default(),
@@ -166,6 +170,7 @@ impl Config {
         paths.extend(self.fleet_secret_files.iter_mut().chain(&mut self.admin.token_file));
         paths.extend(&mut self.admin.metrics_token_file);
         paths.extend(&mut self.records.folder);
+        paths.extend(&mut self.floating.hook);
         paths.extend(self.tcp.iter_mut().flat_map(TcpConfig::paths));
         paths.extend(self.turn.iter_mut().flat_map(TurnConfig::paths));
         for proxy in &mut self.mailbox {

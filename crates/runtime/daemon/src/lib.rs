@@ -11,6 +11,7 @@ mod clock;
 mod config;
 mod document;
 pub mod fleet;
+mod floating;
 mod hang_ups;
 mod lanes;
 mod listing;
@@ -42,5 +43,6 @@ pub use proxy::CellEpoch;
 pub use run::{check, run, run_in};
 pub use settings::Settings;
 
+pub use crate::floating::{Emulated, FloatingConfig};
 pub use crate::tcp::{Certificate, TcpConfig, self_signed};
 pub use crate::turn::TurnConfig;

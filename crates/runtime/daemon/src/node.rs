@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use wire::WallClock;
 
 use crate::admin::{Bulletin, Reloads};
+use crate::floating::Floats;
 use crate::lanes::{Lanes, Services};
 use crate::records::Records;
 use crate::spread::Spread;
@@ -21,6 +22,7 @@ const RECENT_NOTICES: usize = 256;
 pub(crate) struct Node {
     pub lanes: Lanes,
     pub turn: Option<Turn>,
+    pub floats: Floats,
     pub services: Services,
     pub spread: Spread,
     /// The certificate that the `[tcp]` port presents to new connections.
@@ -55,7 +57,16 @@ impl Node {
             is_stopping: false,
             wall_clock: WallClock::read(services.clock.now(), services.clock.unix().as_secs()),
         };
-        Self { lanes, turn, services, spread, tls, memory: Mutex::new(memory), records: records.into() }
+        Self {
+            lanes,
+            turn,
+            floats: Floats::default(),
+            services,
+            spread,
+            tls,
+            memory: Mutex::new(memory),
+            records: records.into(),
+        }
     }
 
     /// The settings in force.
@@ -72,6 +83,7 @@ impl Node {
             mailbox.take_role(crate::proxy::role(&settings, cell));
         }
         self.memory().settings = Arc::new(settings);
+        self.floats.note_change();
         self.spread.follow(self).await;
     }
 

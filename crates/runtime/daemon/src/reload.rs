@@ -23,6 +23,7 @@ pub(crate) fn check(running: &Settings, next: Settings) -> Result<Settings, Prob
         ("proxy_protocol_from", old.proxy_protocol_from != new.proxy_protocol_from),
         ("threads", old.threads != new.threads),
         ("log", old.log != new.log),
+        ("floating", old.floating != new.floating),
         ("records", old.records != new.records),
         ("admin.listen", old.admin.listen != new.admin.listen),
         ("tcp.listen", old.tcp.as_ref().map(|tcp| &tcp.listen) != new.tcp.as_ref().map(|tcp| &tcp.listen)),

@@ -49,6 +49,9 @@ struct Seen {
     trunks: usize,
     good_trunks: usize,
     mbps: f64,
+    /// The floating addresses that it holds, and what is wrong with any.
+    floating: Vec<String>,
+    floating_troubles: Vec<String>,
     #[serde(skip)]
     cell_troubles: Vec<(CellId, String)>,
 }
@@ -67,6 +70,14 @@ impl Seen {
             trunks: status.trunks.len(),
             good_trunks: report.good_trunks(),
             mbps: report.mbps(),
+            floating: report
+                .floating
+                .addresses
+                .iter()
+                .filter(|it| it.is_held())
+                .map(|it| it.address.to_string())
+                .collect(),
+            floating_troubles: report.floating.troubles(),
             cell_troubles: report.cell_troubles(),
         }
     }

@@ -133,7 +133,9 @@ impl Follower {
             urls: self.config.turn_urls.clone(),
             without: listing.admin.iter().filter(|it| self.health.lacks_turn(it.1)).map(|it| *it.0).collect(),
         });
-        Ok(Mint { listing, issuer, ice_key: Some(self.keys.ice), turn, out_of_service })
+        let without_floating =
+            listing.admin.iter().filter(|it| self.health.lacks_floating(it.1)).map(|it| *it.0).collect();
+        Ok(Mint { listing, issuer, ice_key: Some(self.keys.ice), turn, out_of_service, without_floating })
     }
 
     /// Looks at the file and asks some relays. Whatever has a problem stays as it was.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use daemon::admin::TURN_HEADER;
+use daemon::admin::{FLOATING_HEADER, TURN_HEADER};
 use ureq::{Agent, Error};
 
 /// How many relays are asked in one round, whatever the size of the fleet.
@@ -27,6 +27,8 @@ pub struct Reading {
     pub state: State,
     /// Whether it serves TURN, if it said.
     has_turn: Option<bool>,
+    /// Whether its floating addresses are served, if it said.
+    has_floating: Option<bool>,
 }
 
 pub struct Health {
@@ -35,6 +37,8 @@ pub struct Health {
     states: BTreeMap<String, State>,
     /// Those that last said that they serve no TURN.
     without_turn: BTreeSet<String>,
+    /// And those that have no floating address, or one that nobody serves.
+    without_floating: BTreeSet<String>,
     /// Those whose answers are awaited.
     asked: BTreeSet<String>,
     /// Those that have yet to be asked in this pass over the fleet.
@@ -48,6 +52,7 @@ impl Health {
             agent: config.http_status_as_error(false).max_idle_connections(0).build().into(),
             states: BTreeMap::new(),
             without_turn: BTreeSet::new(),
+            without_floating: BTreeSet::new(),
             asked: BTreeSet::new(),
             waiting: Vec::new(),
         }
@@ -62,6 +67,10 @@ impl Health {
 
     pub fn lacks_turn(&self, url: &str) -> bool {
         self.without_turn.contains(url)
+    }
+
+    pub fn lacks_floating(&self, url: &str) -> bool {
+        self.without_floating.contains(url)
     }
 
     fn has_heard(&self, url: &str) -> bool {
@@ -80,6 +89,7 @@ impl Health {
             let listed = BTreeSet::from_iter(listed.cloned());
             self.states.retain(|url, _| listed.contains(url) || seeds.contains(url));
             self.without_turn.retain(|url| self.states.contains_key(url));
+            self.without_floating.retain(|url| self.states.contains_key(url));
             self.waiting = shuffled(listed);
         }
         let next = self.waiting.drain(self.waiting.len().saturating_sub(PER_ROUND)..);
@@ -93,11 +103,15 @@ impl Health {
     }
 
     /// Notes what was told.
-    pub fn note(&mut self, url: &str, Reading { state, has_turn }: Reading) {
-        match has_turn {
-            Some(true) => _ = self.without_turn.remove(url),
-            Some(false) => _ = self.without_turn.insert(url.into()),
-            None => {}
+    pub fn note(&mut self, url: &str, Reading { state, has_turn, has_floating }: Reading) {
+        for (has_it, without) in
+            [(has_turn, &mut self.without_turn), (has_floating, &mut self.without_floating)]
+        {
+            match has_it {
+                Some(true) => _ = without.remove(url),
+                Some(false) => _ = without.insert(url.into()),
+                None => {}
+            }
         }
         let has_fallen_silent = state == State::Unheard && self.has_heard(url);
         self.states.insert(url.into(), if has_fallen_silent { State::Down } else { state });
@@ -118,7 +132,8 @@ fn ask(agent: &Agent, url: &str) -> Reading {
         Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => State::Down,
         Err(_) => State::Unheard,
     };
-    Reading { state, has_turn: answer.ok().and_then(|it| Some(it.headers().get(TURN_HEADER)? == "on")) }
+    let is_on = |header| Some(answer.as_ref().ok()?.headers().get(header)? == "on");
+    Reading { state, has_turn: is_on(TURN_HEADER), has_floating: is_on(FLOATING_HEADER) }
 }
 
 fn shuffled(urls: impl IntoIterator<Item = String>) -> Vec<String> {

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use axum::http::Uri;
 use daemon::{Problem, read_text};
-use wire::{Directory, IceServer, Member, RelayId};
+use wire::{Directory, Floating, IceServer, Member, RelayId};
 
 /// What `iceServers` are made from.
 pub struct TurnSetup {
@@ -39,10 +39,11 @@ impl TurnSetup {
     }
 
     /// An entry for each of the `relays` that has a URL. A browser rejects a whole list for one that has none.
+    /// URLs for UDP have the floating address that comes with a relay, if any does.
     pub(crate) fn servers(
         &self,
         directory: &Directory,
-        relays: &[RelayId],
+        relays: &[(RelayId, Option<Floating>)],
         username: &str,
     ) -> Vec<IceServer> {
         let credential = turn::password(&self.secret, username);
@@ -51,17 +52,19 @@ impl TurnSetup {
             .collect()
     }
 
-    fn urls_of(&self, directory: &Directory, relay: RelayId) -> Vec<String> {
+    fn urls_of(&self, directory: &Directory, (relay, floating): (RelayId, Option<Floating>)) -> Vec<String> {
         let site = &directory.sites[&relay.site];
         let member = &site.relays[&relay.index];
-        let values = [
-            Some(as_host(member.address.ip())),
-            member.ipv6.map(|ip| as_host(ip.into())),
-            tls_authority(member),
-            Some(site.name.clone()),
-            Some(relay.index.to_string()),
-        ];
         let fill = |url: &String| {
+            let is_udp = !url.starts_with("turns:") && !url.contains("transport=tcp");
+            let floating = floating.filter(|_| is_udp);
+            let values = [
+                Some(as_host(floating.map_or(member.address.ip(), |it| it.address))),
+                floating.and_then(|it| it.ipv6).or(member.ipv6).map(|ip| as_host(ip.into())),
+                tls_authority(member),
+                Some(site.name.clone()),
+                Some(relay.index.to_string()),
+            ];
             Self::FIELDS.iter().zip(&values).try_fold(url.clone(), |url, (field, value)| {
                 if url.contains(field) { Some(url.replace(field, value.as_ref()?)) } else { Some(url) }
             })
@@ -89,13 +92,23 @@ mod tests {
     use super::*;
 
     fn urls(templates: &[&str], web: Option<&str>, tcp_port: Option<u16>) -> Vec<Vec<String>> {
+        urls_at(None, templates, web, tcp_port)
+    }
+
+    fn urls_at(
+        floating: Option<Floating>,
+        templates: &[&str],
+        web: Option<&str>,
+        tcp_port: Option<u16>,
+    ) -> Vec<Vec<String>> {
         let member =
             Member::new(([192, 0, 2, 1], 7_400).into(), &Identity::new(&Secret([1; 32])), Rate::ZERO);
         let site = Site::new("london", [(3, Member { web: web.map(Into::into), tcp_port, ..member })].into());
         let directory = Directory::new([(SiteId(0), site)].into(), Rate::ZERO);
         let urls = templates.iter().map(ToString::to_string).collect();
         let setup = TurnSetup { secret: "secret".into(), urls, without: BTreeSet::new() };
-        let servers = setup.servers(&directory, &[RelayId { site: SiteId(0), index: 3 }], "1:ada");
+        let servers =
+            setup.servers(&directory, &[(RelayId { site: SiteId(0), index: 3 }, floating)], "1:ada");
         servers.into_iter().map(|it| it.urls).collect()
     }
 
@@ -118,6 +131,15 @@ mod tests {
                 [Vec::from_iter(plain.into_iter().chain(tls))]
             );
         }
+    }
+
+    #[test]
+    fn only_udp_is_at_a_floating_address() {
+        let urls = urls_at("192.0.2.9+2001:db8::9".parse().ok(), &TurnSetup::USUAL_URLS, None, None);
+        assert_eq!(
+            urls,
+            [["turn:192.0.2.9:3478", "turn:192.0.2.1:3478?transport=tcp", "turn:[2001:db8::9]:3478"]]
+        );
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub struct Mint {
     pub turn: Option<TurnSetup>,
     /// The relays to avoid.
     pub out_of_service: BTreeSet<RelayId>,
+    /// The relays whose floating addresses nobody serves. Clients are given their own.
+    pub without_floating: BTreeSet<RelayId>,
 }
 
 /// A call to be minted. Each pair is for parties A and B.
@@ -103,6 +105,8 @@ impl Mint {
         let (Some(setup), directory) = (&self.turn, &self.listing.directory) else { return Vec::new() };
         let has_turn = |it: &RelayId| !setup.without.contains(it);
         let relays = turn::servers_for(directory, home, call, has_turn, |it| self.is_in_service(it));
+        let floating = |it| directory.floating_for(it, call).filter(|_| !self.without_floating.contains(&it));
+        let relays = Vec::from_iter(relays.into_iter().map(|it| (it, floating(it))));
         setup.servers(directory, &relays, &self.issuer.turn_name(user, terms))
     }
 
@@ -182,6 +186,7 @@ mod tests {
             out_of_service: directory.relays().filter(is_out).collect(),
             listing: Listing { directory, admin: Default::default() }.into(),
             issuer: Issuer::new(&Secret([2; 32])),
+            without_floating: BTreeSet::new(),
             ice_key: None,
             turn: None,
         };

@@ -32,6 +32,7 @@ fn a_quorum_confirms_only_in_two_rounds_with_no_restart_between() {
         incarnation,
         lanes: 1,
         knows_floating: true,
+        lacks_rights: false,
     };
     let steps = [[1, 1], [2, 1], [2, 1]]
         .map(|starts| proposer.next(START, Some(all.into_iter().zip(starts).map(vote).collect())));

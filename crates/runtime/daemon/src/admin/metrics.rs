@@ -1,6 +1,6 @@
 //! Prometheus metrics, rendered from a status report at each scrape, so that the packet path shares no counters.
 //!
-//! The only labels are a trunk's health, a lane, a site, a purpose, a cell and whether a leg was hit: never a call, a
+//! The only labels are a trunk's health, a lane, a site, a purpose, a cell, a floating address, a role and whether a leg was hit: never a call, a
 //! caller or a peer. A counter's help is the comment on its field, and a field without one does not compile.
 
 use std::collections::BTreeMap;
@@ -11,8 +11,8 @@ use prometheus::{GaugeVec, IntCounter, IntCounterVec, Opts, Registry, TextEncode
 use relay::{Hop, LaneLoad, Ledger, LinkStatus};
 use serde::Serialize;
 
-use super::Report;
 use super::report::{HEALTHS, counts};
+use super::{AddressReport, FloatingReport, Report};
 use crate::Settings;
 use crate::lanes::Services;
 use crate::records::Records;
@@ -30,6 +30,7 @@ pub(super) fn render(
     let (page, status) = (Page::of_process(), &report.status);
     page.state(report);
     page.lanes(&status.lane_loads);
+    page.floating(&report.floating);
     page.gauge("pages", "Web pages that have a socket here.", pages.count() as f64);
     page.counters("relay", &status.counters);
     page.counters("trunk", &status.trunk_counters);
@@ -142,6 +143,47 @@ impl Page {
             (health, status.trunks.iter().filter(|trunk| trunk.health == health).count() as f64)
         });
         self.gauges("trunks", "Trunks to other relays.", "health", trunks);
+    }
+
+    fn floating(&self, report: &FloatingReport) {
+        self.counters("floating", &report.counters);
+        let count = |name, help, counts: fn(&AddressReport) -> bool| {
+            self.gauge(name, help, report.addresses.iter().filter(|it| counts(it)).count() as f64);
+        };
+        count("floating_held", "Floating addresses that the relay holds.", AddressReport::is_held);
+        count(
+            "floating_without_heir",
+            "Those of them that no sibling could take over.",
+            AddressReport::lacks_heir,
+        );
+        count(
+            "floating_without_holder",
+            "Addresses that it may hold, and that it knows no holder of.",
+            |it| it.holder.is_none(),
+        );
+        let (name, help) =
+            ("floating_problem", "Whether the relay can't serve the floating addresses that it is given.");
+        self.gauge(name, help, report.problem.is_some().into());
+        let (name, help) =
+            ("floating_silent_routers", "Routers through which the relay's probes do not come back.");
+        self.gauge(name, help, report.silent_routers().len() as f64);
+        let roles = self.family(
+            "floating_role",
+            "Whether the relay has this role for a floating address.",
+            &["address", "role"],
+        );
+        let clients = self.family(
+            "floating_clients",
+            "Allocations and parties at an address that it holds.",
+            &["address"],
+        );
+        for it in &report.addresses {
+            let address = it.address.address.to_string();
+            for role in crate::floating::ROLES {
+                roles.with_label_values(&[&address, role]).set((it.role == role).into());
+            }
+            clients.with_label_values(&[&address]).set(if it.is_held() { it.clients as f64 } else { 0.0 });
+        }
     }
 
     fn records(&self, Records { totals, histograms, archive, .. }: &Records) {

@@ -20,7 +20,7 @@ pub use listener::{serve, serve_at_most, serve_privately};
 pub use metrics::Page as MetricsPage;
 pub(crate) use publication::MOST_BYTES as LONGEST_DIRECTORY;
 pub use report::*;
-pub use server::TURN_HEADER;
 pub(crate) use server::serve_relay;
+pub use server::{FLOATING_HEADER, TURN_HEADER};
 pub(crate) use tls::client_settings;
 pub use tls::{certificate_of, tls_by_token};

@@ -8,6 +8,7 @@ use relay::{Hop, Notice, Status};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use crate::floating::{AddressReport, FloatingCounters, FloatingReport};
 pub use crate::lanes::Traffic;
 
 /// One relay's state.
@@ -48,6 +49,9 @@ pub struct Report {
     /// Which of the fleet's shared secrets it has.
     #[serde(default)]
     pub secrets: super::fingerprints::Fingerprints,
+    /// Its floating addresses.
+    #[serde(default)]
+    pub floating: FloatingReport,
 }
 
 /// Which directory a relay has, and how it came by it.

@@ -102,8 +102,14 @@ async fn turn_figures(node: &Node) -> Answer<Option<(turn::Counters, turn::Popul
 /// The header in which `/readyz` says whether the relay serves TURN, as `on` or `off`.
 pub const TURN_HEADER: &str = "meshline-turn";
 
+/// The one in which it says whether the relay has floating addresses, and each of them has a holder.
+pub const FLOATING_HEADER: &str = "meshline-floating";
+
 async fn readiness(State(node): Shared) -> impl IntoResponse {
-    ([(TURN_HEADER, if node.turn.is_some() { "on" } else { "off" })], is_ready(&node).await)
+    let word = |is_on| if is_on { "on" } else { "off" };
+    let headers =
+        [(TURN_HEADER, word(node.turn.is_some())), (FLOATING_HEADER, word(node.floats.are_served()))];
+    (headers, is_ready(&node).await)
 }
 
 async fn is_ready(node: &Node) -> Answer<&'static str> {
@@ -120,8 +126,10 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
     // The lanes go on serving while the TURN server drains.
     let (mut status, is_stopping) = (report::merge(lanes), node.is_stopping());
     (status.ready, status.draining) = (status.ready && !is_stopping, status.draining || is_stopping);
+    let floating = promptly(node.floats.report(&node.settings())).await?;
     let cells: Vec<_> = crate::proxy::listed(&node.settings(), &node.services.mailboxes).collect();
     Ok(Json(Report {
+        floating,
         version: env!("CARGO_PKG_VERSION").into(),
         lanes: traffic.len() as u8,
         status,

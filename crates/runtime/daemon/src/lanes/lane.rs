@@ -31,12 +31,14 @@ pub(super) struct Buffers {
 
 pub(crate) struct Lane {
     pub relay: Relay,
-    io: Io,
+    pub(super) io: Io,
     overflows_read: Instant,
     spool: Spool,
     tunnel: Port,
     /// Its part of the TURN server, if there is one.
     pub turn: Option<crate::turn::Worker>,
+    /// To and from the thread of the floating addresses, once the relay has any.
+    pub(super) feed: Option<crate::floating::Feed>,
     traffic: Traffic,
     me: wire::Lane,
     /// Of all the relay's lanes, this one included.
@@ -62,6 +64,7 @@ impl Lane {
             spool: Spool::default(),
             tunnel,
             turn: None,
+            feed: None,
             traffic: Traffic::default(),
             me,
             lane_handles,
@@ -72,6 +75,7 @@ impl Lane {
 
     /// One turn of the event loop: reads input, runs timers and sends output. Returns the number of datagrams received.
     pub(super) fn turn(&mut self, buffers: &mut Buffers, busy: &mut Busy) -> usize {
+        self.read_feed();
         let mut from_turn =
             self.turn.as_mut().map_or(0, |it| it.receive(&mut self.relay, &mut buffers.inbox, busy));
         let (now, received) = self.receive(&mut buffers.inbox);
@@ -83,6 +87,7 @@ impl Lane {
         self.relay.advance(now, &mut buffers.outbox);
         self.send(now, buffers);
         from_turn += self.turn.as_mut().map_or(0, |it| it.send(&mut self.relay, &mut buffers.sender));
+        self.write_feed();
         self.tunnel.review(|call, address| self.relay.has_party_at(call, address));
         while let Some(message) = self.relay.poll_lane_message() {
             self.lane_handles[usize::from(message.to)].tell(message);

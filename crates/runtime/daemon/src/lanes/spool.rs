@@ -5,7 +5,7 @@
 //! choose what to drop.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use net::Incoming;
 use relay::MAX_READ_TIME;
@@ -19,6 +19,8 @@ const MOST_BYTES: usize = 32 << 20;
 /// The datagrams of one read from the socket.
 #[derive(Default)]
 pub(crate) struct Batch {
+    /// The floating address that they were sent to, if that decides who takes them.
+    pub to: Option<IpAddr>,
     bytes: Vec<u8>,
     /// When each arrived, its sender, and its length.
     datagrams: Vec<(Instant, SocketAddr, usize)>,
@@ -53,11 +55,19 @@ impl Spool {
     }
 
     pub fn push<'a>(&mut self, datagrams: impl Iterator<Item = (Instant, SocketAddr, &'a mut [u8])>) {
+        self.push_for(None, datagrams);
+    }
+
+    pub fn push_for<'a>(
+        &mut self,
+        to: Option<IpAddr>,
+        datagrams: impl Iterator<Item = (Instant, SocketAddr, &'a mut [u8])>,
+    ) {
         let datagrams: Vec<_> = datagrams.collect();
         let mut bytes = Vec::with_capacity(datagrams.iter().map(|(.., it)| it.len()).sum());
         datagrams.iter().for_each(|(.., it)| bytes.extend_from_slice(it));
         let datagrams = datagrams.iter().map(|(arrived, from, it)| (*arrived, *from, it.len())).collect();
-        let batch = Batch { bytes, datagrams };
+        let batch = Batch { to, bytes, datagrams };
         if batch.size() > 0 {
             self.size += batch.size();
             self.batches.push_back(batch);

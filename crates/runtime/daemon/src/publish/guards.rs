@@ -11,6 +11,7 @@ pub(super) fn check(old: &Edition, next: &Edition, votes: &Votes) -> Result<(), 
     keeps_cells(&old.listing.directory, &next.listing.directory)?;
     keeps_trunks(&old.listing.directory, &next.listing.directory, votes)?;
     is_readable(&next.listing.directory, votes)?;
+    can_float(&old.listing.directory, &next.listing.directory, votes)?;
     keeps_quorum(old, next, votes)?;
     keeps_names(&old.listing.directory, &next.listing.directory)
 }
@@ -26,6 +27,20 @@ fn is_readable(next: &Directory, votes: &Votes) -> Result<(), Problem> {
             ),
             "upgrade every relay and minter first",
         ))
+    })
+}
+
+/// Refuses to give floating addresses to a running relay that could not hold them. Backends would send clients there.
+fn can_float(old: &Directory, next: &Directory, votes: &Votes) -> Result<(), Problem> {
+    let has_any = |directory: &Directory, id| directory.member(id).is_some_and(|it| !it.floating.is_empty());
+    let unable =
+        votes.iter().find(|it| it.lacks_rights && has_any(next, it.relay) && !has_any(old, it.relay));
+    unable.map_or(Ok(()), |vote| {
+        let what = format!(
+            "nothing was published: {} lacks the rights to move an address",
+            next.relay_name(vote.relay)
+        );
+        Err(Problem::new(what, crate::floating::RIGHTS))
     })
 }
 

@@ -2,10 +2,12 @@
 //!
 //! - `worker` runs the server and its UDP sockets, as a part of each lane
 //! - `steering` gives each client on UDP to its worker
+//! - `floating` has its further servers, at floating addresses
 //! - `queues` carry the calls whose lane is not that of their client's worker
 //! - `streams` reads and writes TCP and TLS connections, once an acceptor has done their handshakes
 
 mod config;
+mod floating;
 mod queues;
 mod sockets;
 mod steering;
@@ -23,6 +25,8 @@ use turn::{Commons, Counters, Population, Server};
 use wire::Instant;
 
 pub use self::config::{Keys, TurnConfig};
+pub(crate) use self::floating::check_floating;
+use self::floating::{AllCommons, FloatingServers};
 use self::queues::OtherLanes;
 use self::sockets::Sockets;
 pub(crate) use self::worker::Worker;
@@ -72,7 +76,7 @@ impl WorkerHandle {
 
     async fn figures(&self) -> Option<(Counters, Population)> {
         let (reply, answer) = oneshot::channel();
-        self.tell(|worker, _| _ = reply.send((worker.counters(), worker.server.population()))).await;
+        self.tell(|worker, _| _ = reply.send((worker.counters(), worker.population()))).await;
         answer.await.ok()
     }
 }
@@ -120,18 +124,25 @@ impl Turn {
         let queues =
             OtherLanes::of_all(&workers.iter().map(|it| it.bell.clone()).collect::<Vec<_>>(), &overflows);
         let commons = Arc::new(Commons::new(&config.rules, u64::from_le_bytes(random())));
+        let all_commons = AllCommons::new(commons.clone(), config);
         for (((number, lane), orders), queues) in (0..).zip(lanes.iter()).zip(to_obey).zip(queues) {
             let advertised = (settings.member().address.ip(), settings.member().ipv6);
             let sockets = Sockets::bind(config.listen, advertised, workers.clone(), number, clock)?;
             crate::addresses::watch([&*sockets.listener], settings.member().private)
                 .map_err(Problem::exhausted)?;
             let plan = plan(settings, config, keys);
+            let floating =
+                FloatingServers::new(plan.clone(), all_commons.clone(), (number, workers.len() as u8));
             let mut server =
                 Server::new(clock.now(), clock.unix().as_secs(), plan, commons.clone(), random());
             server.set_catching_up(true);
             server.set_place(number, workers.len() as u8);
-            let worker =
-                Worker::new((server, sockets), (workers[usize::from(number)].clone(), orders), queues, clock);
+            let worker = Worker::new(
+                (server, sockets, floating),
+                (workers[usize::from(number)].clone(), orders),
+                queues,
+                clock,
+            );
             lane.ask(|lane, _| lane.turn = Some(worker)).await;
         }
         Ok(Some(Self { workers, overflows, tls, service }))
@@ -144,7 +155,7 @@ impl Turn {
         let plan = plan(settings, config, keys);
         for worker in self.workers.iter() {
             let plan = plan.clone();
-            worker.tell(|worker, _| worker.server.follow(plan)).await;
+            worker.tell(|worker, _| worker.follow(plan)).await;
         }
     }
 
@@ -161,14 +172,19 @@ impl Turn {
 
     /// Passes on a reading of the wall clock, which was taken `at` that time.
     pub fn set_wall_clock(&self, at: Instant, unix_time: u64) {
-        self.workers
-            .iter()
-            .for_each(|it| it.offer(move |worker, _| worker.server.set_wall_clock(at, unix_time)));
+        self.workers.iter().for_each(|it| {
+            it.offer(move |worker, _| worker.servers().for_each(|it| it.set_wall_clock(at, unix_time)))
+        });
     }
 
     /// Refuses new allocations, and returns when the existing ones have ended.
     pub async fn drain(&self) {
-        join_all(self.workers.iter().map(|worker| worker.tell(|worker, _| worker.server.drain()))).await;
+        join_all(
+            self.workers
+                .iter()
+                .map(|worker| worker.tell(|worker, _| worker.servers().for_each(Server::drain))),
+        )
+        .await;
         while self.figures().await.is_some_and(|(_, population)| population.allocations > 0) {
             tokio::time::sleep(DRAIN_POLL).await;
         }

@@ -1,7 +1,7 @@
 //! The way between TURN's workers and the lanes. A client's address picks its worker, and a call's name its lane. If those are
 //! one lane, a batch is handed straight over. Otherwise it goes through a queue.
 //!
-//! A queue holds one batch. The writer swaps its full batch for that if it is empty, and the reader swaps in one that it
+//! A queue holds one batch for each of the reader's [slots](super::floating). The writer swaps its full batch for that if it is empty, and the reader swaps in one that it
 //! has emptied. So packets are copied only while the reader is behind, and nothing is allocated.
 
 use std::sync::atomic::AtomicU64;
@@ -22,7 +22,7 @@ const MOST_WITH_VIDEO: usize = 16_384;
 
 /// From one thread to one other.
 struct Queue<M> {
-    waiting: Mutex<Batch<M>>,
+    waiting: Mutex<Vec<Batch<M>>>,
     /// Wakes the reader.
     bell: Arc<Bell>,
     /// Counts the packets that found this or any other queue of the server full.
@@ -34,15 +34,19 @@ impl<M> Queue<M> {
         Arc::new(Self { waiting: Mutex::default(), bell: bell.clone(), overflows: overflows.clone() })
     }
 
-    fn lock(&self) -> MutexGuard<'_, Batch<M>> {
+    fn lock(&self) -> MutexGuard<'_, Vec<Batch<M>>> {
         self.waiting.lock().expect("no thread panics while it holds this")
     }
 
-    fn append(&self, batch: &mut Batch<M>) {
-        let mut waiting = self.lock();
+    fn append(&self, slot: usize, batch: &mut Batch<M>) {
+        let mut slots = self.lock();
+        if slots.len() <= slot {
+            slots.resize_with(slot + 1, Batch::default);
+        }
+        let waiting = &mut slots[slot];
         if waiting.is_empty() {
-            std::mem::swap(&mut *waiting, batch);
-            drop(waiting);
+            std::mem::swap(waiting, batch);
+            drop(slots);
             return self.bell.ring();
         }
         batch.drain(|item| match item {
@@ -67,7 +71,7 @@ struct Queues<M> {
     /// To each lane. That to itself is never used.
     outputs: Vec<Arc<Queue<M>>>,
     /// What is swapped into a queue that is read.
-    spare: Batch<M>,
+    spare: Vec<Batch<M>>,
 }
 
 impl<M> Queues<M> {
@@ -78,29 +82,30 @@ impl<M> Queues<M> {
         let of_lane = |own: usize| {
             let others = outputs.iter().enumerate().filter(|&(other, _)| other != own);
             let inputs = others.map(|(_, queues)| queues[own].clone()).collect();
-            Self { own, inputs, outputs: outputs[own].clone(), spare: Batch::default() }
+            Self { own, inputs, outputs: outputs[own].clone(), spare: Vec::new() }
         };
         (0..bells.len()).map(of_lane).collect()
     }
 
-    /// Hands over the `batches`, which are in the order of the lanes that they are for, and returns this lane's own.
-    fn send<'a>(&self, batches: &'a mut [Batch<M>]) -> Option<&'a mut Batch<M>> {
-        for (lane, (queue, batch)) in self.outputs.iter().zip(&mut *batches).enumerate() {
-            if lane != self.own && !batch.is_empty() {
-                queue.append(batch);
+    /// Hands over the `batches`, which are in the order of their slots and then of the lanes that they are for. This lane's
+    /// own go to `take`, each with its slot.
+    fn send(&self, batches: &mut [Batch<M>], mut take: impl FnMut(usize, &mut Batch<M>)) {
+        for (place, batch) in batches.iter_mut().enumerate().filter(|(_, batch)| !batch.is_empty()) {
+            match (place / self.outputs.len(), place % self.outputs.len()) {
+                (slot, lane) if lane == self.own => take(slot, batch),
+                (slot, lane) => self.outputs[lane].append(slot, batch),
             }
         }
-        batches.get_mut(self.own).filter(|batch| !batch.is_empty())
     }
 
-    /// Gives each batch that waits to `drain`. Returns how many items there were.
-    fn receive(&mut self, mut drain: impl FnMut(&mut Batch<M>)) -> usize {
+    /// Gives each batch that waits to `drain`, with its slot. Returns how many items there were.
+    fn receive(&mut self, mut drain: impl FnMut(usize, &mut Batch<M>)) -> usize {
         let mut received = 0;
         for queue in &self.inputs {
             std::mem::swap(&mut *queue.lock(), &mut self.spare);
-            if !self.spare.is_empty() {
-                received += self.spare.len();
-                drain(&mut self.spare);
+            for (slot, batch) in self.spare.iter_mut().enumerate().filter(|(_, batch)| !batch.is_empty()) {
+                received += batch.len();
+                drain(slot, batch);
             }
         }
         received
@@ -122,15 +127,16 @@ impl OtherLanes {
         both.map(|(to_edges, to_workers)| Self { to_edges, to_workers, emptied: Instant::NEVER }).collect()
     }
 
-    /// Empties the outboxes of the lane's `server`, and gives its `relay` all that any worker has for it. Returns how many
-    /// items came from other lanes.
-    pub fn feed_relay(&mut self, clock: Clock, server: &mut Server, relay: &mut Relay) -> usize {
-        if let Some(batch) = self.to_edges.send(server.outboxes()) {
-            relay.handle_embedded_batch(clock.now(), batch);
-        }
+    /// Empties the outboxes of one of the lane's servers, into its own `relay` and the queues to the others.
+    pub fn flush(&self, clock: Clock, server: &mut Server, relay: &mut Relay) {
+        self.to_edges.send(server.outboxes(), |_, batch| relay.handle_embedded_batch(clock.now(), batch));
+    }
+
+    /// Gives the lane's `relay` all that other workers have for it. Returns how many items there were.
+    pub fn feed_relay(&mut self, clock: Clock, relay: &mut Relay) -> usize {
         let began = clock.now();
         let waited = began - std::mem::replace(&mut self.emptied, began);
-        let received = self.to_edges.receive(|batch| relay.handle_embedded_batch(clock.now(), batch));
+        let received = self.to_edges.receive(|_, batch| relay.handle_embedded_batch(clock.now(), batch));
         // The whole queue is taken at once, so a backlog shows as long turns.
         if received > 0 && clock.now() >= began + MAX_READ_TIME {
             relay.note_embedded_backlog(waited);
@@ -139,9 +145,9 @@ impl OtherLanes {
         received
     }
 
-    /// The same the other way. The lane's server gets each batch by `take`.
-    pub fn drain_relay(&mut self, relay: &mut Relay, mut take: impl FnMut(&mut Batch<Down>)) -> usize {
-        self.to_workers.send(relay.embedded_outboxes()).map(&mut take);
+    /// The same the other way. The lane's servers get each batch by `take`, with its slot.
+    pub fn drain_relay(&mut self, relay: &mut Relay, mut take: impl FnMut(usize, &mut Batch<Down>)) -> usize {
+        self.to_workers.send(relay.embedded_outboxes(), &mut take);
         self.to_workers.receive(take)
     }
 }
@@ -169,10 +175,10 @@ mod tests {
                 )
             });
             batches[0].tell(Envelope { worker: 0, leg, message });
-            writer.send(&mut batches);
+            writer.send(&mut batches, |_, _| panic!("it is for the other lane"));
         }
         let mut counts = vec![0];
-        reader.receive(|batch| {
+        reader.receive(|_, batch| {
             batch.drain(|item| match item {
                 Item::Packet(_, body) => counts[usize::from(body[0])] += 1,
                 Item::Message(_) => counts.push(0),

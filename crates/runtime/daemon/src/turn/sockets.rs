@@ -8,7 +8,7 @@ use net::Socket;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use socket2::{Domain, Type};
 use turn::Client;
-use wire::{Instant, Outbox};
+use wire::{Floating, Instant, Outbox};
 
 use super::WorkerHandle;
 use super::streams::{Connection, Drops};
@@ -42,6 +42,8 @@ pub(super) struct Sockets {
     number: u8,
     relayed_ip: IpAddr,
     second_ip: Option<Ipv6Addr>,
+    /// The slot of their server, which is 0 unless `relayed_ip` is a floating address.
+    slot: usize,
     clock: Clock,
 }
 
@@ -85,8 +87,27 @@ impl Sockets {
             relayed_ip,
             second_ip: second
                 .map(|ip| if UdpSocket::bind((ip, 0)).is_ok() { ip } else { Ipv6Addr::UNSPECIFIED }),
+            slot: 0,
             clock,
         })
+    }
+
+    /// Those of the same worker's server at a `floating` address, which is in this `slot`.
+    pub fn beside(&self, floating: Floating, slot: usize) -> Self {
+        let (to_clients, connections, drops, relayed) = Default::default();
+        Self {
+            listener: self.listener.clone(),
+            to_clients,
+            connections,
+            drops,
+            relayed,
+            epoll: self.epoll.clone(),
+            workers: self.workers.clone(),
+            relayed_ip: floating.address,
+            second_ip: floating.ipv6,
+            slot,
+            ..*self
+        }
     }
 
     fn listen(&mut self, ip: IpAddr, place @ (port, is_second): Place) -> std::io::Result<()> {
@@ -97,19 +118,25 @@ impl Sockets {
         } else if is_second {
             socket.set_only_v6(true)?;
         }
+        if self.slot > 0 && !ip.is_loopback() {
+            socket.set_ip_transparent_v4(true)?;
+        }
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.bind(&address.into())?;
         self.epoll.add(
             &socket,
-            EpollEvent::new(EpollFlags::EPOLLIN, u64::from(port) | u64::from(is_second) << 16),
+            EpollEvent::new(
+                EpollFlags::EPOLLIN,
+                u64::from(port) | u64::from(is_second) << 16 | (self.slot as u64) << 17,
+            ),
         )?;
         self.relayed.insert(place, Relayed { socket: socket.into(), overflows: 0 });
         Ok(())
     }
 
-    /// The socket that an `event` of `epoll` is for.
-    pub fn place_of(event: &EpollEvent) -> Place {
-        (event.data() as u16, event.data() >> 16 != 0)
+    /// The slot and the socket that an `event` of `epoll` is for.
+    pub fn place_of(event: &EpollEvent) -> (usize, Place) {
+        ((event.data() >> 17) as usize, (event.data() as u16, event.data() >> 16 & 1 != 0))
     }
 
     pub fn receive(&self, place: Place, buffer: &mut [u8]) -> Option<(usize, SocketAddr)> {
@@ -163,8 +190,12 @@ impl turn::Sockets for Sockets {
 
     fn pass_to_workers(&mut self, port: u16, from: SocketAddr, datagram: &[u8]) {
         for (_, other) in (0..).zip(self.workers.iter()).filter(|&(number, _)| number != self.number) {
-            let datagram = datagram.to_vec();
-            other.offer(move |it, now| it.server.handle_peer(now, port, from, &datagram, &mut it.sockets));
+            let (datagram, at) = (datagram.to_vec(), (self.slot > 0).then_some(self.relayed_ip));
+            other.offer(move |it, now| {
+                if let Some((server, sockets)) = it.server_at(at) {
+                    server.handle_peer(now, port, from, &datagram, sockets);
+                }
+            });
         }
     }
 }

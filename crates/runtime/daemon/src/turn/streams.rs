@@ -65,6 +65,12 @@ pub(super) struct Drops {
     pub overflows: u64,
 }
 
+impl Drops {
+    pub fn counters(&self) -> turn::Counters {
+        turn::Counters { overflows: self.overflows, late_dropped: self.late, ..Default::default() }
+    }
+}
+
 impl Connection {
     /// With what there is to write to it, and a signal of its being dropped.
     fn new() -> (Self, Arc<Backlog>, oneshot::Receiver<()>) {

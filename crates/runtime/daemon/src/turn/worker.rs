@@ -1,20 +1,24 @@
 //! A lane's part of the TURN server: its share of the clients, which it serves in each turn of its event loop.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use net::{Inbox, Sender};
+use floating::{Shard, Write};
+use net::{Inbox, Sender, Socket};
 use nix::sys::epoll::{EpollEvent, EpollTimeout};
 use relay::{MAX_READ_TIME, Relay};
 use tokio::sync::mpsc;
-use turn::{Client, Counters, MAX_PAYLOAD, Server};
+use turn::{Client, Counters, MAX_PAYLOAD, Population, Server};
 use wire::{Instant, Span};
 
+use super::floating::{FloatingServers, Served};
 use super::queues::OtherLanes;
 use super::sockets::Sockets;
 use super::streams::Connection;
 use super::{Order, WorkerHandle};
 use crate::clock::Clock;
+use crate::floating::News;
 use crate::lanes::{Busy, Spool, arrivals};
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
@@ -35,6 +39,7 @@ const MOST_NEWCOMERS: usize = 1_024;
 pub(crate) struct Worker {
     pub(super) server: Server,
     pub(super) sockets: Sockets,
+    pub(super) floating: FloatingServers,
     handle: WorkerHandle,
     orders: mpsc::Receiver<Order>,
     lanes: OtherLanes,
@@ -51,7 +56,7 @@ pub(crate) struct Worker {
 /// What its lane does with it.
 impl Worker {
     pub(super) fn new(
-        (server, sockets): (Server, Sockets),
+        (server, sockets, floating): (Server, Sockets, FloatingServers),
         (handle, orders): (WorkerHandle, mpsc::Receiver<Order>),
         lanes: OtherLanes,
         clock: Clock,
@@ -61,6 +66,7 @@ impl Worker {
         Self {
             server,
             sockets,
+            floating,
             handle,
             orders,
             lanes,
@@ -80,7 +86,11 @@ impl Worker {
 
     /// When it next needs a turn, if no input comes.
     pub fn deadline(&self) -> Instant {
-        self.server.deadline().min(self.next_sweep)
+        self.floating
+            .iter()
+            .map(|it| it.server.deadline())
+            .fold(self.server.deadline(), Ord::min)
+            .min(self.next_sweep)
     }
 
     /// Whether input waits, which its lane must not sleep on.
@@ -90,17 +100,33 @@ impl Worker {
 
     /// Reads its input, runs its timers, and gives the lane's `relay` what is for the overlay. Returns the number of inputs.
     pub fn receive(&mut self, relay: &mut Relay, inbox: &mut Inbox, busy: &mut Busy) -> usize {
-        self.server.set_current_until(self.handle.current_until());
+        let until = self.handle.current_until();
+        self.servers().for_each(|it| it.set_current_until(until));
         self.has_more = false;
         let received = self.obey() + self.read_clients(relay, inbox, busy) + self.read_peers(busy);
-        self.server.advance(self.clock.now(), &mut self.sockets);
-        received + self.lanes.feed_relay(self.clock, &mut self.server, relay)
+        let now = self.clock.now();
+        self.server.advance(now, &mut self.sockets);
+        self.floating.iter_mut().for_each(|it| it.server.advance(now, &mut it.sockets));
+        self.lanes.flush(self.clock, &mut self.server, relay);
+        self.floating.flush(|server| self.lanes.flush(self.clock, server, relay));
+        received + self.lanes.feed_relay(self.clock, relay)
     }
 
     /// Sends its clients what the overlay has brought. Returns how many items came from other lanes.
     pub fn send(&mut self, relay: &mut Relay, sender: &mut Sender) -> usize {
-        let Self { server, sockets, clock, .. } = self;
-        let received = self.lanes.drain_relay(relay, |batch| server.handle_edge(clock.now(), batch, sockets));
+        let Self { server, sockets, floating, clock, .. } = self;
+        let received = self.lanes.drain_relay(relay, |slot, batch| match floating.in_slot(slot) {
+            Some(it) => it.server.handle_edge(clock.now(), batch, &mut it.sockets),
+            None if slot == 0 => server.handle_edge(clock.now(), batch, sockets),
+            None => batch.drain(|_| ()),
+        });
+        for Served { floating, sockets: Sockets { listener, to_clients, drops, .. }, .. } in
+            floating.iter_mut()
+        {
+            let datagrams = to_clients.with_expiry().map(|(_, to, it, at)| (to, it, clock.since_boot_at(at)));
+            drops.late += sender.send_from(listener, floating.ips(), datagrams) as u64;
+            to_clients.clear();
+        }
         let Sockets { listener, to_clients, drops, .. } = sockets;
         if !to_clients.is_empty() {
             let answers = to_clients.with_expiry().filter(|&(.., expires)| expires == Instant::NEVER);
@@ -112,6 +138,36 @@ impl Worker {
         }
         self.sweep();
         received
+    }
+
+    pub fn listener(&self) -> &Socket {
+        &self.sockets.listener
+    }
+
+    pub fn handle_news(&mut self, news: &News) {
+        let now = self.clock.now();
+        match *news {
+            News::Listed(ref all) => {
+                self.floating.listed = all.iter().flat_map(|it| it.ips()).collect();
+                self.sockets.listener.set_untracked(self.floating.listed.clone());
+            }
+            News::Began(ref term, lease) => self.floating.begin(self.clock, term, lease, &self.sockets),
+            News::Lease(address, lease) => {
+                self.floating.at(address).into_iter().for_each(|it| it.server.set_lease(lease))
+            }
+            News::Saved { address, term, shard: Shard::Turn(_), mark } => {
+                if let Some(it) = self.floating.at(address).filter(|it| it.term == term) {
+                    it.server.handle_saved(mark);
+                }
+            }
+            News::Saved { .. } => {}
+            News::Ended(address) => self.floating.end(now, address),
+        }
+    }
+
+    /// Adds to `writes` the changes that its servers have for their heirs.
+    pub fn take_writes(&mut self, writes: &mut Vec<Write>) {
+        self.floating.take_writes(writes);
     }
 
     /// Like each of the readers below, it returns how many inputs it took.
@@ -129,27 +185,30 @@ impl Worker {
     /// The time that a datagram has waited counts against its lifetime. Calls' packets that are left unread are the lane's
     /// backlog. A stranger's flood is not, and its time counts as sleep, so that it sheds and refuses no call.
     fn read_clients(&mut self, relay: &mut Relay, inbox: &mut Inbox, busy: &mut Busy) -> usize {
-        let (clock, began, before) = (self.clock, self.clock.now(), of_calls(self.server.counters()));
+        let (clock, began, before) = (self.clock, self.clock.now(), self.total(of_calls));
         let (mut received, mut wait) = (0, Span::ZERO);
         loop {
             let mut spooled = self.spool.pop();
             if spooled.is_none() && self.sockets.listener.receive(inbox) == 0 && received == 0 {
                 return 0;
             }
-            let (read, Self { server, sockets, .. }) = (clock.now(), &mut *self);
-            let count = |&(arrived, ..): &(Instant, _, &mut [u8])| {
+            let read = clock.now();
+            let mut count = |&(arrived, ..): &(Instant, _, &mut [u8])| {
                 (received, wait) = (received + 1, wait.max(read - arrived))
             };
-            match &mut spooled {
-                Some(batch) => server.handle_datagrams(read, batch.datagrams().inspect(count), sockets),
-                None => server.handle_datagrams(
-                    read,
-                    arrivals(inbox.with_arrivals(), clock).inspect(count),
-                    sockets,
-                ),
+            if let Some(batch) = &mut spooled {
+                if let Some((server, sockets)) = self.server_at(batch.to) {
+                    server.handle_datagrams(read, batch.datagrams().inspect(count), sockets);
+                }
+            } else {
+                let own = arrivals(inbox.sent_to(|to| !self.floating.is_listed(to)), clock);
+                self.server.handle_datagrams(read, own.inspect(&mut count), &mut self.sockets);
+                for Served { floating, server, sockets, .. } in self.floating.iter_mut() {
+                    let its = arrivals(inbox.sent_to(|to| is_at(*floating, to)), clock);
+                    server.handle_datagrams(read, its.inspect(&mut count), sockets);
+                }
             }
-            let (now, others) =
-                (clock.now(), received - (of_calls(server.counters()) - before).min(received));
+            let (now, others) = (clock.now(), received - (self.total(of_calls) - before).min(received));
             let (is_empty, is_flood) = (spooled.is_none() && !inbox.is_full(), others > received / 2);
             if !is_empty && now < began + MAX_READ_TIME && !(is_flood && received >= FLOOD) {
                 continue;
@@ -161,7 +220,11 @@ impl Worker {
                 relay.note_embedded_backlog(wait);
                 self.spool.fill(clock, |spool| {
                     self.sockets.listener.receive(inbox);
-                    spool.push(arrivals(inbox.with_arrivals(), clock));
+                    spool.push(arrivals(inbox.sent_to(|to| !self.floating.is_listed(to)), clock));
+                    for &Served { floating, .. } in self.floating.iter() {
+                        let its = arrivals(inbox.sent_to(|to| is_at(floating, to)), clock);
+                        spool.push_for(Some(floating.address), its);
+                    }
                     inbox.is_full()
                 });
             }
@@ -174,25 +237,36 @@ impl Worker {
         let ready @ 1.. = self.sockets.epoll.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0) else {
             return 0;
         };
-        let (now, before, mut received) = (self.clock.now(), self.server.counters().delivered, 0);
-        for place @ (port, _) in events[..ready].iter().map(Sockets::place_of) {
+        let (now, before, mut received) = (self.clock.now(), self.total(|it| it.delivered), 0);
+        for (slot, place @ (port, _)) in events[..ready].iter().map(Sockets::place_of) {
+            let (server, sockets) = match self.floating.in_slot(slot) {
+                Some(it) => (&mut it.server, &mut it.sockets),
+                None if slot == 0 => (&mut self.server, &mut self.sockets),
+                None => continue,
+            };
             let mut count = 0;
             while count < DATAGRAMS_PER_PORT
-                && let Some((length, peer)) = self.sockets.receive(place, &mut self.datagram)
+                && let Some((length, peer)) = sockets.receive(place, &mut self.datagram)
             {
                 count += 1;
-                self.server.handle_peer(now, port, peer, &self.datagram[..length], &mut self.sockets);
+                server.handle_peer(now, port, peer, &self.datagram[..length], sockets);
             }
             received += count as u64;
             if count == DATAGRAMS_PER_PORT {
                 self.has_more = true;
-                self.sockets.note_backlog(place);
+                sockets.note_backlog(place);
             }
         }
         self.has_more |= ready == PORTS_IN_A_TURN;
-        let others = received.saturating_sub(self.server.counters().delivered - before);
+        let others = received.saturating_sub(self.total(|it| it.delivered) - before);
         busy.excuse((self.clock.now() - now) * others / received.max(1));
         received as usize
+    }
+
+    /// The sum of one figure over its servers.
+    fn total(&self, figure: impl Fn(Counters) -> u64) -> u64 {
+        figure(self.server.counters())
+            + self.floating.iter().map(|it| figure(it.server.counters())).sum::<u64>()
     }
 
     fn sweep(&mut self) {
@@ -210,9 +284,29 @@ impl Worker {
 /// What other threads order it to do.
 impl Worker {
     pub(super) fn counters(&self) -> Counters {
-        let overflows = self.sockets.listener.overflows() + self.sockets.drops.overflows;
-        self.server.counters()
-            + Counters { overflows, late_dropped: self.sockets.drops.late, ..Counters::default() }
+        let of_listener = Counters { overflows: self.sockets.listener.overflows(), ..Counters::default() };
+        self.server.counters() + self.sockets.drops.counters() + self.floating.counters() + of_listener
+    }
+
+    pub(super) fn population(&self) -> Population {
+        self.floating.iter().fold(self.server.population(), |sum, it| sum + it.server.population())
+    }
+
+    pub(super) fn servers(&mut self) -> impl Iterator<Item = &mut Server> {
+        [&mut self.server].into_iter().chain(self.floating.iter_mut().map(|it| &mut it.server))
+    }
+
+    /// The server at this floating address, or else the one at the host's own.
+    pub(super) fn server_at(&mut self, address: Option<IpAddr>) -> Option<(&mut Server, &mut Sockets)> {
+        match address {
+            Some(address) => self.floating.at(address).map(|it| (&mut it.server, &mut it.sockets)),
+            None => Some((&mut self.server, &mut self.sockets)),
+        }
+    }
+
+    pub(super) fn follow(&mut self, plan: turn::Settings) {
+        self.servers().for_each(|it| it.follow(plan.clone()));
+        self.floating.plan = plan;
     }
 
     pub(super) fn connect(&mut self, client: Client, connection: Connection) {
@@ -234,4 +328,8 @@ impl Worker {
 /// The packets that clients have sent to their peers, whether or not they were in time.
 fn of_calls(counters: Counters) -> u64 {
     counters.sent_overlay + counters.sent_unreserved + counters.sent_direct + counters.late_dropped
+}
+
+fn is_at(floating: wire::Floating, to: Option<IpAddr>) -> bool {
+    floating.ips().any(|it| Some(it) == to)
 }

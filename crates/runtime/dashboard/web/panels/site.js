@@ -44,6 +44,12 @@ function relayRow(fleet, relay) {
     relay.state !== "ready" && h(`span.${TONES[relay.state]}`, isSilent ? "no answer" : relay.state),
     !isSilent && [
       relay.problem && h("span.warn", "bad reload"),
+      relay.floating.length + relay.floating_troubles.length > 0 &&
+        h(
+          relay.floating_troubles.length ? "span.warn" : "span.dim",
+          { title: [...relay.floating, ...relay.floating_troubles].join("\n") },
+          `${relay.floating.length} floating`,
+        ),
       h("span", count(relay.callers)),
       h(`span.figure.${relay.good_trunks < relay.trunks ? "warn" : "dim"}`, trunks),
     ],

@@ -166,7 +166,8 @@ pub fn neighbours(device: u32) -> io::Result<BTreeMap<IpAddr, Mac>> {
     Ok(known)
 }
 
-/// The MAC address of one neighbour on a `device`. If the kernel does not know it, it is told to find out.
+/// The MAC address of one neighbour on a `device`. If the kernel does not know it, it is told to find out, and
+/// first drops the packets that wait for the answer.
 pub fn neighbour(device: u32, ip: IpAddr) -> io::Result<Option<Mac>> {
     let mut entry = NeighbourMessage::default();
     (entry.header.family, entry.header.ifindex) = (family_of(ip), device);
@@ -181,6 +182,9 @@ pub fn neighbour(device: u32, ip: IpAddr) -> io::Result<Option<Mac>> {
     };
     let known = known.and_then(|it| if let Message::NewNeighbour(it) = it { Some(it) } else { None });
     let mac = known.as_ref().and_then(mac_of);
+    if mac.is_none() && known.is_some() {
+        request(Message::DelNeighbour(entry.clone()), 0)?;
+    }
     if mac.is_none() || known.is_some_and(|it| it.header.state == NeighbourState::Stale) {
         entry.header.flags = NeighbourFlags::Use;
         request(Message::NewNeighbour(entry), NLM_F_CREATE)?;

@@ -47,6 +47,13 @@ pub struct Macs {
     routers: BTreeMap<IpAddr, Mac>,
 }
 
+impl Macs {
+    /// How many routers have answered.
+    pub fn routers(&self) -> usize {
+        self.routers.len()
+    }
+}
+
 /// What a frame has brought.
 pub enum Heard<'a> {
     /// The payload of a datagram for the port.

@@ -111,9 +111,10 @@ impl Socket {
         set_option(self.as_fd(), level, name, value)
     }
 
-    /// Lets a wildcard socket receive at floating addresses, and send from them. That needs `CAP_NET_RAW`.
-    pub fn allow_floating(&self) -> io::Result<()> {
-        self.set_option(libc::IPPROTO_IP, libc::IP_TRANSPARENT, 1)?;
+    /// Lets a wildcard socket receive at floating addresses, and send from them. That needs `CAP_NET_RAW` if they
+    /// `are_foreign` to the host.
+    pub fn allow_floating(&self, are_foreign: bool) -> io::Result<()> {
+        self.set_option(libc::IPPROTO_IP, libc::IP_TRANSPARENT, are_foreign.into())?;
         self.source_switch()?()
     }
 
