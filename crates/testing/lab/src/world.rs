@@ -13,7 +13,7 @@ use net::open_more_files;
 use scenario::{CELL_NODES, Scenario};
 use wire::{Credential, RelayId, SiteId, Span, VideoRate};
 
-use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service};
+use crate::addresses::{Addresses, MAX_LANES, MAX_SITES, Service, floating_ip};
 use crate::cores::{Cores, confine, usable_cores};
 use crate::hosts::{Deployment, Hosts};
 use crate::net::{Network, Switch, Tunnels};
@@ -76,6 +76,13 @@ impl World {
                 switch.run(stop);
             })?;
         }
+        if network.addresses.has_own_ports() {
+            let router = Switch::router(network.clone()).context("opening the emulator's socket")?;
+            switches.spawn("router", |stop| {
+                be_punctual();
+                router.run(stop);
+            })?;
+        }
         let _tunnels = Tunnels::open(network).context("opening the emulator's ports for the stores")?;
         let (fleet, places, options) = (&world.fleet, &network.addresses, &world.options);
         let cores = &world.cores;
@@ -129,17 +136,24 @@ impl World {
             *sites = sites.iter().copied().cycle().take(CELL_NODES).collect();
         }
 
-        ensure!(scenario.world.floating_addresses == 0, "the lab has no floating addresses yet");
-        let addresses = Addresses::claim()?;
+        // With no overlay there is no heir.
+        let floating = if scenario.plain { 0 } else { scenario.world.floating_addresses };
+        let floaters = scenario.world.relays().filter(|_| floating > 0);
+        let addresses = Addresses::claim()?.with_own_ports(floaters, sizing.lanes)?;
         let root = daemon::secrets::random();
         let lanes = |relay| scenario.world.lanes(relay).unwrap_or(sizing.lanes);
-        let mut fleet = Fleet::new(&scenario, root, lanes, |relay| addresses.advertised(relay, 0));
-        fleet.turn_port = addresses.turn(RelayId::default()).port();
+        let mut usual_holders = Vec::new();
+        let mut fleet = Fleet::new(&scenario, root, lanes, |relay| addresses.advertised(relay, 0))
+            .with_floating(floating, |relay, _| {
+                usual_holders.push(relay);
+                floating_ip(usual_holders.len() - 1).expect("the blocks of ports run out first").into()
+            });
+        fleet.turn_port = addresses.turn_port();
         if options.store == Store::Redb {
             // It has the proxies of a cell, and only the first of its nodes.
             scenario.world.stores.iter_mut().chain(&mut fleet.cells).for_each(|sites| sites.truncate(1));
         }
-        let network = Arc::new(Network::new(&scenario, addresses));
+        let network = Arc::new(Network::new(&scenario, addresses, &usual_holders));
         Ok(Self { scenario, options, cores, sizing, fleet, network })
     }
 
@@ -147,7 +161,19 @@ impl World {
         // A forwarder has no admin port, and prints one line once it listens.
         let has_printed =
             || fs::read_to_string(hosts.relays[&relay].log()).is_ok_and(|log| log.contains("forwarding"));
-        if self.scenario.plain { has_printed() } else { self.admin(relay).is_ready() }
+        let has_heirs = || {
+            let Ok(report) = self.admin(relay).status() else { return false };
+            let is_alone = self.fleet.directory.floating_from(relay).iter().all(|it| it.relays.len() == 1);
+            report
+                .floating
+                .addresses
+                .iter()
+                .all(|it| !it.is_own || it.is_held() && (it.heir.is_some() || is_alone))
+        };
+        match self.scenario.plain {
+            true => has_printed(),
+            false => self.admin(relay).is_ready() && (!self.network.addresses.has_own_ports() || has_heirs()),
+        }
     }
 
     fn await_readiness(&self, hosts: &mut Hosts, stop: &Stop) -> Result<()> {

@@ -190,9 +190,11 @@ pub struct Setting {
     client: Client,
     /// A quarter of the calls have video.
     pub(super) video: bool,
+    /// Each relay has two floating addresses.
+    floating: bool,
 }
 
-/// One measurement, named `WORLD-TROUBLE[-webrtc|-turn|-turn-tcp][-video]`.
+/// One measurement, named `WORLD-TROUBLE[-webrtc|-turn|-turn-tcp][-video][-floating]`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Row {
     /// What is measured.
@@ -246,9 +248,10 @@ impl Setting {
         let World { sites, lanes, more, .. } = self.world;
         let names: Vec<_> = sites.iter().map(|(site, _)| site).collect();
         let store = sites[sites.len() - 1].0;
+        let floating = if self.floating { "floating_addresses = 2\n" } else { "" };
         let mut text = format!(
             "duration_s = {duration_s}\n\n[world]\nsites = {names:?}\nrelays_per_site = 1\nlanes = {lanes}\n\
-             relay_mbps = 25000\nlink_mbps = 25000\nstores = [['{store}']]\n{more}"
+             relay_mbps = 25000\nlink_mbps = 25000\nstores = [['{store}']]\n{floating}{more}"
         );
         for (site, relays) in *sites {
             let _ = write!(text, "[[world.site]]\nname = '{site}'\nrelays = {relays}\n");
@@ -272,7 +275,12 @@ impl Setting {
     }
 
     fn suffix(self) -> String {
-        [self.client.words().0, if self.video { "-video" } else { "" }].concat()
+        [
+            self.client.words().0,
+            if self.video { "-video" } else { "" },
+            if self.floating { "-floating" } else { "" },
+        ]
+        .concat()
     }
 }
 
@@ -332,14 +340,17 @@ impl FromStr for Row {
         let mut words = name.split('-');
         let world = find("world", words.next(), &WORLDS, |world| world.name)?;
         let trouble = find("trouble", words.next(), &TROUBLES, |trouble| trouble.name)?;
-        let mut setting = Setting { world, client: Client::Library, video: false };
+        let mut setting = Setting { world, client: Client::Library, video: false, floating: false };
         for word in words {
             match (word, setting.client) {
                 ("webrtc", Client::Library) => setting.client = Client::WebRtc,
                 ("turn", Client::Library) => setting.client = Client::Turn,
                 ("tcp", Client::Turn) => setting.client = Client::TurnOverTcp,
                 ("video", _) => setting.video = true,
-                _ => bail!("only one of -webrtc, -turn and -turn-tcp may follow the trouble, and -video"),
+                ("floating", _) => setting.floating = true,
+                _ => bail!(
+                    "only one of -webrtc, -turn and -turn-tcp may follow the trouble, and -video and -floating"
+                ),
             }
         }
         Ok(Self { setting, trouble })

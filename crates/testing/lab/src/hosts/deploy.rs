@@ -1,7 +1,7 @@
 //! Writes the files that an operator would write for a fleet, and starts its programs.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -143,7 +143,7 @@ impl Deployment<'_> {
     fn relay_config(&self, relay: RelayId, recipe: &Recipe) -> Result<Config> {
         let name = self.scenario.world.relay_name(relay);
         let publisher = Identity::new(&self.fleet.publisher_secret()).signing_key();
-        let RelayPorts { first_lane, spares, admin, for_browsers } = self.places.relay(relay);
+        let RelayPorts { first_lane, spares, admin, for_browsers, floating } = self.places.relay(relay);
         let mut config = Config::new(name, first_lane, publisher);
         config.spare_ports = Some(spares.collect());
         config.threads = self.cores.pinned.get(&relay).and_then(|own| NonZero::new(own.len()));
@@ -153,6 +153,12 @@ impl Deployment<'_> {
         config.admin.token_file = (!admin.ip().is_loopback()).then(|| "admin.key".into());
         config.tcp = for_browsers.map(|[web, _]| TcpConfig { listen: vec![web], tls: None });
         config.turn = for_browsers.map(|[_, turn]| turn::config(turn, self.scenario));
+        if floating.is_some() {
+            (config.floating.emulated, config.floating.routers) =
+                (floating, vec![Ipv4Addr::LOCALHOST.into()]);
+            let listeners = config.turn.iter_mut().map(|it| &mut it.listen).chain([&mut config.listen]);
+            listeners.for_each(|it| it.set_ip(Ipv4Addr::UNSPECIFIED.into()));
+        }
         config.policy = emulation::policy(self.scenario).context("in the scenario's [policy]")?;
         config.is_test_rig = config.policy.broken_promise().is_some();
         let cells = self.fleet.directory.cells.iter().filter(|(_, cell)| cell.proxies.contains(&relay));

@@ -18,6 +18,8 @@ pub struct RelayPorts {
     pub admin: SocketAddr,
     /// Its TCP port and its TURN port, if it has them.
     pub for_browsers: Option<[SocketAddr; 2]>,
+    /// Those for its floating addresses, if it has any.
+    pub floating: Option<daemon::Emulated>,
 }
 
 /// An address plan.
@@ -55,9 +57,13 @@ impl Places for Addresses {
     fn relay(&self, relay: RelayId) -> RelayPorts {
         RelayPorts {
             first_lane: self.private(relay, 0).into(),
-            spares: self.spare_ports(),
+            spares: self.spare_ports(relay),
             admin: self.admin(relay),
             for_browsers: Some([self.web(relay), self.turn(relay)]),
+            floating: self.has_own_ports().then(|| daemon::Emulated {
+                port: self.probes(relay).port(),
+                router_port: self.router_port(),
+            }),
         }
     }
 

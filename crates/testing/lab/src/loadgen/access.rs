@@ -62,11 +62,15 @@ fn way_down(network: &Network, port: u16, sent: Instant, ends: Ends) -> Option<T
 impl Legs for Access {
     fn send(&mut self, now: Instant, from: Ipv4Addr, to: SocketAddr, datagram: &[u8]) -> Option<Ends> {
         let (SocketAddr::V4(known), addresses) = (to, &self.network.addresses) else { return None };
-        let (relay, remote, is_tcp) = match addresses.advertiser(to) {
-            Some((relay, lane)) => (relay, addresses.private(relay, lane), false),
-            None => (addresses.turn_owner(known)?, known, Segment::is_marked(datagram)),
+        let relay = self.network.relay_at(*known.ip())?;
+        let (port, is_tcp) = match addresses.lane_at(to.port()) {
+            Some(lane) => (addresses.private(relay, lane).port(), false),
+            None if to.port() == addresses.turn_port() => {
+                (addresses.turn(relay).port(), Segment::is_marked(datagram))
+            }
+            None => return None,
         };
-        let ends = Ends { local: from, remote };
+        let ends = Ends { local: from, remote: SocketAddrV4::new(*known.ip(), port) };
         let flow = [SocketAddrV4::new(from, self.port), ends.remote];
         let trip = Trip { sent: now, from: Host::Caller(home_of(from)), to: Host::Relay(relay), flow, ends };
         (if is_tcp { &mut self.up_by_tcp } else { &mut self.up }).entrance.push(trip, datagram);
@@ -123,9 +127,9 @@ impl Legs for Access {
         while let Some((due, batch)) = down.held.take(now) {
             for index in 0..batch.len() {
                 let (ends, datagram) = batch.get(index);
-                let lane = network.addresses.private_owner(ends.remote);
-                let from = lane
-                    .map_or(ends.remote.into(), |(relay, lane)| network.addresses.advertised(relay, lane));
+                let (addresses, lane) = (&network.addresses, network.addresses.private_owner(ends.remote));
+                let port = lane.map_or(addresses.turn_port(), |(_, lane)| addresses.switch_port(lane));
+                let from = (*ends.remote.ip(), port).into();
                 arrived.push(Delivery { ends, from, due }, datagram);
             }
             down.held.hand_back(batch);

@@ -223,7 +223,7 @@ impl Places for Layout {
         let first = ports.start + ports_each(self.lanes) * u16::from(relay.index);
         let last = first + ports_each(self.lanes) - 1;
         let (first_lane, admin) = ((address, first).into(), (address, last).into());
-        RelayPorts { first_lane, spares: first + self.lanes..last, admin, for_browsers: None }
+        RelayPorts { first_lane, spares: first + self.lanes..last, admin, for_browsers: None, floating: None }
     }
 
     fn store(&self, it @ StoreNode { cell, node }: StoreNode, service: Service) -> SocketAddr {

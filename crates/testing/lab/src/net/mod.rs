@@ -11,7 +11,8 @@ mod tunnel;
 mod wheel;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::net::Ipv4Addr;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use emulation::{Change, SiteNet, StoreNode};
 use parking_lot::{Mutex, MutexGuard};
@@ -26,7 +27,7 @@ pub use switch::Switch;
 pub use tunnel::Tunnels;
 pub use wheel::{Slot, Wheel};
 
-use crate::addresses::Addresses;
+use crate::addresses::{Addresses, Name, floating_number};
 use externals::ExternalCallers;
 
 /// What the threads that carry traffic have in common.
@@ -44,10 +45,13 @@ pub struct Network {
     /// Each site's queues and outgoing links. Traffic reaches them through an [`Entrance`].
     sites: Vec<Mutex<SiteNet>>,
     externals: Mutex<ExternalCallers>,
+    /// For each floating address, its site and the number of the relay that last claimed it.
+    holders: Vec<(SiteId, AtomicU8)>,
 }
 
 impl Network {
-    pub fn new(scenario: &Scenario, addresses: Addresses) -> Self {
+    /// Each floating address begins at its usual holder.
+    pub fn new(scenario: &Scenario, addresses: Addresses, holders: &[RelayId]) -> Self {
         Self {
             addresses,
             switches_pace: Mutex::default(),
@@ -57,11 +61,32 @@ impl Network {
             world: scenario.world.clone(),
             sites: scenario.world.ids().map(|site| Mutex::new(SiteNet::new(scenario, site))).collect(),
             externals: Mutex::default(),
+            holders: holders.iter().map(|it| (it.site, it.index.into())).collect(),
         }
     }
 
     pub fn has(&self, relay: RelayId) -> bool {
         self.has_site(relay.site) && relay.index < self.world.site(relay.site).relays
+    }
+
+    /// The relay that gets what is sent to `ip`, which may be a floating address.
+    pub fn relay_at(&self, ip: Ipv4Addr) -> Option<RelayId> {
+        let Some(number) = floating_number(ip) else {
+            return if let Name::Relay(relay, None) = Name::of(ip)? { Some(relay) } else { None }
+                .filter(|&it| self.has(it));
+        };
+        self.holders
+            .get(number)
+            .map(|(site, index)| RelayId { site: *site, index: index.load(Ordering::Relaxed) })
+    }
+
+    /// Moves the floating address `ip` to a `relay` of its site, unless that is cut off.
+    fn claim(&self, ip: Ipv4Addr, relay: RelayId) {
+        let holder = floating_number(ip).and_then(|it| self.holders.get(it)).filter(|it| it.0 == relay.site);
+        if let Some((_, index)) = holder.filter(|_| !self.sites[relay.site.index()].lock().is_isolated(relay))
+        {
+            index.store(relay.index, Ordering::Relaxed);
+        }
     }
 
     fn has_site(&self, site: SiteId) -> bool {

@@ -1,4 +1,5 @@
 //! A thread that carries the datagrams for the lanes of one number, between relays, and between relays and outside callers.
+//! One more is every site's router, for what relays say of floating addresses.
 
 use std::sync::Arc;
 
@@ -20,7 +21,8 @@ const IDLE: Span = Span::from_millis(50);
 
 pub struct Switch {
     network: Arc<Network>,
-    lane: u8,
+    /// The router has none.
+    lane: Option<u8>,
     socket: Socket,
     entrance: Entrance,
     held: Wheel<Batch>,
@@ -31,7 +33,13 @@ impl Switch {
         let socket = Socket::bind(network.addresses.switch_port(lane))?;
         // A large run needs the longer batches more than the precision.
         let tick = if is_large { TICK * 4 } else { TICK };
-        Ok(Self { network, lane, socket, entrance: Entrance::default(), held: Wheel::new(time::now(), tick) })
+        let held = Wheel::new(time::now(), tick);
+        Ok(Self { network, lane: Some(lane), socket, entrance: Entrance::default(), held })
+    }
+
+    pub fn router(network: Arc<Network>) -> std::io::Result<Self> {
+        let (socket, held) = (Socket::bind(network.addresses.router_port())?, Wheel::new(time::now(), TICK));
+        Ok(Self { network, lane: None, socket, entrance: Entrance::default(), held })
     }
 
     pub fn run(mut self, stop: &Stop) {
@@ -54,7 +62,11 @@ impl Switch {
         let mut any = !entrance.is_empty();
         socket.drain(|Arrival { ends, sent, datagrams }| {
             any = true;
-            let Some((from, to, onward)) = route(network, *lane, ends) else { return };
+            let way = match *lane {
+                Some(lane) => route(network, lane, ends),
+                None => route_probe(network, ends, datagrams.len() == 0),
+            };
+            let Some((from, to, onward)) = way else { return };
             let trip = Trip { sent, from, to, flow: [ends.remote, onward.remote], ends: onward };
             datagrams.for_each(|datagram| entrance.push(trip, datagram));
         });
@@ -100,4 +112,16 @@ fn route(network: &Network, lane: u8, ends: Ends) -> Option<(Host, Host, Ends)> 
         }
         (None, Name::ExternalCaller(_)) => None,
     }
+}
+
+/// The same for the router. A datagram that `is_empty` claims the floating address that it is sent to.
+fn route_probe(network: &Network, ends: Ends, is_empty: bool) -> Option<(Host, Host, Ends)> {
+    let from = network.addresses.sender(ends.remote)?;
+    if is_empty {
+        network.claim(ends.local, from);
+        return None;
+    }
+    let to = network.relay_at(ends.local)?;
+    let onward = Ends { local: relay_ip(from, None), remote: network.addresses.probes(to) };
+    Some((Host::Relay(from), Host::Relay(to), onward))
 }

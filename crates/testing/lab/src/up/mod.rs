@@ -53,6 +53,10 @@ impl Lab {
         options: &Options,
         stop: &Stop,
     ) -> Result<(Self, Receiver<Vec<Glimpse>>)> {
+        anyhow::ensure!(
+            scenario.world.floating_addresses == 0,
+            "outside clients can't reach a lab's floating addresses: use `meshline lab run`, or take out `floating_addresses`"
+        );
         let endless = Scenario { faults: Vec::new(), duration: Span(u64::MAX), ..scenario.clone() };
         let started = World::start(&endless, options, stop, |dir| {
             // That of a lab that was killed would say that this one is ready.
