@@ -75,15 +75,32 @@ function cellNear(sites, home, cells, callId) {
   return ranked(near, callId, (cell) => cell.id)[0]?.id ?? null;
 }
 
+/**
+ * The floating address of each site whose first edge has any. It may be two, joined by `+`.
+ * @param {Map<string, any>} sites @param {any[]} edges @param {bigint} callId
+ * @returns {Map<number, string | undefined>}
+ */
+function floatingBySite(sites, edges, callId) {
+  return new Map(edges.toReversed().map(({ name, id }) => {
+    const { floating = [] } = sites.get(name.replace(/\/\d+$/, "")).relay.find((it) => it.number === id.index);
+    return [id.site, floating[Number(mix(callId, 0) % BigInt(floating.length || 1))]];
+  }));
+}
+
 // UDP at each edge's address, then at its IPv6 address, and then TCP at each edge's two.
-function candidates(edges) {
+// For UDP, a site's floating address stands for all its edges.
+function candidates(edges, floating) {
   const places = edges.map((edge) => {
     const [ip, port] = edge.address.replace(/[[\]]/g, "").split(/:(?=\d+$)/);
     return { ...edge, ip, port };
   });
+  const udp = places.flatMap((place) => {
+    const [ip, ipv6] = floating.get(place.id.site)?.split("+") ?? [];
+    return !ip ? [place] : places.find((it) => it.id.site === place.id.site) === place ? [{ ...place, ip, ipv6 }] : [];
+  });
   const found = [
-    ...places.map(({ ip, port }) => ["udp", ip, port]),
-    ...places.map(({ ipv6, port }) => ["udp", ipv6, port]),
+    ...udp.map(({ ip, port }) => ["udp", ip, port]),
+    ...udp.map(({ ipv6, port }) => ["udp", ipv6, port]),
     ...places.flatMap(({ ipv6, ip, tcp_port }) => [ipv6, ip].map((host) => ["tcp", host, tcp_port])),
   ];
   return found.filter(([, ip, port]) => ip && port).map(([protocol, ip, port], n) => {
@@ -93,7 +110,7 @@ function candidates(edges) {
 }
 
 // What a browser needs. The ufrag holds the token's claims and their signature, and the password is their HMAC.
-function icePart(issuer, iceKey, claims, user, callId, edges) {
+function icePart(issuer, iceKey, claims, user, callId, edges, floating) {
   const bytes = Buffer.alloc(user ? 33 : 24);
   bytes.set([user ? 2 : 1, Number(claims.party === "b"), claims.home, claims.peer_home]);
   bytes.writeUInt32BE(claims.video_kbps, 4);
@@ -104,7 +121,7 @@ function icePart(issuer, iceKey, claims, user, callId, edges) {
   const pwd = createHmac("sha256", iceKey).update(ufrag).digest().toString("base64", 0, 18);
   const key = Buffer.from(issuer.export({ format: "jwk" }).x, "base64url");
   const signature = Buffer.concat([key.subarray(0, 2), sign(null, Buffer.from(`meshline ufrag ${ufrag}`), issuer)]);
-  return { ufrag: ufrag + signature.toString("base64"), pwd, candidates: candidates(edges) };
+  return { ufrag: ufrag + signature.toString("base64"), pwd, candidates: candidates(edges, floating) };
 }
 
 // The newest directory that any of a few relays has. A backend keeps one, and calls `refresh` every few seconds.
@@ -159,7 +176,8 @@ async function mint(directory, issuer, iceKey, [siteA, siteB], videoKbps = 0, va
     const more = { aud, sub, since, one_file, first_exp: exp, edges: named, pages: pages || undefined };
     const token = await new SignJWT({ ...claims, ...more }).setProtectedHeader({ alg: "EdDSA" }).sign(issuer);
     const spares = relaysAt(sites.get(home), callId, EDGES_BY_SITE[0], SPARES);
-    return { call, party, token, secret, edges, spares, ice: icePart(issuer, iceKey, claims, sub, callId, edges) };
+    const ice = icePart(issuer, iceKey, claims, sub, callId, edges, pages ? new Map() : floatingBySite(sites, edges, callId));
+    return { call, party, token, secret, edges, spares, ice };
   }
 
   return [await credential("a", siteA, siteB), await credential("b", siteB, siteA)];

@@ -85,11 +85,30 @@ def cell_near(sites, home, cells, call_id):
     return max(near, key=lambda id: mix(call_id, id), default=None)
 
 
-def candidates(edges):
-    """UDP at each edge's address, then at its IPv6 address, and then TCP at each edge's two."""
+def floating_by_site(sites: dict[str, Any], edges: list[dict[str, Any]], call_id: int) -> dict[int, str]:
+    """The floating address of each site whose first edge has any. It may be two, joined by `+`."""
+    found = {}
+    for edge in reversed(edges):
+        relays = sites[edge["name"].rsplit("/", 1)[0]]["relay"]
+        own = next(it for it in relays if it["number"] == edge["id"]["index"]).get("floating") or [""]
+        found[edge["id"]["site"]] = own[mix(call_id, 0) % len(own)]
+    return found
+
+
+def candidates(edges, floating):
+    """UDP at each edge's address, then at its IPv6 address, and then TCP at each edge's two.
+
+    For UDP, a site's floating address stands for all its edges.
+    """
     places = [(*edge["address"].replace("[", "").replace("]", "").rsplit(":", 1), edge) for edge in edges]
-    found = [("udp", ip, port, "") for ip, port, _ in places]
-    found += [("udp", edge["ipv6"], port, "") for _, port, edge in places if "ipv6" in edge]
+    udp, sites = [], [edge["id"]["site"] for edge in edges]
+    for n, (ip, port, edge) in enumerate(places):
+        if not floating.get(sites[n]):
+            udp.append((ip, edge.get("ipv6"), port))
+        elif sites.index(sites[n]) == n:
+            udp.append((*floating[sites[n]].partition("+")[::2], port))
+    found = [("udp", ip, port, "") for ip, _, port in udp]
+    found += [("udp", ipv6, port, "") for _, ipv6, port in udp if ipv6]
     for ip, _, edge in places:
         if "tcp_port" in edge:
             found += [("tcp", host, edge["tcp_port"], " tcptype passive") for host in (edge.get("ipv6"), ip) if host]
@@ -99,7 +118,7 @@ def candidates(edges):
     ]
 
 
-def ice_part(issuer, ice_key, claims, call_id, edges):
+def ice_part(issuer, ice_key, claims, call_id, edges, floating):
     """What a browser needs. The ufrag holds the token's claims and their signature, and the password is their HMAC."""
     fields = [claims[key] for key in ("home", "peer_home", "video_kbps")]
     user = b"\0" + hashlib.sha256(claims["sub"].encode()).digest()[:8] if claims.get("sub") else b""
@@ -108,7 +127,7 @@ def ice_part(issuer, ice_key, claims, call_id, edges):
     pwd = base64.b64encode(hmac.digest(ice_key, ufrag, "sha256")[:18])
     key = issuer.public_key().public_bytes(Encoding.Raw, PublicFormat.Raw)
     ufrag += base64.b64encode(key[:2] + issuer.sign(b"meshline ufrag " + ufrag))
-    return {"ufrag": ufrag.decode(), "pwd": pwd.decode(), "candidates": candidates(edges)}
+    return {"ufrag": ufrag.decode(), "pwd": pwd.decode(), "candidates": candidates(edges, floating)}
 
 
 def decode(text):
@@ -197,7 +216,7 @@ def mint(directory, issuer, ice_key, homes, video_kbps=0, valid_s=3600, users=(N
             "sub": users[party == "b"],
         }
         token = jwt.encode({key: value for key, value in claims.items() if value is not None}, issuer, algorithm="EdDSA")
-        ice = ice_part(issuer, ice_key, claims, call_id, edges)
+        ice = ice_part(issuer, ice_key, claims, call_id, edges, {} if pages else floating_by_site(sites, edges, call_id))
         spares = list(islice(relays_at(sites[home], call_id), EDGES_BY_SITE[0], EDGES_BY_SITE[0] + SPARES))
         return {"call": call, "party": party, "token": token, "secret": secret, "edges": edges, "spares": spares, "ice": ice}
 

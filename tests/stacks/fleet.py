@@ -11,6 +11,8 @@ import os
 import re
 import socket
 import subprocess
+import sys
+import tempfile
 import time
 import urllib.request
 from pathlib import Path
@@ -27,12 +29,28 @@ def until(is_done, seconds):
     return found
 
 
+def isolate():
+    """Starts again in new namespaces, so that nothing reaches another machine, and no process outlives this one."""
+    unshare = ["unshare", *["--map-root-user"] * (os.getuid() != 0), "--net", "--pid", "--mount-proc", "--kill-child"]
+    if subprocess.run([*unshare, "true"]).returncode:
+        print("skipped: this machine allows no namespaces")
+        sys.exit(77)
+    with tempfile.TemporaryDirectory(prefix="meshline-stacks-") as folder:
+        inside = os.environ | {"STACKS_FOLDER": folder, "TMPDIR": folder}
+        sys.exit(subprocess.run([*unshare, sys.executable, *sys.argv], env=inside).returncode)
+
+
+def namespace():
+    """The id of a process in a new network namespace, and the words that run a command there."""
+    pid = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
+    assert until(lambda: os.readlink(f"/proc/{pid}/ns/net") != os.readlink("/proc/self/ns/net"), 30)
+    return pid, ["nsenter", "--target", str(pid), "--net"]
+
+
 class Relay:
     def __init__(self, site, index, number):
         self.site, self.name, self.ip = site, f"{site}/{index}", f"192.0.2.{number}"
-        pid = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
-        assert until(lambda: os.readlink(f"/proc/{pid}/ns/net") != os.readlink("/proc/self/ns/net"), 30)
-        self.enter = ["nsenter", "--target", str(pid), "--net"]
+        pid, self.enter = namespace()
         shell(f"ip link add v{number} type veth peer name eth0 netns {pid}; ip link set v{number} master lan up")
         shell(f"ip link set lo up; ip link set eth0 up; ip address add {self.ip}/24 dev eth0", self.enter)
 

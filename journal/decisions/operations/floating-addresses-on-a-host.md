@@ -1,0 +1,56 @@
+# Floating addresses on a host
+
+**The problem.** A TURN call died with its server, and so did a call by ICE in every stack but libwebrtc. With `6a4c57e6`, pion, aiortc and `turnutils_uclient` were silent for good after a SIGKILL, in the rig below.
+A trial showed that they go on if a sibling takes over their address: under 165 ms for six stacks, with no packet twice. That trial had one address, one lane and IPv4. Its rig set three sysctls on each host and one on the router, and gave each relay two MAC addresses by hand.
+[The protocol](../../../docs/design/floating-addresses.md) is pure. This entry is about what a host and an operator must do.
+
+## Who the heirs are
+
+| option | |
+|---|---|
+| List each address's relays in the directory | `fleet`, `join`, `leave` and every merge of two operators' changes would have to mend the lists |
+| Rendezvous hashing | with two addresses each, some relay of 60 would inherit from five or six |
+| **A ring by number: a relay's nth address goes to the nth sibling after it** | nothing is stored, and each relay is the first heir of exactly as many as it holds. The operator picks racks by the order of the lines |
+
+The word is on the relay's own line, and the address is its own identity, so it can move to another line under calls. A directory without the word is written as before.
+An older relay refuses any key that it does not know, and would then refuse every later directory. So votes say whether a relay can read the word, and whether it has the rights, and `publish` refuses until those that it asks do.
+
+## How an address gets to the sockets
+
+| option | |
+|---|---|
+| Add it to a device while it is held, as keepalived does | after a crash or in a pause the kernel goes on answering ARP for it, and takes it back |
+| Keep it on `lo`, as the trial did | needs `arp_ignore` and `arp_announce`, which the unit may not write. An heir's own packets for the address never reach the holder. A dead relay's host sends clients ICMP errors |
+| **A rule for UDP that arrives, to a table with a local route** | the address is never the host's. ARP's lookup has no protocol, so it misses the rule. Sockets send from it by `IP_TRANSPARENT` |
+
+The cost is that the address answers no ping. A second rule delivers what the host itself sends to an address that it holds. Both are checked every second, since network managers delete rules that are not theirs.
+
+Probes leave as raw frames, and are read as raw frames too. They come back with the host's own address as their source, which the kernel drops unless `accept_local` is set.
+That bypasses the host's firewall, so a filter takes only siblings' addresses. The socket takes every protocol, since one for IPv4 alone would make the kernel clone each packet (by reading; not timed).
+A frame that a switch has only flooded is dropped, or a probe could seem to come back to the wrong relay.
+
+## One listener for all addresses
+
+The trial had a TURN thread and a listener for its one address. A relay may hold six, in two families, and a lane would have had to read twelve more sockets and empty each between terms.
+Instead the wildcard listener says where each datagram was sent, and the lane gives it to that address's server, or drops it. Nothing lies in a socket between terms, and the steering of clients to lanes is the one that was there.
+Each server names its source outright. The table of who asked which address would not do: a browser uses one port for all its TURN servers, and after a failure two of those can be one host.
+
+## Relayed ports
+
+In the trial an heir could not open one port in 2,000, because the default range overlaps the ephemeral one. A warning or a sysctl would have left that to chance.
+So a floating address uses only the longest run of `turn.rules.ports` that the kernel does not hand out: 4,536 ports on a usual host.
+
+## A pulled cable
+
+The kernel forgets its router when the link goes down, and queues what is sent until ARP answers. In the trial that let packets out 1.5 s late in 5 of 18 cuts, and its table was taken with a permanent entry.
+Now the relay deletes the router's unresolved entry when a lease runs out, which drops that queue.
+
+## Fitness
+
+A relay counts as fit from when it is first ready. `/readyz` itself would not do: it fails while a new site leader learns the reservations, which is just after a sibling has died.
+`/readyz` has a header that says whether the relay's addresses have a holder, and the minter gives out the host's own address when they have none. A wrong address or a silent router then costs the failover, and not the call.
+
+## The lab
+
+Its relays share one loopback, and have no rights. So its router is a thread: an empty datagram claims an address, and probes cross the emulated network, where a cut drops them.
+Callers' packets go to whoever holds the address as they leave the caller, so a move costs them 10 ms more than it would.
