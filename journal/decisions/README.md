@@ -132,6 +132,7 @@
 - [Calls whose relays are stopped, but listed](operations/calls-whose-relays-are-stopped.md)
 - [Drains that wait for room](operations/drains-that-wait-for-room.md)
 - [A record's evidence where no meter is](operations/evidence-where-no-meter-is.md)
+- [Floating addresses on a host](operations/floating-addresses-on-a-host.md)
 - [Hosts that come and go](operations/hosts-that-come-and-go.md)
 - [Hosts with several addresses, few descriptors or a proxy](operations/hosts-with-several-addresses-or-a-proxy.md)
 - [Reading the directory one site at a time](operations/reading-the-directory-by-sites.md)
