@@ -17,6 +17,9 @@ impl Agent {
         check: &Check,
         bytes: usize,
     ) {
+        if self.is_for_former_term(from) {
+            return;
+        }
         let Some(key) = self.verify(check) else {
             self.ask_for_password(now, check.claims);
             return self.shared.report(check.claims.leg, Trouble::WrongPassword);
@@ -79,6 +82,7 @@ impl Agent {
             self.shared.actions.push_back(Action::Renewed(claims));
         }
         self.sessions.note_check(slot, from);
+        self.note_address_of_check(slot, from);
         self.review_newcomer(slot, from);
         let evicted = self.with(Some(slot), |session, shared| {
             session.set_claims(claims);

@@ -22,6 +22,7 @@ impl Agent {
         let own = session.claims.user.filter(|it| denied.users.contains(it));
         let Some(user) = session.shown.denied_user(denied).or(own) else { return };
         let aliases = session.paths.aliases(|user| denied.users.contains(user));
+        let record = session.record_key();
         let (leg, barred) = (session.leg(), session.shown.take_barred(denied, &aliases));
         let is_barred =
             |user: Option<UserId>| barred.has(user) || user.is_some_and(|it| denied.users.contains(&it));
@@ -49,6 +50,7 @@ impl Agent {
             self.sessions.remove(slot);
         }
         self.barred.insert(leg, barred);
+        self.note_bar(record);
     }
 
     /// A denial may be undone before the relay has ended the session in `slot`, which then goes on.
@@ -114,6 +116,21 @@ pub struct Barred(BTreeMap<Leg, Vec<Shown>>);
 impl Barred {
     pub fn insert(&mut self, leg: Leg, shown: Shown) {
         self.0.entry(leg).or_default().push(shown);
+    }
+
+    /// What is barred for a `leg`, as a record has it: the hash of each user, and its latest expiry.
+    pub fn of(&self, leg: Leg) -> Vec<Vec<(Option<u64>, u64)>> {
+        let plain =
+            |shown: &Shown| shown.0.iter().map(|(user, &expires)| (user.map(|it| it.0), expires)).collect();
+        self.0.get(&leg).into_iter().flatten().map(plain).collect()
+    }
+
+    /// The inverse, for one party.
+    pub fn inherit(&mut self, leg: Leg, shown: Vec<(Option<u64>, u64)>) {
+        let shown = Shown(shown.into_iter().map(|(user, expires)| (user.map(UserId), expires)).collect());
+        if self.0.get(&leg).is_none_or(|all| all.iter().all(|it| it.0 != shown.0)) {
+            self.insert(leg, shown);
+        }
     }
 
     /// A credential for another user, or with a later expiry, is the backend's new decision, and is not barred.

@@ -2,7 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 use wire::access::{Epoch, Reason, Refusal, Ticket};
 use wire::{Instant, Lane, Leg, RelayId, Span, VideoRate};
 
@@ -172,7 +173,7 @@ pub struct OwnPassword {
 }
 
 /// An edge's announcement that it carries a party, with all that a successor needs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct Lead {
     /// The edge.
     pub edge: RelayId,
@@ -185,12 +186,32 @@ pub struct Lead {
     /// The call's admission state.
     pub admission: Admission,
     /// The party has repeated packets up to so long after it first sent them, and may do so at its next edge.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default)]
     pub repeats_within: Span,
+    /// The party is on a floating address, which a sibling of the edge would take over with no bid.
+    #[serde(default)]
+    pub has_heir: bool,
 }
 
-fn is_zero(span: &Span) -> bool {
-    *span == Span::ZERO
+/// Leaves out the last fields while they have their defaults. Fields are known by their place, so no earlier one can be.
+impl Serialize for Lead {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let has_repeats = self.has_heir || self.repeats_within != Span::ZERO;
+        let mut fields =
+            serializer.serialize_struct("Lead", 5 + usize::from(has_repeats) + usize::from(self.has_heir))?;
+        fields.serialize_field("edge", &self.edge)?;
+        fields.serialize_field("epoch", &self.epoch)?;
+        fields.serialize_field("revision", &self.revision)?;
+        fields.serialize_field("successors", &self.successors)?;
+        fields.serialize_field("admission", &self.admission)?;
+        if has_repeats {
+            fields.serialize_field("repeats_within", &self.repeats_within)?;
+        }
+        if self.has_heir {
+            fields.serialize_field("has_heir", &true)?;
+        }
+        fields.end()
+    }
 }
 
 impl Lead {
@@ -234,4 +255,16 @@ pub enum Admission {
     Admitted(Ticket, VideoRate),
     /// No candidate should answer the party any more.
     Refused(Refusal),
+}
+
+#[test]
+fn a_lead_is_read_as_it_was_written_whichever_of_its_last_fields_are_set() {
+    let (edge, epoch) = (RelayId { site: wire::SiteId(1), index: 2 }, Epoch { incarnation: 3, moves: 4 });
+    for (repeats_within, has_heir) in
+        [(0, false), (0, true), (5, false), (5, true)].map(|it| (Span(it.0), it.1))
+    {
+        let (successors, admission) = (vec![edge], Admission::Waiting);
+        let lead = Lead { edge, epoch, revision: 6, successors, admission, repeats_within, has_heir };
+        assert_eq!(wire::decode(&wire::encode(&lead)), Ok(lead));
+    }
 }

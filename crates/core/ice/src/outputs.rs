@@ -125,4 +125,10 @@ pub struct Counters {
     /// Checks of a party that has answered no challenge in two seconds.
     #[serde(default)]
     pub checks_without_echo: u64,
+    /// Parties carried on from a former holder of their floating address.
+    #[serde(default)]
+    pub inherited: u64,
+    /// Packets not sent from a floating address, for want of its lease or because a former holder may have sent them.
+    #[serde(default)]
+    pub unleased: u64,
 }

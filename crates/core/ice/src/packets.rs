@@ -64,6 +64,7 @@ impl Agent {
             self.shared.report(self.sessions[slot].leg(), Trouble::TooLarge);
             return None;
         }
+        self.shared.attend_to(&self.sessions[slot]);
         let (times, before) = ((now, arrived), self.sessions[slot].media.ssrc());
         let usual = self.sessions.carry(slot, |carrier| {
             let place = carrier.recognise(arrived, from.address, datagram)?;
@@ -112,7 +113,10 @@ impl Agent {
 
     /// Whether this standby may take a packet for the party of `leg`, which was `sent` then to its `edge`.
     pub fn may_take(&self, now: Instant, leg: Leg, edge: RelayId, sent: Timestamp) -> bool {
-        let floor = self.sessions.of(leg).map(|slot| self.sessions[slot].media.floor.of(edge));
+        let session = self.sessions.of(leg).map(|slot| &self.sessions[slot]);
+        let floor = session
+            .filter(|it| it.election.lead().is_none_or(|it| !it.has_heir))
+            .map(|it| it.media.floor.of(edge));
         floor.is_some_and(|floor| self.shared.custody.may_take(now, edge, sent, floor))
     }
 
@@ -130,6 +134,7 @@ impl Agent {
             return Delivery::Repeat;
         }
         let Some(slot) = self.sessions.find(party) else { return Delivery::Unreachable };
+        let Some(title) = self.divide(now, slot, title, sent) else { return Delivery::Repeat };
         let usual = self.sessions.carry(slot, |carrier| {
             (!carrier.media.would_resume(now)).then(|| {
                 carrier.media.last_delivery = now;
@@ -147,6 +152,7 @@ impl Agent {
     /// since the party has no way to tell. Returns whether it is in time.
     pub fn send(&mut self, now: Instant, party: Handle, sent: Instant, packet: &[u8]) -> bool {
         let Some(slot) = self.sessions.find(party) else { return false };
+        self.shared.attend_to(&self.sessions[slot]);
         let usual =
             self.sessions.carry(slot, |carrier| Some(carrier.send(now, &mut self.shared, sent, packet)));
         usual.or_else(|| self.with(Some(slot), |session, shared| session.send(now, shared, sent, packet)))

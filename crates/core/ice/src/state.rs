@@ -3,7 +3,20 @@
 use party::{Carried, Grants, IceProof, Proof, State};
 use wire::{Instant, Leg};
 
-use crate::{Admission, Agent};
+use crate::path::Path;
+use crate::session::Session;
+use crate::{Admission, Agent, Lead};
+
+impl Session {
+    /// Its lead and its best path, if its party is admitted here and is surely at that address.
+    pub fn lead_and_path(&self, now: Instant) -> Option<(&Lead, &Path)> {
+        let lead = self
+            .election
+            .lead()
+            .filter(|it| self.election.is_edge() && !self.is_denied && it.ticket().is_some())?;
+        Some((lead, self.paths.peek_best(now).filter(|it| !it.may_be_anothers(now) && !it.is_claimed())?))
+    }
+}
 
 impl Agent {
     /// The state of the party of `leg`, if it is admitted and this relay is its edge.
@@ -11,9 +24,9 @@ impl Agent {
     /// There is none while its address may be another's, or if it has shown more users than a message can name.
     pub fn state(&self, now: Instant, leg: Leg) -> Option<State> {
         let session = &self.sessions[self.sessions.of(leg)?];
-        let lead = session.election.lead().filter(|_| session.election.is_edge() && !session.is_denied)?;
+        let (lead, path) = session.lead_and_path(now)?;
         let Admission::Admitted(ticket, video) = lead.admission.clone() else { return None };
-        let path = session.paths.peek_best(now).filter(|it| !it.may_be_anothers(now) && !it.is_claimed())?;
+
         let proof = IceProof {
             ufrag: session.claims.ufrag(),
             password: session.key.password.clone(),

@@ -110,6 +110,21 @@ impl ChallengeSigner {
         party::Signing { username, own_password, is_controlled, signs_all: self.signs_all }
     }
 
+    /// The inverse, for a party whose credential has this `key`.
+    pub fn resume(signing: party::Signing, key: &Key) -> Option<Box<Self>> {
+        let party::Signing { username, own_password, is_controlled, signs_all } = signing;
+        Some(Box::new(Self {
+            owed_answer: None,
+            is_controlled,
+            awaits_nomination: false,
+            nominates: false,
+            signs_all,
+            username: Username::new(&username).ok()?,
+            is_own_key: own_password.is_some(),
+            key: own_password.map_or_else(|| key.integrity.clone(), |it| self::key(it).integrity),
+        }))
+    }
+
     /// A check in the role that the party has not. Unless it nominates, it is no longer than the party's own, so one
     /// of those pays for it.
     pub fn challenge(&self, id: TransactionId) -> Vec<u8> {

@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
@@ -12,6 +12,7 @@ use wire::{Instant, Leg};
 
 use crate::Handle;
 use crate::carrier::Carrier;
+use crate::floating::Afloat;
 use crate::session::Session;
 
 /// The most streams that are indexed for one session: twice as many as a message names.
@@ -47,6 +48,8 @@ pub struct Table {
     /// All the streams that each session knew when it last heard from its edge.
     by_name: BTreeSet<(u32, usize)>,
     alarms: BinaryHeap<Reverse<(Instant, usize)>>,
+    /// The records of the sessions on floating addresses that have been removed.
+    pub departed: Vec<(IpAddr, Leg)>,
 }
 
 impl Table {
@@ -156,6 +159,12 @@ impl Table {
         Some(outcome)
     }
 
+    /// What the session in `slot` keeps of its floating address. Its terms stay, since they do not depend on that.
+    #[inline]
+    pub fn afloat(&mut self, slot: usize) -> Option<&mut Afloat> {
+        self.slots.get_mut(slot)?.as_deref_mut()?.afloat.as_deref_mut()
+    }
+
     /// Every slot that may be in use.
     pub fn slots(&self) -> Range<usize> {
         0..self.slots.len()
@@ -175,6 +184,7 @@ impl Table {
         self.set_names(slot, Vec::new());
         let session = self.slots[slot].take().expect("the slot is in use");
         self.by_leg.remove(&session.leg());
+        self.departed.extend(session.record_key());
         session.paths.addresses().for_each(|address| self.unbind(slot, address));
         self.change_ssrc(slot, session.media.ssrc(), None);
         self.free.push(slot);

@@ -135,6 +135,11 @@ impl Classifier {
         self.streams.iter().take(MOST_NAMED).map(|it| it.ssrc).collect()
     }
 
+    /// A number that changes with the set of those streams, but not with their order.
+    pub fn digest(&self) -> u32 {
+        self.streams.iter().take(MOST_NAMED).fold(0, |sum, it| sum.wrapping_add(it.ssrc).wrapping_add(1))
+    }
+
     /// Adds the `streams` that another relay has seen.
     pub fn learn(&mut self, streams: &[u32]) {
         streams.iter().take(MOST_NAMED).rev().for_each(|&ssrc| self.put_first(ssrc));

@@ -306,7 +306,7 @@ impl Directory {
     /// been removed, any site may have been a neighbour.
     pub fn ice_candidates(&self, home: SiteId, call: CallId) -> Vec<RelayId> {
         match self.sites.contains_key(&home) {
-            true => self.edges_for(home, call).collect(),
+            true => self.with_heirs(self.edges_for(home, call).collect(), call),
             false => self.sites.keys().flat_map(|&it| self.ranked(it, call).take(EDGES_BY_SITE[1])).collect(),
         }
     }

@@ -165,6 +165,24 @@ impl Directory {
         Some(own[mix(call.0, 0).checked_rem(own.len() as u64)? as usize])
     }
 
+    /// The `edges` of `call`, and then the other relays that may hold the floating address that it has at each of their sites.
+    pub(crate) fn with_heirs(&self, mut edges: Vec<RelayId>, call: CallId) -> Vec<RelayId> {
+        for place in 0..edges.len() {
+            let edge = edges[place];
+            let is_first = place == 0 || edges[place - 1].site != edge.site;
+            let Some(floating) = is_first.then(|| self.floating_for(edge, call)).flatten() else { continue };
+            for heir in self
+                .floating_from(edge)
+                .into_iter()
+                .filter(|it| it.floating == floating)
+                .flat_map(|it| it.relays)
+            {
+                edges.extend((!edges.contains(&heir)).then_some(heir));
+            }
+        }
+        edges
+    }
+
     /// The relays that may take over a floating address of `relay`. Some may come twice.
     pub(crate) fn heirs_of(&self, relay: RelayId) -> impl Iterator<Item = RelayId> + use<> {
         self.floating_from(relay).into_iter().flat_map(|it| it.relays.into_iter().skip(1))

@@ -175,15 +175,15 @@ impl Session {
 
     /// What must fail for this candidate to take over, and how many others have their turn before it.
     pub(super) fn watch(&self, shared: &Shared) -> Option<(Watched, u64)> {
-        let Lead { edge, successors, .. } = self.election.lead.as_ref()?;
+        let Lead { edge, successors, has_heir, .. } = self.election.lead.as_ref()?;
         let is_sibling = |relay: &RelayId| relay.site == edge.site;
         let mut alike = successors.iter().filter(|other| is_sibling(other) == is_sibling(&shared.me));
         // An edge that hears none of its siblings lists none. The one that it took the party from watches it all the same.
         let is_ousted = matches!(self.election.role, Role::Former { successor, .. } if successor == *edge)
             && is_sibling(&shared.me);
-        let is_unlisted = is_ousted && !successors.iter().any(is_sibling);
+        let is_unlisted = is_ousted && !has_heir && !successors.iter().any(is_sibling);
         let turn = alike.position(|&other| other == shared.me).or(is_unlisted.then_some(0))?;
-        let watched = match (is_sibling(&shared.me), successors.iter().any(is_sibling)) {
+        let watched = match (is_sibling(&shared.me), *has_heir || successors.iter().any(is_sibling)) {
             (true, _) => Watched::Sibling(*edge),
             (false, true) => Watched::Site(edge.site),
             (false, false) => Watched::Relay(*edge),

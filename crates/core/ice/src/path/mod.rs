@@ -235,6 +235,14 @@ impl Path {
         (self.proved, self.is_in_doubt) = (time.max(self.proved), false);
     }
 
+    /// Takes the word of a former holder of the floating address that the party is here, with this `round_trip`. It has shown
+    /// the credentials of these `users`.
+    pub fn vouch(&mut self, now: Instant, round_trip: Span, users: &[u64]) {
+        self.last_mile.note_round_trip(now, round_trip);
+        (self.worked, self.users) = (now, users.iter().copied().map(UserId).collect());
+        self.note_proof(now);
+    }
+
     /// When its party last proved itself.
     pub fn proved(&self) -> Instant {
         self.proved

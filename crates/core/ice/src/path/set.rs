@@ -334,6 +334,14 @@ impl Paths {
         gone.map(|path| path.address).collect()
     }
 
+    /// Forgets the addresses on UDP, and returns them.
+    pub fn keep_tunnelled(&mut self) -> Vec<SocketAddr> {
+        self.all
+            .extract_if(.., |path| !wire::framing::is_tunnelled(path.address))
+            .map(|path| path.address)
+            .collect()
+    }
+
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch(&self.all[..]);
     }

@@ -20,7 +20,7 @@ use wire::access::Reason;
 use wire::prefetch::Pass;
 use wire::reception::Echoes;
 use wire::{
-    Address, Directory, IceClaims, Instant, Leg, Outbox, PublicKey, RelayId, SiteId, Span, Trouble, VideoRate,
+    Address, Directory, IceClaims, Instant, Leg, PublicKey, RelayId, SiteId, Span, Trouble, VideoRate,
 };
 
 use self::new_streams::NewStreams;
@@ -28,6 +28,7 @@ use crate::custody::Custody;
 use crate::denials::Shown;
 use crate::dtls::RecordNumbers;
 use crate::election::{Election, Succession};
+use crate::floating::{Afloat, Floating, LOOK_EVERY, Outbox};
 use crate::liveness::Liveness;
 use crate::message::OwnPassword;
 use crate::newcomer::Newcomer;
@@ -63,6 +64,7 @@ pub struct Shared {
     /// The RTT to each site at which a party has candidates.
     pub round_trips: BTreeMap<SiteId, Span>,
     pub actions: VecDeque<Action>,
+    pub floating: Floating,
     pub outbox: Outbox,
     pub counters: Counters,
     pub random: ChaCha20Rng,
@@ -131,6 +133,8 @@ pub fn slot_of_challenge(id: TransactionId) -> usize {
 pub struct Session {
     pub media: MediaRecord,
     pub paths: Paths,
+    /// There is one if its checks have come to a floating address.
+    pub afloat: Option<Box<Afloat>>,
     pub slot: usize,
     /// Its slot in the relay's flow table, once it is announced.
     pub flow: u32,
@@ -188,6 +192,7 @@ impl Session {
         Self {
             media: MediaRecord::new(now, claims.deadline, claims.video_limit.min(VideoRate::MOST)),
             paths: Paths::default(),
+            afloat: None,
             slot,
             flow: u32::MAX,
             claims,
@@ -372,6 +377,9 @@ impl Session {
         }
         while let Some((media, packet)) = self.media.release_shaped(now) {
             shared.actions.push_back(Action::Release(media, packet));
+        }
+        if self.lacks_lease(now, shared) {
+            return Some(self.media.deadline().min(now + LOOK_EVERY));
         }
         self.run_timers(now, shared)?;
         Some(self.deadline().min(end).min(self.renew_consent(now, shared)))
