@@ -101,6 +101,16 @@ impl From<SocketAddrV4> for Address {
     }
 }
 
+/// The floating address with this `number` that `relay` usually holds. As an [`Address`] it stands for that relay.
+pub fn floating_address(relay: RelayId, number: u8) -> Ipv4Addr {
+    Ipv4Addr::new(RELAYS, relay.site.0, relay.index, 2 + number)
+}
+
+/// The IP address of `address`, if that is a floating one.
+pub fn floating(address: SocketAddrV4) -> Option<Ipv4Addr> {
+    matches!(address.ip().octets(), [RELAYS, _, _, 2..=u8::MAX]).then_some(*address.ip())
+}
+
 /// The address that a state machine wrote, which it can only have learned from the simulator.
 pub fn v4(address: SocketAddr) -> SocketAddrV4 {
     match address {

@@ -1,6 +1,7 @@
 //! One site: its relays, and the network that leaves it.
 
-use std::net::SocketAddrV4;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use emulation::{Fleet, Host, SiteNet};
@@ -12,7 +13,7 @@ use wire::{Instant, Outbox, RelayId, SiteId};
 use crate::Sample;
 use crate::engine::{Alarms, Envelope, Island, Post, Sack, Tick};
 use crate::fluid_model::{FluidModel, Ground};
-use crate::layout::{Address, HALF_SERVICE, Layout, Placement, v4};
+use crate::layout::{Address, HALF_SERVICE, Layout, Placement, floating, v4};
 use crate::machine::{Costs, Machine};
 use crate::stalls::Stalls;
 
@@ -47,6 +48,8 @@ pub struct Site {
     pub fluid_model: Option<FluidModel>,
     id: SiteId,
     layout: Arc<Layout>,
+    /// The relay to which its router sends each floating address.
+    holders: BTreeMap<IpAddr, RelayId>,
     alarms: Alarms,
     stalls: Stalls,
     /// The machines whose turn it is, and how many datagrams have come for them.
@@ -87,6 +90,7 @@ impl Site {
             fluid_model,
             id,
             layout,
+            holders: BTreeMap::new(),
             alarms,
             stalls,
             due,
@@ -106,6 +110,8 @@ impl Site {
     /// Puts a datagram from one of this site's relays or callers on the network.
     fn send(&mut self, now: Tick, from: Host, envelope: Envelope, datagram: &mut [u8], post: &mut Post) {
         let to = match envelope.to.into() {
+            // Only that site's router knows which relay has it.
+            Address::Relay(relay) if floating(envelope.to).is_some() => Host::Caller(relay.site),
             Address::Relay(relay) => Host::Relay(relay),
             Address::Caller(placement) => Host::Caller(placement.site),
             Address::Cell(cell) => {
@@ -132,7 +138,14 @@ impl Site {
     fn land(&mut self, envelope: Envelope, datagram: &mut [u8], post: &mut Post) {
         let now = envelope.at.time();
         match envelope.to.into() {
-            Address::Relay(relay) => {
+            Address::Relay(usual) => {
+                let holder = |ip: std::net::Ipv4Addr| {
+                    self.holders.get(&ip.into()).copied().filter(|&it| !self.net.loses_at(now, it))
+                };
+                let Some(relay) = floating(envelope.to).map_or(Some(usual), holder) else { return };
+                if envelope.to.port() == ::floating::PORT {
+                    return self.touch(relay).deliver_to_floating(datagram);
+                }
                 let machine = &mut self.machines[usize::from(relay.index)];
                 let Some(lane) = machine.lane_at(envelope.to) else {
                     // Nobody reads the ports that a relay only sends from.
@@ -187,8 +200,9 @@ impl Site {
         for (lane, outbox) in (0..=u8::MAX).zip(&mut turn.outboxes) {
             for (port, to, datagram) in outbox.with_ports() {
                 datagram.clone_into(&mut copy);
-                let envelope =
-                    Envelope { at: now, from: self.machines[index].source(lane, port), to: v4(to) };
+                let mut from = self.machines[index].source(lane, port);
+                self.machines[index].floating_source(to).into_iter().for_each(|ip| from.set_ip(ip));
+                let envelope = Envelope { at: now, from, to: v4(to) };
                 self.send(now, Host::Relay(relay), envelope, &mut copy, post);
             }
             if outbox.len() > USUAL_OUTPUT {
@@ -196,12 +210,11 @@ impl Site {
             }
             outbox.clear();
         }
-        for ((port, to), datagram) in self.machines[index].take_sent_by_turn().iter() {
+        for ((from, to), datagram) in self.machines[index].take_sent_by_turn().iter() {
             datagram.clone_into(&mut copy);
-            let mut from = SocketAddrV4::from(Address::Relay(relay));
-            from.set_port(port);
             self.send(now, Host::Relay(relay), Envelope { at: now, from, to: v4(to) }, &mut copy, post);
         }
+        self.move_addresses(now, relay, post);
         self.with_fluid_model(now, post, |fluid_model, ground| {
             if !turn.notices.is_empty() {
                 fluid_model.currents.watch_gateway(ground.now, relay.index);
@@ -210,6 +223,20 @@ impl Site {
         });
         self.notices.extend(turn.notices.drain(..).map(|notice| (now.time(), relay, notice)));
         (self.turns[index], self.copy) = (turn, copy);
+    }
+
+    /// Gives the router what a `relay` has claimed, and then its probes, reports and records.
+    fn move_addresses(&mut self, now: Tick, relay: RelayId, post: &mut Post) {
+        let Some(floating) = self.machines[usize::from(relay.index)].floating() else { return };
+        let (claims, sent) = (std::mem::take(&mut floating.claims), std::mem::take(&mut floating.sent));
+        self.holders.extend(
+            claims.into_iter().filter(|_| !self.net.loses_at(now.time(), relay)).map(|it| (it, relay)),
+        );
+        let from = SocketAddrV4::new(*SocketAddrV4::from(Address::Relay(relay)).ip(), ::floating::PORT);
+        for (to, mut datagram) in sent {
+            let envelope = Envelope { at: now, from, to: v4((to, ::floating::PORT).into()) };
+            self.send(now, Host::Relay(relay), envelope, &mut datagram, post);
+        }
     }
 
     fn with_fluid_model(

@@ -55,7 +55,11 @@ impl World {
         let address = |relay| SocketAddrV4::from(Address::Relay(relay)).into();
         // The fluid model and the plain forwarder know nothing of lanes.
         let lanes = |relay| world.lanes(relay).filter(|_| sample.is_all() && !scenario.plain).unwrap_or(1);
-        let fleet = Arc::new(Fleet::new(scenario, root, lanes, address));
+        let floating = if scenario.plain { 0 } else { world.floating_addresses };
+        let fleet = Fleet::new(scenario, root, lanes, address);
+        let fleet = Arc::new(
+            fleet.with_floating(floating, |relay, it| crate::layout::floating_address(relay, it).into()),
+        );
         let layout = Arc::new(Layout::new(scenario, sample));
 
         let share_work = threads > 1 && world.sites.iter().any(|site| site.relays >= LARGE_SITE);

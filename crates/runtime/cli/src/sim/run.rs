@@ -47,9 +47,6 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Outcome {
         let scenario = Scenario::load(&self.scenario, self.common.world.as_deref())?;
-        if scenario.world.floating_addresses > 0 {
-            Err("the simulator has no floating addresses yet: use `meshline lab run`".to_owned())?;
-        }
         let mut scenario = sim::nudged(&scenario, self.nudge);
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         scenario.plain = self.plain;

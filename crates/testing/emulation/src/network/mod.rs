@@ -145,6 +145,11 @@ impl SiteNet {
         self.links[to.index()].backlog(now)
     }
 
+    /// Whether a datagram is lost that a router has just given to `relay`, as the holder of a floating address.
+    pub fn loses_at(&mut self, now: Instant, relay: RelayId) -> bool {
+        self.lossy.loses(now, relay)
+    }
+
     /// Whether nothing reaches or leaves `relay`.
     pub fn is_isolated(&self, relay: RelayId) -> bool {
         self.lossy.is_isolated(relay)

@@ -2,6 +2,7 @@
 
 mod cores;
 mod costs;
+mod floating;
 mod plain;
 mod process;
 mod socket;
@@ -9,7 +10,7 @@ mod spread;
 mod thread;
 mod turn;
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use directory::Signed;
@@ -21,6 +22,7 @@ use wire::{Directory, Identity, Instant, Lane, Leg, Outbox, Rate, RelayId, Sourc
 
 pub use self::cores::Cores;
 pub use self::costs::Costs;
+use self::floating::Floating;
 use self::plain::PlainHost;
 use self::process::Process;
 pub use self::spread::Disk;
@@ -218,7 +220,26 @@ impl Machine {
         if let Some(plain) = &mut self.plain {
             return plain.deliver(envelope, datagram);
         }
+        if let Some(floating) = self.floating().filter(|_| matches!(envelope.from.into(), Address::Caller(_)))
+        {
+            floating.note_source(envelope.from, crate::layout::floating(envelope.to));
+        }
         self.process.iter_mut().for_each(|process| process.threads[lane].deliver(envelope, datagram));
+    }
+
+    /// Its part in floating addresses, if it runs and has any.
+    pub fn floating(&mut self) -> Option<&mut Floating> {
+        self.process.as_mut()?.floating.as_deref_mut()
+    }
+
+    /// A datagram reaches the port of those. [`Self::advance`] must follow.
+    pub fn deliver_to_floating(&mut self, datagram: &[u8]) {
+        self.floating().into_iter().for_each(|it| it.deliver(datagram));
+    }
+
+    /// The floating address from which a lane answers a `party`, if it has sent to one.
+    pub fn floating_source(&mut self, party: SocketAddr) -> Option<Ipv4Addr> {
+        self.floating()?.sources.get(&party).copied()
     }
 
     /// A datagram reaches another port. Says whether the TURN server may read it, and so [`Self::advance`] must follow.
@@ -294,9 +315,15 @@ impl Machine {
             .disk
             .clone()
             .map(|disk| Spread::new(clock.read(now), self.id, disk, wire::Secret(self.dice.seed())).into());
+        let has_floating = directory.member(self.id).is_some_and(|it| !it.floating.is_empty());
+        let start_floating = || {
+            let identity = Identity::new(&self.fleet.secret(self.id));
+            Floating::start(clock.read(now), self.id, identity, directory.clone(), self.dice.seed()).into()
+        };
+        let floating = has_floating.then(start_floating);
         let start_turn =
             || Turn::start((now, clock, unix_time), self.id, (&self.fleet, directory), &mut self.dice).into();
         let turn = self.fleet.has_turn().then(start_turn);
-        Process { threads, spread, turn, clock, paused, told_to_drain: false }
+        Process { threads, spread, turn, floating, clock, paused, told_to_drain: false }
     }
 }

@@ -4,6 +4,7 @@ use emulation::Clock;
 use relay::Notice;
 use wire::{Instant, Outbox};
 
+use super::floating::Floating;
 use super::spread::Spread;
 use super::thread::Thread;
 use super::turn::Turn;
@@ -16,6 +17,8 @@ pub struct Process {
     pub spread: Option<Box<Spread>>,
     /// Only in a world that has calls by TURN.
     pub turn: Option<Box<Turn>>,
+    /// Only in a world that has floating addresses.
+    pub floating: Option<Box<Floating>>,
     pub clock: Clock,
     pub paused: bool,
     /// A paused process gets its SIGTERM when it wakes.
@@ -30,9 +33,16 @@ impl Process {
             let directory = &spread.disk.catalogue.versions[spread.disk.version].1;
             turn.follow(directory, spread.is_catching_up, spread.replica.current_until());
         }
+        if let Some((floating, spread)) = self.floating.as_mut().zip(self.spread.as_ref()) {
+            floating.follow(self.clock.read(now), &spread.disk.catalogue.versions[spread.disk.version].1);
+        }
+        self.advance_floating(now);
         self.turn.iter_mut().for_each(|turn| turn.feed(now, &mut self.threads));
         // The lanes carry the allocations' calls, and so drain after those have ended. No run lasts as long as `drain_s`.
-        let must_drain = self.told_to_drain && self.turn.as_mut().is_none_or(|turn| turn.drain());
+        let has_handed_over =
+            || self.floating.as_ref().is_none_or(|it| it.has_handed_over(self.clock.read(now)));
+        let must_drain =
+            self.told_to_drain && has_handed_over() && self.turn.as_mut().is_none_or(|turn| turn.drain());
         // The others run only when the daemon's threads would wake, so that a lane which oversleeps is found out.
         let is_due = |lane: usize, it: &Thread| lane == 0 || now >= it.wakes || must_drain != it.draining;
         for (lane, (thread, out)) in self.threads.iter_mut().zip(out).enumerate() {
@@ -45,6 +55,8 @@ impl Process {
                 self.threads[usize::from(message.to)].tell(now, message);
             }
         }
+        self.advance_floating(now);
+        let floating = self.floating.as_ref().map(|it| self.clock.when(it.deadline()));
         let spread = self.spread.as_ref().map(|it| self.clock.when(it.deadline(&self.threads[0])));
         let turn = self.turn.as_mut().map(|turn| turn.collect(now, &mut self.threads));
         self.threads
@@ -52,8 +64,20 @@ impl Process {
             .map(|thread| thread.wakes)
             .chain(spread)
             .chain(turn)
+            .chain(floating)
             .min()
             .unwrap_or(Instant::NEVER)
+    }
+
+    fn advance_floating(&mut self, now: Instant) {
+        if let Some(floating) = &mut self.floating {
+            floating.advance(
+                self.clock.read(now),
+                self.told_to_drain,
+                &mut self.threads,
+                self.turn.as_deref_mut(),
+            );
+        }
     }
 
     /// Whether it may exit.

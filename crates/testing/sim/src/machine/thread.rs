@@ -235,7 +235,16 @@ impl Thread {
             let relay::Counters { signals, call_signals, unread, put_off, .. } = *self.relay.counters();
             let arrived = self.clock.read(envelope.at.time()).min(reading);
             let waiting = self.relay.held_datagrams() + 1;
-            self.relay.handle_waited(reading, arrived, envelope.from.into(), datagram);
+            match crate::layout::floating(envelope.to) {
+                Some(to) => self.relay.handle_floating_datagram(
+                    reading,
+                    arrived,
+                    to.into(),
+                    envelope.from.into(),
+                    datagram,
+                ),
+                None => self.relay.handle_waited(reading, arrived, envelope.from.into(), datagram),
+            }
             // It may have put this one off, and read some that it had put off before.
             let dropped = self.relay.counters().unread - unread;
             let read = (waiting - self.relay.held_datagrams()) as u64 - dropped;

@@ -2,19 +2,21 @@
 //! batches to the lanes and back.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::Arc;
 
 use emulation::tcp::{Event, Listener, Segment};
 use emulation::{Clock, Dice, Fleet};
+use floating::{Lease, Term, Write};
 use turn::{Client, Commons, Rules, Server, Settings, Sockets};
-use wire::{Batch, Directory, Instant, RelayId, mix};
+use wire::{Batch, Directory, Instant, RelayId, Secret, WallClock, mix};
 
 use super::thread::Thread;
 use crate::engine::{Envelope, Sack};
+use crate::layout::Address;
 
-/// Datagrams, each with the port that it leaves from and where it goes.
-pub type Sent = Batch<(u16, SocketAddr)>;
+/// Datagrams, each with where it leaves from and where it goes.
+pub type Sent = Batch<(SocketAddrV4, SocketAddr)>;
 
 /// What waits in the kernel for a worker, besides datagrams.
 enum Input {
@@ -26,6 +28,9 @@ enum Input {
 struct Kernel {
     now: Instant,
     clock: Clock,
+    /// The host's own address, and that of the worker that runs.
+    host: Ipv4Addr,
+    own: Ipv4Addr,
     listener: u16,
     datagrams: Sack,
     tcp: Listener<SocketAddr>,
@@ -34,15 +39,20 @@ struct Kernel {
     accepted: u64,
     inputs: Vec<Input>,
     /// From one worker for the others: the port that each is for, and where it came from.
-    passed: Sent,
+    passed: Batch<(u16, SocketAddr)>,
     sent: Sent,
 }
 
 /// A relay's TURN server.
 pub struct Turn {
+    /// One for each lane at the host's own address, and then as many for each floating address that it holds or has held.
     workers: Vec<Server>,
+    /// The address of each of those groups, until its term ends.
+    addresses: Vec<Option<Ipv4Addr>>,
     kernel: Kernel,
     settings: Settings,
+    commons: Arc<Commons>,
+    wall_clock: WallClock,
 }
 
 impl Turn {
@@ -64,10 +74,86 @@ impl Turn {
             server
         };
         let (datagrams, tcp, numbers, inputs, passed, sent) = Default::default();
-        let listener = fleet.turn_port;
-        let kernel =
-            Kernel { now, clock, listener, datagrams, tcp, numbers, accepted: 0, inputs, passed, sent };
-        Self { workers: (0..lanes).map(worker).collect(), kernel, settings }
+        let (host, listener) = (*SocketAddrV4::from(Address::Relay(relay)).ip(), fleet.turn_port);
+        let kernel = Kernel {
+            now,
+            clock,
+            host,
+            own: host,
+            listener,
+            datagrams,
+            tcp,
+            numbers,
+            accepted: 0,
+            inputs,
+            passed,
+            sent,
+        };
+        let (workers, wall_clock) =
+            ((0..lanes).map(worker).collect(), WallClock::read(clock.read(now), unix_time));
+        Self { workers, addresses: vec![Some(host)], kernel, settings, commons, wall_clock }
+    }
+
+    fn lanes(&self) -> usize {
+        self.workers.len() / self.addresses.len()
+    }
+
+    /// The workers at an `address`.
+    fn workers_at(&mut self, address: IpAddr) -> &mut [Server] {
+        let (lanes, place) =
+            (self.lanes(), self.addresses.iter().position(|it| it.is_some_and(|it| it == address)));
+        place.map_or(&mut [], |place| &mut self.workers[place * lanes..][..lanes])
+    }
+
+    /// Starts workers for a floating address. This and the next few take the relay's own time.
+    pub fn begin_term(&mut self, now: Instant, term: &Term) {
+        let (lanes, address) = (self.lanes(), crate::layout::v4((term.floating.address, 0).into()));
+        let is_spent = |&place: &usize| {
+            self.addresses[place].is_none()
+                && self.workers[place * lanes..][..lanes]
+                    .iter_mut()
+                    .all(|it| it.outboxes().iter().all(|it| it.is_empty()))
+        };
+        let place = (0..self.addresses.len()).find(is_spent).unwrap_or(self.addresses.len());
+        let commons = Arc::new(self.commons.beside(self.settings.rules.ports));
+        let worker = |lane: usize| {
+            let seed = Secret([0; 32]).derive(&wire::encode(&(address, now, lane))).0;
+            let mut server = Server::new(
+                now,
+                self.wall_clock.unix_time(now),
+                self.settings.clone(),
+                commons.clone(),
+                seed,
+            );
+            server.set_place((place * lanes + lane) as u8, lanes as u8);
+            server.begin_term(now, term, (lane as u8, lanes as u8));
+            server
+        };
+        let (workers, replaced) =
+            (Vec::from_iter((0..lanes).map(worker)), place..self.addresses.len().min(place + 1));
+        self.workers.splice(replaced.start * lanes..replaced.end * lanes, workers);
+        self.addresses.splice(replaced, [Some(*address.ip())]);
+    }
+
+    pub fn end_term(&mut self, now: Instant, address: IpAddr) {
+        let (lanes, Self { workers, addresses, kernel, .. }) = (self.lanes(), self);
+        for (workers, own) in workers.chunks_mut(lanes).zip(addresses) {
+            if own.take_if(|it| *it == address).is_some() {
+                workers.iter_mut().for_each(|it| it.end_term(now, kernel));
+            }
+        }
+    }
+
+    pub fn set_lease(&mut self, address: IpAddr, lease: Lease) {
+        self.workers_at(address).iter_mut().for_each(|it| it.set_lease(lease));
+    }
+
+    pub fn handle_saved(&mut self, address: IpAddr, worker: u8, mark: u64) {
+        self.workers_at(address)[usize::from(worker)].handle_saved(mark);
+    }
+
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.workers.iter_mut().find_map(Server::poll_write)
     }
 
     /// A datagram reaches a port that is no lane's.
@@ -101,8 +187,8 @@ impl Turn {
 
     /// Has the workers read their sockets and do what is due. Each shares a core with the lane of its number.
     pub fn feed(&mut self, now: Instant, lanes: &mut [Thread]) {
-        let Self { workers, kernel, .. } = self;
-        let (clock, reading, count) = (kernel.clock, kernel.clock.read(now), workers.len() as u64);
+        let Self { workers, addresses, kernel, .. } = self;
+        let (clock, reading, count) = (kernel.clock, kernel.clock.read(now), lanes.len() as u64);
         let worker_of = |Client { address, connection }| {
             let address = crate::layout::v4(address);
             (connection.unwrap_or_else(|| mix(address.ip().to_bits().into(), address.port().into())) % count)
@@ -116,10 +202,23 @@ impl Turn {
             }
             let (client, arrived) =
                 (Client { address: from.into(), connection: None }, clock.read(at.time()));
-            workers[worker_of(client)].handle_client(reading, arrived.min(reading), client, datagram, kernel);
-            lanes[worker_of(client)].spend_on_callers(now, 1);
+            let Some(place) = addresses.iter().position(|&it| it == Some(*to.ip())) else { return };
+            let lane = if place == 0 {
+                worker_of(client)
+            } else {
+                turn::worker_of(client.address, count as u8).into()
+            };
+            kernel.own = *to.ip();
+            workers[place * lanes.len() + lane].handle_client(
+                reading,
+                arrived.min(reading),
+                client,
+                datagram,
+                kernel,
+            );
+            lanes[lane].spend_on_callers(now, 1);
         });
-        kernel.datagrams = datagrams;
+        (kernel.datagrams, kernel.own) = (datagrams, kernel.host);
         for input in std::mem::take(&mut kernel.inputs) {
             match input {
                 Input::Closed(client) => workers[worker_of(client)].handle_closed(reading, client, kernel),
@@ -137,27 +236,34 @@ impl Turn {
         }
         // Only the worker that has the port takes any notice.
         for ((port, from), datagram) in std::mem::take(&mut kernel.passed).iter() {
-            workers.iter_mut().for_each(|it| it.handle_peer(reading, port, from, datagram, kernel));
+            workers[..lanes.len()]
+                .iter_mut()
+                .for_each(|it| it.handle_peer(reading, port, from, datagram, kernel));
         }
-        for worker in workers {
-            worker.advance(reading, kernel);
+        for (number, worker) in workers.iter_mut().enumerate() {
+            if let Some(own) = addresses[number / lanes.len()] {
+                kernel.own = own;
+                worker.advance(reading, kernel);
+            }
             lanes.iter_mut().zip(worker.outboxes()).for_each(|(lane, batch)| lane.take_embedded(now, batch));
         }
     }
 
     /// Gives the workers what the lanes have for them, and says when they next need to run.
     pub fn collect(&mut self, now: Instant, lanes: &mut [Thread]) -> Instant {
-        let Self { workers, kernel, .. } = self;
+        let (count, Self { workers, addresses, kernel, .. }) = (lanes.len(), self);
         for (number, worker) in workers.iter_mut().enumerate() {
+            kernel.own = addresses[number / count].unwrap_or(kernel.host);
             let batches = lanes.iter_mut().filter_map(|it| it.relay.embedded_outboxes().get_mut(number));
             let mut items = 0;
             for batch in batches.filter(|it| !it.is_empty()) {
                 items += batch.len() as u64;
                 worker.handle_edge(kernel.clock.read(now), batch, kernel);
             }
-            lanes[number].spend_on_callers(now, items);
+            lanes[number % count].spend_on_callers(now, items);
         }
-        let deadlines = workers.iter().map(|it| kernel.clock.when(it.deadline()));
+        let serving = workers.chunks(count).zip(addresses).filter(|it| it.1.is_some()).flat_map(|it| it.0);
+        let deadlines = serving.map(|it| kernel.clock.when(it.deadline()));
         deadlines.fold(if kernel.passed.is_empty() { Instant::NEVER } else { now }, Ord::min)
     }
 
@@ -182,7 +288,9 @@ impl Kernel {
             let client = Client { address, connection: self.numbers.get(&address).copied() };
             match event {
                 Event::Opened => _ = self.numbers.insert(address, self.accepted),
-                Event::Segment(segment) => self.sent.push((self.listener, address), &segment),
+                Event::Segment(segment) => {
+                    self.sent.push((SocketAddrV4::new(self.host, self.listener), address), &segment)
+                }
                 Event::Message(message) => self.inputs.push(Input::Message(now, client, message)),
                 Event::Closed => {
                     self.numbers.remove(&address);
@@ -210,13 +318,14 @@ impl Sockets for Kernel {
             self.tcp.write(now, client.address, parts.concat(), expires);
             self.follow_up(now);
         } else if now < expires {
-            self.sent
-                .write((self.listener, client.address), |it| parts.iter().for_each(|part| it.extend(*part)));
+            self.sent.write((SocketAddrV4::new(self.own, self.listener), client.address), |it| {
+                parts.iter().for_each(|part| it.extend(*part))
+            });
         }
     }
 
     fn send_to_peer(&mut self, port: u16, peer: SocketAddr, datagram: &[u8]) {
-        self.sent.push((port, peer), datagram);
+        self.sent.push((SocketAddrV4::new(self.own, port), peer), datagram);
     }
 
     fn pass_to_workers(&mut self, port: u16, from: SocketAddr, datagram: &[u8]) {

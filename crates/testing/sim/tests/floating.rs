@@ -1,0 +1,82 @@
+//! Stock clients on floating addresses, whose relay fails or stops.
+
+use std::path::Path;
+
+use check::Report;
+use relay::Policy;
+use scenario::{Atlas, Scenario};
+
+const CLIENTS: [&str; 2] = ["turn", "webrtc"];
+
+/// Twelve calls from London `to` a site meet `faults`.
+fn run(client: &str, to: &str, world: &str, duration_s: u32, faults: &str) -> Report {
+    let text = format!(
+        "seed = 3\nduration_s = {duration_s}\nfault = [{faults}]\nworld.sites = ['london', 'paris', 'new-york']
+        world.relay_mbps = 1000\nworld.link_mbps = 1000\nworld.floating_addresses = 2\n{world}
+        [[calls]]\nname = 'all'\ncount = 12\nfrom = 'london'\nto = '{to}'\nramp_s = 1\nvideo_share = 0.3\nclient = '{client}'"
+    );
+    let scenario = Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap();
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+    check::judge(&run, &recordings)
+}
+
+/// Every call must go on, with no promise broken and no gap of so many ms.
+#[track_caller]
+fn assert_carried(report: &Report, gap_ms: f64) {
+    let gap = report.get("gap_ms.max").unwrap().as_f64().unwrap_or(0.0);
+    println!("gap {gap} ms, hit {:?}", Vec::from_iter(report.faults.iter().map(|it| it.calls_hit)));
+    assert_eq!((report.all.calls.admitted, report.all.calls.dropped), (12, 0), "{report}");
+    assert!(report.faults[0].calls_hit > 0 && report.broken.is_empty() && gap < gap_ms, "{report}");
+    assert!(report.faults.iter().all(|it| it.usable_share.is_none_or(|it| it == 1.0)), "{report}");
+}
+
+fn outlive(fault: &str, gap_ms: f64) {
+    for client in CLIENTS {
+        for world in ["world.relays_per_site = 2", "world.relays_per_site = 3\nworld.lanes = 2"] {
+            let fault = format!("{{ at_s = 4, target = 'london/0', {fault} }}");
+            assert_carried(&run(client, "new-york", world, 8, &fault), gap_ms);
+        }
+    }
+}
+
+#[test]
+fn calls_outlive_the_crash_of_their_relay() {
+    outlive("kind = 'crash'", 200.0);
+}
+
+#[test]
+fn calls_outlive_a_pause_of_their_relay() {
+    outlive("kind = 'pause', for_s = 1", 200.0);
+}
+
+#[test]
+fn calls_outlive_a_cut_of_their_relays_cable() {
+    outlive("kind = 'isolate', for_s = 1", 200.0);
+}
+
+#[test]
+fn a_drain_is_a_short_gap() {
+    outlive("kind = 'drain'", 100.0);
+}
+
+#[test]
+fn calls_outlive_their_relay_and_then_its_heir_and_go_back() {
+    let faults = "{ at_s = 4, kind = 'crash', target = 'london/0', for_s = 4 }, \
+                  { at_s = 6, kind = 'crash', target = 'london/1', for_s = 2 }";
+    for client in CLIENTS {
+        assert_carried(&run(client, "new-york", "world.relays_per_site = 3", 30, faults), 200.0);
+    }
+}
+
+#[test]
+fn both_parties_of_a_call_can_move_at_once() {
+    for (client, kind) in CLIENTS.into_iter().flat_map(|it| [(it, "crash"), (it, "drain")]) {
+        let fault = |site| format!("{{ at_s = 4, kind = '{kind}', target = '{site}/0' }}");
+        let world = "world.relays_per_site = 2";
+        assert_carried(&run(client, "london", world, 8, &fault("london")), 200.0);
+        assert_carried(
+            &run(client, "new-york", world, 8, &["london", "new-york"].map(fault).join(",")),
+            250.0,
+        );
+    }
+}
