@@ -13,6 +13,9 @@ use crate::{Context, NOTICE, Shard, Write};
 /// A better relay becomes the heir, and gets the address back, once it has been fit for this long.
 const SETTLED: Span = Span::from_secs(10);
 
+/// By then the shards have named a new heir as their calls' standby, to which gateways turn the packets that miss the holder.
+const ANNOUNCED: Span = Span::from_secs(2);
+
 /// An heir is dismissed if it takes this long to acknowledge a write.
 const SLOWEST: Span = Span::from_secs(1);
 
@@ -47,6 +50,7 @@ struct Unsaved {
 pub struct Appointee {
     pub relay: RelayId,
     run: u64,
+    appointed: Instant,
     /// The latest term that it had held when it was appointed.
     held: u64,
     pub stream: Sender,
@@ -174,6 +178,7 @@ impl Holder {
             self.heir = Some(Appointee {
                 relay,
                 run,
+                appointed: now,
                 held,
                 stream,
                 filled_at: None,
@@ -193,7 +198,8 @@ impl Holder {
 
     /// Whether the heir should take the address, since this relay is not fit or the heir comes before it.
     pub fn wants_to_leave(&self, now: Instant, me: RelayId, is_fit: bool, siblings: &Siblings) -> bool {
-        let is_settled = |it: &Heard| now >= it.steady_since.max(self.began) + SETTLED;
+        let is_known = self.heir.as_ref().is_some_and(|it| now >= it.appointed + ANNOUNCED);
+        let is_settled = |it: &Heard| is_known && now >= it.steady_since.max(self.began) + SETTLED;
         let is_better =
             |heir| siblings.rank(heir) < siblings.rank(me) && siblings.heard(heir).is_some_and(is_settled);
         self.ready_heir().is_some_and(|heir| !is_fit || is_better(heir))

@@ -25,6 +25,11 @@ impl ClockReading {
         now >= self.at + INTERVAL || (self.clock[0] == ssrc && self.lag(timestamp, now).is_some())
     }
 
+    /// How far off it is from the `clock` of `now`, if that is of the same stream.
+    pub fn error(self, now: Instant, [ssrc, timestamp, _]: [u32; 3]) -> Option<Span> {
+        self.due(timestamp).filter(|_| ssrc == self.clock[0]).map(|due| (due - now) + (now - due))
+    }
+
     /// When a packet with this `timestamp` would arrive if it met no queue.
     pub fn due(self, timestamp: u32) -> Option<Instant> {
         let [_, start, hertz] = self.clock;

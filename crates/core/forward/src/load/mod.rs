@@ -8,6 +8,7 @@
 
 mod chores;
 mod cpu_overload;
+mod inheritance;
 mod lane_shares;
 mod processor;
 mod report;
@@ -52,6 +53,7 @@ pub struct Load {
     pub own: LoadReport,
     pub cpu_overload: CpuOverload,
     pub processor: Processor,
+    inheritance: inheritance::Inheritance,
     /// All streams from and to its callers.
     pub work: Work,
     /// At the last reading of CPU use: the packets that it had passed to other relays, those of its callers, and `work`.
@@ -91,6 +93,8 @@ impl Load {
         let working = neighbours.siblings.iter().filter(|&&it| neighbours.tier(now, it).answers());
         let times_own = working.map(|&it| neighbours.load_of(now, it).times(self.own));
         self.processor.note_siblings(times_own.map(|times| self.work.scaled(times)));
+        self.processor.inherited =
+            self.inheritance.share(&view.directory, view.me, |it| neighbours.tier(now, it).answers());
         self.processor.expire_promises(now);
         let (bytes, processor) = (neighbours.endpoint.bytes_sent(), self.processor_load(now, view));
         self.cpu_overload.has_only_audio = self.work.is_only_audio();
@@ -142,8 +146,11 @@ impl Load {
         out: &mut Outputs,
     ) {
         let packets = self.processor.is_measured().then_some(self.work.packets() as u64);
+        // The site's reservations leave room for a death only if its callers spread evenly.
+        let with_inherited =
+            callers.scaled(1.0 + self.processor.inherited.unwrap_or(0.0) * self.work.stock_share());
         self.own = LoadReport {
-            load: self.measured.max(share(callers, view.bandwidth_model.each)),
+            load: self.measured.max(share(with_inherited, view.bandwidth_model.each)),
             callers,
             packets,
         };

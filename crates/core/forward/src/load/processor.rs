@@ -113,6 +113,8 @@ pub struct Processor {
     readings: [Option<Reading>; KEPT],
     /// How many siblings work, and the mean work of their callers.
     siblings: (u32, Work),
+    /// The share of a sibling's stock clients that would come with floating addresses, if the site has any.
+    pub inherited: Option<f64>,
     /// The callers for which room is kept, and until when.
     promises: FxHashMap<Leg, (Motive, Work, Instant)>,
     /// Their sum for each motive.
@@ -156,9 +158,15 @@ impl Processor {
         let sibling = busy.max(self.least_busy(theirs));
         let part = match siblings {
             0 => (busy - WAKING) * callers.bundled_share() * FOR_GUESTS,
-            _ => (sibling - WAKING) / f64::from(siblings),
+            _ => (sibling - WAKING) / f64::from(siblings) * self.concentration(callers),
         };
         busy + part.max((busy - WAKING) * LEAST_INHERITED).max(0.0) * BURST
+    }
+
+    /// How many times an equal part of a sibling's callers would come here, if they are like these `callers`.
+    fn concentration(&self, callers: Work) -> f64 {
+        let times = self.inherited.map_or(1.0, |share| share * f64::from(self.siblings.0));
+        1.0 + (times - 1.0) * callers.stock_share()
     }
 
     /// Whether there is time for `more` beside these `callers`, and beside those that are about to come. A caller in
@@ -262,6 +270,20 @@ mod tests {
     fn a_lane_keeps_time_for_its_part_of_a_sibling_and_never_less_than_a_fifth() {
         let limits = [1, 2, 3, 8, 60].map(|relays| limit(&vec![100; relays - 1]));
         assert_eq!(limits, [74, 44, 59, 74, 74].map(Some));
+    }
+
+    #[test]
+    fn a_lane_keeps_time_for_the_stock_clients_that_would_come_with_a_floating_address() {
+        let limit = |inherited, own: Work| {
+            (0..100).find(|&percent| {
+                let mut processor = Processor { inherited: Some(inherited), ..Processor::default() };
+                (0..RECENT).for_each(|_| processor.note_busy(f64::from(percent) / 100.0, false, own, NONE));
+                processor.note_siblings(std::iter::repeat_n(own, 59));
+                processor.needed(own) >= 0.9
+            })
+        };
+        assert_eq!([1.0, 0.5, 0.2].map(|it| limit(it, callers(100))), [44, 59, 74].map(Some));
+        assert_eq!(limit(0.5, Work::of([VideoRate::NONE; 2], true).scaled(100.0)), Some(74));
     }
 
     #[test]

@@ -15,6 +15,8 @@ pub struct Work {
     packets: u64,
     /// Those of them that can be bundled.
     bundled: u64,
+    /// Those of stock clients, which use floating addresses where there are any.
+    stock: u64,
 }
 
 impl Work {
@@ -25,6 +27,7 @@ impl Work {
             callers: 1,
             packets,
             bundled: if has_trunk && video == [VideoRate::NONE; 2] { packets } else { 0 },
+            stock: if has_trunk { 0 } else { packets },
         }
     }
 
@@ -46,6 +49,11 @@ impl Work {
         self.bundled as f64 / self.packets().max(1.0)
     }
 
+    /// The share of its packets that are stock clients'.
+    pub fn stock_share(self) -> f64 {
+        self.stock as f64 / self.packets().max(1.0)
+    }
+
     /// The share of its CPU time that it still takes while audio is bundled.
     pub fn share_if_bundled(self) -> f64 {
         1.0 - SAVED_BY_BUNDLING * self.bundled_share()
@@ -60,6 +68,7 @@ impl Work {
             callers: how(self.callers, other.callers),
             packets: how(self.packets, other.packets),
             bundled: how(self.bundled, other.bundled),
+            stock: how(self.stock, other.stock),
         }
     }
 }

@@ -107,7 +107,12 @@ impl Uplink {
 
     /// The SSRC of the client's audio, the timestamp of a packet that would arrive `now` with no wait, and its ticks in a second.
     pub fn audio_clock(&self, now: Instant) -> Option<[u32; 3]> {
-        let audio = self.audio().filter(|it| it.rate.is_settled() && now < it.arrived + STOPPED)?;
+        self.audio().filter(|it| it.rate.is_settled()).and_then(|_| self.likely_audio_clock(now))
+    }
+
+    /// The same, even before its rate is sure.
+    pub fn likely_audio_clock(&self, now: Instant) -> Option<[u32; 3]> {
+        let audio = self.audio().filter(|it| now < it.arrived + STOPPED)?;
         let rate = audio.rate.likeliest();
         let ticks = rate.ticks_in(now - audio.arrived + audio.wait);
         Some([audio.ssrc, audio.timestamp.wrapping_add(ticks as u32), rate.0 as u32])

@@ -393,7 +393,7 @@ impl LastMile {
     }
 
     pub fn audio_clock(&self, now: Instant) -> Option<[u32; 3]> {
-        self.measured.uplink.audio_clock(now)
+        self.measured.uplink.likely_audio_clock(now)
     }
 
     /// Begins with what a former holder of its address had `written` then. The client has been sending all along, so its first

@@ -1,7 +1,7 @@
 //! A pair on a floating address: what its heir is told of it, and how that carries its call on.
 
 use floating::{Floor, Record};
-use party::{Carried, FarEnd, Habits, Pairing};
+use party::{Carried, ClockReading, FarEnd, Habits, Pairing};
 use wire::access::{Epoch, Ticket, Up};
 use wire::embedded::{self, ToEdge};
 use wire::{Instant, RelayId, Span};
@@ -16,6 +16,9 @@ use crate::users::CallQuotas;
 /// How often a call asks for a new ticket, as the library does.
 const TICKET_EVERY: Span = Span::from_secs(10);
 
+/// The clock of its audio is recorded again once it is off by this much.
+const MOST_DRIFT: Span = Span::from_millis(30);
+
 /// What a call keeps so that another relay can carry it on.
 pub struct Succession {
     pub ticket: Option<Ticket>,
@@ -23,8 +26,8 @@ pub struct Succession {
     pub standby: Option<RelayId>,
     attached: Instant,
     floor: Floor,
-    /// What its record says of its client, and whether it has the clock of its audio.
-    recorded: (Habits, bool),
+    /// What its record says of its client, and of the clock of its audio.
+    recorded: (Habits, Option<ClockReading>),
 }
 
 impl Succession {
@@ -148,9 +151,12 @@ impl Pair {
         let Some(succession) = self.call.as_mut().and_then(|it| it.succession.as_deref_mut()) else {
             return false;
         };
-        let present =
-            (self.last_mile.habits(), self.last_mile.audio_clock(cx.now).is_some() || succession.recorded.1);
-        if std::mem::replace(&mut succession.recorded, present) != present {
+        let (habits, clock) = (self.last_mile.habits(), self.last_mile.audio_clock(cx.now));
+        let has_drifted = |clock| {
+            succession.recorded.1.is_none_or(|it| it.error(cx.now, clock).is_none_or(|it| it > MOST_DRIFT))
+        };
+        if habits != succession.recorded.0 || clock.is_some_and(has_drifted) {
+            succession.recorded = (habits, clock.map(|clock| ClockReading { clock, at: cx.now }));
             cx.shared.touch(self.near.port);
         }
         let is_due = succession.standby != heir || cx.now >= succession.attached + TICKET_EVERY;
