@@ -223,18 +223,19 @@ impl Address {
         }
     }
 
-    /// Whether this relay should serve the address with no records.
-    fn is_vacant(&self, now: Instant, cx: &Context) -> bool {
-        let rank = self.siblings.rank(cx.me);
+    /// Whether this relay is the usual holder, and hears from every sibling that it has no records. So a site starts at once.
+    fn is_surely_vacant(&self, now: Instant, me: RelayId) -> bool {
         let has_nothing = |it: &Heard| {
             matches!(it.report.standing, Standing::Spare | Standing::Heir { is_ready: false, .. })
         };
-        let is_surely_vacant = self.siblings.recent(now).filter(|it| has_nothing(it.1)).count()
-            == self.siblings.all.len()
-            && self.siblings.fit(now).all(|it| self.siblings.rank(it.0) > rank);
-        let patience = (PATIENCE + PATIENCE_BY_RANK * rank as u64) * (1 << self.defeats);
-        self.is_fit(cx)
-            && self.unserved >= if is_surely_vacant && self.defeats == 0 { LEASE } else { patience }
+        self.siblings.rank(me) == 0
+            && self.siblings.recent(now).filter(|it| has_nothing(it.1)).count() == self.siblings.all.len()
+    }
+
+    /// Whether this relay should serve the address with no records.
+    fn is_vacant(&self, now: Instant, cx: &Context) -> bool {
+        let patience = (PATIENCE + PATIENCE_BY_RANK * self.siblings.rank(cx.me) as u64) * (1 << self.defeats);
+        self.is_fit(cx) && self.unserved >= if self.is_surely_vacant(now, cx.me) { LEASE } else { patience }
     }
 
     fn begin_or_end(&mut self, now: Instant, cx: &mut Context) {
@@ -257,7 +258,9 @@ impl Address {
                 }
             }
             _ if !self.is_vacant(now, cx) => {}
-            _ if here_since.is_some_and(|since| now >= since + UNCONTESTED) => {
+            _ if here_since
+                .is_some_and(|since| now >= since + UNCONTESTED || self.is_surely_vacant(now, cx.me)) =>
+            {
                 cx.counters.begun_empty += 1;
                 self.begin(now, None, Records::new(), cx);
             }

@@ -116,6 +116,12 @@ impl<'a> Simulation<'a> {
                 .find(|(id, relay, _)| !relay.is_ready() && !scenario.world.is_drained(*id))
                 .map(|(id, ..)| id);
         }
+        while world.now() < Instant(0) + LONGEST_START
+            && let now = world.now()
+            && world.machines().any(|it| it.awaits_addresses(now))
+        {
+            world.run_until(now + STRETCH);
+        }
         // A fault at time 0 needs its census too.
         let zero = world.now() + CENSUS;
         world.sites().for_each(|site| site.net.begin(zero));

@@ -34,7 +34,7 @@ fn outlive(fault: &str, gap_ms: f64) {
     for client in CLIENTS {
         for world in ["world.relays_per_site = 2", "world.relays_per_site = 3\nworld.lanes = 2"] {
             let fault = format!("{{ at_s = 4, target = 'london/0', {fault} }}");
-            assert_carried(&run(client, "new-york", world, 8, &fault), gap_ms);
+            assert_carried(&run(client, "new-york", world, 20, &fault), gap_ms);
         }
     }
 }
@@ -73,9 +73,9 @@ fn both_parties_of_a_call_can_move_at_once() {
     for (client, kind) in CLIENTS.into_iter().flat_map(|it| [(it, "crash"), (it, "drain")]) {
         let fault = |site| format!("{{ at_s = 4, kind = '{kind}', target = '{site}/0' }}");
         let world = "world.relays_per_site = 2";
-        assert_carried(&run(client, "london", world, 8, &fault("london")), 200.0);
+        assert_carried(&run(client, "london", world, 20, &fault("london")), 200.0);
         assert_carried(
-            &run(client, "new-york", world, 8, &["london", "new-york"].map(fault).join(",")),
+            &run(client, "new-york", world, 20, &["london", "new-york"].map(fault).join(",")),
             250.0,
         );
     }

@@ -151,6 +151,10 @@ impl Floating {
         }
     }
 
+    pub fn has_vacancy(&self, now: Instant) -> bool {
+        self.addresses.status(now).iter().any(|it| it.holder.is_none())
+    }
+
     pub fn deadline(&self) -> Instant {
         self.addresses.deadline()
     }

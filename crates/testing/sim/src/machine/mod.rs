@@ -232,6 +232,13 @@ impl Machine {
         self.process.as_mut()?.floating.as_deref_mut()
     }
 
+    /// Whether one of those has no holder yet.
+    pub fn awaits_addresses(&self, now: Instant) -> bool {
+        self.process.as_ref().is_some_and(|it| {
+            it.floating.as_ref().is_some_and(|floating| floating.has_vacancy(it.clock.read(now)))
+        })
+    }
+
     /// A datagram reaches the port of those. [`Self::advance`] must follow.
     pub fn deliver_to_floating(&mut self, datagram: &[u8]) {
         self.floating().into_iter().for_each(|it| it.deliver(datagram));
