@@ -6,7 +6,7 @@
 
 use wire::{Instant, Span, Timestamp};
 
-use crate::Holding;
+use crate::{Holding, Lease};
 
 /// A floor falls only by more than this, so that a usual packet changes no record.
 const SLACK: Span = Span::from_millis(5);
@@ -43,8 +43,13 @@ impl Floor {
         if self.mark.is_some_and(|mark| holding.is_saved(mark)) {
             self.highest = self.named.unwrap_or_default();
         }
-        let inherited = if lease.trusts_floors { self.inherited } else { Span::ZERO };
-        sent.earliest() + inherited >= lease.from && (latest + self.highest).max(now) < lease.until
+        self.is_too_new_for_others(sent, lease) && (latest + self.highest).max(now) < lease.until
+    }
+
+    /// Whether no holder before this `lease` can have sent a packet that was `sent` then.
+    #[inline]
+    pub fn is_too_new_for_others(&self, sent: Timestamp, lease: &Lease) -> bool {
+        sent.earliest() + if lease.trusts_floors { self.inherited } else { Span::ZERO } >= lease.from
     }
 
     #[inline]

@@ -29,6 +29,9 @@ const WRITTEN_AT_ONCE: usize = 64;
 /// How often the timers of a party look for the lease, while there is none.
 pub const LOOK_EVERY: Span = Span::from_millis(10);
 
+/// The other parties' edges have heard of a move within this long.
+const HANDING_ON: Span = Span::from_secs(1);
+
 /// The floating addresses that one lane serves.
 #[derive(Default)]
 pub struct Floating {
@@ -39,12 +42,16 @@ pub struct Floating {
     touched: BTreeSet<(IpAddr, Leg)>,
     /// The records that bar a denied party's other credentials.
     bars: BTreeSet<(IpAddr, Leg)>,
+    /// Until when packets may still come for the parties of a term that has ended.
+    handing_on_until: Instant,
 }
 
 /// What the session of a party on a floating address keeps. All its paths by UDP come to that address.
 pub struct Afloat {
     address: IpAddr,
     floor: Floor,
+    /// The holder that it was inherited from.
+    former: Option<RelayId>,
     /// The heir that its edge has been told of.
     pub heir: Option<RelayId>,
     /// What its record was made from, if it has one, and the clock of its audio there.
@@ -106,8 +113,8 @@ impl Outbox {
 }
 
 impl Afloat {
-    fn new(address: IpAddr, floor: Floor) -> Box<Self> {
-        Box::new(Self { address, floor, heir: None, recorded: None, clock: None })
+    fn new(address: IpAddr, floor: Floor, former: Option<RelayId>) -> Box<Self> {
+        Box::new(Self { address, floor, former, heir: None, recorded: None, clock: None })
     }
 }
 
@@ -204,7 +211,7 @@ impl Agent {
         let session = &mut self.sessions[slot];
         if session.afloat.as_ref().is_none_or(|it| it.address != address) {
             self.shared.floating.touched.extend(session.record_key());
-            session.afloat = Some(Afloat::new(address, Floor::default()));
+            session.afloat = Some(Afloat::new(address, Floor::default(), None));
         }
     }
 
@@ -229,6 +236,21 @@ impl Agent {
         self.shared.counters.unleased += u64::from(!has_right);
         // The lease takes the place of its custody.
         has_right.then_some(if title == Title::Handed { title } else { Title::Named(None) })
+    }
+
+    /// Whether this relay has inherited the party in `slot` from an `edge` that can't have sent it a packet that was `sent` then.
+    pub(crate) fn has_inherited(&self, now: Instant, slot: usize, edge: RelayId, sent: Timestamp) -> bool {
+        let session = &self.sessions[slot];
+        let afloat = session
+            .afloat
+            .as_ref()
+            .filter(|it| it.former == Some(edge) && session.election.is_edge() && session.is_afloat(now));
+        afloat.is_some_and(|it| it.floor.is_too_new_for_others(sent, &self.shared.floating.lease(it)))
+    }
+
+    /// Whether a packet for a party that is not here may be for one that has just left with its address.
+    pub fn is_handing_on(&self, now: Instant) -> bool {
+        now < self.shared.floating.handing_on_until
     }
 
     /// Begins to serve an address, and carries on its parties in this lane. Returns their addresses.
@@ -290,7 +312,8 @@ impl Agent {
             self.sessions.insert(now, |slot| Session::new(now, slot, claims, key.clone()))
         });
         let is_expired = self.wall_clock.unix_time(now) >= claims.expires;
-        self.sessions[slot].afloat = Some(Afloat::new(address, Floor::inherit(carried.least_age)));
+        self.sessions[slot].afloat =
+            Some(Afloat::new(address, Floor::inherit(carried.least_age), Some(party.edge)));
         let evicted = self.with(Some(slot), |session, shared| {
             session.shown.replace(session.claims, claims);
             session.shown.hear_of(&proof.users, &shared.directory.denied);
@@ -347,6 +370,7 @@ impl Agent {
         }
         let floating = &mut self.shared.floating;
         floating.holdings.remove(&address);
+        floating.handing_on_until = now + HANDING_ON;
         floating.bars.retain(|it| it.0 != address);
         self.shared.outbox.limit = Instant::NEVER;
     }

@@ -113,11 +113,13 @@ impl Agent {
 
     /// Whether this standby may take a packet for the party of `leg`, which was `sent` then to its `edge`.
     pub fn may_take(&self, now: Instant, leg: Leg, edge: RelayId, sent: Timestamp) -> bool {
-        let session = self.sessions.of(leg).map(|slot| &self.sessions[slot]);
-        let floor = session
-            .filter(|it| it.election.lead().is_none_or(|it| !it.has_heir))
-            .map(|it| it.media.floor.of(edge));
-        floor.is_some_and(|floor| self.shared.custody.may_take(now, edge, sent, floor))
+        let Some((slot, session)) = self.sessions.of(leg).map(|slot| (slot, &self.sessions[slot])) else {
+            return false;
+        };
+        if session.is_afloat(now) || session.election.lead().is_some_and(|it| it.has_heir) {
+            return self.has_inherited(now, slot, edge, sent);
+        }
+        self.shared.custody.may_take(now, edge, sent, session.media.floor.of(edge))
     }
 
     /// Where a packet for a `party`, which was `sent` then, must go.

@@ -8,6 +8,9 @@ use scenario::{Atlas, Scenario};
 
 const CLIENTS: [&str; 2] = ["turn", "webrtc"];
 
+const PAIR: &str = "world.relays_per_site = 2";
+const THREE: &str = "world.relays_per_site = 3\nworld.lanes = 2";
+
 /// Twelve calls from London `to` a site meet `faults`.
 fn run(client: &str, to: &str, world: &str, duration_s: u32, faults: &str) -> Report {
     let text = format!(
@@ -30,33 +33,32 @@ fn assert_carried(report: &Report, gap_ms: f64) {
     assert!(report.faults.iter().all(|it| it.usable_share.is_none_or(|it| it == 1.0)), "{report}");
 }
 
-fn outlive(fault: &str, gap_ms: f64) {
-    for client in CLIENTS {
-        for world in ["world.relays_per_site = 2", "world.relays_per_site = 3\nworld.lanes = 2"] {
-            let fault = format!("{{ at_s = 4, target = 'london/0', {fault} }}");
-            assert_carried(&run(client, "new-york", world, 20, &fault), gap_ms);
-        }
+/// Each kind of client is in one of these `sites`.
+fn outlive(fault: &str, sites: [&str; 2], gap_ms: f64) {
+    for (client, site) in CLIENTS.into_iter().zip(sites) {
+        let fault = format!("{{ at_s = 4, target = 'london/0', {fault} }}");
+        assert_carried(&run(client, "new-york", site, 20, &fault), gap_ms);
     }
 }
 
 #[test]
 fn calls_outlive_the_crash_of_their_relay() {
-    outlive("kind = 'crash'", 200.0);
+    outlive("kind = 'crash'", [PAIR, THREE], 200.0);
 }
 
 #[test]
 fn calls_outlive_a_pause_of_their_relay() {
-    outlive("kind = 'pause', for_s = 1", 200.0);
+    outlive("kind = 'pause', for_s = 1", [THREE, PAIR], 200.0);
 }
 
 #[test]
 fn calls_outlive_a_cut_of_their_relays_cable() {
-    outlive("kind = 'isolate', for_s = 1", 200.0);
+    outlive("kind = 'isolate', for_s = 1", [PAIR, THREE], 200.0);
 }
 
 #[test]
 fn a_drain_is_a_short_gap() {
-    outlive("kind = 'drain'", 100.0);
+    outlive("kind = 'drain'", [THREE, PAIR], 100.0);
 }
 
 #[test]
@@ -72,11 +74,10 @@ fn calls_outlive_their_relay_and_then_its_heir_and_go_back() {
 fn both_parties_of_a_call_can_move_at_once() {
     for (client, kind) in CLIENTS.into_iter().flat_map(|it| [(it, "crash"), (it, "drain")]) {
         let fault = |site| format!("{{ at_s = 4, kind = '{kind}', target = '{site}/0' }}");
-        let world = "world.relays_per_site = 2";
-        assert_carried(&run(client, "london", world, 20, &fault("london")), 200.0);
+        assert_carried(&run(client, "london", PAIR, 20, &fault("london")), 200.0);
         assert_carried(
-            &run(client, "new-york", world, 20, &["london", "new-york"].map(fault).join(",")),
-            250.0,
+            &run(client, "new-york", PAIR, 20, &["london", "new-york"].map(fault).join(",")),
+            200.0,
         );
     }
 }

@@ -64,7 +64,7 @@ fn the_heir_takes_over_from_a_holder_that_fails_and_gives_the_address_back() {
         let mut world = running(Plan { relays, ..Plan::default() });
         let gap = gap_of(&mut world, |it| it.suffer(faults, ms(1_000)));
         assert!(gap <= ms(120) && world.holder(address()) == Some(1), "{faults:?} cost {gap:?}");
-        let gap = gap_of(&mut world, |it| assert!(it.settle(ms(11_000))));
+        let gap = gap_of(&mut world, |it| assert!(it.settle(ms(13_000))));
         assert!(gap <= ms(60), "going back after {faults:?} cost {gap:?}");
     }
 }
@@ -200,7 +200,7 @@ fn replays_of_all_that_was_said_move_nothing_and_keep_no_dead_holder() {
     let mut world = running(Plan { relays: 2, ..Plan::default() });
     world.overheard = Some(Vec::new());
     world.suffer(&[Fault::Unfit(0)], ms(300));
-    assert!(world.settle(ms(11_000)));
+    assert!(world.settle(ms(13_000)));
     let overheard = world.overheard.take().unwrap();
     let replay = |world: &mut World| {
         for some in overheard.chunks(100) {

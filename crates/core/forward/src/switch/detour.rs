@@ -173,8 +173,12 @@ impl Switch<'_> {
         let Some(location) = location.turned() else { return Fate::Stranded };
         if packet.header.is_pinned {
             let (me, standby) = (self.view.me, location.edge);
-            if standby.site != me.site || [me, packet.via].contains(&standby) || location.standby == Some(me)
-            {
+            // An edge whose floating address has just moved gives what still comes for it to the heir.
+            let is_stuck = match location.standby == Some(me) {
+                true => !self.webrtc.agent.is_handing_on(now),
+                false => packet.via == standby,
+            };
+            if standby.site != me.site || standby == me || is_stuck {
                 return Fate::Stranded;
             }
             return self.pass(now, standby, packet, packet.deadline(now, &self.view.table, 0));
