@@ -28,6 +28,9 @@ const UNANSWERED_MS = 350;
 /** Time for a restart to take effect, before the next is tried. */
 const RESTART_MS = 2000;
 
+/** The same with TURN, whose pairs are checked after all the direct ones. Each restart puts more of those in their way. */
+const TURN_RESTART_MS = 6000;
+
 /** A handshake that has not come after a round trip of the longest path may be going to another edge. */
 const SEARCH_MS = 400;
 
@@ -51,6 +54,8 @@ export class Failover {
   isSpoilt = false;
   /** How often ICE has been restarted. */
   restarts = 0;
+  /** The connection has been given TURN servers. */
+  usesTurn = false;
   #peer;
   #credential;
   #negotiation;
@@ -209,7 +214,7 @@ export class Failover {
   }
 
   get #isRestarting() {
-    return performance.now() - this.#restartedAt < RESTART_MS;
+    return performance.now() - this.#restartedAt < (this.usesTurn ? TURN_RESTART_MS : RESTART_MS);
   }
 
   /** Firefox moves as soon as its edge has failed, or all those that it is moving to, and another has not. @param {Edge[]} standbys */

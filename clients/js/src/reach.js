@@ -29,7 +29,7 @@ export class Reach {
   #hasHadSocket = false;
   /** @type {number | undefined} The connection's count of ICE restarts when an edge last answered it, if one has. */
   #answeredRestarts;
-  /** @type {Map<string, number>} What has come on each candidate pair. */
+  /** @type {Map<string, number>} How many answers have come on each candidate pair. */
   #counts = new Map();
   #usesTurn = false;
   /** The app is told once, and only before the first edge is reached. After that it has `interrupted`. */
@@ -60,7 +60,7 @@ export class Reach {
     const stepMs = Math.min(performance.now() - this.#reviewedAt, LONGEST_STEP_MS);
     this.#reviewedAt = performance.now();
     const isFirstAnswer = this.#answeredRestarts === undefined && ["connected", "completed"].includes(peer.iceConnectionState);
-    if (this.#hasAnythingCome(stats) || isFirstAnswer) [this.#answeredRestarts, this.#mayTell] = [restarts, false];
+    if (this.#hasAnswerCome(stats) || isFirstAnswer) [this.#answeredRestarts, this.#mayTell] = [restarts, false];
     this.#soughtMs = hasBegun && restarts !== this.#answeredRestarts ? this.#soughtMs + stepMs : 0;
     if (!this.#hasHadSocket) this.#dialledMs += stepMs;
 
@@ -75,12 +75,12 @@ export class Reach {
     }
   }
 
-  /** @param {any[]} stats */
-  #hasAnythingCome(stats) {
+  /** Only an answer shows that both ways are open. An older Firefox does not count those. @param {any[]} stats */
+  #hasAnswerCome(stats) {
     const [before, pairs] = [this.#counts, stats.filter((it) => it.type === "candidate-pair")];
     // A report may leave the pairs out while a description is set.
     if (pairs.length === 0) return false;
-    this.#counts = new Map(pairs.map((it) => [it.id, Number(it.responsesReceived ?? 0) + Number(it.bytesReceived ?? 0)]));
+    this.#counts = new Map(pairs.map((it) => [it.id, Number(it.responsesReceived ?? it.bytesReceived ?? 0)]));
     return [...this.#counts].some(([id, count]) => count > (before.get(id) ?? 0));
   }
 

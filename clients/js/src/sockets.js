@@ -135,7 +135,7 @@ export class Sockets {
   /** @param {Edge} edge */
   #dial(edge) {
     const url = /** @type {string} */ (edge.web);
-    const parameters = new URLSearchParams(this.proofs);
+    const parameters = new URLSearchParams(`${this.proofs}`);
     if (this.#hooks.rivalry) parameters.set("load", this.#hooks.rivalry.name());
     const query = `${parameters}` && `${url.includes("?") ? "&" : "?"}${parameters}`;
     const [socket, now] = [new WebSocket(url + query), performance.now()];

@@ -68,7 +68,10 @@ export class Transport {
     this.#hooks = hooks;
     this.expiry = new Expiry(credential);
     this.#reach = new Reach(credential.iceServers ?? [], {
-      restart: () => this.failover.restart(this.failover.firstEdges(this.sockets.open)),
+      restart: () => {
+        this.failover.usesTurn = true;
+        this.failover.restart(this.failover.firstEdges(this.sockets.open));
+      },
       trouble: hooks.trouble,
       unreachable: hooks.unreachable,
     });
@@ -91,11 +94,11 @@ export class Transport {
 
   /** Goes on with another connection, at the same edge. @param {RTCPeerConnection} peer */
   replace(peer) {
-    const [{ edge }, { twoWay }] = [this.failover, this.negotiation];
+    const [{ edge, usesTurn }, { twoWay }] = [this.failover, this.negotiation];
     this.peer = peer;
     this.#reach.noteConnection(peer);
     [this.negotiation, this.failover] = this.#drive();
-    [this.failover.edge, this.negotiation.twoWay] = [edge, twoWay];
+    [this.failover.edge, this.failover.usesTurn, this.negotiation.twoWay] = [edge, usesTurn, twoWay];
   }
 
   /** Follows the device to each new network, until the `signal` is aborted. @param {AbortSignal} signal */

@@ -7,7 +7,7 @@ import { EventEmitter, once } from "node:events";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 import { descriptionFor } from "../src/index.js";
-import { Host } from "./fleet.mjs";
+import { Host, SUBNET } from "./fleet.mjs";
 import { until } from "./lab.mjs";
 import { startParty } from "./party.mjs";
 
@@ -57,7 +57,7 @@ export class Page extends Party {
   way = "app";
 
   async start({ test, browser }) {
-    const page = await browser.open();
+    const page = await (this.browser ?? browser).open();
     test.after(() => page.close());
     await page.exposeFunction("say", (it) => this.note(it));
     await page.evaluate(`window.startParty = ${startParty}`);
@@ -125,7 +125,9 @@ export class Server extends Party {
     test.after(() => (this.process.kill("SIGKILL"), fetch(url, { method: "DELETE" })));
     createInterface(this.process.stdout).on("line", async (line) => {
       const said = JSON.parse(line);
-      if (said.sdp) await this.sidecar("PUT", { description: said.sdp });
+      // It also has the addresses of the phones' gateways, which go with their networks.
+      const description = said.sdp?.replace(/^a=candidate:.*\r\n/gm, (it) => (it.includes(` ${SUBNET}.1 `) ? it : ""));
+      if (description) await this.sidecar("PUT", { description });
       this.note(said.sdp ? { signal: said } : said);
     });
     this.ask = async () => (await this.sidecar("GET")).standbys > 0;

@@ -3,7 +3,7 @@
 //     test/isolated node --test --test-reporter=spec test/pairs.mjs
 //
 // With ALL=1 each kind calls each, and each party's edge is killed. That takes minutes, and holds gaps to their limits, so it needs
-// a quiet machine. ONLY=WORDS runs the cases that have those in their titles.
+// a quiet machine. ONLY=PATTERN runs the cases whose titles match.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -51,7 +51,7 @@ test("one credential and one `join`", async (suite) => {
   const fleet = await Fleet.start(suite);
   const browser = await Browser.start(suite, "chromium", { args });
   const story = (title, run) =>
-    suite.test(title, { skip: !title.includes(process.env.ONLY ?? "") }, async (t) => {
+    suite.test(title, { skip: !title.match(process.env.ONLY ?? ""), todo: title.startsWith("known issue") }, async (t) => {
       await fleet.recover();
       await run(t, (...parties) => place({ test: t, fleet, browser }, parties));
     });
@@ -123,8 +123,44 @@ test("one credential and one `join`", async (suite) => {
   });
 
   if (IS_LONG) {
+    await story("a TURN user outlives its TURN server", async (t, call) => {
+      const parties = await call(a(Server), a(TurnUser));
+      await allHear(parties);
+      await isPrepared(parties[1]);
+      await sleep(15_000);
+      const { from, edge } = parties[1].latest;
+      await outlives(t, parties, `its server ${from === edge ? "and edge " : ""}is killed`, 1000, async () => {
+        await fleet.kill(from);
+        await until("its other server", () => parties[1].latest.from !== from);
+      });
+    });
+
+    await story("known issue: a TURN user outlives a relay that is its edge and its server", async (t, call) => {
+      const user = a(TurnUser);
+      user.start = (world) => {
+        const { edges, iceServers } = user.credential;
+        iceServers.forEach((server, place) => (server.urls = server.urls.map((it) => it.replace(/[\d.]{7,}/, edges[place].address.split(":")[0]))));
+        return TurnUser.prototype.start.call(user, world);
+      };
+      const parties = await call(a(Server), user);
+      await allHear(parties);
+      await sleep(6000);
+      await killEdge(t, parties, user);
+    });
+
+    for (const [network, rules] of [["an open network", "ip protocol { tcp, udp } accept"], ["only TURN's port", `${ONLY_TLS}; udp dport 3478 accept`]]) {
+      await story(`Firefox calls a phone from ${network}, and outlives an edge`, async (t, call) => {
+        wallPagesIn(t, rules);
+        const parties = await call(a(Page, { browser: await Browser.start(t, "firefox") }), a(Phone));
+        await allHear(parties);
+        await killEdge(t, parties, parties[0]);
+        await sleep(3000);
+        assert.equal(fleet.relays.some(({ ip }) => ip === parties[0].latest.from), network.includes("TURN"));
+      });
+    }
+
     await story("a page whose network begins to pass only TLS goes on", async (t, call) => {
-      const parties = await call(a(Page), a(Server));
+      const parties = await call(a(Page), a(Phone));
       await allHear(parties);
       await outlives(t, parties, "the firewall closes", 5000, () => (wallPagesIn(t, ONLY_TLS), until("TLS", () => parties[0].latest.by === "tls")));
     });

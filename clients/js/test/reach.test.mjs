@@ -86,6 +86,18 @@ test("a party that moves to such a network does the same", async (t) => {
   assert.deepEqual([peer.gathered, errors], [TURN, []]);
 });
 
+test("a restart with TURN is given time to reach the pairs that are checked last", async (t) => {
+  const { peer, call, run } = start(t, "only sockets");
+  call.handle(OFFER);
+  await run(2000);
+  const described = peer.remoteDescription;
+  peer.iceConnectionState = "disconnected";
+  await run(5000);
+  assert.equal(peer.remoteDescription, described);
+  await run(1000);
+  assert.notEqual(peer.remoteDescription, described);
+});
+
 for (const [network, servers, why] of [["shut", TURN, /WebSockets/], ["only sockets", TURN, /or TURN/], ["only TURN", [], /has no `iceServers`/]]) {
   test(`a party is told once, within 5 s, if its network is "${network}" and it has ${servers.length} servers`, async (t) => {
     const { call, errors, run } = start(t, network, servers);

@@ -37,8 +37,20 @@ We did not make one call use both the app's signalling and messages. Its message
 
 A page with only TLS is admitted 2.7 s after `join`. With no way in, the error came after 4.04 to 4.05 s. It does not end the call, since a network may be slow or come back.
 
-The servers are the call's first two edges, so they add no hop between sites. Their names are `fleet_only`, have the token's video, and expire with it. A longer life would outlast a denial of the call, which TURN does not see.
+The servers' names are `fleet_only`, have the token's video, and expire with it. A longer life would outlast a denial of the call, which TURN does not see.
 The URL for TLS is made from the relay's `wss:` URL, since that name has the certificate. The shared port needed no change: TURN, WebSockets and ICE on one port 443 worked at the first try, as did TURN to a lane.
+
+**Which servers.** At first they were the call's first two edges. The relay that died was then usually the party's edge and its server at once, and its standby [sent to the dead allocation](../../bugs/turn/bug-an-edge-that-is-also-the-turn-server.md). Now they are the last two edges at home, so a death is one fault or the other.
+
+| gap in ms, on a very busy machine | the first edges | the last edges |
+|---|---|---|
+| a TURN user's edge is killed | 57 to 621 in 10 trials, and 3,400 to 5,300 in 3 | 54 to 107, in 15 |
+| the edge of a page with only TLS | 320, 1,096, 1,134 | 55 to 107, in 3 |
+| a TURN user's server is killed | | 207 to 264, in 4 |
+
+With 16 calls at once, all but one behind that firewall, half of them TURN users, one relay's death cost at most 243 ms. The next cost at most 361, but ended the call of a TURN user who had now lost both servers. Pages allocate again.
+
+**A firewall that closes in mid-call** took 7 s, and once 27 s. There were two faults. The edge's packets still came down, and counted as an answer, so now only answers to checks count. And ICE was restarted every 2 s, each time before the pairs with TURN had their turn, so with TURN it now waits 6 s. It takes 2.7 to 4.0 s.
 
 ## Phones
 
@@ -49,13 +61,20 @@ Kotlin and Swift adapters would have repeated the failover's logic twice, so the
 | `currentLocalDescription` and its three kin | Negotiation notes the descriptions after each answer |
 | `getConfiguration`; a `close` that changes the state at once | A default; a flag of the call's own |
 | `EventTarget`, `CustomEvent`, `sessionStorage`, `online` | A small emitter; memory; `networkChanged()` |
-| `import.meta` | It is in one file, which `package.json` replaces for Metro. That was not run |
+| `import.meta` | It is in one file, which `package.json` replaces for Metro. Metro 0.84 bundles the package so, and Hermes compiles the bundle. It was not run |
 | WebCrypto | Only messages need it. Writing AES-GCM in JavaScript was not considered |
 
-With cellular up all along, a fade of Wi-Fi cost 160 to 280 ms in 20 trials, on a very busy machine.
+These gaps are from a very busy machine with no added delay, in libwebrtc under Node. In the pairs of kinds that have no TURN user, an edge's death cost 40 to 112 ms.
+
+| Wi-Fi goes, and cellular is up | gap in ms |
+|---|---|
+| all along | 115 to 284, in over 40 trials |
+| since later, and the app has called `networkChanged()` | 160 to 276, in 3 |
+| since later, and it has not | 963 to 1,099, in 5 |
+| only then | 1,111 to 2,027, in 5 |
 
 **What failed.** After a restart, libwebrtc paired its new sockets with all the old candidates, and took 0.7 s to check the edge from the new interface. We guessed that those pairs were in the way, and put one new candidate in the description so that it drops them. It did, and the gap was 1,042 to 1,126 ms, against 963 to 1,099. So that was taken out again. It seems to check slowly while it takes its old pair for good.
 
-**Two false results.** The first fade cut only the downlink, since the router still forwarded. That gave 382 ms once and 2,250 once, and was not traced further. Then `networkChanged()` seemed to help in only one trial of four: on Linux, libwebrtc looks for new interfaces every 2 s, and the test had spoken sooner.
+**Three false results.** The first fade cut only the downlink, since the router still forwarded. One fade in five took 2 to 4 s, and we suspected the edge's estimates of age. Its counters showed that nothing had come from the far side: the test's server had chosen the address of the phone's gateway, and lost it in the fade. Those trials are left out above. And `networkChanged()` seemed to help in only one trial of four: on Linux, libwebrtc looks for new interfaces every 2 s, and the test had spoken sooner.
 
 **Tests.** `clients/js/test/pairs.mjs` on real stacks, and `reach.test.mjs` in virtual time.

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use daemon::{Listing, Problem, secrets};
 use turn::Terms;
 use wire::{
-    CallId, Claims, Credential, Deadline, EDGES_AT_HOME, IceKey, IceServer, Invitation, Issuer, RelayId,
-    Secret, SiteId, VideoRate,
+    CallId, Claims, Credential, Deadline, EDGES_AT_HOME, EdgeHint, IceKey, IceServer, Invitation, Issuer,
+    RelayId, Secret, SiteId, VideoRate,
 };
 
 use crate::{TurnSetup, names};
@@ -82,29 +82,44 @@ impl Mint {
             return Err(Problem::new("the token would be too long for a handshake", remedy));
         }
         let Some(key) = &self.ice_key else { return Ok(credential) };
-        let ice_servers = self.ice_servers_for(&claims);
+        let ice_servers = self.ice_servers_for(&claims, &credential.edges);
         Ok(Credential { ice_servers, ..credential.with_ice(key, &self.issuer) })
     }
 
     /// The TURN servers of a party. They reach only the fleet, and last as long as its token.
-    fn ice_servers_for(&self, claims: &Claims) -> Vec<IceServer> {
+    ///
+    /// The last of its `edges` at home come first. A party that loses its edge and its server at once is silent for seconds.
+    /// See journal/decisions/clients/one-way-to-join.md.
+    fn ice_servers_for(&self, claims: &Claims, edges: &[EdgeHint]) -> Vec<IceServer> {
         let (call, video) = (claims.leg().call, Some(claims.video_kbps));
         let terms = Terms { expires: claims.exp, deadline: claims.deadline, video, is_fleet_only: true };
         let user = claims.sub.clone().unwrap_or_else(|| format!("{:016x}/{:?}", call.0, claims.party));
-        self.ice_servers(claims.home, call, &user, terms)
+        let at_home = edges.iter().rev().map(|it| it.id).filter(|it| it.site == claims.home);
+        self.ice_servers(at_home, (claims.home, call), &user, terms)
     }
 
     /// The TURN servers of a `user` near `site`, who has no call.
     pub(crate) fn ice_servers_near(&self, site: SiteId, user: &str, terms: Terms) -> Vec<IceServer> {
         let draw = CallId::named(&self.draw_name(&[site]).0);
-        self.ice_servers(self.home(site, draw), draw, user, terms)
+        self.ice_servers([].into_iter(), (self.home(site, draw), draw), user, terms)
     }
 
-    /// Two servers, or none if the fleet has no TURN. The edges of `call` are preferred.
-    fn ice_servers(&self, home: SiteId, call: CallId, user: &str, terms: Terms) -> Vec<IceServer> {
+    /// Two servers, or none if the fleet has no TURN. Those that are `preferred` come before the edges of `call`.
+    fn ice_servers(
+        &self,
+        preferred: impl Iterator<Item = RelayId>,
+        (home, call): (SiteId, CallId),
+        user: &str,
+        terms: Terms,
+    ) -> Vec<IceServer> {
         let (Some(setup), directory) = (&self.turn, &self.listing.directory) else { return Vec::new() };
         let has_turn = |it: &RelayId| !setup.without.contains(it);
-        let relays = turn::servers_for(directory, home, call, has_turn, |it| self.is_in_service(it));
+        let usual = turn::servers_for(directory, home, call, has_turn, |it| self.is_in_service(it));
+        let mut relays = Vec::from_iter(preferred.filter(|it| has_turn(it) && self.is_in_service(it)));
+        for relay in usual {
+            relays.extend((!relays.contains(&relay)).then_some(relay));
+        }
+        relays.truncate(NEEDED);
         let floating = |it| directory.floating_for(it, call).filter(|_| !self.without_floating.contains(&it));
         let relays = Vec::from_iter(relays.into_iter().map(|it| (it, floating(it))));
         setup.servers(directory, &relays, &self.issuer.turn_name(user, terms))

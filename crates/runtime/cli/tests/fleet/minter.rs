@@ -269,7 +269,8 @@ fn a_credential_has_turn_servers_on_its_own_terms_and_gets_new_ones_when_it_is_r
     let minter = Minter::start(&fleet, "");
     let [old, _] = minter.mint(&with(ada_calls_bob(), "valid_s", json!(60)));
     for credential in [minter.renew(&old).unwrap(), old] {
-        let at_home = credential.edges.iter().take(2).map(|it| format!("turn:{}:3478", it.address.ip()));
+        let at_home =
+            credential.edges.iter().take(2).rev().map(|it| format!("turn:{}:3478", it.address.ip()));
         assert!(credential.ice_servers.iter().map(|it| it.urls[0].clone()).eq(at_home));
         let name = &credential.ice_servers[0].username;
         assert!(name.starts_with(&format!("{}v900f.", claims(&credential).exp)) && name.ends_with(":ada"));
