@@ -60,7 +60,7 @@ export class Fleet {
   #calls = 0;
 
   static async start(test) {
-    assert.equal(shell("ip -brief link").split("\n").filter((it) => it && !/^(lo|near|far)\b/.test(it)).length, 0, "run this under test/isolated");
+    assert.match(shell("ip -brief link"), /^near@far/m, "run this under test/isolated");
     const fleet = new Fleet();
     shell(`ip link add lan type bridge; ip link set lan addrgenmode none; ip link set lan address 02:00:00:00:00:01
       ip address add ${SUBNET}.1/24 dev lan; ip link set lan up; echo 1 > /proc/sys/net/ipv4/ip_forward`);
