@@ -50,7 +50,7 @@ The URL for TLS is made from the relay's `wss:` URL, since that name has the cer
 
 With 16 calls at once, all but one behind that firewall, half of them TURN users, one relay's death cost at most 243 ms. The next cost at most 361, but ended the call of a TURN user who had now lost both servers. Pages allocate again.
 
-**A firewall that closes in mid-call** took 7 s, and once 27 s. There were two faults. The edge's packets still came down, and counted as an answer, so now only answers to checks count. And ICE was restarted every 2 s, each time before the pairs with TURN had their turn, so with TURN it now waits 6 s. It takes 2.7 to 4.0 s.
+**A firewall that closes in mid-call** took 7 s, and once 27 s. There were two faults. The edge's packets still came down, and counted as an answer, so now only answers to checks count. And ICE was restarted every 2 s, each time before the pairs with TURN had their turn, so with TURN it now waits 6 s. It took 2.7 to 4.0 s in four trials. A fifth, with the machine twice as busy, took 5.4 s and so failed the long test's limit of 5 s. That stands: the direct pairs are still checked first.
 
 ## Phones
 
