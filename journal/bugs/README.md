@@ -16,7 +16,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Records](records/README.md) | 0 | 2 | 1 | 68 |
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
-| [TURN](turn/README.md) | 2 | 3 | 4 | 37 |
+| [TURN](turn/README.md) | 2 | 4 | 4 | 37 |
 | [WebRTC](webrtc/README.md) | 5 | 11 | 8 | 49 |
 
 ## Open
