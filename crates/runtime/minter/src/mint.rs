@@ -83,7 +83,9 @@ impl Mint {
         }
         let Some(key) = &self.ice_key else { return Ok(credential) };
         let ice_servers = self.ice_servers_for(&claims, &credential.edges);
-        Ok(Credential { ice_servers, ..credential.with_ice(key, &self.issuer) })
+        let serves = |relay| !self.without_floating.contains(&relay);
+        let credential = credential.with_ice(key, &self.issuer).at_floating(&self.listing.directory, serves);
+        Ok(Credential { ice_servers, ..credential })
     }
 
     /// The TURN servers of a party. They reach only the fleet, and last as long as its token.

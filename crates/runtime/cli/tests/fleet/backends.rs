@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use daemon::publish;
-use wire::{Cell, CellId, Claims, IceKey, Identity, Invitation, Issuer, Member, Rate, VideoRate};
+use wire::{Cell, CellId, Claims, Floating, IceKey, Identity, Invitation, Issuer, Member, Rate, VideoRate};
 
 use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4, repository, succeed};
@@ -18,6 +18,12 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
     let members = listing.directory.sites.values_mut().flat_map(|site| site.relays.values_mut());
     for (number, member) in (1..).zip(members) {
         member.ipv6 = (number != 2).then(|| format!("2001:db8::{number}").parse().unwrap());
+        let (second, count) = (member.ipv6.is_some(), if number <= 2 { 3 } else { 0 });
+        let floating = |last| Floating {
+            address: [127, 8, number, last].into(),
+            ipv6: second.then(|| format!("2001:db8:{number}::{last}").parse().unwrap()),
+        };
+        member.floating = (1..=count).map(floating).collect();
         member.tcp_port = (number != 3).then_some(443);
         member.web = Some(format!("wss://relay-{number}.example"));
     }
@@ -62,10 +68,14 @@ fn assert_mints_working_credentials(program: &str, script: &str) {
     let ours = issuer.mint(&directory, &invitation).map(|credential| issuer.first(credential, false));
     let ice_key = IceKey::of_fleet(&daemon::secrets::read(&fleet.shared("fleet.key")).unwrap());
     assert_eq!(theirs.each_ref().map(|it| it.spares.len()), [16, 0]);
+    assert!(theirs[1].ice.as_ref().unwrap().candidates[0].contains(" 127.8."));
     for (theirs, ours) in theirs.iter().zip(&ours) {
         assert_eq!((&theirs.edges, &theirs.spares), (&ours.edges, &ours.spares));
         assert_eq!(Claims { exp, ..claims(&theirs.token) }, claims(&ours.token));
-        assert_eq!(theirs.ice, theirs.clone().with_ice(&ice_key, &issuer).ice);
+        assert_eq!(
+            theirs.ice,
+            theirs.clone().with_ice(&ice_key, &issuer).at_floating(&directory, |_| true).ice
+        );
     }
 }
 

@@ -24,7 +24,7 @@ fn seven_stacks_carry_audio_video_and_data_by_ice_and_by_turn() {
 
 #[test]
 fn unchanged_stacks_outlive_their_relay_at_a_floating_address_of_both_families() {
-    assert_passes("floating", "--short --ipv6 --rounds 1 --faults kill,cut --calls pion/turn");
+    assert_passes("floating", "--short --ipv6 --rounds 1 --faults kill,cut --calls pion/turn,pion/ice");
 }
 
 #[test]

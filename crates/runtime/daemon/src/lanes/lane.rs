@@ -8,6 +8,7 @@ use wire::framing::is_tunnelled;
 use wire::{Instant, Outbox, Span};
 
 use super::busy::{Busy, thread_time};
+use super::floating::{Floated, passes};
 use super::io::Io;
 use super::spool::{Spool, arrivals};
 use super::{LaneHandle, Plan, Services, Traffic};
@@ -37,13 +38,12 @@ pub(crate) struct Lane {
     tunnel: Port,
     /// Its part of the TURN server, if there is one.
     pub turn: Option<crate::turn::Worker>,
-    /// To and from the thread of the floating addresses, once the relay has any.
-    pub(super) feed: Option<crate::floating::Feed>,
+    pub(super) floated: Option<Floated>,
     traffic: Traffic,
     me: wire::Lane,
     /// Of all the relay's lanes, this one included.
     lane_handles: Arc<[LaneHandle]>,
-    services: Services,
+    pub(super) services: Services,
     plan: Plan,
 }
 
@@ -64,7 +64,7 @@ impl Lane {
             spool: Spool::default(),
             tunnel,
             turn: None,
-            feed: None,
+            floated: None,
             traffic: Traffic::default(),
             me,
             lane_handles,
@@ -132,14 +132,20 @@ impl Lane {
                 received += 1;
                 self.traffic.received_bytes += datagram.len() as u64;
             };
+            let passes = |datagram: &(_, _, &mut [u8])| passes(&mut self.floated, datagram);
             if let Some(batch) = &mut spooled {
-                self.relay.handle_datagrams(read, batch.datagrams().inspect(&mut count));
+                self.relay.handle_datagrams(read, batch.datagrams().inspect(&mut count).filter(passes));
             } else if let Some(batch) = &mut fresh {
-                self.relay.handle_datagrams(read, arrivals(batch.datagrams(), clock).inspect(&mut count));
+                self.relay.handle_datagrams(
+                    read,
+                    arrivals(batch.datagrams(), clock).inspect(&mut count).filter(passes),
+                );
                 self.traffic.received_by_xdp += batch.kernel.by_xdp() as u64;
             }
+            let is_emptied = fresh.is_some_and(|batch| !batch.is_full());
+            self.handle_stun(read);
             let now = clock.now();
-            if fresh.is_some_and(|batch| !batch.is_full()) && now - asked < STALE_AFTER {
+            if is_emptied && now - asked < STALE_AFTER {
                 break now;
             }
             if now >= began + MAX_READ_TIME {
