@@ -9,8 +9,8 @@ import threading
 ALL_PROTOCOLS, SO_TIMESTAMPNS, UDP = 3, 35, 17
 DATA_INDICATION, DATA = b"\x00\x17", b"\x00\x13"
 
-# The length of the packets of turnutils_uclient, which are not RTP.
-UCLIENT_BYTES = 171
+# The length of the packets of turnutils_uclient, which are not RTP, and the port of the peer that echoes them.
+UCLIENT_BYTES, ECHO_PORT = 171, 3480
 
 # A packet of audio is over 400 ms old if so many later ones have come before it.
 LATE_PACKETS = 20
@@ -47,11 +47,11 @@ class Sniffer:
             if kind != socket.PACKET_HOST or not device.startswith("to-") or len(packet) < header + 20 or packet[protocol] != UDP:
                 continue
             (seconds, nanoseconds), port, body = struct.unpack("qq", stamp), packet[header + 2 : header + 4], packet[header + 8 :]
-            body = unwrapped(body)
+            body = body if int.from_bytes(port) == ECHO_PORT else unwrapped(body)
             if len(body) >= 12 and body[0] >> 6 == 2 and not 192 <= body[1] < 224 and len(body) != UCLIENT_BYTES:
                 stream = (port, body[8:12])
             elif len(body) == UCLIENT_BYTES:
-                stream = (port, body[8:12]) if (port, body[8:12]) in self.owners else (port, None)
+                stream = (port, body[8:12]) if (port, body[8:12]) in self.owners else (packet[header : header + 4], None)
             else:
                 continue
             self.owners.setdefault(stream, (self.title, "down" if device.startswith("to-london") else "up"))
