@@ -29,7 +29,10 @@ fn unchanged_stacks_outlive_their_relay_at_a_floating_address_of_both_families()
 
 #[test]
 fn the_example_hook_moves_a_floating_address_on_two_routers() {
-    assert_passes("floating", "--short --hook --two-routers --rounds 1 --faults kill --calls uclient/turn,uclient/direct");
+    assert_passes(
+        "floating",
+        "--short --hook --two-routers --rounds 1 --faults kill --calls uclient/turn,uclient/direct",
+    );
 }
 
 #[test]
