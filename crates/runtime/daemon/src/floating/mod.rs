@@ -175,6 +175,17 @@ pub(crate) async fn keep(node: &Node) {
     }
 }
 
+/// A relay that has been removed keeps its last directory, and its siblings no longer answer it. It must not take them for dead.
+pub(crate) fn resign_if_removed(node: &Node) {
+    if let Some(Running { driver, .. }) = node.floats.running.get().filter(|_| is_removed(node)) {
+        driver.tell(|driver, _| driver.addresses.set_fit(false));
+    }
+}
+
+fn is_removed(node: &Node) -> bool {
+    node.spread.has_removed(node.settings().member().exchange_key)
+}
+
 /// A relay is fit from when it is first ready. A new site leader makes it unready for a moment, just when it is needed.
 async fn follow_fitness(node: &Node, driver: &Remote) {
     let (mut has_been_ready, mut last_served) = (false, None);
@@ -183,7 +194,11 @@ async fn follow_fitness(node: &Node, driver: &Remote) {
         let lanes = node.lanes.ask(|lane, _| (lane.relay.is_ready(), lane.relay.is_in_touch())).await;
         let lanes = lanes.unwrap_or(vec![(false, false)]);
         has_been_ready |= lanes.iter().all(|it| it.0);
-        let is_fit = has_been_ready && lanes[0].1 && !node.is_stopping() && !node.floats.has_problem();
+        let is_fit = has_been_ready
+            && lanes[0].1
+            && !node.is_stopping()
+            && !is_removed(node)
+            && !node.floats.has_problem();
         let review = move |driver: &mut Driver, now| {
             driver.addresses.set_fit(is_fit && driver.failure.is_none());
             driver.addresses.status(now)
