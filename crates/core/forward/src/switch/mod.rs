@@ -47,6 +47,9 @@ pub struct Switch<'a> {
 impl Switch<'_> {
     pub fn send_signal(&mut self, now: Instant, to: To, signal: Signal) {
         let me = self.view.me;
+        if matches!(to, To::Routed(site, Address::Relay(index)) if me == RelayId { site, index }) {
+            return self.out.inbox.push_back(Envelope { from: me, signal, lane: self.view.lane });
+        }
         let (address, path) = self.route(to);
         let mut header = Header::new(Kind::Signal, address, path);
         header.class =

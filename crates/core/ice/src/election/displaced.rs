@@ -49,15 +49,15 @@ impl Session {
     }
 
     pub(super) fn is_displaced(&self, shared: &Shared, relay: RelayId) -> bool {
-        shared.directory.is_near(self.claims.homes[0], self.leg().call, relay)
-            && !self.candidates(shared).contains(&relay)
+        !self.candidates(shared).contains(&relay)
+            && shared.directory.is_near(self.claims.homes[0], self.leg().call, relay)
     }
 
     /// The candidates, and the relays of their sites that may have been displaced.
     fn possible_candidates(&self, shared: &Shared) -> Vec<RelayId> {
         let (directory, home, call) = (&shared.directory, self.claims.homes[0], self.leg().call);
         if !directory.sites.contains_key(&home) {
-            return self.candidates(shared);
+            return self.candidates(shared).into_owned();
         }
         let relays = directory.edge_sites(home, call).flat_map(|site| directory.relays_at(site));
         relays.filter(|&relay| directory.is_near(home, call, relay)).collect()
@@ -67,7 +67,7 @@ impl Session {
     pub(super) fn possible_edges(&self, shared: &Shared) -> Vec<RelayId> {
         match self.election.lead.is_none() && (self.is_expired || self.is_displaced(shared, shared.me)) {
             true => self.possible_candidates(shared),
-            false => self.candidates(shared),
+            false => self.candidates(shared).into_owned(),
         }
     }
 

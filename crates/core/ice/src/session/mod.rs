@@ -53,6 +53,8 @@ const CONSENT_REVIEW: Span = Span::from_secs(1);
 pub struct Shared {
     pub me: RelayId,
     pub directory: Arc<Directory>,
+    /// How often that has changed. It wraps.
+    pub directories: u32,
     pub liveness: Liveness,
     pub custody: Custody,
     pub succession: Succession,
@@ -372,7 +374,7 @@ impl Session {
             return None;
         }
         self.media.release_reordered(now, self.paths.best(now).map(|path| shared.sender(now, path.address)));
-        if !self.election.is_edge() {
+        if !self.election.is_edge() && !self.election.is_standby(shared.me) {
             self.media.drop_idle_downlink(now);
         }
         while let Some((media, packet)) = self.media.release_shaped(now) {
