@@ -10,10 +10,10 @@ fn run(calls: u32, fault: &str, siblings: Option<&str>) -> Report {
     let absent =
         (1..4).map(|it| format!("{{ at_s = 0, kind = 'crash', target = 'london/{it}', for_s = 4.5 }},"));
     let harms = siblings.iter().flat_map(|harm| {
-        (1..4).map(move |it| format!("{{ at_s = 13.001, target = 'london/{it}', {harm} }},"))
+        (1..4).map(move |it| format!("{{ at_s = 12.999, target = 'london/{it}', {harm} }},"))
     });
     let text = format!(
-        "duration_s = 17\nfault = [{} {{ at_s = 13, target = 'london/0', {fault} }}, {}]\n\
+        "duration_s = 17\nfault = [{} {} {{ at_s = 13, target = 'london/0', {fault} }}]\n\
          [world]\nsites = ['london', 'paris', 'madrid']\nrelays_per_site = 2\nrelay_mbps = 10000\nlink_mbps = 10000\n\
          host_scale = 0.1\nsite = [{{ name = 'london', relays = 4, lanes = [8, 1, 1, 1] }}]\n\
          [[calls]]\nname = 'local'\ncount = {calls}\nfrom = 'london'\nto = 'london'\nclient = 'webrtc'\n\
@@ -25,7 +25,7 @@ fn run(calls: u32, fault: &str, siblings: Option<&str>) -> Report {
     let policy = Policy { most_busy: f64::INFINITY, ..Policy::default() };
     let (run, recordings) = meshline_sim::run(&scenario, policy, 1, &mut ());
     let report = check::judge(&run, &recordings);
-    assert_eq!(report.faults[3].calls_hit as u32, calls, "{report}");
+    assert_eq!(report.faults.last().unwrap().calls_hit as u32, calls, "{report}");
     assert!(report.broken.is_empty() && report.all.media.webrtc_repeats == 0, "{report}");
     report
 }
@@ -44,7 +44,6 @@ fn they_stay_usable_when_it_only_stalls_and_is_back_in_the_middle_of_the_takeove
     assert!(report.faults[3].usable_share >= Some(0.99), "{report}");
 }
 
-/// The parties' answers then wait for longer than any that a relay believes after a pause.
 #[test]
 fn they_are_heard_within_the_second_though_the_siblings_are_starved_just_then() {
     let report = run(200, "kind = 'crash'", Some("kind = 'starve', core_share = 0.3, for_s = 0.35"));

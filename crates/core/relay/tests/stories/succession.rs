@@ -105,3 +105,27 @@ fn an_overloaded_edge_that_hears_no_relay_does_not_keep_its_parties_by_saying_th
     assert!(calls.iter().all(|call| edge_of(&mut world, call[0]) != EDGE));
     assert!(longest_gap(&mut world, &calls) < Span::from_secs(1));
 }
+
+/// After a pause such a packet would not show where its party sends now.
+#[test]
+fn media_that_has_waited_150_ms_wins_a_bid_only_in_a_backlog() {
+    for has_backlog in [true, false] {
+        let (mut world, calls) = crowd(3, 1);
+        let party = calls[0][0];
+        world.broken_paths.insert([party, address(STANDBY)]);
+        world.tap = Some(Vec::new());
+        world.kill(address(EDGE));
+        fall_behind(&mut world, STANDBY, ms(300));
+        if has_backlog {
+            overload(&mut world, STANDBY);
+        }
+        world.run(ms(5));
+        let is_answer = |(from, to, bytes): &(_, _, Vec<u8>)| {
+            (*from, *to) == (party, address(STANDBY)) && bytes[0] >= 128
+        };
+        let (.., mut media) = world.tap.take().unwrap().into_iter().find(is_answer).unwrap();
+        let (now, before) = (world.now, takeovers(&mut world, STANDBY));
+        world.relay(STANDBY).handle_waited(now, now - ms(150), party, &mut media);
+        assert_eq!(takeovers(&mut world, STANDBY) - before, u64::from(has_backlog));
+    }
+}
