@@ -63,6 +63,7 @@ Each row turns one part off. These are single runs of the simulator. Each cell h
 | offers go slowly, to one relay | 100; 162, with 8% more signals | 71; 1,630, with 42% more | 26; 599 | |
 | a bid is not repeated into the backlog | 100; 164 | 70; 1,365 | 55; 687 | 0; 779, with 55% more bids |
 
+In the last column, a world that differed only slightly showed no gain from winning a bid in a backlog: it depends on whether the wait passes 120 ms before the last answer is read.
 Without the message, owed leads are far worse than none: 3,449 takeovers for 1,200 parties. With all on there are 1,200 in each of the first three columns.
 In the first 400 ms the siblings sent 4.0 signals for each party, against 13.2. Three of the four are between the call's two legs.
 
@@ -84,6 +85,38 @@ A stall costs more than a death, since the edge comes back, forwards all that it
 - **A relay that hears nothing** takes all its siblings for dead, is behind for that reason, and could keep them from its parties. So it sends the message only to siblings that it takes for alive.
 - **For ever.** The first version began the 5 s again at each takeover. Ordinary hand-overs at an overloaded relay would have held its successors back without end. Now only a sibling's failure or restart begins them.
 - **A relay of `6a4c57e6`** drops both new messages. As a later successor it bids 150 ms after its verdict, unless its lead has come. A standby sends about 1,000 parties' leads in that time if it has no backlog, so beyond that some are taken twice, as they were before.
+  On real processes with 1,000 calls, one or three of the four relays ran `a9bb70db`, whose election is the same. 99.9 and 100% stayed usable, and no packet came twice.
+
+## That nothing else is worse
+
+`sim compare` against `a9bb70db`, with seeds from 8,400,000, found no difference beyond noise. In 100 seeds of the WebRTC sweep 53.7% of the calls hit were usable, against 54.1, and six seeds failed on each side. In 100 with severed relays every figure was the same.
+
+## What a party costs
+
+These are µs for each party at all three siblings together, from their verdicts until 95% of the parties are attached. They are from `perf` on real processes, with 1,000 calls, three runs in turn, **on a loaded machine**.
+Media and the kernel's sending are left out. The first column also leaves out its lending, and the signals that came after that time.
+
+| | before | with the rules above | and the changes below |
+|---|---|---|---|
+| verdict and bid | 1.4, 0.8, 1.2 | 1.2, 1.2, 1.1 | 1.0, 1.4, 1.0 |
+| become the edge | 1.8, 1.9, 1.7 | 2.1, 2.7, 3.8 | 1.2, 1.2, 1.2 |
+| open the ticket, build the leg | 5.9, 4.9, 7.2 | 8.2, 7.5, 9.4 | 4.7, 6.4, 5.6 |
+| signals | 9.2, 7.7, 16.5 | 8.0, 6.2, 5.7 | 4.0, 5.2, 2.7 |
+| timers | 1.4, 1.0, 2.6 | 2.0, 2.4, 2.9 | 1.1, 0.9, 0.6 |
+| page faults | 3.0, 3.6, 3.6 | 2.5, 2.5, 1.9 | 2.1, 2.4, 2.2 |
+| **all** | **23, 20, 33** | **24, 23, 25** | **14, 18, 13** |
+
+The aim was 10, and is missed. A run has about 200 samples, and nothing in the middle column's third row had changed, so that row shows the noise. The four changes were measured only together, but each has its own row:
+
+| change | row |
+|---|---|
+| A session keeps its list of candidates. A takeover made that three times, and each ranks every relay of three sites. It was all of a party's work that grew with the site | become the edge |
+| A signal to the relay itself is not encoded. That helps only where both parties have one edge, as in this benchmark | signals |
+| A relay that is behind first looks at a new party after 100 ms, and not at once | timers |
+| The standby allocates the downlink when it hears that it is the standby | page faults: no gain is shown |
+
+**A takeover still allocates:** the leg, its uplink, the lists of digests, and each signal. The leg is not built ahead, since it depends on the link state and on the other party's edge at that moment.
+The ticket could be opened ahead, which is about a third of the leg's instructions. But every takeover gives the next standby a new ticket, so that work would only move to the time when the site is catching up.
 
 ## What is left
 
