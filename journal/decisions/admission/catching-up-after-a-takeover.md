@@ -113,9 +113,9 @@ The aim was 10, and is missed. A run has about 200 samples, and nothing in the m
 | A session keeps its list of candidates. A takeover made that three times, and each ranks every relay of three sites. It was all of a party's work that grew with the site | become the edge |
 | A signal to the relay itself is not encoded. That helps only where both parties have one edge, as in this benchmark | signals |
 | A relay that is behind first looks at a new party after 100 ms, and not at once | timers |
-| The standby allocates the downlink when it hears that it is the standby | page faults: no gain is shown |
+| The standby allocates the downlink when it hears that it is the standby | page faults. No gain showed, and every standby would pay the memory, so it was taken out again. It is in "Keep a party's candidates and its standby's downlink ready for a takeover" |
 
-**A takeover still allocates:** the leg, its uplink, the lists of digests, and each signal. The leg is not built ahead, since it depends on the link state and on the other party's edge at that moment.
+**A takeover still allocates:** the leg, its uplink, the downlink, the lists of digests, and each signal. The leg is not built ahead, since it depends on the link state and on the other party's edge at that moment.
 The ticket could be opened ahead, which is about a third of the leg's instructions. But every takeover gives the next standby a new ticket, so that work would only move to the time when the site is catching up.
 
 ## What is left

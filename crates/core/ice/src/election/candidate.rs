@@ -159,9 +159,6 @@ impl Session {
             // A relay that loses packets takes its healthy siblings for dead, and bids for their parties.
             self.election.timers.set(Timer::Turn, Some(now + TURN));
         }
-        if self.election.is_standby(shared.me) {
-            self.media.prepare_downlink(self.claims.deadline);
-        }
         match self.watch(shared) {
             // A later successor can wait for the trunk's own slow probes.
             Some((Watched::Sibling(_), 1..)) | None => {}

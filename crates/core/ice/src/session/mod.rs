@@ -374,7 +374,7 @@ impl Session {
             return None;
         }
         self.media.release_reordered(now, self.paths.best(now).map(|path| shared.sender(now, path.address)));
-        if !self.election.is_edge() && !self.election.is_standby(shared.me) {
+        if !self.election.is_edge() {
             self.media.drop_idle_downlink(now);
         }
         while let Some((media, packet)) = self.media.release_shaped(now) {

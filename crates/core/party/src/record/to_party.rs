@@ -127,11 +127,6 @@ impl MediaRecord {
         self.reordered_until = downlink.resequencer.deadline();
     }
 
-    /// Allocates what only an edge needs, so that a takeover need not.
-    pub fn prepare_downlink(&mut self, deadline: Deadline) {
-        downlink_in(&mut self.downlink, deadline);
-    }
-
     /// Frees what only an edge needs, once no copy could still be in time.
     pub fn drop_idle_downlink(&mut self, now: Instant) {
         self.downlink.take_if(|it| it.is_idle(now));
