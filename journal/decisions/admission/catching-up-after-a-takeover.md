@@ -118,6 +118,17 @@ The aim was 10, and is missed. A run has about 200 samples, and nothing in the m
 **A takeover still allocates:** the leg, its uplink, the downlink, the lists of digests, and each signal. The leg is not built ahead, since it depends on the link state and on the other party's edge at that moment.
 The ticket could be opened ahead, which is about a third of the leg's instructions. But every takeover gives the next standby a new ticket, so that work would only move to the time when the site is catching up.
 
+## At full size
+
+`bench big` on 32 cores, with the rules above and without the changes for speed. **All four runs were invalid:** the host took 8 to 17 cores where that is known, and calls had gaps of 1 to 6 s before the fault.
+
+| | admitted | usable of those hit, % | gap in ms: median; longest | |
+|---|---|---|---|---|
+| a site of four | 13,820 | 1.3 | 431; 5,397 | the host took 16.6 cores |
+| the same | 15,993 | 93.5 | 135; 241 | its verdict was not kept. The victim had 87% of the calls |
+| the same, `--stall` | 21,659 | 33.9 | 145; 9,175 | 8.4 cores |
+| a site of two, `--admit-all` | 22,222 | 0 | 404; 1,727 | 8.6 cores |
+
 ## What is left
 
 - A lane with a backlog sends each party five challenges a second, which is about 8% of its time in the simulator. Its own backlog counts in the echoes' round trips, so packets seem to have waited on the last mile. That is a rule about ages, and was left alone.
