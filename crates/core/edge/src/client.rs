@@ -154,7 +154,7 @@ impl ClientSession {
     }
 
     /// The only way to change its pass, so that its leg always has the same.
-    fn set_pass(&mut self, pass: Pass) {
+    pub(super) fn set_pass(&mut self, pass: Pass) {
         self.pass = pass;
         self.call_leg.iter_mut().for_each(|it| it.pass = pass);
     }
@@ -203,15 +203,20 @@ impl ClientSession {
         if self.is_void(cx) || cx.flows.get(&self.pass.leg).is_some_and(|flow| flow.id == self.id) {
             return None;
         }
-        if let Some(link) = self.describe_path(cx, None) {
-            cx.out.tell_caller(self.id, Down::Away { link });
-        }
-        if self.pass.is_away(cx) {
-            cx.out.messages.push_back(Message::ShareLink(self.id, self.pass.homes[0]));
-        }
-        cx.flows.at_mut(self.id)?.is_guest = !self.pass.homes.contains(&cx.view.me.site);
+        self.note_way_home(cx);
         let crosses_link = self.pass.is_away(cx);
         cx.flows.open(cx.now, self.id, crosses_link)
+    }
+
+    /// Tells the forwarding plane whether the caller's packets cross the link to its home.
+    pub(super) fn note_way_home(&self, cx: &mut Context) {
+        if let Some(link) = self.describe_path(cx, None) {
+            cx.out.tell_caller(self.id, Down::Away { link });
+            cx.out.messages.push_back(Message::ShareLink(self.id, self.pass.homes[0]));
+        }
+        if let Some(flow) = cx.flows.at_mut(self.id) {
+            flow.is_guest = !self.pass.homes.contains(&cx.view.me.site);
+        }
     }
 
     /// Tells the caller's trunk what is known of its path. If the caller is away from home, returns

@@ -25,7 +25,7 @@
 //! - `place_at_home`: what such a caller keeps of its home site, or must ask for before it goes there
 //! - `way_back`: what a displaced leg claims of the path that it had
 //! - `fallback_site`: where a caller should go if its site goes dark
-//! - `webrtc`: legs of stock WebRTC clients
+//! - `webrtc`, `home`: legs of stock WebRTC clients, and a change of their home site
 //! - `embedded`: legs of the relay's own TURN server
 //! - `standby_watch`: telling callers that their edge has failed
 //! - `history`: a leg's moves and the quality of its media, for the call's record
@@ -56,6 +56,7 @@ mod fallback_site;
 mod flow;
 mod goodbyes;
 mod history;
+mod home;
 mod island;
 mod orphans;
 mod pass;

@@ -57,6 +57,13 @@ impl PlaceAtHome {
             wanted_at: now,
         }
     }
+
+    /// Stops keeping it.
+    pub fn give_up(self, cx: &mut Context, home: SiteId) {
+        if self.kept != Load::default() {
+            cx.edge_state.local_reservations.keep_at_home(home, self.kept, Load::default());
+        }
+    }
 }
 
 impl Edge {

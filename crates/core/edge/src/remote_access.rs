@@ -66,6 +66,11 @@ impl RemoteAccess {
         self.tenure.held(self.request.reservation())
     }
 
+    /// Notes that an admitted call's media has been crossing the link all along. Its request then gives way to none.
+    pub fn note_use(&mut self, now: Instant) {
+        (self.request.requester, self.next_request) = (Requester::Stranded, now);
+    }
+
     /// The request for `video`, in exchange for what it holds.
     fn request_for(&self, video: VideoRate) -> ReservationRequest {
         ReservationRequest {
@@ -245,7 +250,9 @@ impl CallLeg {
 
     pub fn end_remote_access(&mut self, cx: &mut Context) {
         self.release_remote_access(cx);
-        self.remote_access = None;
+        if let Some(remote_access) = self.remote_access.take() {
+            remote_access.place.give_up(cx, self.pass.homes[0]);
+        }
         self.claim_way_in(cx);
         self.way_in = Default::default();
     }

@@ -2,7 +2,7 @@
 
 use trunk::AccessId;
 use wire::access::Up;
-use wire::{IceClaims, Instant, Leg, UserId};
+use wire::{IceClaims, Instant, Leg, SiteId, UserId};
 
 use super::client::Stay;
 use super::{ClientSession, Edge};
@@ -25,6 +25,12 @@ impl Edge {
     pub fn on_webrtc_renewal(&mut self, now: Instant, parts: &mut Parts, claims: IceClaims) {
         if let Some(id) = session_of(parts, claims.leg) {
             self.with(now, parts, id, |client, cx| client.renew(cx, claims));
+        }
+    }
+
+    pub fn on_webrtc_home(&mut self, now: Instant, parts: &mut Parts, leg: Leg, home: SiteId) {
+        if let Some(id) = session_of(parts, leg) {
+            self.with(now, parts, id, |client, cx| client.set_home(cx, home));
         }
     }
 

@@ -2,10 +2,9 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use serde::ser::SerializeStruct;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use wire::access::{Epoch, Reason, Refusal, Ticket};
-use wire::{Instant, Lane, Leg, RelayId, Span, VideoRate};
+use wire::{Instant, Lane, Leg, RelayId, SiteId, Span, VideoRate};
 
 use crate::liveness::Watched;
 
@@ -22,8 +21,11 @@ pub enum Message {
         #[serde(default)]
         heard_at: Option<IpAddr>,
         /// The ports from which it hears it at that address.
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        #[serde(default)]
         ports: Vec<u16>,
+        /// Its RTT to that address.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        round_trip: Option<Span>,
     },
     /// Who the party's edge is.
     Lead {
@@ -173,7 +175,7 @@ pub struct OwnPassword {
 }
 
 /// An edge's announcement that it carries a party, with all that a successor needs.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lead {
     /// The edge.
     pub edge: RelayId,
@@ -191,27 +193,9 @@ pub struct Lead {
     /// The party is on a floating address, which a sibling of the edge would take over with no bid.
     #[serde(default)]
     pub has_heir: bool,
-}
-
-/// Leaves out the last fields while they have their defaults. Fields are known by their place, so no earlier one can be.
-impl Serialize for Lead {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let has_repeats = self.has_heir || self.repeats_within != Span::ZERO;
-        let mut fields =
-            serializer.serialize_struct("Lead", 5 + usize::from(has_repeats) + usize::from(self.has_heir))?;
-        fields.serialize_field("edge", &self.edge)?;
-        fields.serialize_field("epoch", &self.epoch)?;
-        fields.serialize_field("revision", &self.revision)?;
-        fields.serialize_field("successors", &self.successors)?;
-        fields.serialize_field("admission", &self.admission)?;
-        if has_repeats {
-            fields.serialize_field("repeats_within", &self.repeats_within)?;
-        }
-        if self.has_heir {
-            fields.serialize_field("has_heir", &true)?;
-        }
-        fields.end()
-    }
+    /// The site that is nearest to the party, if that is not the one that the backend guessed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub home: Option<SiteId>,
 }
 
 impl Lead {

@@ -14,6 +14,8 @@ pub enum Action {
     Arrived(IceClaims),
     /// The party has shown another credential, which counts from now on.
     Renewed(IceClaims),
+    /// This site has been measured to be the nearest to the party.
+    Home(Leg, SiteId),
     /// The party has shown the credential of this user, who is now denied.
     Denied(Leg, UserId),
     /// Note for the operator why the party is not served.

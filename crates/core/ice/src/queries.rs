@@ -36,7 +36,7 @@ impl Agent {
     /// Whether a relay at its home site hears the party of `leg`, whose edge this relay is.
     pub fn is_heard_at_home(&self, now: Instant, leg: Leg) -> bool {
         let session = self.sessions.of(leg).map(|slot| &self.sessions[slot]);
-        session.is_some_and(|it| it.election.has_offer_from(now, it.claims.homes[0]))
+        session.is_some_and(|it| it.election.has_offer_from(now, it.home()))
     }
 
     /// The RTT to the party of `leg`, if it has been heard recently.

@@ -96,6 +96,7 @@ impl Relay {
             }
             Some(Action::Troubled(leg, user, trouble)) => parts.out.note_trouble(now, leg, user, trouble),
             Some(Action::Renewed(claims)) => edge.on_webrtc_renewal(now, parts, claims),
+            Some(Action::Home(leg, home)) => edge.on_webrtc_home(now, parts, leg, home),
             Some(Action::Denied(leg, user)) => edge.on_webrtc_denial(now, parts, leg, user),
             Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, parts, leg, signal),
             Some(Action::Release(media, packet)) => edge.on_webrtc_media(now, parts, media, &packet),

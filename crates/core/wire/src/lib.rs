@@ -76,6 +76,10 @@ pub const LIFETIME: Span = Span::from_millis(400);
 /// detection takes 30. Packets are rerouted at once, but nothing that is slow to undo happens before this.
 pub const STALL: Span = Span::from_millis(120);
 
+/// A site becomes a party's home if it is nearer than the backend's guess by this much round trip. The guess is kept
+/// otherwise, because more of its relays are named.
+pub const WORTH_A_CHANGE: Span = Span::from_millis(5);
+
 /// The greatest age at which a packet is sure to be delivered. The rest of its lifetime covers timestamp error.
 pub const MAX_AGE: Span = Span(LIFETIME.0 - Span::from_millis(4).0);
 

@@ -8,10 +8,7 @@
 
 use std::net::SocketAddr;
 
-use wire::{EdgeHint, Instant, Outbox, SiteId, Span};
-
-/// A site must be nearer by this much round trip. The guess is kept otherwise, because more of its relays are named.
-const WORTH_A_CHANGE: Span = Span::from_millis(5);
+use wire::{EdgeHint, Instant, Outbox, SiteId, Span, WORTH_A_CHANGE};
 
 /// Each round begins when the guessed home has answered the last, so one stall there can spoil only one of them.
 const ROUNDS: u32 = 3;

@@ -6,7 +6,7 @@ use wire::{Instant, RelayId, Span};
 
 use super::{NUDGE, OFFER_INTERVAL, Period, Role, SETTLED, Suspicion, TURN, Timer};
 use crate::liveness::PING_INTERVAL;
-use crate::path::CHECK_INTERVAL;
+use crate::path::{CHECK_INTERVAL, Path};
 use crate::session::{Session, Shared};
 use crate::{Action, Lead, Message, Watched};
 
@@ -79,7 +79,8 @@ impl Session {
     fn send_offer(&mut self, now: Instant, shared: &mut Shared, addressees: Vec<RelayId>) {
         let (me, heard_at) = (shared.me, self.name_address(now));
         let ports = heard_at.into_iter().flat_map(|address| self.paths.usable_ports(now, address)).collect();
-        let offer = Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at, ports };
+        let round_trip = self.paths.peek_best(now).filter(|it| Some(it.ip()) == heard_at).map(Path::round_trip);
+        let offer = Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at, ports, round_trip };
         addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
     }
 

@@ -98,7 +98,7 @@ impl Session {
     /// Tells a candidate of a change, when there is time. An edge that is away from the party's home tells it at once,
     /// since its rivals are at other sites, where no [`Message::CatchingUp`] goes.
     pub(super) fn update(&mut self, shared: &mut Shared, to: RelayId) {
-        if shared.me.site != self.claims.homes[0] || self.election.ticket().is_none() {
+        if shared.me.site != self.home() || self.election.ticket().is_none() {
             return self.send_lead(shared, to, false);
         }
         if self.election.owed.is_empty() {

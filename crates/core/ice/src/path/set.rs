@@ -287,6 +287,11 @@ impl Paths {
         (path.is_sent_on(now) && !path.may_be_anothers(now)).then_some(path.address)
     }
 
+    /// The IP address from which the party's media last came.
+    pub fn source_ip(&self) -> Option<IpAddr> {
+        self.source.map(|(address, _)| address.ip().to_canonical())
+    }
+
     /// When the party's media last came, or else zero.
     pub fn last_media(&self) -> Instant {
         self.source.map_or(Instant(0), |(_, at)| at)

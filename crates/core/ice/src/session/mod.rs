@@ -165,6 +165,8 @@ pub struct Session {
     pub is_expired: bool,
     /// The relay has been told of it.
     pub is_announced: bool,
+    /// The site that the relay takes for its home.
+    pub told_home: SiteId,
     /// The false claims to its stream from unknown addresses, since its last check.
     pub wrong_guesses: u8,
     pub rebinding: Option<Box<Rebinding>>,
@@ -211,6 +213,7 @@ impl Session {
             is_sidecar: false,
             is_expired: false,
             is_announced: false,
+            told_home: claims.homes[0],
             wrong_guesses: 0,
             rebinding: None,
             newcomer: None,
@@ -248,7 +251,7 @@ impl Session {
     }
 
     fn is_away(&self, shared: &Shared) -> bool {
-        shared.me.site != self.claims.homes[0]
+        shared.me.site != self.home()
     }
 
     /// How much more than half of the RTT is counted in the age of a packet from the party, and of one for it.
@@ -384,6 +387,7 @@ impl Session {
             return Some(self.media.deadline().min(now + LOOK_EVERY));
         }
         self.run_timers(now, shared)?;
+        self.tell_home(shared);
         Some(self.deadline().min(end).min(self.renew_consent(now, shared)))
     }
 

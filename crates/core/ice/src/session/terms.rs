@@ -11,7 +11,7 @@ impl Session {
         Terms {
             leg: self.leg(),
             flow: self.flow,
-            home: self.claims.homes[0],
+            home: self.home(),
             link: self.is_away(shared).then_some(self.link),
             deadline: self.claims.deadline,
             video_limit: self.claims.video_limit,

@@ -1,0 +1,68 @@
+//! A party's home: the nearest of its credential's sites, which its candidates measure, since the backend can only guess.
+//!
+//! Each offer has the candidate's RTT to the party. If that is clearly less than the edge's own, the edge's lead names
+//! that site as the party's home. The party is then *away*, like one whose site has failed: its last mile counts on the
+//! link between the two sites, and it is moved home.
+
+use wire::{Instant, SiteId, Span, WORTH_A_CHANGE};
+
+use super::Offer;
+use crate::Action;
+use crate::session::{Session, Shared};
+
+impl Session {
+    /// The site that was measured to be nearest, or else the backend's guess.
+    pub fn home(&self) -> SiteId {
+        self.measured_home().unwrap_or(self.claims.homes[0])
+    }
+
+    fn measured_home(&self) -> Option<SiteId> {
+        self.election.lead.as_ref()?.home
+    }
+
+    /// As the edge, makes another site the party's home if it is nearer.
+    ///
+    /// A candidate has few samples, and one may have met a queue. So an offer can show that its site is near, but never
+    /// that it is far, and a party that a failure has driven away keeps its home.
+    pub(super) fn review_home(&mut self, now: Instant, shared: &mut Shared) {
+        let (here, home) = (shared.me.site, self.home());
+        let Some(own) = self.own_round_trip(now).filter(|_| shared.backlog.is_none()) else { return };
+        let offers = self.election.offers.iter().filter(|it| it.from.site != here);
+        let nearest = offers.filter_map(|it| Some((self.measured_by(it)?, it.from.site))).min();
+        let Some((round_trip, site)) = nearest.filter(|&(it, _)| it + WORTH_A_CHANGE < own) else { return };
+        let is_nearer = home == here || self.distance_to(home).is_some_and(|it| round_trip + WORTH_A_CHANGE < it);
+        let guess = self.claims.homes[0];
+        if is_nearer && shared.directory.edge_sites(guess, self.leg().call).any(|it| it == site) {
+            let Some(lead) = self.own_lead() else { return };
+            (lead.home, lead.revision) = (Some(site).filter(|&it| it != guess), lead.revision + 1);
+            lead.successors.clone().into_iter().for_each(|to| self.send_lead(shared, to, false));
+        }
+    }
+
+    /// The least RTT from a `site` to a party whose home was measured. For any other, the directory knows the order better.
+    pub(super) fn distance_to(&self, site: SiteId) -> Option<Span> {
+        self.measured_home()?;
+        let offers = self.election.offers.iter().filter(|it| it.from.site == site);
+        offers.filter_map(|it| self.measured_by(it)).min()
+    }
+
+    /// The least RTT of the party's present path, once that has enough samples.
+    fn own_round_trip(&self, now: Instant) -> Option<Span> {
+        let last_mile = &self.paths.peek_best(now)?.last_mile;
+        last_mile.least().filter(|_| !last_mile.lacks_samples())
+    }
+
+    /// The RTT in an `offer`, if it is to the address that the party uses. Another network of the party's, or an observer,
+    /// would have another.
+    fn measured_by(&self, offer: &Offer) -> Option<Span> {
+        offer.round_trip.filter(|_| offer.heard_at == self.paths.source_ip() && !self.would_keep_from(offer))
+    }
+
+    /// Tells the relay if the party's home has changed.
+    pub fn tell_home(&mut self, shared: &mut Shared) {
+        if self.is_announced && self.told_home != self.home() {
+            self.told_home = self.home();
+            shared.actions.push_back(Action::Home(self.leg(), self.told_home));
+        }
+    }
+}
