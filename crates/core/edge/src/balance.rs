@@ -10,7 +10,6 @@
 use std::cmp::Reverse;
 
 use routing::Load;
-use wire::access::Down;
 use wire::{CallId, EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
 
 use super::phase::Phase;
@@ -43,7 +42,7 @@ pub(super) struct LegLoad {
     leaving: Rate,
     /// The leg came when the edge was already full, so its video has lower priority than that of the others.
     pub is_surplus: bool,
-    /// It is no newcomer, since it left this edge only a moment ago.
+    /// It is no newcomer, since it was invited, or left this edge only a moment ago.
     pub keeps_place: bool,
     /// The leg was resumed from another edge.
     pub has_fled: bool,
@@ -54,6 +53,10 @@ pub(super) struct LegLoad {
 impl LegLoad {
     pub fn is_throttled(&self) -> bool {
         self.withheld.is_some()
+    }
+
+    pub fn reserved(&self) -> Rate {
+        self.reserved
     }
 }
 
@@ -105,11 +108,20 @@ impl CallLeg {
             && self.load.asked.is_none_or(|(_, at)| cx.now >= at + REQUEST_AGAIN)
             && let Some((sibling, moved)) = self.better_edge(cx)
         {
-            (self.load.asked, self.load.leaving) = (Some((sibling, cx.now)), moved);
-            *cx.edge_state.load.leaving.entry(sibling).or_default() += moved;
-            cx.out.tell_caller(self.id, Down::Prefer(sibling));
+            self.move_to(cx, sibling, moved);
         }
         self.throttle(cx);
+    }
+
+    /// Counts so much `load` as leaving for another `edge`, until the move has settled.
+    pub fn note_leaving(&mut self, cx: &mut Context, edge: RelayId, load: Rate) {
+        (self.load.asked, self.load.leaving) = (Some((edge, cx.now)), load);
+        *cx.edge_state.load.leaving.entry(edge).or_default() += load;
+    }
+
+    /// Whether its caller has just been told to move.
+    pub fn is_moving(&self, now: Instant) -> bool {
+        self.load.asked.is_some_and(|(_, at)| now < at + SETTLING)
     }
 
     /// Limits the leg's video to the minimum while the edge lacks the bandwidth or the CPU time for it.
@@ -130,6 +142,9 @@ impl CallLeg {
             edge.withheld += saving;
         }
         self.has_news |= before.is_some() != leg.is_throttled();
+        if leg.is_throttled() && is_short {
+            cx.webrtc.agent.make_way(cx.now, self.pass.leg);
+        }
     }
 
     /// Whether throttling it would save anything.
@@ -193,7 +208,7 @@ impl CallLeg {
             return (is_wanted && is_ready(cx, far)).then_some((far, Rate::ZERO));
         }
         let call = price(cx, self.video()) + price(cx, self.rates.far);
-        Some((self.lighter_sibling(cx, call)?, call))
+        Some((self.lighter_sibling(cx, call).filter(|_| !self.load.keeps_place)?, call))
     }
 
     /// A sibling that the caller knows, and that would still have less than this edge has now if it took `more`.

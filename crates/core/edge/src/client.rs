@@ -452,8 +452,8 @@ impl ClientSession {
             }
         }
         self.repeat_changes(cx);
-        if cx.edge_state.is_draining {
-            self.send_away(cx);
+        if let Some(since) = cx.edge_state.draining_since {
+            self.leave_stopping_relay(cx, since);
         }
         self.attend(cx);
     }

@@ -58,7 +58,8 @@ pub(super) struct EdgeState {
     pub goodbyes: super::goodbyes::Goodbyes,
     pub register: super::sightings::Register,
     random: u64,
-    pub is_draining: bool,
+    /// Since when this relay has been shutting down.
+    pub draining_since: Option<Instant>,
     /// The sites out of its reach, while this relay is on an [island](super::island).
     pub beyond_island: Vec<wire::SiteId>,
     pub isolation: Isolation,
@@ -97,7 +98,7 @@ impl EdgeState {
             register: Default::default(),
             vouched: Vouched::default(),
             random,
-            is_draining: false,
+            draining_since: None,
             beyond_island: Vec::new(),
             isolation: Isolation::None,
             isolated_since: now,
@@ -170,11 +171,12 @@ pub(super) struct EdgeLoad {
     /// When a caller last came from each sibling. That sibling may be losing packets, which an idle
     /// trunk is slow to show.
     pub arrivals: BTreeMap<RelayId, Instant>,
+    pub(super) invitations: super::moves::Invitations,
 }
 
 impl EdgeLoad {
-    /// What will be reserved once the callers that were told to move have gone.
+    /// What will be reserved once the callers that were told to move have gone, and those that were invited have come.
     pub fn staying(&self) -> Rate {
-        self.reserved - self.leaving.values().copied().sum()
+        self.reserved + self.invitations.kept - self.leaving.values().copied().sum()
     }
 }

@@ -19,6 +19,7 @@
 //! - `island`: being cut off together with a few other relays
 //! - `stand_ins`: which relays take a call whose first choices are stopped or drained
 //! - `drain`: moving all callers away, while the operator has drained this relay
+//! - `moves`: asking the next edge for room, before a call moves by choice
 //! - `room`: CPU time for admitted calls that move here
 //! - `remote_access`: bandwidth for a caller that is attached away from its home site
 //! - `way_in`: room on the other direction of that caller's link
@@ -58,6 +59,7 @@ mod goodbyes;
 mod history;
 mod home;
 mod island;
+mod moves;
 mod orphans;
 mod pass;
 mod phase;
@@ -156,7 +158,7 @@ impl Edge {
     /// Opens a session for a caller that has presented a token, if that is authentic and the relay is serving.
     pub fn on_greeting(&mut self, now: Instant, parts: &mut Parts, id: AccessId, token: &[u8]) {
         let client = ClientSession::greet(now, parts, &mut self.edge_state, id, token);
-        let is_open = !self.edge_state.is_draining && !parts.view.is_catching_up;
+        let is_open = self.edge_state.draining_since.is_none() && !parts.view.is_catching_up;
         let Some(mut client) =
             client.filter(|it| is_open && !it.is_unwelcome(&Context::new(now, parts, &mut self.edge_state)))
         else {
@@ -370,6 +372,7 @@ impl Edge {
         self.review_island(now, parts);
         Context::new(now, parts, &mut self.edge_state).report_load();
         self.edge_state.shortages.forget(now);
+        self.edge_state.load.invitations.expire(now);
         self.edge_state.vouched.forget(now);
         self.edge_state.vouched.repeat_endings(now, parts);
         self.edge_state.changes.forget(now);
@@ -393,10 +396,13 @@ impl Edge {
             self.on_closed(now, parts, id, Ending::Vanished);
         }
         if parts.neighbours.is_struck_off(now) {
-            self.send_away(now, parts, |_| true);
-        } else if self.edge_state.is_draining {
-            let turn = self.ticks % 4;
-            self.send_away(now, parts, |slot| slot as u64 % 4 == turn);
+            for client in self.clients.iter_mut().flatten() {
+                client.send_away(&mut Context::new(now, parts, &mut self.edge_state));
+            }
+        } else if let Some(since) = self.edge_state.draining_since {
+            for client in self.clients.iter_mut().skip(self.ticks as usize % 4).step_by(4).flatten() {
+                client.leave_stopping_relay(&mut Context::new(now, parts, &mut self.edge_state), since);
+            }
         }
         if phase == 0 {
             self.give_notice(parts);
@@ -406,8 +412,8 @@ impl Edge {
         }
     }
 
-    pub fn drain(&mut self) {
-        self.edge_state.is_draining = true;
+    pub fn drain(&mut self, now: Instant) {
+        self.edge_state.draining_since = Some(now);
     }
 
     /// The number of callers whose edge this relay is.
@@ -462,12 +468,6 @@ impl Edge {
                 call_leg.describe(now, &parts.view, &parts.neighbours, &parts.flows, &parts.webrtc)
             })
             .collect()
-    }
-
-    fn send_away(&mut self, now: Instant, parts: &mut Parts, is_due: impl Fn(usize) -> bool) {
-        for client in self.clients.iter_mut().flatten().filter(|client| is_due(client.id.slot())) {
-            client.send_away(&mut Context::new(now, parts, &mut self.edge_state));
-        }
     }
 
     fn give_notice(&mut self, parts: &mut Parts) {

@@ -146,7 +146,7 @@ pub enum Audit {
     /// To a caller's other edges: "the issuer of this token has been removed, and its holder had hung up at this date."
     Ended { leg: Leg, token: TokenDigest, date: u64 },
 
-    /// A drained edge to a caller's standby: "have you room for this leg, with so much video?"
+    /// An edge to a caller's next one: "have you room for this leg, with so much video?"
     WantsRoom(Leg, VideoRate),
     /// The answer, if it has.
     HasRoom(Leg),

@@ -24,6 +24,8 @@ pub enum Action {
     Signal(Leg, Up),
     /// Send on a packet that the shaper had held back.
     Release(Media, Vec<u8>),
+    /// Ask this successor whether it has room for the party. If it has, [prefer](wire::access::Down::Prefer) it.
+    WantsRoom(Leg, RelayId),
     /// Another relay has become the party's edge. This one only carries what the party sends before it moves.
     Superseded(Leg),
     /// The party has gone.

@@ -100,6 +100,7 @@ impl Relay {
             Some(Action::Denied(leg, user)) => edge.on_webrtc_denial(now, parts, leg, user),
             Some(Action::Signal(leg, signal)) => edge.on_webrtc_signal(now, parts, leg, signal),
             Some(Action::Release(media, packet)) => edge.on_webrtc_media(now, parts, media, &packet),
+            Some(Action::WantsRoom(leg, successor)) => edge.ask_for_room(now, parts, leg, successor),
             Some(Action::Superseded(leg)) => edge.on_webrtc_superseded(now, parts, leg),
             Some(Action::Vanished(leg)) => edge.on_webrtc_departure(now, parts, leg, Ending::Vanished),
             Some(Action::Forgotten(claims, lead)) => edge.on_forgotten_lead(now, parts, claims, lead),

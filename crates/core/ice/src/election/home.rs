@@ -2,7 +2,7 @@
 //!
 //! Each offer has the candidate's RTT to the party. If that is clearly less than the edge's own, the edge's lead names
 //! that site as the party's home. The party is then *away*, like one whose site has failed: its last mile counts on the
-//! link between the two sites, and it is moved home.
+//! link between the two sites, and it is [moved](super::moves) home.
 
 use wire::{Instant, SiteId, Span, WORTH_A_CHANGE};
 
