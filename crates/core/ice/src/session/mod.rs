@@ -2,6 +2,7 @@
 //! rest is control: its checks and timers here, its unusual packets in `from_party` and `to_party`, and its `election`.
 
 mod audio_clock;
+mod first_answer;
 mod from_party;
 mod new_streams;
 mod terms;
@@ -23,6 +24,7 @@ use wire::{
     Address, Directory, IceClaims, Instant, Leg, PublicKey, RelayId, SiteId, Span, Trouble, VideoRate,
 };
 
+use self::first_answer::FirstAnswer;
 use self::new_streams::NewStreams;
 use crate::custody::Custody;
 use crate::denials::Shown;
@@ -181,6 +183,7 @@ pub struct Session {
     pub is_standing_by: bool,
     /// The RTT of the link to its home site, if it is away. Until that is known, all of its path is taken to be the link.
     pub link: Span,
+    first_answer: FirstAnswer,
     new_streams: Option<Box<NewStreams>>,
     records: RecordNumbers,
     /// Which standby was last told its audio's clock, and what.
@@ -222,6 +225,7 @@ impl Session {
             wanted: now,
             is_standing_by: false,
             link: Span(u64::MAX),
+            first_answer: FirstAnswer::Unasked,
             new_streams: None,
             records: RecordNumbers::default(),
             told_clock: None,
@@ -313,7 +317,9 @@ impl Session {
                 }
                 may_answer
             };
-            if may_answer {
+            if may_answer && !is_refused && !check.has_wrong_role() {
+                self.accept((now, arrived), shared, from, answer);
+            } else if may_answer {
                 shared.outbox.push(from, &answer);
             } else if let Some(signer) = &mut path.signer {
                 signer.owed_answer = Some(answer);
@@ -386,6 +392,7 @@ impl Session {
         if self.lacks_lease(now, shared) {
             return Some(self.media.deadline().min(now + LOOK_EVERY));
         }
+        self.release_answer(now, shared);
         self.run_timers(now, shared)?;
         self.tell_home(shared);
         Some(self.deadline().min(end).min(self.renew_consent(now, shared)))
@@ -406,6 +413,6 @@ impl Session {
 
     pub fn deadline(&self) -> Instant {
         let proved = self.rebinding.as_ref().map_or(Instant::NEVER, |it| it.due);
-        self.election.deadline().min(self.media.deadline()).min(proved)
+        self.election.deadline().min(self.media.deadline()).min(proved).min(self.answer_deadline())
     }
 }
