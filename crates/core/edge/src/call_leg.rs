@@ -159,8 +159,7 @@ impl CallLeg {
             cx.out.counters.resumed += 1;
             cx.load.cpu_overload.guests += u64::from(pass.is_away(cx));
             call_leg.load.has_fled = true;
-            call_leg.load.keeps_place =
-                cx.edge_state.load.invitations.redeem(pass.leg.call) || call_leg.is_back_at_once(cx);
+            call_leg.load.keeps_place = call_leg.has_place(cx);
             call_leg.phase = Phase::Admitted(route_state.route);
             call_leg.take_over(cx);
             call_leg.resume(cx, route_state.at(route_state.video.min(pass.video_limit)));

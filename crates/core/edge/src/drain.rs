@@ -27,7 +27,8 @@ impl ClientSession {
     /// Sends a caller away from a relay that has been shutting down `since` then.
     pub(super) fn leave_stopping_relay(&mut self, cx: &mut Context, since: Instant) {
         let is_admitted = self.call_leg.as_ref().is_some_and(|it| it.route_state.is_some());
-        let may_search = is_admitted && cx.now < since + SEARCH_FOR_ROOM && cx.flows.has_access(self.id, Access::Ice);
+        let may_search =
+            is_admitted && cx.now < since + SEARCH_FOR_ROOM && cx.flows.has_access(self.id, Access::Ice);
         if !(may_search && cx.webrtc.agent.make_way(cx.now, self.pass.leg)) {
             self.send_away(cx);
         }
@@ -43,7 +44,8 @@ impl ClientSession {
     pub(super) fn review_drain(&mut self, cx: &mut Context) {
         if !cx.view.is_drained() {
             // Other callers dial again. A WebRTC party has its candidates for the whole call.
-            let mut is_leaving = || cx.edge_state.draining_since.is_some() || cx.neighbours.is_struck_off(cx.now);
+            let mut is_leaving =
+                || cx.edge_state.draining_since.is_some() || cx.neighbours.is_struck_off(cx.now);
             let is_welcome = self.is_sent_away && !is_leaving() && !self.pass.is_stray;
             if is_welcome && cx.flows.has_access(self.id, Access::Ice) {
                 self.is_sent_away = false;
@@ -58,7 +60,8 @@ impl ClientSession {
                 match cx.flows.at(self.id).map(|flow| flow.access) {
                     Some(Access::Ice) => drop(cx.webrtc.agent.make_way(cx.now, leg.pass.leg)),
                     Some(Access::Trunk) => {
-                        let standby = leg.location.standby.filter(|&it| !cx.view.directory.drained.has_relay(it));
+                        let standby =
+                            leg.location.standby.filter(|&it| !cx.view.directory.drained.has_relay(it));
                         standby.into_iter().for_each(|it| leg.ask_for_room(cx, it));
                     }
                     // A TURN allocation can't move.

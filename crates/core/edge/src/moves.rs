@@ -37,7 +37,7 @@ impl Invitations {
     }
 
     /// Stops keeping bandwidth for `call`, and says whether it was invited.
-    pub fn redeem(&mut self, call: CallId) -> bool {
+    fn redeem(&mut self, call: CallId) -> bool {
         self.calls.get_mut(&call).map(|(rate, _)| self.kept -= std::mem::take(rate)).is_some()
     }
 
@@ -76,7 +76,8 @@ impl Edge {
             let is_joining = cx.flows.get(&leg.other()).is_some_and(|flow| flow.meter.is_some());
             let others = load.staying() - load.invitations.kept_for(leg.call);
             let fits = is_joining || others + wanted <= cx.view.bandwidth_model.each;
-            if fits && cx.edge_state.draining_since.is_none() && client.claim_room(cx, video, Motive::Choice) {
+            if fits && cx.edge_state.draining_since.is_none() && client.claim_room(cx, video, Motive::Choice)
+            {
                 let kept = if is_joining { Rate::ZERO } else { wanted };
                 cx.edge_state.load.invitations.invite(now, leg.call, kept);
                 cx.out.tell(edge, Signal::Audit(Audit::HasRoom(leg)));
@@ -96,7 +97,9 @@ impl Edge {
         let mut home = None;
         for id in [id].into_iter().chain(parts.flows.session_of(leg.other())) {
             self.with_call_leg(now, parts, id, |call_leg, cx| {
-                if *home.get_or_insert(call_leg.pass.homes[0]) == call_leg.pass.homes[0] && !call_leg.is_moving(now) {
+                if *home.get_or_insert(call_leg.pass.homes[0]) == call_leg.pass.homes[0]
+                    && !call_leg.is_moving(now)
+                {
                     call_leg.move_to(cx, successor, call_leg.load.reserved());
                 }
             });
@@ -110,6 +113,11 @@ impl CallLeg {
         if self.route_state.is_some() && self.fits_at(cx, successor.site) {
             cx.out.tell(successor, Signal::Audit(Audit::WantsRoom(self.pass.leg, self.call_video())));
         }
+    }
+
+    /// Whether this edge has kept a place for a leg that has just come.
+    pub fn has_place(&self, cx: &mut Context) -> bool {
+        cx.edge_state.load.invitations.redeem(self.pass.leg.call) || self.is_back_at_once(cx)
     }
 
     /// Tells the caller to move to another `edge`, where it will add so much `load`.

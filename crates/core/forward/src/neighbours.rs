@@ -115,6 +115,9 @@ pub struct Neighbours {
     me: RelayId,
     /// The siblings that this relay watches closely, as the standby of their callers.
     watched: BTreeSet<RelayId>,
+    /// The time between probes of each far gateway: the usual one, and that of the few that are watched closely.
+    far_probes: BTreeMap<RelayId, Span>,
+    watched_abroad: BTreeMap<RelayId, Span>,
     leaving: BTreeMap<RelayId, Instant>,
     /// The site leader that has said that it goes on leading, and until when that holds.
     incumbent: Option<(RelayId, Instant)>,
@@ -146,6 +149,8 @@ impl Neighbours {
             suspects_itself_until: Instant(0),
             last_silence: Instant(0),
             watched: BTreeSet::new(),
+            far_probes: BTreeMap::new(),
+            watched_abroad: BTreeMap::new(),
             leaving: BTreeMap::new(),
             incumbent: None,
             unfit: BTreeMap::new(),
@@ -164,12 +169,14 @@ impl Neighbours {
         self.endpoint.set_far_trunks(self.far_gateways.len());
 
         self.probe_siblings(now);
+        self.far_probes.clear();
         for link in served {
             let bytes = PROBE_BYTES * (link.near.ranked.len() * link.far.ranked.len()) as u64;
             let affordable = Span(Rate::of(bytes * PROBE_SHARE, Span(link.capacity.0)).0);
             for &far in &link.far.ranked {
                 let every = probe_interval(self.far_gateways.len(), PROBES_ACROSS_LINKS).max(affordable);
-                self.endpoint.link(now, far, every);
+                self.far_probes.insert(far, every);
+                self.probe_far_gateway(now, far);
                 self.endpoint.set_link(Peer::Relay(far), LinkId::to_site(far.site));
             }
         }
@@ -187,6 +194,22 @@ impl Neighbours {
         if !self.watched.is_empty() {
             self.watched = wanted.collect();
             self.probe_siblings(now);
+        }
+    }
+
+    /// Watches these far gateways closely, each with its own time between probes, and no others.
+    pub fn watch_abroad(&mut self, now: Instant, wanted: BTreeMap<RelayId, Span>) {
+        if wanted != self.watched_abroad {
+            let before = std::mem::replace(&mut self.watched_abroad, wanted.clone());
+            before.into_keys().chain(wanted.into_keys()).for_each(|far| self.probe_far_gateway(now, far));
+        }
+    }
+
+    fn probe_far_gateway(&mut self, now: Instant, far: RelayId) {
+        let Some(&usual) = self.far_probes.get(&far) else { return };
+        self.endpoint.link(now, far, usual);
+        if let Some(&every) = self.watched_abroad.get(&far) {
+            self.endpoint.watch(now, far, every);
         }
     }
 

@@ -30,6 +30,8 @@ pub enum To {
     /// On the direct link, unless that is degraded. It is for signals that can wait and that every site sends to every
     /// other, which on the best paths would all load the same few links.
     Direct(SiteId, Address),
+    /// On the best path that does not begin with the direct link, if there is one.
+    Round(SiteId, Address),
     /// On the trunk to it, whatever the link state says.
     Neighbour(RelayId),
 }
@@ -71,6 +73,10 @@ impl Outputs {
 
     pub fn signal(&mut self, site: SiteId, to: Address, signal: Signal) {
         self.messages.push_back(Message::Signal(To::Routed(site, to), signal));
+    }
+
+    pub fn signal_round(&mut self, site: SiteId, to: Address, signal: Signal) {
+        self.messages.push_back(Message::Signal(To::Round(site, to), signal));
     }
 
     /// Sends a signal that a party has prompted. Unless it `is_assured`, it goes as best effort.

@@ -14,7 +14,7 @@ use routing::{
     Delta, Holdings, Lsa, Overbooking, Reading, Refresh, Reservation, ReservationRequest, Resource, Shortage,
 };
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Lane, LaneId, Leg, Rate, RelayId, SiteId, Span, VideoRate, mail};
+use wire::{CellId, Instant, Lane, LaneId, Leg, Rate, RelayId, SiteId, Span, VideoRate, mail};
 
 pub use self::leg_state::LegState;
 pub use self::token_digest::TokenDigest;
@@ -194,6 +194,10 @@ pub enum Local {
     Heeded,
     /// To the site leader: "I have no CPU time for calls in transit whose hash bucket is below this."
     ShedsTransit(u8),
+    /// To a gateway: "tell me whether this site has failed, or this relay there."
+    Watch(ice::Watched),
+    /// The answer, which is repeated at each change. The author's clock orders them.
+    Verdict { target: ice::Watched, has_failed: bool, dated: Instant },
 }
 
 /// The start of an encoded [`Envelope`].

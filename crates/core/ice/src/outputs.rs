@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use wire::access::Up;
 use wire::{Address, IceClaims, Instant, Leg, RelayId, SiteId, Trouble, UserId};
 
-use crate::{Lead, Message, Watched};
+use crate::{Lead, Message};
 
 /// What the relay must do for the agent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,18 +43,6 @@ pub enum Action {
     },
     /// Call [`Agent::send_owed_leads`](crate::Agent::send_owed_leads) for this party when there is time. No packet waits for it.
     Owes(Leg),
-    /// Send a [`Message::Ping`] to another site. If the relay knows by other means that the target is alive, give the
-    /// agent the pong at once instead: on an overloaded link, pings are lost as well.
-    Ping {
-        /// What is watched.
-        target: Watched,
-        /// Its site.
-        site: SiteId,
-        /// Who answers for it there.
-        to: Address,
-        /// Anything heard from the target since this time counts as a pong.
-        since: Instant,
-    },
     /// Probe a trunk, and give any change in its health to [`Agent::handle_sibling`](crate::Agent::handle_sibling).
     Probe {
         /// The relay at its far end.

@@ -89,10 +89,8 @@ impl Agent {
             Message::Waived { asked, idle } => self.take_waiver(now, from, self.lane, asked, idle),
             Message::WaivedInPart { asked, idle, lane } => self.take_waiver(now, from, lane, asked, idle),
             Message::CatchingUp => self.shared.succession.on_message(now, from),
-            // The relay answers it, from its trunk.
-            Message::Missed { .. } => {}
-            Message::Ping(target) => self.shared.tell(from, Message::Pong(target)),
-            Message::Pong(target) => self.shared.liveness.on_pong(now, target),
+            // The relay handles these itself.
+            Message::Missed { .. } | Message::Ping(_) | Message::Pong(_) => {}
         }
     }
 
@@ -118,7 +116,6 @@ impl Agent {
 
     /// Takes the news that `relay` has restarted.
     pub fn handle_restart(&mut self, now: Instant, relay: RelayId) {
-        self.shared.liveness.on_restart(now, relay);
         if relay.site == self.shared.me.site {
             self.shared.succession.note_failure(now);
             for slot in self.sessions.slots() {
@@ -137,6 +134,18 @@ impl Agent {
                 self.shared.succession.note_failure(now);
             }
             self.handle_verdict(now, Watched::Sibling(sibling));
+        }
+    }
+
+    /// What must be watched at other sites.
+    pub fn watched_abroad(&self) -> impl Iterator<Item = Watched> {
+        self.shared.liveness.abroad()
+    }
+
+    /// Takes the verdict on such a `target`.
+    pub fn handle_abroad(&mut self, now: Instant, target: Watched, has_failed: bool) {
+        if self.shared.liveness.set_failed(target, has_failed) && has_failed {
+            self.handle_verdict(now, target);
         }
     }
 

@@ -1,15 +1,14 @@
 //! Stock WebRTC parties. The [`ice::Agent`] speaks for each as the caller library would, and this connects it
 //! to the edge, to the trunks' liveness detection, and to the agents of other relays.
 
-use ice::{Action, Message, Source, Watched};
+use ice::{Action, Message, Source};
 use trunk::{Health, Peer};
 use wire::{Address, Instant, Leg, RelayId, SiteId};
 
-use crate::{Ending, Relay};
+use crate::{Ending, Relay, site_watch};
 use forward::load::Chore;
 use forward::parts::Parts;
 use forward::signal::Signal;
-use forward::view::View;
 
 impl Relay {
     /// What another relay would need in order to carry on the WebRTC party of `leg`, if this is its edge.
@@ -44,7 +43,11 @@ impl Relay {
                 return;
             }
             Message::Offer { leg, .. } => self.edge.share_page(now, parts, from, leg),
-            Message::Pong(_) => self.edge.on_pong(now, from),
+            Message::Ping(target) => return site_watch::answer_ping(parts, from, target),
+            Message::Pong(target) => {
+                self.edge.on_pong(now, from);
+                return self.site_watch.on_pong(now, parts, target);
+            }
             _ => {}
         }
         parts.webrtc.agent.handle_message(now, from, message);
@@ -109,10 +112,6 @@ impl Relay {
                 true => parts.webrtc.agent.send_owed_leads(leg),
                 false => parts.load.chores.postpone(now, Chore::Leads(leg)),
             },
-            Some(Action::Ping { target, site, to, since }) => match hears(parts, target, site, since) {
-                true => parts.webrtc.agent.handle_message(now, parts.view.me, Message::Pong(target)),
-                false => parts.out.signal(site, to, Signal::Ice(Message::Ping(target))),
-            },
             Some(Action::Probe { sibling, unless_since }) => {
                 let is_unproven =
                     |trunk: trunk::Quality| trunk.health < Health::Silent && trunk.confirmed < unless_since;
@@ -127,18 +126,5 @@ impl Relay {
             }
         }
         true
-    }
-}
-
-/// Whether `target`, at `site`, has been heard `since` then on a trunk of this relay, or is keeping a link congested.
-fn hears(parts: &Parts, target: Watched, site: SiteId, since: Instant) -> bool {
-    let Parts { view: View { me, table, .. }, neighbours, .. } = parts;
-    let is_heard = |relay: RelayId| neighbours.quality(relay).is_some_and(|trunk| trunk.heard >= since);
-    match target {
-        Watched::Sibling(relay) | Watched::Relay(relay) => is_heard(relay),
-        Watched::Site(_) => {
-            neighbours.far_gateways.iter().any(|&relay| relay.site == site && is_heard(relay))
-                || (table.said(me.site, site).works() && parts.view.planner().is_congested(me.site, site))
-        }
     }
 }

@@ -103,9 +103,12 @@ impl Signal {
 impl Local {
     fn audience(&self) -> Audience {
         match self {
-            Self::Look(_) | Self::Bandwidth(..) | Self::Crowded | Self::Incumbent | Self::Unfit => {
-                Audience::All
-            }
+            Self::Look(_)
+            | Self::Bandwidth(..)
+            | Self::Crowded
+            | Self::Incumbent
+            | Self::Unfit
+            | Self::Verdict { .. } => Audience::All,
             Self::Readings(_)
             | Self::Deltas(_)
             | Self::Digest(_)
@@ -115,6 +118,7 @@ impl Local {
             | Self::Limit(..)
             | Self::Holds(_)
             | Self::Heeded
+            | Self::Watch(_)
             | Self::ShedsTransit(_) => Audience::First,
         }
     }

@@ -50,7 +50,7 @@ impl Switch<'_> {
         if matches!(to, To::Routed(site, Address::Relay(index)) if me == RelayId { site, index }) {
             return self.out.inbox.push_back(Envelope { from: me, signal, lane: self.view.lane });
         }
-        let (address, path) = self.route(to);
+        let Some((address, path)) = self.route(to) else { return };
         let mut header = Header::new(Kind::Signal, address, path);
         header.class =
             if matches!(to, To::Unassured(..)) { TrafficClass::BestEffort } else { signal.class() };
@@ -61,7 +61,7 @@ impl Switch<'_> {
         let packet = Packet { header, sent_at: now.into(), body: &body, via: me };
         let fate = match to {
             To::Neighbour(neighbour) => self.pass(now, neighbour, packet, deadline),
-            To::Routed(..) | To::Unassured(..) | To::Direct(..) => self.step(now, packet),
+            To::Routed(..) | To::Unassured(..) | To::Direct(..) | To::Round(..) => self.step(now, packet),
         };
         self.count(fate);
     }
@@ -102,7 +102,7 @@ impl Switch<'_> {
         self.neighbours.endpoint.send(now, Peer::Access(id), payload);
     }
 
-    fn route(&mut self, to: To) -> (Address, Path) {
+    fn route(&mut self, to: To) -> Option<(Address, Path)> {
         let here = self.view.me.site;
         let direct = |site| {
             if site == here { Path::at(here) } else { Path::new([here, site]).expect("two sites fit") }
@@ -111,7 +111,8 @@ impl Switch<'_> {
             let link = self.view.table.link(here, site);
             link.works() && link.shed == 0 && link.penalty() == link.delay()
         };
-        match to {
+        Some(match to {
+            To::Round(site, address) => (address, self.links.way_round(self.view, site, site, 0)?),
             To::Neighbour(relay) => (Address::Relay(relay.index), direct(relay.site)),
             To::Direct(site, address) if is_sound(site) => (address, direct(site)),
             To::Routed(site, address) | To::Unassured(site, address) if site == here => {
@@ -120,6 +121,6 @@ impl Switch<'_> {
             To::Routed(site, address) | To::Unassured(site, address) | To::Direct(site, address) => {
                 (address, self.view.path_to(site))
             }
-        }
+        })
     }
 }

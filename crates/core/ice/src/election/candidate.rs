@@ -5,7 +5,6 @@ use wire::access::Up;
 use wire::{Instant, RelayId, Span};
 
 use super::{NUDGE, OFFER_INTERVAL, Period, Role, SETTLED, Suspicion, TURN, Timer};
-use crate::liveness::PING_INTERVAL;
 use crate::path::{CHECK_INTERVAL, Path};
 use crate::session::{Session, Shared};
 use crate::{Action, Lead, Message, Watched};
@@ -24,11 +23,11 @@ const REMEMBERED: Span = Span::from_secs(15);
 const BID_INTERVAL: Span = Span::from_millis(40);
 const BID_LIFETIME: Span = Span::from_secs(1);
 
-/// However soon the party answers, an edge at another site has two more pings to answer.
-const SHORTEST_SUSPICION: Span = Span(PING_INTERVAL.0 * 2);
+/// A candidate that suspects an edge at another site challenges the party at this interval.
+const CHALLENGE_INTERVAL: Span = Span::from_millis(40);
 
-/// What is left of the promised second when an edge at another site has been missed, less the way to the other party.
-const TIME_TO_SPARE: Span = Span::from_millis(550);
+/// An echo that is no later than this has only met the jitter of a last mile.
+const JITTER: Span = Span::from_millis(20);
 
 /// A former edge keeps carrying the party's media for an RTT plus this long, by when the party has moved.
 const LINGER: Span = Span::from_millis(300);
@@ -79,8 +78,10 @@ impl Session {
     fn send_offer(&mut self, now: Instant, shared: &mut Shared, addressees: Vec<RelayId>) {
         let (me, heard_at) = (shared.me, self.name_address(now));
         let ports = heard_at.into_iter().flat_map(|address| self.paths.usable_ports(now, address)).collect();
-        let round_trip = self.paths.peek_best(now).filter(|it| Some(it.ip()) == heard_at).map(Path::round_trip);
-        let offer = Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at, ports, round_trip };
+        let round_trip =
+            self.paths.peek_best(now).filter(|it| Some(it.ip()) == heard_at).map(Path::round_trip);
+        let offer =
+            Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at, ports, round_trip };
         addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
     }
 
@@ -245,35 +246,27 @@ impl Session {
                     path.watch_silence(now);
                     shared.challenge(now, self.slot, path);
                 }
-                self.election.timers.set(Timer::Turn, Some(now + PING_INTERVAL));
+                self.election.timers.set(Timer::Turn, Some(now + CHALLENGE_INTERVAL));
             }
         }
     }
 
-    /// A far party that repeats packets is not heard for a while at its next edge, and so has no time for a suspicion.
-    /// Its first successor attracts it at once, with one packet. That is lost if it is this relay's own path that has failed.
+    /// The first successor attracts the party at once, with one packet, which saves a round trip. If it is this relay's own
+    /// path that has failed, the party loses what it sends until its edge's next packet has drawn it back.
     fn attract_early(&mut self, now: Instant, shared: &mut Shared) {
-        let lead = self.election.lead.as_ref().filter(|lead| lead.ticket().is_some());
-        let Some(unheard) = lead.map(|lead| lead.repeats_within).filter(|&it| it > Span::ZERO) else {
-            return;
-        };
-        let is_pressed = unheard + self.paths.round_trip(now).unwrap_or_default() * 2 >= TIME_TO_SPARE;
-        let is_first = matches!(self.watch(shared), Some((_, 0)));
-        if let Some(path) = self.paths.best(now).filter(|it| is_pressed && is_first && !it.is_given_up(now)) {
+        let is_first = matches!(self.watch(shared), Some((_, 0))) && self.election.ticket().is_some();
+        if let Some(path) = self.paths.best(now).filter(|it| is_first && !it.is_given_up(now)) {
             shared.outbox.push(path.address, &NUDGE);
         }
     }
 
     /// Confirms a suspicion once the party answers. The later its answer, the longer the edge is given for its own,
     /// since the path may only just have recovered.
-    pub(super) fn confirm_suspicion(&mut self, now: Instant) {
+    pub(super) fn confirm_suspicion(&mut self, now: Instant, shared: &mut Shared) {
         if let Some(Suspicion { since, confirmed: confirmed @ None }) = &mut self.election.suspicion {
-            let lateness = now - *since - self.paths.round_trip(now).unwrap_or_default();
-            // A prompt answer is to the first challenge, which left together with a ping.
-            let at = now + lateness.min(BID_LIFETIME) + (lateness + PING_INTERVAL / 4).min(PING_INTERVAL);
-            let at = at.max(*since + SHORTEST_SUSPICION);
-            *confirmed = Some(at);
-            self.election.timers.set(Timer::Turn, Some(at));
+            let lateness = now - *since - self.paths.round_trip(now).unwrap_or_default() - JITTER;
+            *confirmed = Some(now + (lateness * 2).min(BID_LIFETIME));
+            self.investigate(now, shared);
         }
     }
 

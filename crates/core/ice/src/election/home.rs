@@ -30,7 +30,8 @@ impl Session {
         let offers = self.election.offers.iter().filter(|it| it.from.site != here);
         let nearest = offers.filter_map(|it| Some((self.measured_by(it)?, it.from.site))).min();
         let Some((round_trip, site)) = nearest.filter(|&(it, _)| it + WORTH_A_CHANGE < own) else { return };
-        let is_nearer = home == here || self.distance_to(home).is_some_and(|it| round_trip + WORTH_A_CHANGE < it);
+        let is_nearer =
+            home == here || self.distance_to(home).is_some_and(|it| round_trip + WORTH_A_CHANGE < it);
         let guess = self.claims.homes[0];
         if is_nearer && shared.directory.edge_sites(guess, self.leg().call).any(|it| it == site) {
             let Some(lead) = self.own_lead() else { return };
@@ -46,10 +47,10 @@ impl Session {
         offers.filter_map(|it| self.measured_by(it)).min()
     }
 
-    /// The least RTT of the party's present path, once that has enough samples.
+    /// The least RTT to the party's present IP address, once its path has enough samples. An offer may be older than that path.
     fn own_round_trip(&self, now: Instant) -> Option<Span> {
-        let last_mile = &self.paths.peek_best(now)?.last_mile;
-        last_mile.least().filter(|_| !last_mile.lacks_samples())
+        let path = self.paths.peek_best(now).filter(|it| !it.last_mile.lacks_samples())?;
+        self.paths.least_round_trip(path.ip())
     }
 
     /// The RTT in an `offer`, if it is to the address that the party uses. Another network of the party's, or an observer,

@@ -65,7 +65,9 @@ impl Session {
 
     fn successors_that(&self, suit: impl Fn(&Offer) -> bool) -> Vec<RelayId> {
         let successors = self.election.lead.iter().flat_map(|lead| &lead.successors).copied();
-        successors.filter(|&relay| self.election.offers.iter().any(|it| it.from == relay && suit(it))).collect()
+        successors
+            .filter(|&relay| self.election.offers.iter().any(|it| it.from == relay && suit(it)))
+            .collect()
     }
 
     fn ask_for_room(&mut self, now: Instant, shared: &mut Shared, successors: &[RelayId]) {

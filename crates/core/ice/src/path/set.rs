@@ -307,6 +307,11 @@ impl Paths {
         Some(self.all[self.best_index(now)?].round_trip())
     }
 
+    /// The least RTT of all paths to an IP `address`.
+    pub fn least_round_trip(&self, address: IpAddr) -> Option<Span> {
+        self.all.iter().filter(|it| it.ip() == address).filter_map(|it| it.last_mile.least()).min()
+    }
+
     pub fn age_error(&self, now: Instant, link: Option<Span>) -> Option<Span> {
         Some(self.all[self.best_index(now)?].last_mile.age_error(now, link))
     }
