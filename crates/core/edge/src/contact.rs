@@ -171,7 +171,9 @@ impl CallLeg {
             let sent = cx.edge_state.states_sent.entry(self.pass.leg).or_default();
             let is_assured = !self.pass.is_stray && sent.take(cx.now, 1, ASSURED.0, ASSURED.1);
             self.contact.told_last_mile = self.last_mile_bound(cx);
-            for relay in self.addressees(cx) {
+            // A mere acknowledgement is no news to a standby. A whole site's WebRTC calls may be exchanging them at once.
+            let count = if !is_lost && self.is_webrtc(cx) { 1 } else { usize::MAX };
+            for relay in self.addressees(cx).into_iter().take(count) {
                 cx.out.signal_of_call(
                     relay.site,
                     Address::Relay(relay.index),
@@ -185,7 +187,8 @@ impl CallLeg {
                 (self.contact.is_hearsay() && edge.site != self.pass.homes[1])
                     || (self.pass.is_away(cx) && edge.site == self.home())
             };
-            if is_due && (self.contact.peer.is_none_or(may_have_moved) || self.contact.tries > 1) {
+            let is_unsure = self.contact.peer.is_none_or(may_have_moved) && !self.expects_peer_here(cx);
+            if is_due && (is_unsure || self.contact.tries > 1) {
                 for site in self.rendezvous_sites(cx) {
                     cx.out.signal_of_call(
                         site,
@@ -243,6 +246,10 @@ impl CallLeg {
         let (location, home) = (self.contact.peer.map(|peer| peer.location), self.pass.homes[1]);
         let mut relays: Vec<_> =
             location.iter().flat_map(|it| [it.edge].into_iter().chain(it.standby)).collect();
+        if self.expects_peer_here(cx) {
+            relays.extend(Some(cx.view.me).filter(|me| !relays.contains(me)));
+            return relays;
+        }
         let is_time = match location {
             Some(_) if !self.contact.is_hearsay() => false,
             Some(Location { edge, .. }) if edge.site == home => self.contact.tries == 2,
@@ -258,6 +265,17 @@ impl CallLeg {
             relays.push(cx.view.me);
         }
         relays
+    }
+
+    /// Whether the other party is a WebRTC client that has fled to this relay too, or is about to. A search for it would be
+    /// most of the work of taking over a dark site's calls, so the first try does without.
+    fn expects_peer_here(&self, cx: &Context) -> bool {
+        let is_near = |it: Location| it.edge == cx.view.me || self.pass.meeting(cx.view.me, it).is_some();
+        self.contact.tries <= 1
+            && self.contact.is_hearsay()
+            && self.route_state.is_some()
+            && self.contact.peer.is_some_and(|peer| is_near(peer.location))
+            && cx.flows.get(&self.pass.leg.other()).is_some_and(|flow| flow.access == Access::Ice)
     }
 
     fn leg_state(&self, cx: &Context) -> LegState {

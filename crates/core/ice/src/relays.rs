@@ -145,6 +145,7 @@ impl Agent {
     /// Takes the verdict on such a `target`.
     pub fn handle_abroad(&mut self, now: Instant, target: Watched, has_failed: bool) {
         if self.shared.liveness.set_failed(target, has_failed) && has_failed {
+            self.shared.succession.note_failure(now);
             self.handle_verdict(now, target);
         }
     }

@@ -26,8 +26,8 @@ const BID_LIFETIME: Span = Span::from_secs(1);
 /// A candidate that suspects an edge at another site challenges the party at this interval.
 const CHALLENGE_INTERVAL: Span = Span::from_millis(40);
 
-/// An echo that is no later than this has only met the jitter of a last mile.
-const JITTER: Span = Span::from_millis(20);
+/// An echo that is no later than this has only met the jitter of a last mile, or waited behind other parties' echoes.
+const JITTER: Span = Span::from_millis(40);
 
 /// A former edge keeps carrying the party's media for an RTT plus this long, by when the party has moved.
 const LINGER: Span = Span::from_millis(300);

@@ -31,7 +31,7 @@ pub struct Succession {
 }
 
 impl Succession {
-    /// Notes that a sibling has failed or restarted.
+    /// Notes that a sibling has failed or restarted, or that another site has failed.
     pub fn note_failure(&mut self, now: Instant) {
         self.until = now + CATCHING_UP;
     }
@@ -95,10 +95,11 @@ impl Agent {
 
 /// As the edge.
 impl Session {
-    /// Tells a candidate of a change, when there is time. An edge that is away from the party's home tells it at once,
-    /// since its rivals are at other sites, where no [`Message::CatchingUp`] goes.
+    /// Tells a candidate of a change, when there is time. An edge that is away from the party's home tells its rivals at
+    /// other sites at once, since no [`Message::CatchingUp`] goes there.
     pub(super) fn update(&mut self, shared: &mut Shared, to: RelayId) {
-        if shared.me.site != self.home() || self.election.ticket().is_none() {
+        let is_elsewhere = to.site != shared.me.site && !shared.liveness.has_failed(Watched::Site(to.site));
+        if (is_elsewhere && shared.me.site != self.home()) || self.election.ticket().is_none() {
             return self.send_lead(shared, to, false);
         }
         if self.election.owed.is_empty() {
@@ -135,14 +136,15 @@ impl Session {
 
 /// As a candidate.
 impl Session {
-    /// Bids for the party of a sibling that has failed, unless it must still wait.
+    /// Bids for the party of a sibling that has failed, or investigates an edge elsewhere, unless it must still wait.
     pub(super) fn take_turn(&mut self, now: Instant, shared: &mut Shared) {
         let ahead = self.election.lead.iter().flat_map(|lead| shared.succession.ahead_of(shared.me, lead));
         // The next message may be in this relay's own backlog.
         let turns = ahead.map(|(_, heard, turns)| heard + TURN * turns + shared.backlog.unwrap_or_default());
         match turns.fold(shared.liveness.hesitates_until, Ord::max) {
             turn if now < turn => self.election.timers.set(Timer::Turn, Some(turn)),
-            _ => self.bid(now, shared),
+            _ if self.has_sibling_failed(shared) => self.bid(now, shared),
+            _ => self.investigate(now, shared),
         }
     }
 

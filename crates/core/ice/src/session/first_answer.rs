@@ -2,6 +2,8 @@
 //!
 //! A party follows only a candidate that it has checked. It checks them in order, quickly until one answers, and perhaps
 //! only twice a second after that. Its call would then have no successor at another site for its first seconds.
+//!
+//! The answer is sent twice. If it were lost, the party could not follow this candidate until its next check, seconds later.
 
 use std::net::SocketAddr;
 
@@ -17,9 +19,16 @@ const SLACK: Span = Span::from_millis(16);
 
 pub(super) enum FirstAnswer {
     Unasked,
-    /// For whom it is, and when it may leave if it takes no time to get there.
-    Held(Box<(SocketAddr, Instant, Vec<u8>)>),
+    Held(Box<Answer>),
     Sent,
+}
+
+pub(super) struct Answer {
+    to: SocketAddr,
+    datagram: Vec<u8>,
+    /// When it may leave, if it takes no time to get there.
+    due: Instant,
+    is_repeat: bool,
 }
 
 impl Session {
@@ -32,7 +41,8 @@ impl Session {
         datagram: Vec<u8>,
     ) {
         if matches!(self.first_answer, FirstAnswer::Unasked) && self.follows_media && !self.is_sidecar {
-            self.first_answer = FirstAnswer::Held((to, arrived + self.first_wait(shared), datagram).into());
+            let answer = Answer { to, datagram, due: arrived + self.first_wait(shared), is_repeat: false };
+            self.first_answer = FirstAnswer::Held(answer.into());
             self.release_answer(now, shared);
         } else {
             shared.outbox.push(to, &datagram);
@@ -55,15 +65,21 @@ impl Session {
 
     pub(super) fn answer_deadline(&self) -> Instant {
         let FirstAnswer::Held(held) = &self.first_answer else { return Instant::NEVER };
-        held.1 - self.paths.at(held.0).map_or(Span::ZERO, |path| path.round_trip())
+        held.due - self.paths.at(held.to).map_or(Span::ZERO, |path| path.round_trip())
     }
 
     /// Sends it, if it is due.
     pub(super) fn release_answer(&mut self, now: Instant, shared: &mut Shared) {
-        if now >= self.answer_deadline()
-            && let FirstAnswer::Held(held) = std::mem::replace(&mut self.first_answer, FirstAnswer::Sent)
-        {
-            shared.outbox.push(held.0, &held.2);
+        let is_due = now >= self.answer_deadline();
+        let FirstAnswer::Held(held) = &mut self.first_answer else { return };
+        let path = self.paths.at(held.to).filter(|it| it.has_consent(now));
+        if is_due && (!held.is_repeat || path.is_some()) {
+            shared.outbox.push(held.to, &held.datagram);
+        }
+        if is_due && std::mem::replace(&mut held.is_repeat, true) {
+            self.first_answer = FirstAnswer::Sent;
+        } else if is_due {
+            held.due = now + PACE + path.map_or(Span::ZERO, |it| it.round_trip());
         }
     }
 }

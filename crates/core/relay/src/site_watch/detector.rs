@@ -1,7 +1,8 @@
 //! A watcher's verdict on one target.
 //!
 //! One trunk to the target is probed as often as a standby probes its sibling. When nothing is heard, the others are probed
-//! too, and a ping goes round the link. The target has failed if all those trunks are silent, and the ping is overdue.
+//! too, and a ping goes round the link. The target has failed if the answers by both ways are overdue. If there is no
+//! quick way round, all those trunks must be silent, which allows for their loss.
 //! Some other neighbour must have answered meanwhile, or it is this relay that is cut off.
 //! Where no trunk works, pings alone decide, which takes longer.
 
@@ -43,8 +44,9 @@ const WITNESSES: usize = 2;
 #[derive(Clone, Copy)]
 struct Doubt {
     since: Instant,
-    /// When silent trunks are enough for a verdict. They never are if they had failed before.
-    trunks_decide: Instant,
+    /// When the probes' answers are overdue, if any trunk worked; and whether that of a ping round the link is by then too.
+    overdue: Instant,
+    has_way_round: bool,
     /// How many more pings must go unanswered. They are counted, so that a pause of this relay is not blamed on the target.
     pings_left: u64,
     has_witnesses: bool,
@@ -68,14 +70,17 @@ impl Doubt {
         let others = neighbours.siblings.iter().chain(&neighbours.far_gateways).copied();
         let witnesses: Vec<_> =
             others.filter(|it| !suspects.contains(it) && answers(it)).take(WITNESSES).collect();
-        let (has_witnesses, had_trunks) = (!witnesses.is_empty(), !suspects.is_empty());
+        let has_witnesses = !witnesses.is_empty();
+        let slowest = suspects.iter().filter_map(|&it| Some(neighbours.quality(it)?.rtt)).max();
         suspects.into_iter().chain(witnesses).for_each(|it| neighbours.endpoint.probe(now, Peer::Relay(it)));
-        let trunks_decide = match had_trunks {
-            true => (now.max(next_ping) + way_round(target, parts)).max(heard + stall(target, parts)),
-            false => Instant::NEVER,
-        };
-        let pings_left = MISSED_PINGS - spared - u64::from(had_trunks);
-        Self { since: now, trunks_decide, pings_left, has_witnesses, is_upheld: false }
+        let round = way_round(target, parts);
+        let overdue = slowest.map_or(Instant::NEVER, |rtt| {
+            let pinged = now.max(next_ping) + round.unwrap_or_default().min(LONGEST_WAY_ROUND);
+            (pinged.max(now + rtt + JITTER) + JITTER).max(heard + stall(target, parts))
+        });
+        let has_way_round = round.is_some_and(|it| it <= LONGEST_WAY_ROUND);
+        let pings_left = MISSED_PINGS - spared - u64::from(slowest.is_some());
+        Self { since: now, overdue, has_way_round, pings_left, has_witnesses, is_upheld: false }
     }
 }
 
@@ -127,7 +132,7 @@ impl Detector {
             ping(target, parts);
         }
         let Parts { neighbours, links, .. } = parts;
-        let decides = if probed.is_none() { doubt.trunks_decide } else { Instant::NEVER };
+        let decides = if doubt.has_way_round || probed.is_none() { doubt.overdue } else { Instant::NEVER };
         let is_silent =
             now >= decides && !links.get(target.site()).is_some_and(|it| it.has_queue(now, neighbours));
         let may_be_deaf = doubt.has_witnesses && neighbours.endpoint.last_heard() <= doubt.since;
@@ -160,10 +165,9 @@ pub(super) fn trunk_to_probe(target: Watched, neighbours: &Neighbours) -> Option
     Some((relay, (STEP * steps).clamp(PROBE_INTERVAL.0, PROBE_INTERVAL.1)))
 }
 
-/// How long to wait for a ping that goes round the link to `target`.
-fn way_round(target: Watched, Parts { view, links, .. }: &mut Parts) -> Span {
-    let path = links.way_round(view, target.site(), target.site(), 0);
-    path.map_or(Span::ZERO, |path| (view.table.delay(&path) * 2 + JITTER).min(LONGEST_WAY_ROUND))
+/// The RTT of the best way round the link to `target`.
+fn way_round(target: Watched, Parts { view, links, .. }: &mut Parts) -> Option<Span> {
+    links.way_round(view, target.site(), target.site(), 0).map(|path| view.table.delay(&path) * 2)
 }
 
 /// How long `target` may be silent without having failed. One host may stall, but hardly several at once.
