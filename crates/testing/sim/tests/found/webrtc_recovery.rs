@@ -176,8 +176,7 @@ fn known_issue_whole_frames_cross_a_link_with_a_policer() {
 }
 
 #[test]
-#[should_panic(expected = "a gap of over a second")]
-fn known_issue_a_young_browser_is_slow_to_leave_a_dark_site() {
+fn a_young_browser_leaves_a_dark_site_within_a_second() {
     let report = run(include_str!("young-in-an-outage.toml"));
     assert!(figure(&report, "audio_gap_ms.max") < 1_000.0, "a gap of over a second\n{report}");
 }
