@@ -45,7 +45,8 @@ fn estimate(meter: &Meter, since: Instant, longest: Span) -> Option<Failovers> {
     Some(Failovers {
         audio_lost,
         video_lost: audio_lost.saturating_mul(video.received.saturating_add(video.lost)) / accounted.max(1),
-        gap_ms: as_ms(silence) + packet_ms / 2,
+        // The edge may have passed its last packet on just before it was last heard, or just after.
+        gap_ms: as_ms(silence),
         unexplained_ms: 0,
     })
 }

@@ -824,6 +824,12 @@ fn a_party_is_moved_when_its_path_fails_only_towards_it() {
 fn the_record_shows_the_gap_of_a_party_whose_site_went_dark() {
     let mut world = three_sites(100.0);
     let parties = world.mint_ice(VideoRate::NONE, [1, 1]).map(|it| world.browse(&it));
+    // The other sites are so far from the parties that the gap is heard.
+    for relay in world.directory.clone().relays().filter(|it| it.site != SiteId(1)).map(address) {
+        world
+            .slow_paths
+            .extend(parties.iter().flat_map(|&it| [[it, relay], [relay, it]]).map(|it| (it, ms(50))));
+    }
     world.run(Span::from_secs(6));
     world.directory.clone().relays_at(SiteId(1)).for_each(|relay| world.kill(address(relay)));
     world.run(Span::from_secs(5));

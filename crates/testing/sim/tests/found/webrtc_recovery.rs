@@ -172,7 +172,8 @@ fn known_issue_a_very_distant_site_takes_over_within_a_second() {
 fn known_issue_whole_frames_cross_a_link_with_a_policer() {
     let policer = "load_share = 0.3\nqueue = 'policer'\nqueue_ms = 15";
     let text = include_str!("webrtc-frames-split-at-the-minimum.toml").replace("load_share = 0.4", policer);
-    (1..=24).for_each(|seed| recovers(&text.replace("seed = 1", &format!("seed = {seed}"))));
+    // Seeds are tried until one shows it.
+    (1..=200).for_each(|seed| recovers(&text.replace("seed = 1", &format!("seed = {seed}"))));
 }
 
 #[test]
