@@ -10,6 +10,7 @@ mod overflow;
 mod paths;
 #[path = "../common/pinned.rs"]
 mod pinned;
+mod sites;
 mod unheard_faults;
 mod webrtc;
 mod webrtc_recovery;

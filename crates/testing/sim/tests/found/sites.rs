@@ -1,0 +1,35 @@
+//! Stock WebRTC clients that must change their site.
+
+use super::*;
+
+fn figure(report: &Report, key: &str) -> f64 {
+    report.get(key).unwrap().as_f64().unwrap()
+}
+
+/// None stayed usable, and gaps reached 2.6 s.
+#[test]
+fn misplaced_parties_have_left_the_link_before_it_fails() {
+    let report = run(include_str!("wrong-site.toml"));
+    assert_eq!(
+        ["calls.admitted", "calls.usable_share"].map(|it| figure(&report, it)),
+        [30.0, 1.0],
+        "{report}"
+    );
+    assert!(report.broken.is_empty(), "{report}");
+}
+
+/// Two calls in five lost their video.
+#[test]
+fn a_full_sites_drain_loses_nothing_even_if_its_parties_have_forgotten_a_relay() {
+    let report = run(include_str!("drain-when-full.toml"));
+    assert!(figure(&report, "calls.admitted") >= 38.0 && figure(&report, "calls.refused") > 0.0, "{report}");
+    assert!(figure(&report, "calls.usable_share") == 1.0 && report.broken.is_empty(), "{report}");
+}
+
+/// The median gap was 536 ms, and the longest 1.5 s.
+#[test]
+fn busy_neighbours_take_a_full_sites_parties_over_in_200_ms() {
+    let report = run(include_str!("dark-hub.toml"));
+    assert!(report.faults[0].calls_hit >= 100 && report.broken.is_empty(), "{report}");
+    assert!(figure(&report, "gap_ms.p50") < 200.0 && figure(&report, "gap_ms.max") < 400.0, "{report}");
+}
