@@ -82,6 +82,7 @@ struct Party {
     edge: RelayId,
     successors: Vec<RelayId>,
     audio_clock: Option<[u32; 3]>,
+    home: Option<wire::SiteId>,
 }
 
 /// The datagrams for parties.
@@ -296,6 +297,7 @@ impl Agent {
             admission: Admission::Admitted(carried.ticket, carried.video),
             repeats_within: carried.repeats_within,
             has_heir: false,
+            home: party.home,
         };
         // This relay may know the party already, by TCP, and have heard that it has gone elsewhere.
         let known = self.sessions.of(claims.leg);
@@ -432,6 +434,12 @@ impl Agent {
             .iter_mut()
             .for_each(|it| it.least_age = session.afloat.as_ref().and_then(|it| it.floor.named()));
         let audio_clock = session.media.audio_clock_at(now);
-        Some(Party { state, edge: lead.edge, successors: lead.successors.clone(), audio_clock })
+        Some(Party {
+            state,
+            edge: lead.edge,
+            successors: lead.successors.clone(),
+            audio_clock,
+            home: lead.home,
+        })
     }
 }

@@ -243,12 +243,15 @@ pub enum Admission {
 
 #[test]
 fn a_lead_is_read_as_it_was_written_whichever_of_its_last_fields_are_set() {
-    let (edge, epoch) = (RelayId { site: wire::SiteId(1), index: 2 }, Epoch { incarnation: 3, moves: 4 });
+    let (edge, epoch) = (RelayId { site: SiteId(1), index: 2 }, Epoch { incarnation: 3, moves: 4 });
     for (repeats_within, has_heir) in
         [(0, false), (0, true), (5, false), (5, true)].map(|it| (Span(it.0), it.1))
     {
-        let (successors, admission) = (vec![edge], Admission::Waiting);
-        let lead = Lead { edge, epoch, revision: 6, successors, admission, repeats_within, has_heir };
-        assert_eq!(wire::decode(&wire::encode(&lead)), Ok(lead));
+        for home in [None, Some(SiteId(7))] {
+            let (successors, admission) = (vec![edge], Admission::Waiting);
+            let lead =
+                Lead { edge, epoch, revision: 6, successors, admission, repeats_within, has_heir, home };
+            assert_eq!(wire::decode(&wire::encode(&lead)), Ok(lead));
+        }
     }
 }

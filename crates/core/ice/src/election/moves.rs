@@ -31,9 +31,11 @@ pub(super) struct Search {
 }
 
 impl Session {
-    /// Looks for another edge with room for the party. Says whether the party can be moved at all.
+    /// Looks for another edge with room for the party. Says whether it can be moved so. One with an heir moves with its address.
     pub fn make_way(&mut self, now: Instant, shared: &mut Shared) -> bool {
-        let can_move = self.follows_media && self.own_lead().is_some_and(|lead| !lead.successors.is_empty());
+        let can_move = self.follows_media
+            && self.heir().is_none()
+            && self.own_lead().is_some_and(|lead| !lead.successors.is_empty());
         if can_move {
             if now >= self.election.search.until {
                 self.election.search = Search::default();
@@ -50,7 +52,11 @@ impl Session {
         let home = self.home();
         let is_away = self.follows_media && shared.me.site != home;
         let stays = self.election.timers.is_running(now, Period::StayAway);
-        let is_at_home = |offer: &Offer, since| offer.from.site == home && now >= offer.first + since;
+        // A relay that sends no RTT is of an earlier version, and would hand the party back to the backend's guess.
+        let is_guess = home == self.claims.homes[0];
+        let is_at_home = |offer: &Offer, since| {
+            offer.from.site == home && now >= offer.first + since && (is_guess || offer.round_trip.is_some())
+        };
         if is_away && suffers {
             let suitable = self.successors_that(|it| is_at_home(it, Span::ZERO) && !self.would_keep_from(it));
             self.hand_over(shared, |to| suitable.contains(&to));

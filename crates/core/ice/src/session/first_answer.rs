@@ -56,6 +56,8 @@ impl Session {
         let awaited = abroad.unwrap_or(usize::from(candidates.len() > 1));
         // The others answer one step later than the first, so that the party begins with that.
         let steps = match candidates.iter().position(|&it| it == shared.me) {
+            // A floating address stands for its whole site.
+            _ if self.afloat.is_some() => 1,
             Some(0) => awaited,
             Some(rank) => (awaited + 1).saturating_sub(rank),
             None => 0,
