@@ -17,7 +17,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
 | [TURN](turn/README.md) | 2 | 4 | 4 | 37 |
-| [WebRTC](webrtc/README.md) | 5 | 11 | 8 | 49 |
+| [WebRTC](webrtc/README.md) | 4 | 11 | 8 | 50 |
 
 ## Open
 
@@ -54,7 +54,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)
-- [A browser whose site goes dark in its first seconds is silent for up to 2 s](webrtc/bug-a-young-browser-has-no-other-site.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](webrtc/bug-relays-add-to-a-last-miles-loss.md)
 - [Two rarer ways in which a stock client is without media for a second](webrtc/bug-webrtc-gaps-that-are-left.md)
 

@@ -55,6 +55,7 @@
 - [Admitting a TURN call when it is used](clients/admitting-a-turn-call-when-it-is-used.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
+- [Moving a browser between sites](clients/moving-a-browser-between-sites.md)
 - [One reader of RTP, for ICE and TURN](clients/one-reader-of-rtp.md)
 - [One record for a stock party](clients/one-record-for-a-stock-party.md)
 - [One way to join, for pages, phones, servers and TURN users](clients/one-way-to-join.md)
@@ -85,6 +86,7 @@
 - [Detection time against false alarms](failover/detection-time-against-false-alarms.md)
 - [Hubs, hot regions and dark sites](failover/hubs-and-dark-sites.md)
 - [Leaving a relay that loses a little](failover/leaving-a-relay-that-loses-a-little.md)
+- [One watcher for each site](failover/one-watcher-for-each-site.md)
 - [Short headers](failover/short-headers.md)
 - [Short hops against stretch](failover/short-hops-against-stretch.md)
 - [What a false alarm costs](failover/what-a-false-alarm-costs.md)

@@ -4,7 +4,6 @@
 
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](bug-a-sidecars-call-from-during-a-cut.md)
-- [A browser whose site goes dark in its first seconds is silent for up to 2 s](bug-a-young-browser-has-no-other-site.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](bug-relays-add-to-a-last-miles-loss.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)
 
@@ -63,6 +62,7 @@
 - [A WebRTC credential whose home site was removed starts no call](bug-a-webrtc-credential-of-a-removed-site.md)
 - [A WebRTC party with a good credential is refused for its first one's expiry](bug-a-webrtc-party-keeps-its-first-expiry.md)
 - [A WebRTC party swung between two sites after the directory had changed](bug-a-webrtc-party-swings-after-a-removal.md)
+- [A browser whose site goes dark in its first seconds is silent for up to 2 s](bug-a-young-browser-has-no-other-site.md)
 - [A stream that a WebRTC party added was taken for a newcomer's](bug-an-added-stream-was-taken-for-a-newcomers.md)
 - [A bad renewal replaced a credential that had yet to be tried](bug-an-early-bad-renewal-replaced-a-good-credential.md)
 - [One empty packet from a caller crashed a relay](bug-an-empty-packet-crashes-a-relay.md)
