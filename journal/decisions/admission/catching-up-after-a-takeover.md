@@ -90,6 +90,7 @@ A stall costs more than a death, since the edge comes back, forwards all that it
 ## That nothing else is worse
 
 `sim compare` against `a9bb70db`, with seeds from 8,400,000, found no difference beyond noise. In 100 seeds of the WebRTC sweep 53.7% of the calls hit were usable, against 54.1, and six seeds failed on each side. In 100 with severed relays every figure was the same.
+In eight seeds each of the fault table's `edge-crash` and `pause`, WebRTC's usable calls were the same: 95.4 and 95.2%.
 
 ## What a party costs
 
@@ -120,7 +121,18 @@ The ticket could be opened ahead, which is about a third of the leg's instructio
 
 ## At full size
 
-`bench big` on 32 cores, with the rules above and without the changes for speed. **All four runs were invalid:** the host took 8 to 17 cores where that is known, and calls had gaps of 1 to 6 s before the fault.
+`bench big` on 32 quiet AMD EPYC cores. The site of four ran three times in turn with `a9bb70db`. The site of two ran only twice, and not in turn. All these runs were valid, and no packet or message was wrong.
+
+| | admitted | usable, % | WebRTC audio | library audio | median gap, ms | longest, s |
+|---|---|---|---|---|---|---|
+| four, before | 20,930, 21,035, 21,301 | 2.1, 1.7, 4.3 | 0, 0, 0 | 20, 16, 43 | 406, 501, 350 | 5.3, 3.9, 2.7 |
+| four, after | 21,104, 22,025, 21,981 | **91.7, 97.8, 91.3** | 94.9, 100, 94.6 | 66, 79, 65 | 146, 148, 152 | **2.3**, 0.31, 0.81 |
+| two, `--admit-all`, after | 22,222, 22,222 | 98.0, 97.7 | 100, 100 | 81, 77 | 135, 142 | 0.28, 0.27 |
+
+**The aim of 99% is missed, and the first run still broke promise 1.** That run was not traced. The siblings' 18 lanes took 17.5 cores, so a lane probably suspended calls, as in the simulator.
+Where WebRTC audio kept 100%, nearly all of the miss is the library's callers, whose gaps reach 260 to 310 ms with no loss. Nothing here changed their failover.
+
+Four earlier runs had the rules above, and not the changes for speed. **None of them counts:** the host took 8 to 17 cores where that is known, and calls had gaps of 1 to 6 s before the fault.
 
 | | admitted | usable of those hit, % | gap in ms: median; longest | |
 |---|---|---|---|---|
