@@ -93,6 +93,7 @@ pub struct Claim {
     /// For a [`Record`], the version that it replaces.
     pub after: u64,
     /// With a [`Record`]: no incarnation that reads it needs the other party's fragments up to this number.
+    /// A [`SUMMARY`] has one more than that, and only once its party has hung up, which its first byte does not show.
     #[serde(default)]
     pub collected: u64,
     /// With a [`Record`]: whose token writes it. See [`Request::held_by`].

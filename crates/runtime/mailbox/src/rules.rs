@@ -1,9 +1,11 @@
 //! The mailbox's rules, shared by all backends: which puts are accepted, and how a fetch is answered.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use wire::mail::{
     Assurance, CLOSING, Claim, FIRST_NUMBER, Holder, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD,
-    Record, Records, Rejection, Reply, version_before_record,
+    Record, Records, Rejection, Reply, SUMMARY, version_before_record,
 };
 
 /// Most ranges in a ledger, which keeps it under 10 KiB even for a hostile sender. Beyond this the oldest gap is
@@ -60,19 +62,30 @@ impl Ledger {
 
     /// Whether that says that its party has hung up.
     pub fn has_goodbye(&self) -> bool {
-        self.own_record().is_some_and(|it| it.body.first() == Some(&CLOSING))
+        self.collected().is_some()
     }
 
-    /// Whether its party has hung up, and needs the other's fragment with this `number` no more.
-    pub fn has_collected(&self, number: u64) -> bool {
-        self.has_goodbye() && self.writer.is_some_and(|it| (FIRST_NUMBER..=it.collected).contains(&number))
+    /// If its party has hung up, the numbers of the other's fragments that it needs no more.
+    fn collected(&self) -> Option<RangeInclusive<u64>> {
+        let last = self.writer.map_or(0, |it| it.collected);
+        match *self.own_record()?.body.first()? {
+            CLOSING => Some(FIRST_NUMBER..=last),
+            SUMMARY => Some(1..=last.checked_sub(1)?),
+            _ => None,
+        }
     }
 
-    /// The same of all fragments that the `other` party has stored.
-    pub fn has_collected_all(&self, other: &Self) -> bool {
-        other
-            .next(RECORD + 1)
-            .is_none_or(|first| self.has_collected(first) && self.has_collected(other.highest()))
+    /// Whether its party has hung up, and nobody needs the `sender`'s fragment with this `number` any more.
+    /// A page that has not hung up may read its own last fragment again.
+    pub fn has_collected(&self, sender: &Self, number: u64) -> bool {
+        self.collected().is_some_and(|it| it.contains(&number))
+            && (self.summary().is_none() || sender.has_goodbye())
+    }
+
+    /// The same of all fragments that the `sender` has stored.
+    pub fn has_collected_all(&self, sender: &Self) -> bool {
+        let ends = sender.next(RECORD + 1).zip(sender.runs.last().map(|run| run.1));
+        ends.is_none_or(|ends| <[u64; 2]>::from(ends).iter().all(|&it| self.has_collected(sender, it)))
     }
 
     /// Whether any number was stored, from this one on.

@@ -187,6 +187,7 @@ impl History {
             _ => Stores::Replicated,
         });
         let mut world = World::new(1, stores != Stores::Absent, seed);
+        world.store.drops_collected = true;
         world.seeds = seeds;
         let loss = [0.0, 0.03, HEAVY_LOSS][random.random_range(0..3)];
         world.weather =

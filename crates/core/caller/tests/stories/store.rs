@@ -44,7 +44,7 @@ pub struct Store {
     pub lacks_reserve: bool,
     /// Its answers do not say which node they are from, as those of one file never do.
     pub names_no_copy: bool,
-    /// It drops what a party has collected at once, as a cell does an hour later.
+    /// It drops what a party has collected at once, as a cell does once both have hung up.
     pub drops_collected: bool,
     pub requests: usize,
     pub puts: usize,
@@ -85,9 +85,11 @@ impl Store {
         let body = fragment.body.clone();
         if fragment.number == RECORD {
             self.records[party as usize] = Some((Record { version: claim.after + 1, body }, claim.stream));
+            let sender = self.ledger(party.other());
+            let drops = self.drops_collected && self.assurance == Assurance::Replicated;
             let theirs = self.fragments[party.other() as usize].iter_mut();
             theirs
-                .filter(|it| self.drops_collected && account.ledger.has_collected(*it.0))
+                .filter(|it| drops && account.ledger.has_collected(&sender, *it.0))
                 .for_each(|it| it.1.clear());
         } else {
             fragments.insert(fragment.number, body);

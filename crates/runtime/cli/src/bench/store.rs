@@ -20,25 +20,28 @@ use crate::{Exit, Outcome};
 const ROW_S: u64 = 5;
 /// When a surge or a fault begins, and how long a surge lasts.
 const TROUBLE_AT_S: u64 = 10;
-const SURGE_S: u64 = 30;
+const SURGE_S: u64 = 60;
 /// The rate counts as held if this share of it was: a stall across the end of the run costs a little.
 const HELD: f64 = 0.99;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Calls a second, each with 12 messages
-    #[arg(long, default_value_t = 1_000, value_parser = value_parser!(u64).range(1..=100_000))]
+    /// Calls a second. Each rings and has 12 messages, four in five are between pages, and one in five is not answered
+    #[arg(long, default_value_t = 170, value_parser = value_parser!(u64).range(1..=100_000))]
     rate: u64,
     /// Seconds to hold it for
     #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(1..=1_000_000))]
     duration: u64,
-    /// Hours of calls at that rate whose ledgers the cell holds at the start. A day at 400 needs 6 GB of disk
+    /// Bytes in each call's first message, which waits in the cell while the call rings
+    #[arg(long, default_value_t = 200, value_parser = value_parser!(u16).range(1..=6_000))]
+    invitation: u16,
+    /// Hours of calls at that rate that the cell holds at the start. From 51 on it has all that it ever will: at 170, 18 GB of disk
     #[arg(long, value_parser = value_parser!(u64).range(1..=1_000))]
     held: Option<u64>,
-    /// Calls a second to offer instead, from 10 s to 40 s
+    /// Calls a second to offer instead, from 10 s to 70 s
     #[arg(long, value_parser = value_parser!(u64).range(1..=100_000))]
     surge: Option<u64>,
-    /// What goes wrong at 10 s
+    /// What goes wrong at 10 s, or 10 s after a surge
     #[arg(long)]
     fault: Option<Fault>,
     /// Cores for the three stores together. The proxies and the load get the others, if there are any
@@ -70,14 +73,15 @@ impl Args {
         (0..3).try_for_each(|place| cell.start(place))?;
         run_on(if others.is_empty() { for_cell } else { others })?;
         cell.settle(Duration::from_secs(60))?;
-        if let Some(hours) = self.held {
-            bench::fill(&cell, self.rate, Duration::from_hours(hours))?;
-        }
+        let bytes = self.invitation.into();
+        let fill = |hours| bench::fill(&cell, self.rate, Duration::from_hours(hours), bytes);
+        let missed = self.held.map(fill).transpose()?.unwrap_or_default();
 
         let (stretches, (sender, samples)) = (self.stretches(), mpsc::channel());
         let (verdict, whole) = thread::scope(|scope| {
             let watcher = scope.spawn(|| self.watch(&cell, samples));
-            let verdict = bench::run(&cell, &stretches, move |sample| _ = sender.send(sample));
+            let verdict =
+                bench::run(&cell, &stretches, (bytes, missed), move |sample| _ = sender.send(sample));
             (verdict, watcher.join().expect("watching does not panic"))
         });
         let Verdict { done, turned_away, abandoned, wrong, read_back } = verdict?;
@@ -104,7 +108,7 @@ impl Args {
 
     /// Prints each of the `samples`, causes the fault, and returns all samples as one.
     fn watch(&self, cell: &LocalCell, samples: mpsc::Receiver<Option<Sample>>) -> io::Result<Sample> {
-        println!("  time  calls/s  p50 ms  p99 ms  max ms  cores     MB");
+        println!("  time  calls/s  p50 ms  p99 ms  max ms  put p99  cores  db MB  heap MB  up");
         let (mut all, mut meter, mut cores, mut _tracer) = (Vec::new(), Meter::read(cell), 0.0, None);
         for sample in samples {
             let used = meter.cores_since(cell);
@@ -113,7 +117,9 @@ impl Args {
             row(&format!("{at} s"), &sample, used, cell);
             all.push(sample);
             cores += used;
-            if let Some(fault) = self.fault.filter(|_| at == TROUBLE_AT_S) {
+            if let Some(fault) =
+                self.fault.filter(|_| at == TROUBLE_AT_S + self.surge.map_or(0, |_| SURGE_S + TROUBLE_AT_S))
+            {
                 _tracer = fault.strike(cell)?;
             }
         }
@@ -133,8 +139,26 @@ fn run_on(cores: &[usize]) -> io::Result<()> {
 
 fn row(label: &str, sample: &Sample, cores: f64, cell: &LocalCell) {
     let (rate, [median, p99, max]) = (sample.rate(), [0.5, 0.99, 1.0].map(|it| sample.wait_ms(it)));
-    let used = (0..3).map(|place| cell.store_status(place).used_bytes).max().unwrap_or(0) / 1_000_000;
-    println!("{label:>6} {rate:>8.0} {median:>7.0} {p99:>7.0} {max:>7.0} {cores:>6.1} {used:>6}");
+    let stores = [0, 1, 2].map(|place| cell.store_status(place));
+    let used = stores.iter().map(|it| it.used_bytes).max().unwrap_or(0) / 1_000_000;
+    let up = stores.iter().filter(|it| it.serving).count();
+    let (put, heap) = (
+        sample.put_ms(0.99),
+        (0..3).filter_map(|place| heap_kb(cell.etcd(place)?)).max().unwrap_or(0) / 1_000,
+    );
+    println!(
+        "{label:>6} {rate:>8.0} {median:>7.0} {p99:>7.0} {max:>7.0} {put:>8.0} {cores:>6.1} {used:>6} {heap:>8} {up:>3}"
+    );
+}
+
+/// The anonymous memory of a `process` and of its parent: an etcd and its gate.
+fn heap_kb(process: Pid) -> Option<u64> {
+    let field = |process: u64, name| {
+        let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+        status.split_whitespace().skip_while(|&word| word != name).nth(1)?.parse::<u64>().ok()
+    };
+    let process = process.as_raw() as u64;
+    Some(field(process, "RssAnon:")? + field(field(process, "PPid:")?, "RssAnon:")?)
 }
 
 /// The processor time that each etcd had used at some moment.

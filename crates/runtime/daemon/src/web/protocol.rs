@@ -62,6 +62,8 @@ pub(super) enum Up {
         body: Sealed,
         /// The package of `84367a9` leaves it out. It has one claim for all its fragments, and may put any again.
         is_summary: Option<bool>,
+        /// With a summary: its party has hung up, and needs the other's fragments up to this number no more.
+        collected: Option<u64>,
     },
     /// Fetches the other party's fragments, starting at number `from`.
     Fetch { attempt: u8, from: u64, copy: u8 },

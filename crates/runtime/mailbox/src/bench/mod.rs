@@ -5,6 +5,7 @@
 
 mod call;
 mod held;
+mod script;
 
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use call::{Call, End, Rig};
 use hdrhistogram::Histogram;
 pub use held::fill;
+use script::Script;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep_until};
 use wire::CallId;
@@ -41,7 +43,8 @@ pub struct Stretch {
 pub struct Sample {
     length: Duration,
     done: u64,
-    micros: Histogram<u64>,
+    /// The waits of fetches, and of puts.
+    micros: [Histogram<u64>; 2],
 }
 
 impl Sample {
@@ -52,12 +55,17 @@ impl Sample {
 
     /// A quantile of the waits for an answer, in milliseconds.
     pub fn wait_ms(&self, quantile: f64) -> f64 {
-        self.micros.value_at_quantile(quantile) as f64 / 1e3
+        (self.micros[0].clone() + &self.micros[1]).value_at_quantile(quantile) as f64 / 1e3
+    }
+
+    /// The same, of puts alone.
+    pub fn put_ms(&self, quantile: f64) -> f64 {
+        self.micros[1].value_at_quantile(quantile) as f64 / 1e3
     }
 
     /// Two samples as one.
     pub fn join(self, other: Self) -> Self {
-        let micros = self.micros + other.micros;
+        let micros = [0, 1].map(|kind| self.micros[kind].clone() + &other.micros[kind]);
         Self { length: self.length + other.length, done: self.done + other.done, micros }
     }
 }
@@ -90,28 +98,33 @@ impl Verdict {
 
 struct Score {
     /// The waits since the last sample.
-    micros: Histogram<u64>,
+    micros: [Histogram<u64>; 2],
     verdict: Verdict,
     begun: Vec<Call>,
 }
 
 /// Offers `cell`, which must be serving, each of the `stretches` in turn.
 ///
+/// Each call's invitation has so many `bytes`. The callees of the `missed` calls that the cell was filled with come afterwards.
 /// `watch` is called as the first begins, and with the sample of each as it ends.
 pub fn run(
     cell: &LocalCell,
     stretches: &[Stretch],
+    (bytes, missed): (usize, Vec<CallId>),
     watch: impl FnMut(Option<Sample>),
 ) -> Result<Verdict, Error> {
     let open = |place| Mailbox::open(&Config::etcd(cell.endpoints(place)));
-    let micros = Histogram::new(3).expect("three figures are allowed");
-    let score = Mutex::new(Score { micros, verdict: Verdict::default(), begun: Vec::new() });
+    let micros = [(); 2].map(|()| Histogram::new(3).expect("three figures are allowed"));
+    let begun = missed.into_iter().map(|call| Call::missed(Script { call, bytes })).collect();
+    let score = Mutex::new(Score { micros, verdict: Verdict::default(), begun });
     let rig = Arc::new(Rig { proxies: [open(0)?, open(1)?, open(2)?], score });
     let (start, runtime) = (Instant::now(), crate::runtime()?);
     thread::scope(|scope| {
         for turn in 0..THREADS {
             let (runtime, rig) = (crate::runtime()?, &rig);
-            scope.spawn(move || LocalSet::new().block_on(&runtime, offer(rig, stretches, start, turn)));
+            scope.spawn(move || {
+                LocalSet::new().block_on(&runtime, offer(rig, (stretches, bytes), start, turn))
+            });
         }
         runtime.block_on(sample(&rig, stretches, start + RAMP, watch));
         Ok::<_, Error>(())
@@ -125,7 +138,7 @@ pub fn run(
 }
 
 /// Starts the calls whose `turn` among the threads this is on schedule, and waits for the last of them.
-async fn offer(rig: &Arc<Rig>, stretches: &[Stretch], mut start: Instant, turn: u32) {
+async fn offer(rig: &Arc<Rig>, (stretches, bytes): (&[Stretch], usize), mut start: Instant, turn: u32) {
     let (mut calls, ramp) = (JoinSet::new(), stretches.first().map(|&it| Stretch { length: RAMP, ..it }));
     for Stretch { rate, length } in ramp.into_iter().chain(stretches.iter().copied()) {
         let offsets =
@@ -134,7 +147,7 @@ async fn offer(rig: &Arc<Rig>, stretches: &[Stretch], mut start: Instant, turn: 
             if due > Instant::now() {
                 sleep_until(due).await;
             }
-            calls.spawn_local(play(rig.clone(), due));
+            calls.spawn_local(play(rig.clone(), bytes, due));
             while calls.try_join_next().is_some() {}
         }
         start += length;
@@ -142,8 +155,8 @@ async fn offer(rig: &Arc<Rig>, stretches: &[Stretch], mut start: Instant, turn: 
     calls.join_all().await;
 }
 
-async fn play(rig: Arc<Rig>, start: Instant) {
-    let call = Call::new(CallId(rand::random()), start);
+async fn play(rig: Arc<Rig>, bytes: usize, start: Instant) {
+    let call = Call::new(Script { call: CallId(rand::random()), bytes }, start);
     let end = call.play(&rig).await;
     let mut score = rig.score();
     score.verdict.count(end, |it| &mut it.done);
@@ -156,7 +169,7 @@ async fn sample(rig: &Rig, stretches: &[Stretch], mut at: Instant, mut watch: im
         at += stretch.map_or(Duration::ZERO, |it| it.length);
         sleep_until(at).await;
         let Score { micros, verdict, .. } = &mut *rig.score();
-        let micros = std::mem::replace(micros, Histogram::new_from(micros));
+        let micros = micros.each_mut().map(|it| std::mem::replace(it, Histogram::new_from(it)));
         let done = verdict.done - std::mem::replace(&mut done, verdict.done);
         watch(stretch.map(|it| Sample { length: it.length, done, micros }));
     }

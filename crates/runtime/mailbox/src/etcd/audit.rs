@@ -179,8 +179,13 @@ async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[Evidence;
         return Ok([Evidence::None; 2]);
     }
     let are_intact = [is_intact(nodes[0], key).await?, is_intact(nodes[1], key).await?];
-    let written =
-        [last_write(nodes[0], key, entries[0]).await?, last_write(nodes[1], key, entries[1]).await?];
+    let mut written = [0; 2];
+    for node in 0..2 {
+        written[node] = last_write(nodes[node], key, entries[node]).await?;
+        if entries[node].is_none() {
+            written[node] = written[node].max(last_packing(nodes[node], key).await?);
+        }
+    }
     let has_expired = match entries {
         [Some(entry), None] => may_have_expired(entry, nodes[0], nodes[1]).await?,
         [None, Some(entry)] => may_have_expired(entry, nodes[1], nodes[0]).await?,
@@ -262,6 +267,22 @@ async fn last_write(node: &impl Database, key: &[u8], entry: Option<&KeyValue>) 
     Ok(revision(get(node, &key).await?.filter(has_it).as_ref()))
 }
 
+/// If `key` is that of a fragment which a node has packed, or has dropped as collected: the revision of what shows that.
+async fn last_packing(node: &impl Database, key: &[u8]) -> Result<i64, Status> {
+    let (sender, number) = (keys::sender_of(keys::ledger_of(key)), keys::number(key));
+    let Some(sender) = sender.filter(|&it| key == keys::fragment(it, number)) else { return Ok(0) };
+    let (shelf, mut both) = (get(node, &keys::shelf(sender.call)).await?, Vec::new());
+    for leg in [sender, sender.other()] {
+        let own = get(node, &keys::ledger(leg)).await?;
+        let shelved = || Shelf::at(&keys::shelf(leg.call), shelf.as_ref())?.get(leg);
+        let kept = own.as_ref().map_or_else(shelved, kept).unwrap_or_default();
+        both.push((kept, revision(own.as_ref().or(shelf.as_ref()))));
+    }
+    let ((from, written), (to, _)) = (&both[0], &both[1]);
+    let is_gone = from.is_forgotten || to.ledger.has_collected(&from.ledger, number);
+    Ok(if is_gone || from.packed.contains_key(&number) { *written } else { 0 })
+}
+
 async fn get(node: &impl Database, key: &[u8]) -> Result<Option<KeyValue>, Status> {
     Ok(node.read(vec![Range::of(key)]).await?.pop())
 }
@@ -317,7 +338,9 @@ async fn is_mail_intact(node: &impl Database, key: &[u8]) -> Result<bool, Status
         return Ok(true);
     }
     // A node that has lost a ledger begins another with the next put.
-    let Some(ledger) = Ledger::decode(&entry.value) else { return Ok(false) };
+    let Some(ledger) = kept(&entry).map(|it| it.ledger).or_else(|| Ledger::decode(&entry.value)) else {
+        return Ok(false);
+    };
     let [first, end] = keys::fragments_of(key);
     let fragments = node.read(vec![Range { end, limit: FETCH_LIMIT as i64, ..Range::of(first) }]).await?;
     Ok(fragments.iter().all(|it| ledger.contains(keys::number(&it.key))))
@@ -375,7 +398,7 @@ mod tests {
             account.admit(&MessageFragment { number, body: vec![7] }, None, None, 1).unwrap();
             let group = Groups::new(Limits::default()).take(0, 1);
             let lifetimes = Some(Lifetimes::new(Limits::default(), 0));
-            let value = Kept { ledger: account.ledger, lifetimes, is_forgotten: false }.encode(sender);
+            let value = Kept { ledger: account.ledger, lifetimes, ..Kept::default() }.encode(sender);
             self.apply(revision, group.put(keys::fragment(sender, number), vec![7]));
             self.apply(
                 revision,
@@ -511,6 +534,17 @@ mod tests {
     async fn a_database_that_has_shelved_a_ledger_has_not_lost_it() {
         let behind = sound();
         let mut ahead = behind.clone();
+        ahead.shelve(5, 1);
+        assert_eq!(verdicts(&behind, &ahead).await, [Some(0), Some(1)]);
+    }
+
+    #[tokio::test]
+    async fn nor_has_one_that_has_packed_a_fragment() {
+        let (behind, sender) = (sound(), Leg { call: CallId(1), party: Party::A });
+        let (mut ahead, fragment) = (behind.clone(), keys::fragment(sender, 1));
+        ahead.0.retain(|key, _| !key.ends_with(&fragment));
+        let ledger = ahead.0.get_mut(&keys::ledger(sender)).unwrap();
+        ledger.value = Kept { packed: [(1, vec![7])].into(), ..kept(ledger).unwrap() }.encode(sender);
         ahead.shelve(5, 1);
         assert_eq!(verdicts(&behind, &ahead).await, [Some(0), Some(1)]);
     }

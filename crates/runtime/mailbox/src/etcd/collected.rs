@@ -15,11 +15,12 @@ use crate::keys::{self, Kind};
 
 /// Those of a group's `marks` whose fragments were collected.
 pub async fn among(own: &Client, marks: &[KeyValue]) -> Result<Vec<KeyValue>, Status> {
-    let receivers = Vec::from_iter(marks.iter().filter_map(receiver).collect::<BTreeSet<_>>());
-    let ledgers: BTreeMap<_, _> = receivers.iter().zip(Kept::of_each(own, &receivers).await?).collect();
+    let legs = marks.iter().filter_map(receiver).flat_map(|leg| [leg, leg.other()]);
+    let legs = Vec::from_iter(legs.collect::<BTreeSet<_>>());
+    let ledgers: BTreeMap<_, _> = legs.iter().zip(Kept::of_each(own, &legs).await?).collect();
     let is_collected = |mark: &&KeyValue| {
-        let kept = receiver(mark).and_then(|leg| ledgers[&leg].as_ref());
-        kept.is_some_and(|it| it.ledger.has_collected(keys::number(&mark.key)))
+        let both = receiver(mark).and_then(|leg| ledgers[&leg].as_ref().zip(ledgers[&leg.other()].as_ref()));
+        both.is_some_and(|(to, from)| to.ledger.has_collected(&from.ledger, keys::number(&mark.key)))
     };
     Ok(marks.iter().filter(is_collected).cloned().collect())
 }

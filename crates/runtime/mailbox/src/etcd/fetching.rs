@@ -125,6 +125,12 @@ async fn answer(client: &Client, task: &mut Task, view: View, found: &Found) -> 
 
     let fragment = |it: &KeyValue| MessageFragment { number: keys::number(&it.key), body: it.value.clone() };
     let mut fragments: Vec<_> = fragments.found.iter().map(fragment).collect();
+    let packed = theirs.packed.range(from..);
+    fragments.extend(packed.map(|(&number, body)| MessageFragment { number, body: body.clone() }));
+    if !theirs.packed.is_empty() {
+        fragments.sort_by_key(|it| it.number);
+        fragments.truncate(FETCH_LIMIT);
+    }
     // A store of 0.2.0 keeps collected mail for longer than its call's records.
     fragments.retain(|it| !theirs.is_forgotten || theirs.ledger.contains(it.number));
     // A record is also the fragment with its number. Only earlier releases gave that a key, which may be out of date.

@@ -5,7 +5,11 @@
 //! | `84367a9` | the ledger, which may have lost its record | a lease |
 //! | `857a11e`, `61ee3f41` | the ledger | a [mark](super::expiry) |
 //! | later ones | the ledger and a trailer, which earlier readers skip | the [sweep](super::sweep) |
+//! | the sweep, since `6a4c57e6` | the same, with [packed](super::packing) fragments in the trailer | the sweep |
+//!
+//! Earlier readers would take packed fragments for expired. So that form has its checksum inverted, and they give no answer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +40,10 @@ pub struct Kept {
     pub lifetimes: Option<Lifetimes>,
     /// The cell has dropped an earlier ledger of this sender, because its call had ended.
     pub is_forgotten: bool,
+    /// The proxy that wrote it last can read packed fragments.
+    pub may_pack: bool,
+    /// The bodies of the fragments that have no key of their own, by number.
+    pub packed: BTreeMap<u64, Vec<u8>>,
 }
 
 /// For how many seconds after a ledger's last write each thing must be kept.
@@ -54,6 +62,15 @@ struct Trailer {
     checksum: u32,
     lifetimes: Option<Lifetimes>,
     is_forgotten: bool,
+    #[serde(default)]
+    may_pack: bool,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    packed: BTreeMap<u64, Vec<u8>>,
+}
+
+fn with_checksum_inverted(mut value: Vec<u8>) -> Vec<u8> {
+    value.iter_mut().rev().take(size_of::<u32>()).for_each(|byte| *byte = !*byte);
+    value
 }
 
 impl Lifetimes {
@@ -75,23 +92,26 @@ impl Lifetimes {
 
 impl Kept {
     pub fn encode(&self, sender: Leg) -> Vec<u8> {
-        let Self { ledger, lifetimes, is_forgotten } = self;
+        let Self { ledger, lifetimes, is_forgotten, may_pack, packed } = self.clone();
         let checksum = crc32c::crc32c(&keys::ledger(sender));
-        let trailer = Trailer { checksum, lifetimes: *lifetimes, is_forgotten: *is_forgotten };
-        with_checksum(wire::encode(&(ledger, trailer)))
+        let value = with_checksum(wire::encode(&(
+            ledger,
+            Trailer { checksum, lifetimes, is_forgotten, may_pack, packed },
+        )));
+        if self.packed.is_empty() { value } else { with_checksum_inverted(value) }
     }
 
     /// `None` if it is damaged, or is not this `sender`'s.
     pub fn decode(sender: Leg, value: &[u8]) -> Option<Self> {
-        let Ok((ledger, Trailer { checksum, lifetimes, is_forgotten })) = wire::decode(checked(value)?)
-        else {
+        let parsed = match checked(value) {
+            Some(body) => wire::decode(body),
+            None => wire::decode(checked(&with_checksum_inverted(value.into()))?),
+        };
+        let Ok((ledger, Trailer { checksum, lifetimes, is_forgotten, may_pack, packed })) = parsed else {
             return Some(Self { ledger: Ledger::decode(value)?, ..Self::default() });
         };
-        (checksum == crc32c::crc32c(&keys::ledger(sender))).then_some(Self {
-            ledger,
-            lifetimes,
-            is_forgotten,
-        })
+        let kept = Self { ledger, lifetimes, is_forgotten, may_pack, packed };
+        (checksum == crc32c::crc32c(&keys::ledger(sender))).then_some(kept)
     }
 
     /// The ledger by one node's answers for its `own` key and its `shelf`. `None` if the shelf is needed, and was not read.

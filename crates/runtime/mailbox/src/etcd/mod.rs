@@ -19,6 +19,7 @@ pub(crate) mod guard;
 pub mod history;
 pub mod kept;
 mod memory;
+mod packing;
 pub mod proto;
 mod queue;
 pub mod shelf;

@@ -3,7 +3,9 @@
 //! etcd needs over 500 bytes of memory for each key, and visits every key at each compaction. So a crowded cell moves a
 //! ledger to its call's shelf once nobody writes it. No answer changes by that, and the next write gives it a key again.
 //!
-//! When both parties have said goodbye and their mail has expired, only the call's identifier stays. A party that comes
+//! The ledger's fragments are [packed](super::packing) into it. Those that were collected go once both parties have said goodbye.
+//!
+//! When both have said goodbye and their mail has expired, only the call's identifier stays. A party that comes
 //! even later is told that the cell has forgotten the call. Without the identifier, it would pass for a new one.
 
 use prost::Message;
@@ -113,8 +115,29 @@ impl Shelf {
         self.ended_until.push(until);
     }
 
+    /// Drops the packed fragments that have expired at `now`, and those that were collected in a call that both have left.
+    fn prune_mail(&mut self, now: u64) {
+        for place in 0..self.ledgers.len() {
+            let (shelved, sender) = (&self.ledgers[place], self.ledgers[place].sender());
+            let Some(mut kept) = Kept::decode(sender, &shelved.value).filter(|it| !it.packed.is_empty())
+            else {
+                continue;
+            };
+            let has_expired =
+                kept.lifetimes.is_some_and(|it| shelved.until.saturating_sub(it.ledger_s) + it.mail_s <= now);
+            let receiver = self.get(sender.other()).filter(|_| kept.ledger.has_goodbye()).unwrap_or_default();
+            let count = kept.packed.len();
+            kept.packed
+                .retain(|&number, _| !has_expired && !receiver.ledger.has_collected(&kept.ledger, number));
+            if kept.packed.len() < count {
+                self.ledgers[place].value = kept.encode(sender);
+            }
+        }
+    }
+
     /// Drops all that is no longer owed at `now`.
     pub fn prune(&mut self, now: u64) {
+        self.prune_mail(now);
         let closed = || self.ledgers.iter().filter(|it| it.ends.is_some());
         let with_peer = |a: &Shelved| {
             let b = closed().find(|b| b.sender() == a.sender().other())?;
@@ -148,7 +171,7 @@ mod tests {
             account.admit(&record, Some(Claim::new(1, after)), None, 1).unwrap();
         }
         let lifetimes = Some(Lifetimes { ledger_s: 1_000, mail_s: 100, collection_s: 0 });
-        Kept { ledger: account.ledger, lifetimes, is_forgotten: false }
+        Kept { ledger: account.ledger, lifetimes, ..Kept::default() }
     }
 
     fn shelf_with(a: &Kept, b: Option<&Kept>) -> Shelf {

@@ -113,6 +113,7 @@ impl Proxy {
             draft.token_s = draft.token_s.max(if has_mail { job.mail_s(self.limits) } else { job.token_s() });
             let collection_s = if has_mail { self.limits.collection_within(draft.token_s) } else { 0 };
             let lifetimes = Lifetimes { collection_s, ..Lifetimes::new(self.limits, draft.token_s) };
+            draft.kept.may_pack = true;
             draft.kept.lifetimes = draft.kept.lifetimes.max(Some(lifetimes));
             let token = job.validity.filter(|token| token.since != Validity::UNDATED);
             draft.since = draft.since.max(token.map_or(history::date_of_loss(unix_time()), |it| it.since));
@@ -290,14 +291,16 @@ impl Draft {
         let (MessageFragment { number, body }, [_, all, stored, _]) = (fragment, found);
         let record = self.kept.ledger.own_record().map(|it| &it.body);
         let stored = stored.found.first().map(|entry| &entry.value).or(self.fragments.get(number));
+        let stored = stored.or(self.kept.packed.get(number));
         let present = record.filter(|_| *number == RECORD).or(stored).cloned();
         // The rules take the record for one of the fragments.
-        let waiting = all.count as u64 + self.added + u64::from(record.is_some());
+        let waiting =
+            all.count as u64 + self.kept.packed.len() as u64 + self.added + u64::from(record.is_some());
         let mut account = Account { ledger: std::mem::take(&mut self.kept.ledger), waiting };
         let verdict = account.admit(fragment, claim, present.as_deref(), quota);
         self.kept.ledger = account.ledger;
         if verdict.is_ok() && (*number != RECORD || claim.is_none()) {
-            self.added += u64::from(present.is_none());
+            self.added += u64::from(self.kept.packed.remove(number).is_some() || present.is_none());
             self.fragments.insert(*number, body.clone());
         }
         verdict

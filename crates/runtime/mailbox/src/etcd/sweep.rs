@@ -19,6 +19,7 @@ use super::confirm::read;
 use super::expiry::{LONGEST_ROUND, LONGEST_STEP, SecondClock, change, list};
 use super::history::{self, Recorded};
 use super::kept::Kept;
+use super::packing::Marks;
 use super::proto::{Compare, Delete, KeyValue, Operation, Put, Range, Txn};
 use super::shelf::Shelf;
 use super::watermark::Stamp;
@@ -38,8 +39,9 @@ const REST_PER_KEY: Duration = Duration::from_micros(50);
 /// Shelves that are changed at once, and ledgers for each. etcd allows 128 operations on all levels together, and 1.5 MB.
 const SHELVES_AT_ONCE: usize = 16;
 const LEDGERS_AT_ONCE: usize = 32;
-/// A shelf of this size takes no more. In a cell of the default quota, the mean one has half of it at most.
-const FULL_SHELF: usize = 64 << 10;
+const BYTES_AT_ONCE: usize = 1 << 20;
+/// A shelf of this size takes no more. In a cell of the default quota, the mean one has a quarter of it at most.
+const FULL_SHELF: usize = 128 << 10;
 /// Shelves that are pruned in each pass. Most are pruned sooner, as ledgers are added.
 const SHELVES_IN_A_PASS: usize = 256;
 
@@ -185,6 +187,9 @@ struct Idle<'a> {
     kept: Kept,
     written: u64,
     entry: &'a KeyValue,
+    /// The entries that follow it, and the keys that go since they have been packed into `kept`.
+    fragments: &'a [KeyValue],
+    packed_keys: Vec<Vec<u8>>,
 }
 
 /// One step of a pass, and the grounds that all of its changes share.
@@ -211,7 +216,16 @@ impl<'a> Sweep<'a> {
 
     async fn page(&self, page: &[KeyValue], census: &mut Census) -> Result<(), Status> {
         let mut by_shelf = BTreeMap::<_, Vec<_>>::new();
-        for idle in page.iter().filter_map(|entry| self.judge(entry, census)) {
+        let senders = page.chunk_by(|one, next| keys::ledger_of(&one.key) == keys::ledger_of(&next.key));
+        let all = Vec::from_iter(senders.filter_map(|entries| self.judge(entries, census)));
+        let to_pack =
+            || all.iter().filter(|it| it.kept.may_pack && self.may_shelve).flat_map(|it| it.fragments);
+        let marks = match to_pack().next().zip(to_pack().next_back()) {
+            Some((first, last)) => Marks::between(self.own, &first.key, &last.key).await?,
+            None => Marks::default(),
+        };
+        for mut idle in all {
+            idle.packed_keys = marks.pack(idle.sender, &mut idle.kept, idle.fragments);
             by_shelf.entry(keys::shelf(idle.sender.call)).or_default().push(idle);
         }
         for some in Vec::from_iter(by_shelf).chunks(SHELVES_AT_ONCE) {
@@ -226,8 +240,9 @@ impl<'a> Sweep<'a> {
         Ok(())
     }
 
-    /// Counts `entry` if it is a ledger, and returns it if it has expired or is to be shelved.
-    fn judge<'e>(&self, entry: &'e KeyValue, census: &mut Census) -> Option<Idle<'e>> {
+    /// Counts the first of a sender's `entries` if it is a ledger, and returns it if it has expired or is to be shelved.
+    fn judge<'e>(&self, entries: &'e [KeyValue], census: &mut Census) -> Option<Idle<'e>> {
+        let (entry, fragments) = entries.split_first()?;
         let sender = keys::sender_of(&entry.key)?;
         let (kept, written) = (Kept::decode(sender, &entry.value)?, self.clock.date(entry.mod_revision));
         let age = written.map_or(0, |written| self.clock.now() - written);
@@ -235,7 +250,14 @@ impl<'a> Sweep<'a> {
         let lifetime_s = kept.lifetimes?.ledger_s;
         census.tick_every(expiry::window(Duration::from_secs(lifetime_s / 2)));
         let is_idle = self.may_shelve && (age >= IDLE_S || kept.ledger.has_goodbye());
-        (is_idle || age >= lifetime_s).then_some(Idle { sender, kept, written: written?, entry })
+        (is_idle || age >= lifetime_s).then_some(Idle {
+            sender,
+            kept,
+            written: written?,
+            entry,
+            fragments,
+            packed_keys: Vec::new(),
+        })
     }
 
     /// What moves `ledgers` to the shelf at `key`, whose `entry` this is. Those that have expired don't stay there.
@@ -251,7 +273,11 @@ impl<'a> Sweep<'a> {
         };
         let unchanged = Compare::unchanged(key.into(), entry.map_or(0, |it| it.mod_revision));
         let conditions = ledgers.iter().flat_map(|it| has_same(&it.entry.key, it.entry)).chain([unchanged]);
-        let deletions = ledgers.iter().map(|it| Operation::Delete(Delete { key: it.entry.key.clone() }));
+        // Each put rewrites its ledger, so the conditions cover the fragments too.
+        let deletions = ledgers.iter().map(|it| {
+            let keys = it.packed_keys.iter().chain([&it.entry.key]).cloned();
+            Operation::Txn(Txn::new(None, keys.map(|key| Operation::Delete(Delete { key }))))
+        });
         let changes = deletions.chain((shelf != before).then(|| shelf.store()));
         (shelf.encoded_len() <= most).then(|| Operation::Txn(Txn::new(conditions, changes)))
     }
@@ -270,9 +296,15 @@ impl<'a> Sweep<'a> {
         Ok(!shelves.is_empty())
     }
 
-    async fn change(&self, steps: Vec<Operation>) -> Result<(), Status> {
-        if !steps.is_empty() {
-            change(self.own, has_same(keys::CLOCK, &self.clock_entry), steps).await?;
+    async fn change(&self, mut steps: Vec<Operation>) -> Result<(), Status> {
+        while !steps.is_empty() {
+            let sizes = steps.iter().scan(0, |sum, it| {
+                *sum += it.encoded_len();
+                Some(*sum)
+            });
+            let count = sizes.take_while(|&sum| sum <= BYTES_AT_ONCE).count().max(1);
+            change(self.own, has_same(keys::CLOCK, &self.clock_entry), Vec::from_iter(steps.drain(..count)))
+                .await?;
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! A proxy and a real cell, whose keys the tests read and write directly.
 
-use wire::mail::{CLOSING, Claim, FIRST_NUMBER, MessageFragment, RECORD, Rejection, Request};
+use wire::mail::{CLOSING, Claim, FIRST_NUMBER, MessageFragment, RECORD, Rejection, Request, SUMMARY};
 use wire::{CallId, Leg, Numbering, Party};
 
 use super::proto::{Range, Txn};
@@ -544,4 +544,77 @@ async fn shelving_is_no_loss_and_the_theft_of_a_shelf_is() {
     assert_eq!(assurance(&proxy, a, Numbering::Renewed { epoch }).await, Assurance::Replicated);
     assert_is_told(&thief, Operation::Delete(proto::Delete { key: keys::shelf(a.call) }), &config, a, epoch)
         .await;
+}
+
+/// Whether the cell has a key with the name of the `call`: a ledger, a fragment or a mark.
+async fn has_keys(client: &Client, call: CallId) -> Option<bool> {
+    let all = expiry::list(client, [vec![0], vec![0]], 0).await.ok()?;
+    Some(all.iter().any(|it| it.key.windows(8).any(|part| part == call.0.to_be_bytes())))
+}
+
+/// The library's call, and a page's. Each has as many fragments as one ledger takes along.
+#[tokio::test]
+async fn a_missed_call_has_no_key_while_its_mail_waits_and_no_mail_once_its_callee_has_come() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, config) = crowded_cell(&dir);
+    let proxy = Mailbox::open(&config).unwrap();
+    let story = async |call, head, first: u64| {
+        let (a, is_page) = (Leg { call: CallId(call), party: Party::A }, head == SUMMARY);
+        let mail = Vec::from_iter(
+            (first..first + 20).map(|number| MessageFragment { number, body: vec![number as u8; 400] }),
+        );
+        let put = async |it: &MessageFragment| {
+            answer(&proxy, a, Request::Put(it.clone(), Some(Claim::new(7, 0)))).await
+        };
+        let hang_up = async |leg, after, collected: u64| {
+            let record = MessageFragment { number: RECORD, body: vec![head] };
+            let claim = Claim { collected: collected + u64::from(is_page), ..Claim::new(7, after) };
+            assert_eq!(
+                answer(&proxy, leg, Request::Put(record.clone(), Some(claim))).await,
+                [record.stored()]
+            );
+            insist(async || has_keys(&client, a.call).await.filter(|has| !has)).await;
+        };
+        let waiting = async |from| {
+            let mut replies = answer(&proxy, a.other(), Request::fetch(from)).await;
+            assert!(matches!(replies.pop(), Some(Reply::Fetched { assurance: Assurance::Replicated, .. })));
+            replies
+        };
+        let from = |place: usize| Vec::from_iter(mail[place..].iter().cloned().map(Reply::MessageFragment));
+        for fragment in &mail {
+            assert_eq!(put(fragment).await, [fragment.stored()]);
+        }
+        hang_up(a, if is_page { 20 } else { 0 }, 0).await;
+        assert_eq!([waiting(first).await, waiting(first + 5).await], [from(0), from(5)]);
+        if !is_page {
+            let other = MessageFragment { body: vec![1], ..mail[3].clone() };
+            assert_eq!(put(&other).await, [Reply::Rejected(other.number, Rejection::Conflict)]);
+            assert_eq!((put(&mail[3]).await, waiting(first).await), (vec![mail[3].stored()], from(0)));
+        }
+        for (after, collected) in [(0, 12), (1, 20)] {
+            hang_up(a.other(), after, first + collected - 1).await;
+            assert_eq!(waiting(first).await, from(collected as usize));
+        }
+    };
+    tokio::join!(story(0x1234_5678, CLOSING, FIRST_NUMBER), story(u64::MAX - 9, SUMMARY, 1));
+}
+
+#[tokio::test]
+async fn packed_mail_expires_and_its_receiver_is_told() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, config) = crowded_cell(&dir);
+    let proxy =
+        Mailbox::open(&Config { limits: Limits { retention_s: 12, ..config.limits }, ..config }).unwrap();
+    let a = Leg { call: CallId(0x1234_5678), party: Party::A };
+    let mail = MessageFragment { number: FIRST_NUMBER, body: vec![2; 500] };
+    answer(&proxy, a, goodbye(0).0).await;
+    let began = Instant::now();
+    answer(&proxy, a, Request::Put(mail, Some(Claim::new(7, 0)))).await;
+    insist(async || has_keys(&client, a.call).await.filter(|has| !has)).await;
+    let is_expired = async || {
+        let last = answer(&proxy, a.other(), Request::fetch(FIRST_NUMBER)).await.pop();
+        matches!(last, Some(Reply::Fetched { expired: true, .. })).then_some(())
+    };
+    insist(is_expired).await;
+    assert!(began.elapsed().as_secs() >= 12);
 }
