@@ -22,7 +22,7 @@ Seal.prototype.close = async function (number, plain) {
 function storedBy({ stored }) {
   const [batches, texts] = [new Batches(), []];
   let last = 0;
-  for (const [number, body] of [...stored].sort(([x], [y]) => x - y)) {
+  for (const [number, body] of [...stored].filter(([, body]) => body).sort(([x], [y]) => x - y)) {
     const [{ isFirst, isLast }, bytes] = decode(plains.get(body));
     if (!isFirst && number !== last + 1) continue;
     last = number;

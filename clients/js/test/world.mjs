@@ -173,10 +173,10 @@ export class World {
     const copies = this.pages.slice(0, 2).map((page) => [page, new Map(page.stored), { ...page.ledger }]);
     return () => {
       this.assurance = "unknown";
-      for (const [page, stored, { claim, summary }] of copies) {
+      for (const [page, stored, { claim, summary, collected }] of copies) {
         page.stored.clear();
         stored.forEach((body, number) => page.stored.set(number, body));
-        Object.assign(page.ledger, { claim, summary });
+        Object.assign(page.ledger, { claim, summary, collected });
       }
     };
   }
@@ -191,6 +191,11 @@ export class World {
     for (const { troubles } of this.pages) assert.deepEqual(troubles.filter((it) => !this.mayTrouble.test(it)), []);
   }
 
+  /** Lets time pass in which no page runs. */
+  skip(ms) {
+    now += ms;
+  }
+
   async run(ms) {
     for (const began = now; now - began < ms; ) await this.step();
   }
@@ -199,7 +204,7 @@ export class World {
     for (const began = now; !isDone(); await this.step()) assert.ok(now - began < 120_000, "it never settled");
   }
 
-  #take(own, place, { type, number, body, from, state, is_summary }) {
+  #take(own, place, { type, number, body, from, state, is_summary, collected }) {
     const put = `${state}/${number}`;
     assert.ok(!body || fromBase64(body).length <= 1150, "a relay closes the socket for more");
     if (type === "put") assert.equal((this.#puts[put] ??= body), body, "a repeat must have the same bytes");
@@ -233,6 +238,8 @@ export class World {
         own.ledger.claim = put;
         if (is_summary) own.ledger.summary = { number, body };
         else own.stored.set(number, body);
+        own.ledger.collected = collected;
+        this.#dropCollected();
         const stamp = Buffer.from(fromBase64(body).slice(-4)).readUInt32LE();
         const isVouched = this.assurance === "replicated" && !this.isTokenEarly;
         this.#give(own, { type: isVouched ? "stored" : "carried", number: answered, stamp });
@@ -263,6 +270,13 @@ export class World {
         });
       }
     });
+  }
+
+  /** A cell may do that as soon as both parties have hung up. */
+  #dropCollected() {
+    const pages = this.pages.slice(0, 2);
+    if (pages.some(({ ledger }) => ledger.collected === undefined)) return;
+    pages.forEach(({ stored }, place) => stored.forEach((_, number) => number <= pages[1 - place].ledger.collected && stored.set(number, "")));
   }
 
   #give(page, message) {

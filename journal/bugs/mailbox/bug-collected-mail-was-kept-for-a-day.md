@@ -16,6 +16,8 @@ An earlier client, edge or proxy leaves the number out, and the mail stays for t
 
 **Cost.** About nine bytes in the goodbye of a party that had mail. Relays see how much was collected. The new limit of about 100 messages a second is computed, and not measured.
 
-**What is left.** Mail for pages, for a party that never hangs up or does so hours later, and in one file, stays for the day.
+**Pages** now say the same beside their last summary, and a crowded cell [deletes such mail at once](../../decisions/mailbox/storing-less.md).
+
+**What is left.** Mail for a party that never hangs up, from a page that never does, and in one file, stays for the day.
 
 **Tests.** `a_party_that_hangs_up_frees_the_mail_that_it_has_had_and_its_next_run_misses_none` (caller), `only_mail_that_was_not_collected_is_kept_for_the_day` and `a_call_is_whole_for_the_day_only_if_it_has_mail_that_was_not_collected` (mailbox).

@@ -1,5 +1,7 @@
 # What a cell keeps for a day
 
+**Since this was written.** Real calls ring first, and cost far more. So [shelves now hold mail too](storing-less.md).
+
 ## The problem
 
 At `61ee3f41` a finished call left 12 keys, 2.5 kB of database and 7 kB of heap in each node. Each party had a ledger, a copy of it, its record as fragment 0, and a mark for the expiry of each.

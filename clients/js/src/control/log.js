@@ -23,6 +23,9 @@ export const OVERDUE_MS = 400;
 /** Between fetches that nothing is waiting for, while the other page is away. */
 export const POLL_MS = 1000;
 
+/** The same before that page has joined. It sends a note when it does, so the mailbox is only the last resort. */
+const RINGING_POLL_MS = 5000;
+
 /** A mailbox that leaves so many requests in a row unanswered is down, or is shedding load. */
 const MOST_UNANSWERED = 12;
 
@@ -61,6 +64,7 @@ const CHECK = 2 ** 48;
  * @property {number} claim The store would take a second record in its place, if that had the same claim.
  * @property {boolean} isFinal The log has ended with a denial, and only summaries follow.
  * @property {boolean} isSummary
+ * @property {number} [collected] With a summary that has the hang-up: no later load needs the other party's log up to here.
  * @property {number} leaseMs
  * @property {number} [askedAt] When it was first put, by the lease's clock.
  * @property {true} [wasAdmitted]
@@ -172,7 +176,7 @@ export class Log {
   #refusedSince = Infinity;
   /** @type {WeakSet<Message>} */
   #appended = new WeakSet();
-  /** @type {ReturnType<typeof cut> & {isClosing: boolean} | undefined} The batch that is being stored. */
+  /** @type {ReturnType<typeof cut> & {goodbye?: Message, isClosing: boolean} | undefined} The batch that is being stored. */
   #batch;
   /** @type {Record | undefined} */
   #record;
@@ -236,6 +240,16 @@ export class Log {
   /** Whether this incarnation knows what the others have stored. Until then no message may be sent or handed over. */
   get isCurrent() {
     return this.#reported !== undefined && this.#reported <= this.highest;
+  }
+
+  /** Whether the mailbox has nothing of the other party, so that no receipt can come yet. */
+  get isPeerVacant() {
+    return this.isCurrent && this.vouches && this.peerHighest === 0;
+  }
+
+  /** The last of this party's records that the other must read. */
+  get lastWithNews() {
+    return this.#hasClosed && this.vouches ? this.highest : this.logged;
   }
 
   /** Takes a check that is unanswered for lost. */
@@ -332,25 +346,25 @@ export class Log {
 
   /**
    * @param {number} now
-   * @param {{isLate: boolean, isOverdue: boolean, isAway: boolean, isClosing: boolean, expectsReceipts: boolean}} direct How the direct way fares.
+   * @param {{isLate: boolean, isOverdue: boolean, isAway: boolean, isRinging: boolean, isClosing: boolean, expectsReceipts: boolean}} direct How the direct way fares.
    */
-  tick(now, { isLate, isOverdue, isAway, isClosing, expectsReceipts }) {
+  tick(now, { isLate, isOverdue, isAway, isRinging, isClosing, expectsReceipts }) {
     this.#passFences();
     // One summary and one check can then cover a whole burst.
     if (!expectsReceipts) {
       if (this.isCurrent) this.#append(now, isOverdue, isClosing, isAway);
       this.#sendCheck(now, isLate && !isAway);
     }
-    this.read(now, isAway);
+    this.read(now, isAway, isRinging && this.#unanswered === 0 ? RINGING_POLL_MS : POLL_MS);
   }
 
-  /** Fetches what is due. @param {number} now @param {boolean} isAway Whether the other page is. */
-  read(now, isAway) {
+  /** Fetches what is due. @param {number} now @param {boolean} isAway Whether the other page is. @param {number} pollMs */
+  read(now, isAway, pollMs = POLL_MS) {
     const awaitsFence = this.#stored.some(({ fence }) => fence === undefined);
     const isUnsure = !this.isCurrent || this.#inbox.checked < this.#read;
     const isWaiting = isUnsure || this.owesFetch || this.#isBehind || awaitsFence || this.#put.attempt > 1;
     if (!isWaiting && !isAway) return;
-    if (now < this.#fetch.at + this.#pauseMs(isWaiting ? OVERDUE_MS : POLL_MS)) return;
+    if (now < this.#fetch.at + this.#pauseMs(isWaiting ? OVERDUE_MS : pollMs)) return;
     const [attempt, copy] = [this.#fetch.attempt++ % 256, this.#fetch.copy % 256];
     this.#fetch.at = now;
     const number = this.isCurrent ? 0 : this.#reported;
@@ -504,10 +518,13 @@ export class Log {
     const rest = !isFinal && !isCrowdedOut && this.vouches && (isOverdue || isClosing) ? pending.filter(isOwed) : [];
     const mustStore = isFinal ? !this.#isFinal : (isOverdue && rest.length > 0) || (isClosing && !this.#hasClosed);
     if (!this.#batch && (mustStore || owesSummary)) {
+      // A summary says all that a goodbye does, and leaves no mail to be kept.
+      const goodbye = isClosing && rest[0]?.kind === Kind.GOODBYE ? rest.pop() : undefined;
+      if (goodbye) this.#appended.add(goodbye);
       const batch = cut(owesSummary && !this.#hasSummarized ? [] : rest);
       rest.slice(0, rest.findIndex((it) => it === batch.last) + 1).forEach((message) => this.#appended.add(message));
       if (batch.last?.from === this.#state.id) this.lastAppended = Math.max(this.lastAppended, batch.last.number);
-      this.#batch = { ...batch, isClosing: isFinal || (isClosing && batch.last === rest.at(-1)) };
+      this.#batch = { ...batch, goodbye, isClosing: isFinal || (isClosing && batch.last === rest.at(-1)) };
     }
     if (!this.#batch) return;
     if (!this.#record) {
@@ -530,7 +547,8 @@ export class Log {
       const body = this.#seal.close(number, encode({ by, isFinal, isFirst, isLast, isClosed, logged, lease, ...news }, bytes));
       // Other records expire, so only a summary counts for that.
       const hasNews = isSummary && this.#inbox.hasNews;
-      this.#record = { number, claim, isFinal, isSummary, wasAdmitted, cursors: isSummary ? news.cursors : [], hasNews, safe, fenced, leaseMs, body };
+      const collected = isSummary && isClosed && this.vouches ? progress[0] : undefined;
+      this.#record = { number, claim, isFinal, isSummary, collected, wasAdmitted, cursors: isSummary ? news.cursors : [], hasNews, safe, fenced, leaseMs, body };
       if (isSummary) [this.#record.handed, this.#inbox.hasNews] = [this.#inbox.last, false];
       if (this.#state.saved.writer !== by) this.#state.update({ writer: by });
       this.#put = { dueAt: now, attempt: 0, proxy: this.#proxy };
@@ -538,8 +556,8 @@ export class Log {
     if (now < this.#put.dueAt) return;
     this.#record.askedAt ??= this.#inbox.lease.now;
     this.#put.dueAt = now + this.#pauseMs(this.#put.attempt < 2 ? OVERDUE_MS : POLL_MS);
-    const [{ number, isSummary, claim, body }, attempt] = [this.#record, (this.#put.proxy + this.#put.attempt++) % 256];
-    body.then((body) => this.#ask({ type: "put", attempt, state: claim, number, body, is_summary: isSummary }));
+    const [{ number, isSummary, claim, collected, body }, attempt] = [this.#record, (this.#put.proxy + this.#put.attempt++) % 256];
+    body.then((body) => this.#ask({ type: "put", attempt, state: claim, number, body, is_summary: isSummary, collected }));
   }
 
   /** Whether the last put was stored is not known, so this incarnation's messages are appended again. */
@@ -569,7 +587,7 @@ export class Log {
     if (!batch.pieces.shift()?.isLast) return;
     this.#batch = undefined;
     if (batch.isClosing) this.#hasClosed = this.#wasClosed = true;
-    if (this.vouches && (batch.last || batch.isClosing)) this.#stored.push({ number, ...batch });
+    if (this.vouches && (batch.last || batch.isClosing)) this.#stored.push({ number, last: batch.last ?? batch.goodbye, isClosing: batch.isClosing });
     this.#fetch.at = -Infinity;
   }
 
@@ -689,7 +707,8 @@ export class Log {
       this.#proxy = this.#check.proxy + this.#check.attempt - 1;
       [this.#check, this.#mayBeReplaced] = [undefined, false];
     }
-    if (from === this.#next) this.#expiries = expired ? this.#expiries + 1 : 0;
+    // Until this party's last record is read, that one may have been collected.
+    if (from === this.#next && this.isCurrent) this.#expiries = expired ? this.#expiries + 1 : 0;
     if (from === this.#next && this.#expiries >= MOST_EXPIRIES) this.#passExpired(answer.next || from);
     this.#inbox.checked = this.#read;
     if (!this.vouches && this.#showsEnd(answer)) this.#inbox.pass(assurance === "replicated" ? highest : this.peerHighest);

@@ -85,5 +85,5 @@ await main(async () => {
   bad.slice(0, 3).forEach(({ a, b }) => console.log(JSON.stringify([a.events, b.events], (key, it) => (key === "body" ? it.length : it))));
   const waiting = missed.flatMap((it) => it.said).reduce((sum, text) => sum + Math.ceil(text.length / 690), 0);
   const saw = `${bad.length} of ${calls.length} calls went wrong; ${missed.length} were missed, with ${waiting} fragments; ${keys} had keys`;
-  return [bad.length > 0 || keys >= waiting * (CASE === "faults" ? 0.5 : 2), saw];
+  return [bad.length > 0 || (CASE === "faults" && keys > waiting / 2), saw];
 });

@@ -200,7 +200,7 @@ impl Control {
         {
             events.push_back(Event::ControlFailed(ControlError::NameInUse));
         }
-        findings.is_read = true;
+        (findings.is_read, findings.is_peer_vacant) = (true, records.theirs.is_none() && highest == 0);
         if let Some(outside) = &mut self.outside {
             let is_reading = ours.as_ref().is_some_and(|it| it.is_reading);
             outside.handle_read(now, records.own.as_ref().map(|it| it.version), is_reading);

@@ -29,6 +29,8 @@ const RECEIPT_EVERY: Span = Span::from_millis(10);
 pub struct Peer {
     /// It is taken to be there until then.
     pub present_until: Instant,
+    /// A packet has come from it, or the call was admitted.
+    pub has_joined: bool,
     /// See [`super::WAIT_FOR_ANSWER`].
     pub awaits_answer_until: Instant,
     /// Since when one of its incarnations has been heard without a break, and no other.

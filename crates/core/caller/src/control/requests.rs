@@ -180,17 +180,23 @@ impl Control {
         self.sender.outgoing.safe(self.own_record().map_or(Cursor::default(), |record| record.delivered))
     }
 
+    /// Whether a sound mailbox has nothing of the other party, and nothing else shows that it has joined. No receipt can come yet.
+    fn is_ringing(&self) -> bool {
+        let findings = &self.store.findings;
+        findings.is_peer_vacant && findings.is_replicated() && !self.peer.has_joined
+    }
+
     /// Sends what is due to the mailbox, and returns when more will be.
     pub(super) fn use_mailbox(&mut self, now: Instant, present: bool, post: &mut Post) -> Instant {
         if self.store.mailbox == Mailbox::Absent {
             return Instant::NEVER;
         }
-        let mut deadline = Instant::NEVER;
+        let (mut deadline, is_ringing) = (Instant::NEVER, self.is_ringing());
         if let Some(stream) = self.sender.outgoing.stream.filter(|_| self.may_store()) {
             // What may be stored waits for the receiver's record, so a store that does not answer is not tried in haste.
             let Outgoing { checked, acked, written, .. } = self.sender.outgoing;
             let is_answering = checked > acked.seq || checked >= written.seq;
-            let is_only_way = self.store.mailbox == Mailbox::Always || !present;
+            let is_only_way = self.store.mailbox == Mailbox::Always || !present || is_ringing;
             if is_only_way || self.sender.direct.is_stalled() && is_answering {
                 let only_retries = !is_only_way && self.sender.direct.is_receiver_recording(now);
                 deadline = storing::put(now, &mut self.sender.outgoing, only_retries, post);
@@ -216,6 +222,7 @@ impl Control {
             || self.closing == Closing::WindingDown && !self.store.findings.saw_empty_mailbox;
         // The other party waits for our record to name our stream, and a store that has gone back no longer does.
         let is_advised = self.receiver.incoming.lacks_offered() || self.is_peer_behind();
+        self.receiver.collecting.set_ringing(now, is_ringing && self.closing == Closing::Open);
         deadline = deadline.min(self.keep_record(now, post));
         deadline.min(self.receiver.collecting.fetch(
             now,

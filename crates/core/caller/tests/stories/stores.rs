@@ -51,6 +51,25 @@ fn a_party_that_hangs_up_frees_the_mail_that_it_has_had_and_its_next_run_misses_
     }
 }
 
+#[test]
+fn a_party_that_rings_stores_at_once_and_seldom_polls_and_its_callee_may_come_hours_later() {
+    let mut world = World::new(1, true, 1);
+    world.join(A);
+    world.send(A, b"ring");
+    world.run(ms(390));
+    assert_eq!(world.apps[A].acked(), 1);
+    let before = world.store.requests;
+    world.run(ms(30_000));
+    assert!((6..=9).contains(&(world.store.requests - before)), "{}", world.store.requests - before);
+    world.hang_up(A);
+    world.run(ms(5_000));
+    assert!(world.apps[A].ended().is_some_and(|summary| summary.settled));
+    world.run(ms(2 * 3_600_000));
+    world.join(B);
+    world.run(ms(5_000));
+    assert!(world.apps[B].messages().len() == 1 && world.apps[B].ended().is_some_and(|it| it.settled));
+}
+
 /// A message is acknowledged, its sender leaves, and the store loses every disk. Then its receiver comes and goes.
 fn lost_with_every_disk() -> World {
     let mut world = World::new(2, true, 1);

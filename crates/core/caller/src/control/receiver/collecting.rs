@@ -5,12 +5,16 @@ use wire::{Instant, Span};
 
 use super::incoming::Incoming;
 use crate::backoff::Backoff;
-use crate::control::Post;
 use crate::control::slot::{self, Slot};
+use crate::control::{MAIL_RETRY, Post};
 use crate::event::{ControlError, Event, Events};
 
 /// About how long a sender that is present takes to retransmit a missing fragment by itself.
 const WAIT_FOR_RESEND: Span = Span::from_millis(800);
+
+/// The polling interval doubles up to this until the other party has joined. It sends packets when it does, so the mailbox is
+/// only the last resort.
+const RINGING_POLL: Span = Span::from_secs(5);
 
 /// The fragments that answer one fetch arrive within about this of each other.
 const BATCH: Span = Span::from_millis(40);
@@ -49,6 +53,8 @@ pub struct Collecting {
     /// The timer was set for a reason that can wait.
     is_patient: bool,
     unanswered: bool,
+    /// The only reason to fetch is that the other party has yet to join.
+    is_ringing: bool,
     /// Which of the store's copies is asked for.
     copy: u8,
     /// When it was first asked for.
@@ -86,6 +92,14 @@ impl Collecting {
     /// Requires a fetch, as soon as the backoff allows.
     pub fn owe(&mut self) {
         self.owes_fetch = true;
+    }
+
+    /// Notes whether the other party has yet to join. Any other reason to fetch does not wait for so slow a poll.
+    pub fn set_ringing(&mut self, now: Instant, is_ringing: bool) {
+        let is_ringing = is_ringing && !self.owes_fetch && !self.is_unchecked;
+        if std::mem::replace(&mut self.is_ringing, is_ringing) && !is_ringing {
+            self.timer.take_if(|timer| timer.at > now + MAIL_RETRY[1]);
+        }
     }
 
     /// Whether the mailbox may hold the next fragment.
@@ -233,8 +247,9 @@ impl Collecting {
             self.copy_since.get_or_insert(now);
             // Each proxy counts the copies from its own nearest, so all are asked for at one before the next is tried.
             let has_tried_all = self.damaged >= DAMAGED_ANSWERS && self.copy.is_multiple_of(DAMAGED_ANSWERS);
-            let pauses = post.mail(now, fetch, self.unanswered || has_tried_all);
-            timer.tried(now, pauses);
+            let [first, longest] = post.mail(now, fetch, self.unanswered || has_tried_all);
+            let is_slow = self.is_ringing && !self.unanswered;
+            timer.tried(now, [first, if is_slow { longest.max(RINGING_POLL) } else { longest }]);
             self.unanswered = true;
             if self.recheck == Recheck::Due {
                 self.recheck = Recheck::Sent;

@@ -60,6 +60,8 @@ pub struct Findings {
     pub has_unreadable: bool,
     /// A fetch has been answered.
     pub is_read: bool,
+    /// The last answer had nothing of the other party.
+    pub is_peer_vacant: bool,
     /// Present if the other party's record has a goodbye.
     pub their_goodbye: Option<Cause>,
     /// A fetch came back empty after closing began.

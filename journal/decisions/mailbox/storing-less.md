@@ -1,0 +1,64 @@
+# Storing less
+
+## The problem
+
+The manual said that a cell holds a day of 400 calls a second, so that the target needs 43 cells. Its benchmark played calls that were answered within 300 ms, of which one in twenty stored a message.
+Real calls ring first. These were counted at the proxies of `6a4c57e6`, with real pages and the real library: a message of 200 bytes, 8 s of ringing, an answer, ten more messages and a hang-up.
+
+| | puts | fetches | keys left | bytes left | for how long |
+|---|---|---|---|---|---|
+| what the manual assumed | 4 | 16 | | 300 | 78 minutes |
+| library | 8 | 23 | 4 | 650 | 78 to 173 minutes |
+| library, nobody answers | 4 | 11 | 5 | 540 | 25 hours |
+| page | 22 | 41 | 8 | 1,920 | 25 hours |
+| page, nobody answers | 5 | 13 | 5 | 1,120 | 25 hours |
+| page, with a message of 4 kB | 27 | 41 | 18 | 7,040 | 25 hours |
+
+With 219,000 pages' calls a node had 1.75 million keys and 2.1 GB of heap. So a cell held a day of 4 to 28 calls a second, and the target needed 600 to 4,600 cells.
+
+## The options
+
+| option | why not, or why |
+|---|---|
+| [Another engine](openraft-and-fjall.md) | Five times cheaper, but its safety rule has had no review |
+| Keep missed calls' mail for 78 minutes | It breaks the promised day |
+| Only delete collected mail at once | Missed calls alone leave 15 million keys at 170 a second |
+| Shelves of their own for mail | A call's first requests would read a third less. But a sweep of an earlier store, the guard and the audit would all need to know a new kind of key |
+| **Pack fragments into their ledger's value, as that is shelved** | A shelf's checksum, conditions and expiry then cover the mail too. The gate did not change |
+
+## What each change gains
+
+The counts are of real calls, as above.
+
+| change | before | after |
+|---|---|---|
+| A message is stored at once if the mailbox has nothing of its receiver | acknowledged after 530 to 780 ms | 180 to 290 ms, on a busy machine |
+| A ringing party polls every 5 s. The library's pause doubles up to that | 11 fetches in 8 s for a page, 9 for the library | 5, and 6 |
+| A page does not fetch the other's summary of a receipt | 20 fetches for ten messages | 10 |
+| A page's goodbye is its last summary, and no fragment | 5.6 puts, 5.6 fetches, 4 keys and 730 bytes | 2 puts, 2 fetches, no key |
+| That summary says in clear that it has hung up, and how much it has collected | its call stays whole for two days | 12 bytes after 78 minutes |
+| Packing | 2 keys for each fragment, for up to 25 hours | none, from about 20 s after the hang-up |
+| Packed mail that was collected goes when both have hung up | 460 bytes for 78 minutes or more | for those 20 s |
+| `big-relay.toml` has its cell in one site. It had spanned a link of 900 ms | a message's p99 was 0.45 to 2.4 s, by which store led | 0.16 s, in an earlier trial with 400 calls |
+
+A page's call now takes 18 puts and 21 fetches. The aim was to halve both, and **the puts miss it.** Eleven are the sender's summaries of receipts.
+Without one, two pages that both lose their storage could have an acknowledged message again with no mark, so they stay.
+
+We had also meant to drop the package's own offer from missed calls. It was never stored: the 4 kB in the table above were a message of the app's.
+
+## Earlier programs
+
+A proxy of `6a4c57e6` would answer that a packed fragment has expired. So a ledger with packed mail has its checksum inverted. That proxy takes it for damaged and gives no answer, and an earlier store carries it along unread.
+Our first plan packed every idle ledger. With the stores upgraded first, no proxy could then have read them. So a ledger is packed only if an upgraded proxy wrote it last.
+
+## What went wrong on the way
+
+- A goodbye in a summary was at first never acknowledged. It would have stayed in the page's storage, and the next load would have taken it for unheard. It now passes the same fence as a stored one.
+- A load with old storage learned of the other page's hang-up only from the goodbye's fragment, and so ended as `superseded`. A test caught that.
+- A new tab's first fetch now often finds that mail is gone, since its party has collected it. Four such answers before it had read its own record would have been reported as a loss. They no longer count.
+- The library's slow poll first began at once. That moved one story, in which an expired copy ends in time only if it loses all answers for 5 s by chance. A pause that doubles is less code, and leaves a call's first two seconds as they were.
+
+## Tests
+
+`a_missed_call_has_no_key_while_its_mail_waits_and_no_mail_once_its_callee_has_come` and `packed_mail_expires_and_its_receiver_is_told` (mailbox), `traffic.test.mjs`, and the cases of `restores/packing.mjs`.
+The stores in both clients' random histories now drop collected mail at once.
