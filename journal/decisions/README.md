@@ -99,8 +99,10 @@
 - [Copying the log between gates](mailbox/copying-the-log-between-gates.md)
 - [Fewer and fuller batches, and who waits](mailbox/fewer-and-fuller-batches.md)
 - [Keys, leases and compaction](mailbox/keys-leases-and-compaction.md)
+- [A cell on openraft and fjall](mailbox/openraft-and-fjall.md)
 - [Registers in place of etcd: tried, and set aside](mailbox/registers-in-place-of-etcd.md)
 - [Revoking a proxy's certificate](mailbox/revoking-a-proxys-certificate.md)
+- [Storing less](mailbox/storing-less.md)
 - [The gate before etcd](mailbox/the-gate-before-etcd.md)
 - [What a cell keeps for a day](mailbox/what-a-cell-keeps-for-a-day.md)
 - [Which etcd, and whether the gate must still write its log](mailbox/which-etcd.md)
