@@ -121,7 +121,7 @@ The ticket could be opened ahead, which is about a third of the leg's instructio
 
 ## At full size
 
-`bench big` on 32 quiet AMD EPYC cores. The site of four ran three times in turn with `a9bb70db`. The site of two ran only twice, and not in turn. All these runs were valid, and no packet or message was wrong.
+`bench big` on 32 quiet AMD EPYC cores. The relay was `8892bca0` with the changes for speed above. The site of four ran three times in turn with `a9bb70db`. The site of two ran only twice, and not in turn. All these runs were valid, and no packet or message was wrong.
 
 | | admitted | usable, % | WebRTC audio | library audio | median gap, ms | longest, s |
 |---|---|---|---|---|---|---|
