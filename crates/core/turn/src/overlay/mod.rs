@@ -3,6 +3,7 @@
 //!
 //! - `pair`: two allocations, and the call between them once it is used
 //! - `post`, `hello`: what servers say to each other outside a call
+//! - `first_choice`: a head start for the site that ICE prefers
 //! - `refusals`: the ICE sessions whose checks are dropped
 //! - `usage`: what a call has carried, and when it is over
 //! - `takeover`: a call's place follows it to another pair
@@ -13,6 +14,7 @@
 //! - `handover`: what the heir of a floating address is told of a pair
 //! - `framing`: delivering each packet whole, and at most once
 
+mod first_choice;
 mod first_packets;
 mod framing;
 mod handover;
@@ -46,7 +48,7 @@ use self::hello::Hellos;
 use self::last_mile::LastMile;
 use self::pair::Pair;
 pub use self::peer_checks::is_check;
-use self::post::Letter;
+use self::post::{Content, Letter};
 pub use self::post::Post;
 use self::refusals::{Refusals, Session};
 use self::takeover::Claim;
@@ -268,6 +270,10 @@ impl Overlay {
     ) -> Option<Vec<u8>> {
         let id = self.find_or_make(now, near, far, MOST_PAIRS);
         let pairs = self.pairs.entry(near.port);
+        if first_choice::is_deferred(now, pairs, far, packet.payload) {
+            counters.deferred += 1;
+            return None;
+        }
         if let Some(index) = index_of(pairs, far.address) {
             if pairs[index].last_mile.begins_with(packet.payload)
                 && let Some(measured) = LastMile::latest(pairs.iter().map(|it| &it.last_mile))
@@ -333,6 +339,13 @@ impl Overlay {
             return None;
         }
         let id = self.find_or_make(now, near, far, MOST_INVITED);
+        if let Content::Piece(piece) = &letter.content
+            && let Some(payload) = piece.get(framing::HEADER..)
+            && first_choice::is_deferred(now, self.pairs.entry(near.port), far, payload)
+        {
+            counters.deferred += 1;
+            return None;
+        }
         self.with(now, id, counters, |pair, cx| pair.on_letter(cx, relay, letter, quotas))?
     }
 
