@@ -481,16 +481,6 @@ impl LastMile {
         self.measured.uplink.prefetch(pass);
     }
 
-    /// Whether a check has been answered, in either direction.
-    pub fn has_passed_check(&self) -> bool {
-        self.has_succeeded || self.has_answered_check
-    }
-
-    /// When the peer last sent the client anything.
-    pub fn peer_heard(&self) -> Instant {
-        self.peer_checks.peer_heard
-    }
-
     /// Whether the client has sent a check of ICE.
     pub fn is_ice(&self) -> bool {
         self.is_ice

@@ -3,7 +3,6 @@
 //!
 //! - `pair`: two allocations, and the call between them once it is used
 //! - `post`, `hello`: what servers say to each other outside a call
-//! - `first_choice`: a head start for the site that ICE prefers
 //! - `refusals`: the ICE sessions whose checks are dropped
 //! - `usage`: what a call has carried, and when it is over
 //! - `takeover`: a call's place follows it to another pair
@@ -14,7 +13,6 @@
 //! - `handover`: what the heir of a floating address is told of a pair
 //! - `framing`: delivering each packet whole, and at most once
 
-mod first_choice;
 mod first_packets;
 mod framing;
 mod handover;
@@ -48,7 +46,7 @@ use self::hello::Hellos;
 use self::last_mile::LastMile;
 use self::pair::Pair;
 pub use self::peer_checks::is_check;
-use self::post::{Content, Letter};
+use self::post::Letter;
 pub use self::post::Post;
 use self::refusals::{Refusals, Session};
 use self::takeover::Claim;
@@ -270,10 +268,6 @@ impl Overlay {
     ) -> Option<Vec<u8>> {
         let id = self.find_or_make(now, near, far, MOST_PAIRS);
         let pairs = self.pairs.entry(near.port);
-        if first_choice::is_deferred(now, pairs, far, packet.payload) {
-            counters.deferred += 1;
-            return None;
-        }
         if let Some(index) = index_of(pairs, far.address) {
             if pairs[index].last_mile.begins_with(packet.payload)
                 && let Some(measured) = LastMile::latest(pairs.iter().map(|it| &it.last_mile))
@@ -339,13 +333,6 @@ impl Overlay {
             return None;
         }
         let id = self.find_or_make(now, near, far, MOST_INVITED);
-        if let Content::Piece(piece) = &letter.content
-            && let Some(payload) = piece.get(framing::HEADER..)
-            && first_choice::is_deferred(now, self.pairs.entry(near.port), far, payload)
-        {
-            counters.deferred += 1;
-            return None;
-        }
         self.with(now, id, counters, |pair, cx| pair.on_letter(cx, relay, letter, quotas))?
     }
 

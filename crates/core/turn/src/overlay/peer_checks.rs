@@ -56,7 +56,7 @@ pub struct Answer {
 pub struct PeerChecks {
     /// The newest first.
     checks: VecDeque<Check>,
-    pub peer_heard: Instant,
+    peer_heard: Instant,
     /// When the newest came.
     last_new: Instant,
     /// Since when the client's packets have had about this age.

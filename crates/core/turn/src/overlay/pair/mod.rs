@@ -55,8 +55,6 @@ pub struct Pair {
     has_had_hello: bool,
     /// The session of its client's latest check.
     session: Option<u64>,
-    /// When its client first checked it in that session.
-    checked_since: Instant,
     /// What became of the latest attempt. A pair that was once admitted stays so, since later requests are refreshes.
     verdict: Verdict,
     /// Its latest call was refused. Until one is admitted nothing goes by post, so that ICE finds the pair broken.
@@ -89,7 +87,6 @@ impl Pair {
             far_end: None,
             has_had_hello: false,
             session: None,
-            checked_since: now,
             verdict: Verdict::Pending,
             is_refused: false,
             not_before: Instant(0),
@@ -120,16 +117,6 @@ impl Pair {
     /// Whether its allocation and its call have both ended.
     pub fn is_over(&self) -> bool {
         self.kept_until.is_some() && self.call.is_none()
-    }
-
-    /// When its client first checked it, if its latest check was of this ICE `session`.
-    pub fn checked_since(&self, session: u64) -> Option<Instant> {
-        (self.session == Some(session)).then_some(self.checked_since)
-    }
-
-    /// Whether ICE may be using it.
-    pub fn has_worked(&self) -> bool {
-        self.call.is_some() || self.last_mile.has_passed_check()
     }
 
     fn is_admitted(&self) -> bool {
@@ -197,8 +184,8 @@ impl Pair {
         payload: &[u8],
         quotas: CallQuotas,
     ) {
-        if is_check(payload) && std::mem::replace(&mut self.session, session_of(payload)) != self.session {
-            self.checked_since = cx.now;
+        if is_check(payload) {
+            self.session = session_of(payload);
         }
         // What comes faster than speech counts as video, whatever it looks like.
         let may_post = kind == Kind::Audio && !self.is_refused && !self.is_far_end_without_posts();
