@@ -161,7 +161,12 @@ impl Classifier {
         let last = stream.last.replace((header.sequence, header.timestamp));
         if let Some((_, before)) = last.filter(|last| header.sequence == last.0.wrapping_add(1)) {
             let ticks = u64::from(header.timestamp.wrapping_sub(before));
-            stream.audio_steps.note(AUDIO_TICKS.contains(&ticks) || (ticks > 0 && ticks % OPUS_TICKS == 0));
+            // Firefox probes the path with padding in its stream of audio, which repeats the last timestamp.
+            if !(ticks == 0 && header.is_padded) {
+                stream
+                    .audio_steps
+                    .note(AUDIO_TICKS.contains(&ticks) || (ticks > 0 && ticks % OPUS_TICKS == 0));
+            }
             self.sends_rtp = true;
             if !stream.was_audio {
                 self.resends.note(now, header, before);
