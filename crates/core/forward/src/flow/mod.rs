@@ -26,7 +26,7 @@ pub use self::duplicates::Repeats;
 pub use self::plan::{Copies, Entitlement, Grade, MediaPlan, Plan, StartupCopies};
 pub use self::policer::Policer;
 pub(crate) use self::uplink::Marked;
-pub use self::uplink::{FromParty, Uplink};
+pub use self::uplink::{AudioCost, FromParty, Uplink};
 use crate::switch::Packet;
 
 /// How a party is reached.

@@ -24,7 +24,7 @@ const WHOLE_FRAMES: (Rate, Span) = (Rate::from_kbps(320), Span::from_millis(300)
 const EXCESS: Rate = Rate::from_kbps(384);
 
 /// The bytes that a packet takes on a link beyond its body, as reservations count them.
-const PACKET_OVERHEAD: usize = 85;
+pub(super) const PACKET_OVERHEAD: usize = 85;
 
 /// What a caller may send besides media. The burst holds several of the largest control messages.
 const CONTROL: Rate = Rate::from_kbps(256);

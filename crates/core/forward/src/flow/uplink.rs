@@ -3,6 +3,7 @@
 use wire::reception::{Meter, has_more_pieces};
 use wire::{Address, Header, Instant, Kind, Path, Timestamp, TrafficClass};
 
+use super::policer::PACKET_OVERHEAD;
 use super::{Access, Copies, Flow, Grade, MediaPlan, Plan, Policer};
 use crate::Counters;
 use crate::view::View;
@@ -32,6 +33,30 @@ pub struct Uplink {
     is_odd_audio: bool,
     /// When a TURN client's first packet came. Until then its server held them for admission, which is not its last mile's doing.
     released: Option<Instant>,
+    /// What a stock client's audio has cost so far.
+    pub audio: AudioCost,
+}
+
+/// The bytes on the wire of a party's audio, with its reports, since its first packet of RTP.
+#[derive(Clone, Copy, Default)]
+pub struct AudioCost {
+    pub since: Instant,
+    pub bytes: u32,
+    /// Of RTP.
+    pub packets: u32,
+}
+
+impl AudioCost {
+    /// No more are counted.
+    const PACKETS: u32 = 400;
+
+    fn note(&mut self, now: Instant, bytes: usize, is_rtp: bool) {
+        if self.packets == 0 {
+            *self = Self { since: now, ..Self::default() };
+        }
+        self.packets += u32::from(is_rtp);
+        self.bytes = self.bytes.saturating_add((bytes + PACKET_OVERHEAD) as u32);
+    }
 }
 
 /// A packet's header, and the paths that get a best-effort copy of it.
@@ -56,6 +81,9 @@ impl Flow {
         if self.access == Access::Turn {
             let released = *uplink.released.get_or_insert(now);
             sample.iter_mut().for_each(|it| it.sent_at = it.sent_at.max(released));
+        }
+        if kind == Kind::Audio && self.access != Access::Trunk && uplink.audio.packets < AudioCost::PACKETS {
+            uplink.audio.note(now, body.len(), sample.is_some());
         }
         match (sample, &mut uplink.meter) {
             (Some(sample), meter) if is_on_time => _ = meter.note(now, self.deadline.for_meter(sample)),
