@@ -174,6 +174,10 @@ impl Server {
                 self.overlay.handle_refusal(now, session);
                 return None;
             }
+            Ok(Post::Settled(session, far_site)) => {
+                self.overlay.handle_settled(now, session, [relay.site, far_site]);
+                return None;
+            }
             Err(_) => {
                 self.counters.malformed += 1;
                 return None;

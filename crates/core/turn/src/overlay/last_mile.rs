@@ -481,6 +481,11 @@ impl LastMile {
         self.measured.uplink.prefetch(pass);
     }
 
+    /// Whether a check has been answered, in either direction.
+    pub fn has_passed_check(&self) -> bool {
+        self.has_succeeded || self.has_answered_check
+    }
+
     /// Whether the client has sent a check of ICE.
     pub fn is_ice(&self) -> bool {
         self.is_ice

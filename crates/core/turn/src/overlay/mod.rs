@@ -3,7 +3,7 @@
 //!
 //! - `pair`: two allocations, and the call between them once it is used
 //! - `post`, `hello`: what servers say to each other outside a call
-//! - `refusals`: the ICE sessions whose checks are dropped
+//! - `sessions`: the ICE sessions whose checks are dropped
 //! - `usage`: what a call has carried, and when it is over
 //! - `takeover`: a call's place follows it to another pair
 //! - `last_mile`: how long a client's packets were held up on their way here
@@ -21,7 +21,7 @@ mod last_mile;
 mod pair;
 mod peer_checks;
 mod post;
-mod refusals;
+mod sessions;
 mod takeover;
 mod usage;
 mod video;
@@ -48,7 +48,7 @@ use self::pair::Pair;
 pub use self::peer_checks::is_check;
 use self::post::Letter;
 pub use self::post::Post;
-use self::refusals::{Refusals, Session};
+use self::sessions::{Session, Sessions, Sites};
 use self::takeover::Claim;
 use crate::by_port::{ByPort, PortTimers};
 use crate::users::CallQuotas;
@@ -151,7 +151,7 @@ struct SharedState {
     /// One for each lane.
     outboxes: Vec<Batch<ToEdge>>,
     refusals_told: Bucket,
-    refusals: Refusals,
+    sessions: Sessions,
     /// Its part in a term, if it is on a floating address, and the ports whose records have changed.
     holding: Option<Holding>,
     touched: BTreeSet<u16>,
@@ -196,7 +196,7 @@ impl Overlay {
             worker: 0,
             outboxes: Vec::new(),
             refusals_told: Bucket::default(),
-            refusals: Refusals::default(),
+            sessions: Sessions::default(),
             holding: None,
             touched: BTreeSet::new(),
             random: ChaCha20Rng::from_seed(seed),
@@ -338,7 +338,12 @@ impl Overlay {
 
     /// Notes that the call of an ICE `session` was refused.
     pub fn handle_refusal(&mut self, now: Instant, session: Session) {
-        self.shared.refusals.insert(now, session);
+        self.shared.sessions.on_refused(now, session);
+    }
+
+    /// Notes that it is up between these `sites`, of which the first is its user's.
+    pub fn handle_settled(&mut self, now: Instant, session: Session, sites: [SiteId; 2]) {
+        self.shared.sessions.on_settled(now, session, sites);
     }
 
     /// Takes a `claim` from `relay`. At most one of this worker's calls yields.
@@ -456,6 +461,9 @@ impl Overlay {
             // Most allocations have one pair, and a pair is large.
             pairs.reserve_exact(1);
             pairs.push(Pair::new(now, &mut self.shared, near, far));
+            let mut sites = Sites::default();
+            pairs.iter().rev().for_each(|pair| sites.insert(pair.far.site));
+            pairs.iter_mut().for_each(|pair| pair.far_sites = sites);
         }
         index_of(pairs, far.address)
             .into_iter()

@@ -9,21 +9,23 @@ use serde::{Deserialize, Serialize};
 use wire::embedded::{self, Postmark};
 use wire::{Deadline, Instant, Kind, Leg, RelayId, SiteId, Span, VideoRate};
 
-use super::refusals::Session;
+use super::sessions::{Session, Sites};
 use super::takeover::{Claim, Evidence};
 use super::{Far, Near, SharedState};
 
 /// The most bytes of a client's packet in one post. The rest of a signal's room is for the headers.
-pub const PIECE: usize = 1_100;
+pub const PIECE: usize = 1_060;
 
 #[derive(Serialize, Deserialize)]
 pub enum Post {
     /// From one end of a pair to the other.
     Letter(Letter),
-    /// To every server of the author's site.
+    /// To every server of the sites at which the author's user has any.
     Claim(Claim),
-    /// The same: "the call of this session was refused."
+    /// To every server of the author's site: "the call of this session was refused."
     Refusal(Session),
+    /// As a claim: "the call of this session is up, between the author's site and this one."
+    Settled(Session, SiteId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,6 +60,8 @@ pub struct Author {
     pub deadline: Deadline,
     /// What its calls begin with.
     pub video: VideoRate,
+    /// Where its client's peer has candidates.
+    pub peer_sites: Sites,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,9 +98,10 @@ impl SharedState {
         }
     }
 
-    /// The relays of this server's site.
-    pub(super) fn site_relays(&self) -> Vec<RelayId> {
-        self.directory.relays_at(self.site).collect()
+    /// The relays of this server's site, and of some `others`.
+    pub(super) fn site_relays(&self, others: Sites) -> Vec<RelayId> {
+        let sites = others.iter().filter(|&it| it != self.site).chain([self.site]);
+        sites.flat_map(|site| self.directory.relays_at(site)).collect()
     }
 
     /// The relays that may serve a `far` allocation, and its IP address if that is floating.
@@ -135,6 +140,8 @@ impl SharedState {
 #[test]
 fn the_longest_letter_leaves_room_for_a_signals_envelope() {
     let (last_mile, deadline) = (Span(u64::MAX), Deadline::LONGEST);
+    let mut peer_sites = Sites::default();
+    (200..210).for_each(|site| peer_sites.insert(SiteId(site)));
     let letter = Letter {
         from: u16::MAX,
         to: u16::MAX,
@@ -146,6 +153,7 @@ fn the_longest_letter_leaves_room_for_a_signals_envelope() {
             last_mile,
             deadline,
             video: VideoRate::MOST,
+            peer_sites,
         },
         content: Content::Piece(vec![u8::MAX; super::framing::HEADER + PIECE]),
     };

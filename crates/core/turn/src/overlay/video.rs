@@ -5,7 +5,7 @@
 use party::Follower;
 use rtp::VIDEO_MEMORY;
 use wire::access::{VideoRequest, VideoStatus};
-use wire::{Bucket, Instant, Span, VideoRate};
+use wire::{Bucket, Instant, Rate, Span, VideoRate};
 
 use crate::Terms;
 use crate::users::{Permit, Quota};
@@ -16,12 +16,22 @@ const LONGEST_BURST: Span = Span::from_millis(400);
 /// The same for data that is not RTP, and so has no key frames.
 const LONGEST_BURST_OF_DATA: Span = Span::from_millis(20);
 
+/// What an edge lets by is at least this rate, as best effort, and this much of it or of the reservation at once.
+const TOLERATED: (Rate, Span) = (Rate::from_kbps(320), Span::from_millis(500));
+
+/// Video waits for an answer for no longer than this. It would be late.
+const LONGEST_WAIT: Span = Span::from_millis(300);
+
 pub struct Video {
     follower: Follower,
     terms: Terms,
     /// What the edge last said was reserved.
     reserved: VideoRate,
     ahead: Bucket,
+    /// What has gone to the edge since that.
+    passed: Bucket,
+    /// When it last asked for what it had seen.
+    asked: Instant,
     last_packet: Instant,
     /// Its unit of the user's quota, held from the first packet until the reservation ends.
     permit: Option<Permit>,
@@ -33,7 +43,16 @@ impl Video {
         let permit = quota.filter(|_| terms.video > Some(VideoRate::NONE)).and_then(Quota::take);
         let first = terms.video.filter(|_| permit.is_some()).unwrap_or_default();
         let (follower, reserved) = (Follower::new(now, first), VideoRate::NONE);
-        Self { follower, terms, reserved, ahead: Bucket::default(), last_packet: now, permit }
+        Self {
+            follower,
+            terms,
+            reserved,
+            ahead: Bucket::default(),
+            passed: Bucket::default(),
+            asked: Instant(0),
+            last_packet: now,
+            permit,
+        }
     }
 
     /// Begins with what a former holder of its address had `reserved`.
@@ -59,6 +78,14 @@ impl Video {
 
     /// Counts a `packet` on an admitted call, and says whether there is a new request.
     pub fn on_packet(&mut self, now: Instant, packet: &[u8]) -> bool {
+        let has_asked = self.follow(now, packet);
+        if has_asked {
+            self.asked = now;
+        }
+        has_asked
+    }
+
+    fn follow(&mut self, now: Instant, packet: &[u8]) -> bool {
         let bytes = packet.len();
         // The usual limit is the same for every client, so it is no guess at the first rate.
         if self.reserved < VideoRate::LEAST {
@@ -67,6 +94,15 @@ impl Video {
         let burst = if rtp::Header::of(packet).is_some() { LONGEST_BURST } else { LONGEST_BURST_OF_DATA };
         let has_outgrown = !self.ahead.take(now, bytes, self.reserved.payload(), burst);
         self.follower.on_packet(now, bytes, has_outgrown, self.terms.video_limit())
+    }
+
+    /// Whether a packet of so many `bytes` should wait for the answer to a request, since the edge would drop it now, or since it
+    /// `is_behind` one that waits.
+    pub fn must_wait(&mut self, now: Instant, bytes: usize, is_behind: bool) -> bool {
+        let rate = self.reserved.payload().max(TOLERATED.0);
+        let is_asking = self.follower.is_asking() && now < self.asked + LONGEST_WAIT;
+        let fits = !(is_asking && is_behind) && self.passed.take(now, bytes, rate, TOLERATED.1);
+        is_asking && !fits
     }
 
     /// Whether video is dropped. Before the first answer it is sent, and the edge carries it as best effort.
@@ -92,7 +128,7 @@ impl Video {
         let (before, was_open) =
             (std::mem::replace(&mut self.reserved, status.reserved), self.follower.is_asking());
         if self.reserved != before {
-            self.ahead = Bucket::default();
+            (self.ahead, self.passed) = Default::default();
         }
         if self.reserved > before && (!was_open || self.reserved > self.request().video) {
             // The far edge may have reserved what the terms say, though the user has no quota left for it.

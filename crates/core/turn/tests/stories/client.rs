@@ -42,6 +42,8 @@ pub struct User {
     pub is_challenge_signed: bool,
     /// The reason phrase of the last error.
     pub phrase: String,
+    /// What its ICE user name fragment ends in, unless that is its server's site.
+    pub fragment: Option<u8>,
     transactions: u128,
 }
 
@@ -60,6 +62,7 @@ impl User {
             relayed: address,
             is_challenge_signed: false,
             phrase: String::new(),
+            fragment: None,
             transactions: 0,
         }
     }

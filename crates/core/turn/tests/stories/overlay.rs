@@ -5,6 +5,8 @@ mod first_packets;
 mod first_use;
 pub mod handover;
 mod readmission;
+mod rich_audio;
+mod settling;
 mod takeover;
 
 use std::net::SocketAddr;

@@ -277,6 +277,16 @@ fn a_request_that_names_no_family_gets_the_relays_own() {
     assert_eq!(User::new(LONDON, 2).allocate(&mut world, &[&ipv4]), Err(440));
 }
 
+#[test]
+fn a_second_address_is_declined_by_name() {
+    let mut world = World::lone(Rules::default());
+    let also_ipv6 = turn_types::attribute::AdditionalAddressFamily::new(AddressFamily::IPV6);
+    let answer = User::new(LONDON, 1).allocate(&mut world, &[&also_ipv6]).unwrap();
+    let answer = stun_types::message::Message::from_bytes(&answer).unwrap();
+    let declined = answer.attribute::<turn_types::attribute::AddressErrorCode>().unwrap();
+    assert_eq!((declined.family(), declined.error().code()), (AddressFamily::IPV6, 440));
+}
+
 /// werift ignores an unsigned answer to a signed request.
 #[test]
 fn a_stale_nonce_is_reported_with_a_signature_but_only_to_the_allocations_owner() {

@@ -188,8 +188,8 @@ impl Pair {
             cx.counters.calls_admitted += 1;
             self.decide(cx, Verdict::Admitted);
             self.review(cx);
-            self.forward_waiting(cx);
         }
+        self.forward_waiting(cx);
     }
 
     fn on_refusal(&mut self, cx: &mut Context, Refusal { reason, retry_after }: Refusal) {
@@ -236,6 +236,7 @@ impl Pair {
                     self.attach(cx, false);
                 }
                 self.report_echoes(cx);
+                self.tell_of_settling(cx);
                 cx.now + REVIEW_EVERY
             }
             Some(_) => {

@@ -1,18 +1,21 @@
 //! What a pair says to other servers outside its call, and hears from them: checks, invitations, claims and refusals.
 
 use wire::embedded::ToEdge;
-use wire::{Kind, RelayId};
+use wire::{Kind, RelayId, Span};
 
 use super::Pair;
 use super::call::INVITE_EVERY;
 use crate::overlay::framing::Deframed;
 use crate::overlay::hello::Meant;
 use crate::overlay::post::{self, Addressee, Author, Content, Letter, Post};
-use crate::overlay::refusals::Session;
+use crate::overlay::sessions::{SETTLING, Session, Sites};
 use crate::overlay::takeover::{Claim, Evidence, Tenure};
 use crate::overlay::usage::Side;
 use crate::overlay::{Context, News};
 use crate::users::CallQuotas;
+
+/// The far server, which sends a note every second, may have died once it has been silent for this long.
+const LATE_NOTE: Span = Span::from_millis(1_200);
 
 impl Pair {
     /// Whether the far server is of release `6a4c57e6` or earlier. It reads no posts, so checks need the call.
@@ -77,6 +80,7 @@ impl Pair {
             last_mile: self.last_mile.least(),
             deadline: self.near.terms.deadline,
             video: self.near.terms.video.unwrap_or_default(),
+            peer_sites: self.far_sites,
         };
         let ((relays, far_ip), worker) =
             (cx.shared.relays_of(self.far), self.far_end.and_then(|(_, it)| it.worker));
@@ -119,7 +123,7 @@ impl Pair {
         cx.shared.post(
             cx.now,
             self.leg,
-            (cx.shared.site_relays(), None),
+            (cx.shared.site_relays(far.peer_sites), None),
             (&Post::Claim(claim), evidence.is_of_restart()),
         );
     }
@@ -129,9 +133,26 @@ impl Pair {
         Some(Session { owner: self.near.owner.0, digest: self.session? })
     }
 
-    /// Whether its client's connection has been refused on another pair.
-    pub(super) fn is_refused_elsewhere(&self, cx: &Context) -> bool {
-        self.call.is_none() && self.own_session().is_some_and(|it| cx.shared.refusals.contains(cx.now, it))
+    /// Whether its client's checks are [dropped](crate::overlay::sessions), for what has happened on another pair.
+    pub(super) fn is_barred(&self, cx: &Context) -> bool {
+        let (sites, has_passed) = ([cx.shared.site, self.far.site], self.last_mile.has_passed_check());
+        self.call.is_none()
+            && self.own_session().is_some_and(|it| cx.shared.sessions.bars(cx.now, it, sites, has_passed))
+    }
+
+    /// Tells its user's servers that its admitted call is up, if that is young and could move to other sites.
+    pub(super) fn tell_of_settling(&self, cx: &mut Context) {
+        let Some(((call, (_, far)), session)) = self.call.as_ref().zip(self.far_end).zip(self.own_session())
+        else {
+            return;
+        };
+        let is_up = cx.now < call.heard + LATE_NOTE && !matches!(call.tenure, Tenure::Yielded(_));
+        let has_choice = self.far_sites.has_several() || far.peer_sites.has_several();
+        if is_up && has_choice && call.usage.age(cx.now) < SETTLING && !self.is_released() {
+            let (relays, post) =
+                (cx.shared.site_relays(far.peer_sites), Post::Settled(session, self.far.site));
+            cx.shared.post(cx.now, self.leg, (relays, None), (&post, true));
+        }
     }
 
     pub(super) fn tell_site_of_refusal(&self, cx: &mut Context) {
@@ -139,7 +160,7 @@ impl Pair {
             cx.shared.post(
                 cx.now,
                 self.leg,
-                (cx.shared.site_relays(), None),
+                (cx.shared.site_relays(Sites::default()), None),
                 (&Post::Refusal(session), false),
             );
         }

@@ -101,7 +101,10 @@ impl Pair {
         quotas: CallQuotas,
     ) {
         let author = |FarEnd { relay, owner, last_mile, deadline, video }| {
-            (relay, Author { worker: None, owner, last_mile, deadline, video })
+            (
+                relay,
+                Author { worker: None, owner, last_mile, deadline, video, peer_sites: Default::default() },
+            )
         };
         self.meant = pairing
             .far_incarnation

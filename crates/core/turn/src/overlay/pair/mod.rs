@@ -22,16 +22,19 @@ use super::framing::{self, Deframed, Deframer, Framer};
 use super::hello::Meant;
 use super::last_mile::LastMile;
 use super::post::Author;
+use super::sessions::Sites;
 use super::takeover::session_of;
 use super::usage::{Side, is_plain_handshake};
 use super::{Context, Dated, Far, Near, Packet, SharedState, Verdict, is_check};
 use crate::users::{CallQuotas, Permit};
 
-/// The limits on packets queued for admission: no more than an edge then accepts in one burst.
-const MOST_WAITING_BYTES: usize = 24_000;
-const MOST_WAITING: usize = 64;
+/// The most packets and bytes that wait for admission: no more than an edge then accepts in one burst.
+const MOST_WAITING: (usize, usize) = (64, 24_000);
 
-/// A packet from the client that waits for admission, or to be dated.
+/// The same once the call is admitted: a large key frame.
+const MOST_WAITING_IN_CALL: (usize, usize) = (256, 300_000);
+
+/// A packet from the client that waits for admission, for its video's reservation, or to be dated.
 struct Waiting {
     /// The earliest that it was sent. Until it `is_dated`, that takes no account of a queue.
     sent_at: Instant,
@@ -43,6 +46,8 @@ struct Waiting {
 pub struct Pair {
     pub near: Near,
     pub far: Far,
+    /// The sites of all its allocation's peers.
+    pub far_sites: Sites,
     pub leg: Leg,
     /// When [`Self::review`] is next due.
     pub alarm: Instant,
@@ -80,6 +85,7 @@ impl Pair {
         Self {
             near,
             far,
+            far_sites: Sites::default(),
             leg: Leg { call, party: if own < peer { Party::A } else { Party::B } },
             alarm: Instant::NEVER,
             call: None,
@@ -155,7 +161,7 @@ impl Pair {
             Some(request) => (arrived - self.last_mile.least(), false, request),
             None => {
                 let (sent_at, request) = self.last_mile.on_packet(cx.now, arrived, payload, kind);
-                if !self.waiting.is_empty() {
+                if self.waiting.iter().any(|it| !it.is_dated) {
                     self.date_waiting(cx, sent_at, payload);
                 }
                 (sent_at, true, request)
@@ -191,7 +197,7 @@ impl Pair {
         let may_post = kind == Kind::Audio && !self.is_refused && !self.is_far_end_without_posts();
         let is_stun = rtp::is_stun(payload);
         if may_post && is_stun {
-            if self.is_refused_elsewhere(cx) {
+            if self.is_barred(cx) {
                 return cx.counters.unadmitted += 1;
             }
         } else {
@@ -218,6 +224,10 @@ impl Pair {
 
     fn forward(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
         if let Some(call) = self.call.as_mut().filter(|_| kind == Kind::Video) {
+            let is_behind = self.waiting.back().is_some_and(|it| it.is_dated);
+            if call.video.must_wait(cx.now, payload.len(), is_behind) {
+                return self.wait(cx, Waiting { sent_at, is_dated: true, kind, payload: payload.into() });
+            }
             let (has_asked, is_refused) = (call.video.on_packet(cx.now, payload), call.video.is_refused());
             if has_asked {
                 self.attach(cx, false);
@@ -233,8 +243,9 @@ impl Pair {
     fn wait(&mut self, cx: &mut Context, packet: Waiting) {
         self.alarm = self.alarm.min(packet.sent_at + self.max_age());
         self.waiting.push_back(packet);
-        while self.waiting.len() > MOST_WAITING
-            || self.waiting.iter().map(|it| it.payload.len()).sum::<usize>() > MOST_WAITING_BYTES
+        let (packets, bytes) = if self.is_admitted() { MOST_WAITING_IN_CALL } else { MOST_WAITING };
+        while self.waiting.len() > packets
+            || self.waiting.iter().map(|it| it.payload.len()).sum::<usize>() > bytes
         {
             self.waiting.pop_front();
             cx.counters.unadmitted += 1;
@@ -243,12 +254,16 @@ impl Pair {
 
     /// Dates the packets that wait by a later `packet` of their stream, which was sent then.
     fn date_waiting(&mut self, cx: &mut Context, sent_at: Instant, packet: &[u8]) {
+        let mut has_dated = false;
         for waiting in self.waiting.iter_mut().filter(|it| !it.is_dated) {
             if let Some(lead) = self.last_mile.time_between(&waiting.payload, packet) {
                 (waiting.sent_at, waiting.is_dated) = (waiting.sent_at.min(sent_at - lead), true);
+                has_dated = true;
             }
         }
-        self.forward_waiting(cx);
+        if has_dated {
+            self.forward_waiting(cx);
+        }
     }
 
     /// Forwards the packets that need wait no longer.

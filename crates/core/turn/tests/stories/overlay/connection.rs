@@ -32,7 +32,7 @@ pub fn allocate(world: &mut World, name: &str, server: RelayId) -> User {
 
 /// Sends a check of this ICE `session` from one allocation to another.
 pub fn check(world: &mut World, from: &mut User, to: &User, session: u8) {
-    let fragments = [&*from, to].map(|it| format!("{session}{}", it.server.site.0));
+    let fragments = [&*from, to].map(|it| format!("{session}{}", it.fragment.unwrap_or(it.server.site.0)));
     let username = Username::new(&format!("{}:{}", fragments[1], fragments[0])).unwrap();
     let nonce = from.nonce.take();
     let check = from.write(MessageClass::Request, BINDING, &[&username], &[]);

@@ -160,3 +160,13 @@ fn beside_a_server_of_an_earlier_release_checks_take_the_call_that_it_opens() {
     assert!(call.connects(&mut world));
     assert_eq!((call.loses(&mut world, [AUDIO], 1), admitted(&world)), (0, 1));
 }
+
+#[test]
+fn a_first_key_frame_waits_whole_for_video_that_no_user_name_states() {
+    let (mut world, mut call) = connected(100.0);
+    for _ in 0..75 {
+        call.say(&mut world, VIDEO);
+        world.run(Span::from_micros(10));
+    }
+    assert_eq!(call.loses(&mut world, [VIDEO], 0), 0);
+}
