@@ -1,6 +1,6 @@
 # A TURN call that moves to another site's server overbooks that site
 
-Status: open
+Status: partly mended
 
 **Found by** the sweep with TURN callers, in 2 worlds of 150. It came with [a call keeping its place](../../decisions/clients/a-turn-call-keeps-its-place.md).
 
@@ -16,8 +16,8 @@ The new pair inherits the reservation, whose route leads to the other site. Its 
 | a TURN leg refreshes at once, and does not wait for a handover | 10 |
 | a call may be refused in its first 0.8 s | 9 |
 
-**Not built.** A pair whose end is at another site could ask for its own route, with the old pair's share of the common resources given up first. To ask as a new call would not do: on a full relay its own old reservation would shut it out.
+**Fix.** [The best site has a head start](../../decisions/clients/which-site-a-turn-call-uses.md), so a call seldom begins at another.
 
-**Meanwhile,** give each site two relays, so that both of a user's servers are there.
+**What is left.** A call still begins at its user's second site if no check from the first has come by then. If it later moves to a first site that is full, it overbooks that. With two relays at each site, both of a user's servers are there.
 
-**Test.** Expected to fail: `known_issue_turn_calls_that_move_to_another_sites_server_overbook_it` (simulator).
+**Tests.** `turn_calls_that_begin_at_another_sites_server_overbook_no_ledger` (simulator), and `a_peers_best_site_has_a_head_start` (TURN stories).

@@ -12,7 +12,7 @@ impl ClientSession {
     /// Brings the session's flow up to date. It must follow every change to the leg.
     pub fn write_flow(&self, flows: &mut Flows) {
         match (flows.at_mut(self.id), self.uplink_plan()) {
-            (Some(flow), Some(plan)) => flow.uplink.get_or_insert_default().plan = plan,
+            (Some(flow), Some(plan)) => flow.follow(plan),
             (Some(flow), None) => flow.uplink = None,
             (None, _) => {}
         }

@@ -76,6 +76,11 @@ impl Signer {
 
     /// A check. Its tie-breaker loses any role conflict, so the far agent never has to change its role.
     pub fn check(&self, id: TransactionId, role: Role) -> Vec<u8> {
+        self.check_from(id, role, u32::from_be_bytes([0, 0, 30, 255]))
+    }
+
+    /// The same from a candidate that has this `priority`, of which it shows all but the type (RFC 8445, section 7.1.1).
+    pub fn check_from(&self, id: TransactionId, role: Role, priority: u32) -> Vec<u8> {
         let mut check = begin(MessageClass::Request, id);
         check.push_attribute_unchecked(&self.username);
         let mut add = |kind, value: &[u8]| check.push_attribute_unchecked(&RawAttribute::new(kind, value));
@@ -87,7 +92,7 @@ impl Signer {
             // libjuice takes 0 for none.
             _ => add(ICE_CONTROLLING, &1_u64.to_be_bytes()),
         }
-        add(PRIORITY, &[110, 0, 30, 255]);
+        add(PRIORITY, &(110 << 24 | priority & 0xff_ffff).to_be_bytes());
         if role == Role::Nominating {
             add(USE_CANDIDATE, &[]);
         }

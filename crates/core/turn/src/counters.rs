@@ -49,6 +49,9 @@ pub struct Counters {
     /// Packets dropped because a socket, a queue to or from a lane, or that of a connection was full.
     #[serde(default)]
     pub overflows: u64,
+    /// Checks of ICE with a peer's second site, dropped while its first had a head start.
+    #[serde(default)]
+    pub deferred: u64,
     /// Allocations on TCP ended because all their packets seemed late, and their clients answered nothing.
     #[serde(default)]
     pub silenced: u64,

@@ -170,12 +170,8 @@ impl Server {
                 self.overlay.handle_claim(now, relay, &claim, &mut self.counters);
                 return None;
             }
-            Ok(Post::Refusal(session)) => {
-                self.overlay.handle_refusal(now, session);
-                return None;
-            }
-            Ok(Post::Settled(session, far_site)) => {
-                self.overlay.handle_settled(now, session, [relay.site, far_site]);
+            Ok(Post::Refusal(session, priority)) => {
+                self.overlay.handle_refusal(now, session, (relay.site, priority));
                 return None;
             }
             Err(_) => {

@@ -79,6 +79,11 @@ impl Policer {
         Some(if is_small { TrafficClass::Audio } else { TrafficClass::BestEffort })
     }
 
+    /// Forgets what was sent ahead of a reservation that has grown. The debt is a time, and would use up the new one's burst too.
+    pub fn forgive(&mut self) {
+        self.reserved = Bucket::default();
+    }
+
     /// Whether a packet that is beyond the reservation may go as best effort.
     pub fn tolerates(&mut self, now: Instant, kind: Kind, bytes: usize) -> bool {
         self.excess.take(now, bytes + PACKET_OVERHEAD, EXCESS, depth(kind))

@@ -67,6 +67,16 @@ pub(crate) struct Marked {
 }
 
 impl Flow {
+    /// Gives its uplink a new `plan`.
+    pub fn follow(&mut self, plan: Option<Plan>) {
+        let before = std::mem::replace(&mut self.uplink.get_or_insert_default().plan, plan);
+        let [before, after] = [before, plan].map(|it| Some(it?.media?.video));
+        // A TURN server asks only once it has seen the excess, and seldom. Any other party could so clear its debt at will.
+        if self.access == Access::Turn && before.is_some() && after > before {
+            self.policer.forgive();
+        }
+    }
+
     /// Meters and polices a packet that is not a signal. Returns `None` if it is dropped.
     pub(crate) fn admit_up(
         &mut self,

@@ -44,6 +44,8 @@ pub struct LastMile {
     has_answered_check: bool,
     /// A check of its own has been answered.
     has_succeeded: bool,
+    /// It has answered one of its peer's with success.
+    has_accepted: bool,
     has_sent_data: bool,
     /// When its last packet of RTP came.
     last_rtp: Instant,
@@ -101,6 +103,7 @@ impl LastMile {
             is_ice: false,
             has_answered_check: false,
             has_succeeded: false,
+            has_accepted: false,
             has_sent_data: false,
             last_rtp: Instant(0),
             challenges: Default::default(),
@@ -147,6 +150,7 @@ impl LastMile {
         if head[8..] != self.prefix {
             let Some(answer) = self.peer_checks.on_response(now, packet) else { return false };
             self.has_answered_check = true;
+            self.has_accepted |= head[1] == 1;
             self.stop_query.take_if(|_| *answer.asked.end() >= self.last_rtp + PAUSE);
             // An agent that is still connecting may put off its answers.
             if self.has_sent_data && !self.measured.echoes {
@@ -483,7 +487,11 @@ impl LastMile {
 
     /// Whether a check has been answered, in either direction.
     pub fn has_passed_check(&self) -> bool {
-        self.has_succeeded || self.has_answered_check
+        self.has_succeeded || self.has_accepted
+    }
+
+    pub fn has_accepted_check(&self) -> bool {
+        self.has_accepted
     }
 
     /// Whether the client has sent a check of ICE.

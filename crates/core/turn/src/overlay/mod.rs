@@ -3,7 +3,8 @@
 //!
 //! - `pair`: two allocations, and the call between them once it is used
 //! - `post`, `hello`: what servers say to each other outside a call
-//! - `sessions`: the ICE sessions whose checks are dropped
+//! - `choice`: a head start for the site that ICE prefers
+//! - `refusals`: the ICE sessions whose checks are dropped
 //! - `usage`: what a call has carried, and when it is over
 //! - `takeover`: a call's place follows it to another pair
 //! - `last_mile`: how long a client's packets were held up on their way here
@@ -13,6 +14,7 @@
 //! - `handover`: what the heir of a floating address is told of a pair
 //! - `framing`: delivering each packet whole, and at most once
 
+mod choice;
 mod first_packets;
 mod framing;
 mod handover;
@@ -21,7 +23,7 @@ mod last_mile;
 mod pair;
 mod peer_checks;
 mod post;
-mod sessions;
+mod refusals;
 mod takeover;
 mod usage;
 mod video;
@@ -42,13 +44,14 @@ use wire::{
     Bucket, CallId, Claims, Directory, Instant, Leg, Party, Rate, RelayId, SiteId, Span, Trouble, UserId,
 };
 
+use self::choice::{Check, Sites};
 use self::hello::Hellos;
 use self::last_mile::LastMile;
 use self::pair::Pair;
 pub use self::peer_checks::is_check;
 use self::post::Letter;
 pub use self::post::Post;
-use self::sessions::{Session, Sessions, Sites};
+use self::refusals::{Refusals, Session};
 use self::takeover::Claim;
 use crate::by_port::{ByPort, PortTimers};
 use crate::users::CallQuotas;
@@ -151,7 +154,7 @@ struct SharedState {
     /// One for each lane.
     outboxes: Vec<Batch<ToEdge>>,
     refusals_told: Bucket,
-    sessions: Sessions,
+    refusals: Refusals,
     /// Its part in a term, if it is on a floating address, and the ports whose records have changed.
     holding: Option<Holding>,
     touched: BTreeSet<u16>,
@@ -196,7 +199,7 @@ impl Overlay {
             worker: 0,
             outboxes: Vec::new(),
             refusals_told: Bucket::default(),
-            sessions: Sessions::default(),
+            refusals: Refusals::default(),
             holding: None,
             touched: BTreeSet::new(),
             random: ChaCha20Rng::from_seed(seed),
@@ -269,6 +272,13 @@ impl Overlay {
         let id = self.find_or_make(now, near, far, MOST_PAIRS);
         let pairs = self.pairs.entry(near.port);
         if let Some(index) = index_of(pairs, far.address) {
+            if pairs.len() > 1
+                && Check::of(packet.payload)
+                    .is_some_and(|it| choice::is_deferred(now, pairs, far, it.session))
+            {
+                counters.deferred += 1;
+                return None;
+            }
             if pairs[index].last_mile.begins_with(packet.payload)
                 && let Some(measured) = LastMile::latest(pairs.iter().map(|it| &it.last_mile))
             {
@@ -333,17 +343,19 @@ impl Overlay {
             return None;
         }
         let id = self.find_or_make(now, near, far, MOST_INVITED);
-        self.with(now, id, counters, |pair, cx| pair.on_letter(cx, relay, letter, quotas))?
+        let payload =
+            self.with(now, id, counters, |pair, cx| pair.on_letter(cx, relay, letter, quotas))??;
+        let session = self.with(now, id, counters, |pair, _| pair.session_of(now, &payload))?;
+        if session.is_some_and(|it| choice::is_deferred(now, self.pairs.entry(near.port), far, it)) {
+            counters.deferred += 1;
+            return None;
+        }
+        self.with(now, id, counters, |pair, cx| pair.hand_over(cx, now, &payload))?.map(|_| payload)
     }
 
-    /// Notes that the call of an ICE `session` was refused.
-    pub fn handle_refusal(&mut self, now: Instant, session: Session) {
-        self.shared.sessions.on_refused(now, session);
-    }
-
-    /// Notes that it is up between these `sites`, of which the first is its user's.
-    pub fn handle_settled(&mut self, now: Instant, session: Session, sites: [SiteId; 2]) {
-        self.shared.sessions.on_settled(now, session, sites);
+    /// Notes that the call of an ICE `session` was refused at a `site`, where its candidate has this `priority`.
+    pub fn handle_refusal(&mut self, now: Instant, session: Session, (site, priority): (SiteId, u32)) {
+        self.shared.refusals.insert(now, session, if site == self.shared.site { u32::MAX } else { priority });
     }
 
     /// Takes a `claim` from `relay`. At most one of this worker's calls yields.

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use wire::embedded::{self, Postmark};
 use wire::{Deadline, Instant, Kind, Leg, RelayId, SiteId, Span, VideoRate};
 
-use super::sessions::{Session, Sites};
+use super::choice::Sites;
+use super::refusals::Session;
 use super::takeover::{Claim, Evidence};
 use super::{Far, Near, SharedState};
 
@@ -22,10 +23,8 @@ pub enum Post {
     Letter(Letter),
     /// To every server of the sites at which the author's user has any.
     Claim(Claim),
-    /// To every server of the author's site: "the call of this session was refused."
-    Refusal(Session),
-    /// As a claim: "the call of this session is up, between the author's site and this one."
-    Settled(Session, SiteId),
+    /// The same: "the call of this session was refused, on a candidate of this priority."
+    Refusal(Session, u32),
 }
 
 #[derive(Serialize, Deserialize)]

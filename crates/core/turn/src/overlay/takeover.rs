@@ -8,9 +8,7 @@
 //! calls of the same users, but never a packet.
 
 use serde::{Deserialize, Serialize};
-use stun_types::attribute::Username;
-use stun_types::message::Message;
-use wire::{CallId, Instant, Leg, Span};
+use wire::{Instant, Leg, Span};
 
 use super::usage::{Side, Usage};
 
@@ -43,7 +41,7 @@ pub struct Claim {
 /// What tells a call from others of the same two users.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Evidence {
-    /// A digest of the two user name fragments of ICE. They are the same on every pair until a restart.
+    /// That of the mover's [checks](super::choice::Check).
     pub session: Option<u64>,
     /// The SSRC of a packet that the mover has sent. A restart keeps those.
     pub stream: Option<u32>,
@@ -115,11 +113,4 @@ impl Tenure {
         let is_far_ends = usage.last_from(Side::Far).is_some_and(|last| last >= at + RECLAIM);
         (!is_far_ends).then(|| usage.last_data().max(at) + ABANDONED)
     }
-}
-
-/// The [session](Evidence::session) of a `check`. Its user name is the two fragments, the receiver's first.
-pub fn session_of(check: &[u8]) -> Option<u64> {
-    let username = Message::from_bytes(check).ok()?.attribute::<Username>().ok()?;
-    let (first, second) = username.username().split_once(':')?;
-    Some(CallId::named(&[first.min(second), first.max(second)].join(":")).0)
 }

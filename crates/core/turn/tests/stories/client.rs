@@ -44,6 +44,8 @@ pub struct User {
     pub phrase: String,
     /// What its ICE user name fragment ends in, unless that is its server's site.
     pub fragment: Option<u8>,
+    /// That of its candidate.
+    pub priority: u32,
     transactions: u128,
 }
 
@@ -63,6 +65,7 @@ impl User {
             is_challenge_signed: false,
             phrase: String::new(),
             fragment: None,
+            priority: 0,
             transactions: 0,
         }
     }

@@ -1,12 +1,12 @@
 //! Two allocations of the fleet, and the call between them.
 
+mod choice;
 mod connection;
 mod first_packets;
 mod first_use;
 pub mod handover;
 mod readmission;
 mod rich_audio;
-mod settling;
 mod takeover;
 
 use std::net::SocketAddr;

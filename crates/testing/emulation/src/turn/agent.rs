@@ -184,7 +184,11 @@ impl Agent {
         let Some((pair, role)) = self.checklist.review(now) else { return };
         let (via, peer) = (pair.local, pair.remote);
         let generation = self.generations.iter().find(|it| it.number == pair.generation());
-        if let Some(check) = generation.and_then(|it| Some(it.signer.as_ref()?.check(id, role))) {
+        let check = |it: &Generation| {
+            let &(_, priority) = it.allocations.iter().find(|it| it.0.via == via)?;
+            Some(it.signer.as_ref()?.check_from(id, role, priority))
+        };
+        if let Some(check) = generation.and_then(check) {
             self.send_on(now, via, peer, &check);
         }
     }

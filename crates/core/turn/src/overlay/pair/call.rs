@@ -195,7 +195,7 @@ impl Pair {
     fn on_refusal(&mut self, cx: &mut Context, Refusal { reason, retry_after }: Refusal) {
         cx.counters.calls_refused += 1;
         self.is_refused = true;
-        self.tell_site_of_refusal(cx);
+        self.tell_of_refusal(cx, reason);
         self.leave(cx, retry_after.max(PAUSE));
         self.decide(cx, reason.age_ms().map_or(Verdict::Refused, |age_ms| Verdict::Slow { age_ms }));
     }
@@ -236,7 +236,6 @@ impl Pair {
                     self.attach(cx, false);
                 }
                 self.report_echoes(cx);
-                self.tell_of_settling(cx);
                 cx.now + REVIEW_EVERY
             }
             Some(_) => {

@@ -1,21 +1,20 @@
 //! What a pair says to other servers outside its call, and hears from them: checks, invitations, claims and refusals.
 
+use wire::access::Reason;
 use wire::embedded::ToEdge;
-use wire::{Kind, RelayId, Span};
+use wire::{Instant, Kind, RelayId};
 
 use super::Pair;
 use super::call::INVITE_EVERY;
+use crate::overlay::choice::{Check, Sites};
 use crate::overlay::framing::Deframed;
 use crate::overlay::hello::Meant;
 use crate::overlay::post::{self, Addressee, Author, Content, Letter, Post};
-use crate::overlay::sessions::{SETTLING, Session, Sites};
+use crate::overlay::refusals::Session;
 use crate::overlay::takeover::{Claim, Evidence, Tenure};
 use crate::overlay::usage::Side;
 use crate::overlay::{Context, News};
 use crate::users::CallQuotas;
-
-/// The far server, which sends a note every second, may have died once it has been silent for this long.
-const LATE_NOTE: Span = Span::from_millis(1_200);
 
 impl Pair {
     /// Whether the far server is of release `6a4c57e6` or earlier. It reads no posts, so checks need the call.
@@ -39,14 +38,13 @@ impl Pair {
         self.far_end = Some((relay, letter.author));
         match letter.content {
             Content::Invitation(evidence) => {
-                // A client that has checked the pair wants the call too.
-                self.want(cx, self.last_mile.is_ice().then_some(quotas.video));
+                // A client that has checked the pair, or has accepted a check on it, wants the call too.
+                let wants = self.last_mile.is_ice() || self.last_mile.has_accepted_check();
+                self.want(cx, wants.then_some(quotas.video));
                 evidence.into_iter().for_each(|evidence| self.ask_site(cx, Side::Far, evidence));
             }
             Content::Piece(body) => match self.deframer.deframe(Kind::Signal, &body) {
-                Deframed::Payload(payload) => {
-                    return self.hand_over(cx, cx.now, &payload).map(|_| payload.into_owned());
-                }
+                Deframed::Payload(payload) => return Some(payload.into_owned()),
                 Deframed::Duplicate => cx.counters.duplicates_dropped += 1,
                 Deframed::Piece => {}
             },
@@ -133,37 +131,30 @@ impl Pair {
         Some(Session { owner: self.near.owner.0, digest: self.session? })
     }
 
-    /// Whether its client's checks are [dropped](crate::overlay::sessions), for what has happened on another pair.
-    pub(super) fn is_barred(&self, cx: &Context) -> bool {
-        let (sites, has_passed) = ([cx.shared.site, self.far.site], self.last_mile.has_passed_check());
+    /// Whether its client's connection has been refused on another pair.
+    pub(super) fn is_refused_elsewhere(&self, cx: &Context) -> bool {
         self.call.is_none()
-            && self.own_session().is_some_and(|it| cx.shared.sessions.bars(cx.now, it, sites, has_passed))
+            && self.own_session().is_some_and(|it| cx.shared.refusals.contains(cx.now, it, self.priority))
     }
 
-    /// Tells its user's servers that its admitted call is up, if that is young and could move to other sites.
-    pub(super) fn tell_of_settling(&self, cx: &mut Context) {
-        let Some(((call, (_, far)), session)) = self.call.as_ref().zip(self.far_end).zip(self.own_session())
-        else {
-            return;
-        };
-        let is_up = cx.now < call.heard + LATE_NOTE && !matches!(call.tenure, Tenure::Yielded(_));
-        let has_choice = self.far_sites.has_several() || far.peer_sites.has_several();
-        if is_up && has_choice && call.usage.age(cx.now) < SETTLING && !self.is_released() {
-            let (relays, post) =
-                (cx.shared.site_relays(far.peer_sites), Post::Settled(session, self.far.site));
-            cx.shared.post(cx.now, self.leg, (relays, None), (&post, true));
-        }
-    }
-
-    pub(super) fn tell_site_of_refusal(&self, cx: &mut Context) {
+    /// A call that has no path from here may have one from its user's other sites.
+    pub(super) fn tell_of_refusal(&self, cx: &mut Context, reason: Reason) {
+        let others = self
+            .far_end
+            .filter(|_| reason == Reason::Capacity)
+            .map_or(Sites::default(), |it| it.1.peer_sites);
         if let Some(session) = self.own_session() {
-            cx.shared.post(
-                cx.now,
-                self.leg,
-                (cx.shared.site_relays(Sites::default()), None),
-                (&Post::Refusal(session), false),
-            );
+            let (relays, post) = (cx.shared.site_relays(others), Post::Refusal(session, self.priority));
+            cx.shared.post(cx.now, self.leg, (relays, None), (&post, false));
         }
+    }
+
+    /// The ICE session of a `packet` that has come by post, if that is a check or the answer to one.
+    pub fn session_of(&mut self, now: Instant, packet: &[u8]) -> Option<u64> {
+        let Some(check) = Check::of(packet) else { return self.session.filter(|_| rtp::is_stun(packet)) };
+        let since = self.far_check.filter(|it| it.0.session == check.session).map_or(now, |it| it.1);
+        self.far_check = Some((check, since));
+        Some(check.session)
     }
 
     /// Yields to a `claim` of its own user's from `relay`, if that is for this call. Says whether it has.

@@ -18,14 +18,13 @@ use wire::prefetch::Pass;
 use wire::{CallId, Claims, Instant, Kind, Leg, Party, RelayId};
 
 use self::call::Call;
+use super::choice::{Check, Sites};
 use super::framing::{self, Deframed, Deframer, Framer};
 use super::hello::Meant;
 use super::last_mile::LastMile;
 use super::post::Author;
-use super::sessions::Sites;
-use super::takeover::session_of;
 use super::usage::{Side, is_plain_handshake};
-use super::{Context, Dated, Far, Near, Packet, SharedState, Verdict, is_check};
+use super::{Context, Dated, Far, Near, Packet, SharedState, Verdict};
 use crate::users::{CallQuotas, Permit};
 
 /// The most packets and bytes that wait for admission: no more than an edge then accepts in one burst.
@@ -58,8 +57,11 @@ pub struct Pair {
     far_end: Option<(RelayId, Author)>,
     /// The far server has sent a hello.
     has_had_hello: bool,
-    /// The session of its client's latest check.
+    /// The session of its client's latest check, and the priority in that.
     session: Option<u64>,
+    priority: u32,
+    /// Its peer's latest check that came by post, and when the first of that session did.
+    pub far_check: Option<(Check, Instant)>,
     /// What became of the latest attempt. A pair that was once admitted stays so, since later requests are refreshes.
     verdict: Verdict,
     /// Its latest call was refused. Until one is admitted nothing goes by post, so that ICE finds the pair broken.
@@ -93,6 +95,8 @@ impl Pair {
             far_end: None,
             has_had_hello: false,
             session: None,
+            priority: 0,
+            far_check: None,
             verdict: Verdict::Pending,
             is_refused: false,
             not_before: Instant(0),
@@ -123,6 +127,11 @@ impl Pair {
     /// Whether its allocation and its call have both ended.
     pub fn is_over(&self) -> bool {
         self.kept_until.is_some() && self.call.is_none()
+    }
+
+    /// Whether ICE may be using it.
+    pub fn has_worked(&self) -> bool {
+        self.call.is_some() || self.last_mile.has_passed_check()
     }
 
     fn is_admitted(&self) -> bool {
@@ -190,14 +199,14 @@ impl Pair {
         payload: &[u8],
         quotas: CallQuotas,
     ) {
-        if is_check(payload) {
-            self.session = session_of(payload);
+        if let Some(check) = Check::of(payload) {
+            (self.session, self.priority) = (Some(check.session), check.priority);
         }
         // What comes faster than speech counts as video, whatever it looks like.
         let may_post = kind == Kind::Audio && !self.is_refused && !self.is_far_end_without_posts();
         let is_stun = rtp::is_stun(payload);
         if may_post && is_stun {
-            if self.is_barred(cx) {
+            if self.is_refused_elsewhere(cx) {
                 return cx.counters.unadmitted += 1;
             }
         } else {
@@ -320,7 +329,7 @@ impl Pair {
     }
 
     /// Takes a `payload` for the client that was sent then. Unless it is late or a copy, returns the time by which it expires.
-    fn hand_over(&mut self, cx: &mut Context, sent_at: Instant, payload: &[u8]) -> Option<Instant> {
+    pub fn hand_over(&mut self, cx: &mut Context, sent_at: Instant, payload: &[u8]) -> Option<Instant> {
         self.note_use(cx.now, Side::Far, payload);
         let Some(sent_at) = self.last_mile.on_delivery(cx.now, sent_at, payload) else {
             cx.counters.late_dropped += 1;

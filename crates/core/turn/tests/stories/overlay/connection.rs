@@ -1,7 +1,7 @@
 //! A connection of WebRTC between two users, which tries pairs of allocations and sends on one.
 
 use meshline_turn::Rules;
-use stun_types::attribute::Username;
+use stun_types::attribute::{RawAttribute, Username};
 use stun_types::message::{BINDING, MessageClass};
 use wire::{RelayId, Span};
 
@@ -35,7 +35,9 @@ pub fn check(world: &mut World, from: &mut User, to: &User, session: u8) {
     let fragments = [&*from, to].map(|it| format!("{session}{}", it.fragment.unwrap_or(it.server.site.0)));
     let username = Username::new(&format!("{}:{}", fragments[1], fragments[0])).unwrap();
     let nonce = from.nonce.take();
-    let check = from.write(MessageClass::Request, BINDING, &[&username], &[]);
+    let priority = from.priority.to_be_bytes();
+    let priority = RawAttribute::new(0x24.into(), &priority);
+    let check = from.write(MessageClass::Request, BINDING, &[&username, &priority], &[]);
     from.nonce = nonce;
     from.send(world, to.relayed, &check);
 }

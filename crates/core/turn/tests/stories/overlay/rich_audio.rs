@@ -11,6 +11,9 @@ use crate::world::World;
 /// How many calls with packets of so many `bytes` a link of 0.5 Mbit/s admits, if one comes every 1.5 s to an empty fleet.
 fn admitted(bytes: usize) -> usize {
     let (mut world, mut calls) = (World::new(0.5, Rules::default()), Vec::<Conversation>::new());
+    // One way is left, by Paris.
+    world.cut.insert(FIRST.map(|it| it.site));
+    world.run(Span::from_secs(3));
     for number in 0..6 {
         let [mut a, mut b] = FIRST.map(|server| allocate(&mut world, &format!("user {number}"), server));
         if a.bind(&mut world, CHANNEL, b.relayed).is_err() {
