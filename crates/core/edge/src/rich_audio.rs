@@ -21,7 +21,7 @@ const HEARD: u64 = 6 * SAMPLE;
 /// The most that is claimed, in kbit/s on the wire: what Opus at 128 kbit/s has beyond its reservation.
 const MOST_KBPS: u64 = 90;
 
-/// The first packets show an excess once there are so many, if it is over so many kbit/s. Less is checks and reports.
+/// The first packets show an excess once there are so many, if it is over so many kbit/s. Less is reports, which best effort carries.
 const FIRST: (u32, u64) = (10, 10);
 
 /// The usual length of a packet of audio.

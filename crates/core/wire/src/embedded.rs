@@ -7,6 +7,9 @@ use crate::{
     CallId, Deadline, Instant, Kind, Leg, Party, RelayId, SiteId, Span, Timestamp, Trouble, UserId, VideoRate,
 };
 
+/// The bytes that a TURN server puts before its client's packet.
+pub const FRAMING: usize = 7;
+
 /// Stands for the party in what concerns none.
 pub const NO_LEG: Leg = Leg { call: CallId(0), party: Party::A };
 

@@ -1,5 +1,6 @@
 //! A packet's way up from its party: it is metered, policed, and given a header for each copy.
 
+use rtp::Protocol;
 use wire::reception::{Meter, has_more_pieces};
 use wire::{Address, Header, Instant, Kind, Path, Timestamp, TrafficClass};
 
@@ -50,12 +51,17 @@ impl AudioCost {
     /// No more are counted.
     const PACKETS: u32 = 400;
 
-    fn note(&mut self, now: Instant, bytes: usize, is_rtp: bool) {
+    /// Counts a `body` whose packet has this `offset`. Checks and handshakes are left out, since they soon grow rare.
+    fn note(&mut self, now: Instant, body: &[u8], offset: usize) {
+        let protocol = Protocol::of(body.get(offset..).unwrap_or_default());
+        if !protocol.is_media() {
+            return;
+        }
         if self.packets == 0 {
             *self = Self { since: now, ..Self::default() };
         }
-        self.packets += u32::from(is_rtp);
-        self.bytes = self.bytes.saturating_add((bytes + PACKET_OVERHEAD) as u32);
+        self.packets += u32::from(protocol != Protocol::Rtcp);
+        self.bytes = self.bytes.saturating_add((body.len() + PACKET_OVERHEAD) as u32);
     }
 }
 
@@ -93,7 +99,11 @@ impl Flow {
             sample.iter_mut().for_each(|it| it.sent_at = it.sent_at.max(released));
         }
         if kind == Kind::Audio && self.access != Access::Trunk && uplink.audio.packets < AudioCost::PACKETS {
-            uplink.audio.note(now, body.len(), sample.is_some());
+            uplink.audio.note(
+                now,
+                body,
+                if self.access == Access::Turn { wire::embedded::FRAMING } else { 0 },
+            );
         }
         match (sample, &mut uplink.meter) {
             (Some(sample), meter) if is_on_time => _ = meter.note(now, self.deadline.for_meter(sample)),

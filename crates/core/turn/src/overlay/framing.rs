@@ -14,7 +14,7 @@ use wire::{Kind, MAX_SEALED};
 
 use crate::MAX_PAYLOAD;
 
-pub const HEADER: usize = 7;
+pub const HEADER: usize = wire::embedded::FRAMING;
 pub const PIECE: usize = MAX_SEALED - HEADER;
 const MOST_PIECES: usize = 16;
 const _: () = assert!(MAX_PAYLOAD <= super::post::PIECE * MOST_PIECES);
