@@ -75,6 +75,11 @@ impl Follower {
         self.reservation.retry_at().is_some()
     }
 
+    /// Whether the party is held back: by a limit in this `status` that is below its reservation, or by a refusal of more.
+    pub fn is_held_by(&self, status: VideoStatus) -> bool {
+        status.allowed.video < status.reserved || self.is_refused()
+    }
+
     /// Counts a packet with so many bytes of video, and says whether there is a new request.
     /// A party that `has_outgrown` its reservation can't wait for the window to show it.
     pub fn on_packet(

@@ -65,12 +65,17 @@ pub fn cost(packet: &[u8]) -> usize {
 /// What becomes of a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
+    /// It goes on now.
     Pass,
+    /// It may go on, but only where there is capacity to spare.
     Excess,
+    /// It will come from [`Shaper::release`].
     Held,
+    /// It is beyond the rate.
     Dropped,
 }
 
+/// One party's shaper.
 #[derive(Default)]
 pub struct Shaper {
     /// The allowed video rate, or `None` until the edge has reported it.
@@ -92,6 +97,7 @@ pub struct Shaper {
 }
 
 impl Shaper {
+    /// Sets the `allowed` video, and says whether more could be reserved.
     pub fn set_rate(&mut self, allowed: VideoRate, may_grow: bool) {
         // Forgive the excess so far, since paying it back would cause a sudden queue.
         // Forgive a debt from a lower rate too, which a party that keeps to the new one would never pay back.
@@ -201,6 +207,7 @@ impl Shaper {
         self.queue.pop_front_if(|(at, ..)| now >= *at).map(|(_, media, packet)| (media, packet))
     }
 
+    /// When that is.
     pub fn deadline(&self) -> Instant {
         self.queue.front().map_or(Instant::NEVER, |&(at, ..)| at)
     }

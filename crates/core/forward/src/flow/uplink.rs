@@ -174,7 +174,7 @@ impl Uplink {
             return policer.tolerates(now, kind, body.len()).then_some(TrafficClass::BestEffort);
         }
         policer
-            .classify(now, media.video, (media.is_minimal, access == Access::Ice), kind, body.len())
+            .classify(now, media.video, (media.is_minimal, access != Access::Trunk), kind, body.len())
             .or_else(|| {
                 self.policed += 1;
                 let was_counted =

@@ -95,7 +95,7 @@ impl MediaRecord {
     pub fn on_status(&mut self, now: Instant, video: VideoStatus, limit: VideoRate, delay: Span) {
         self.shaper.set_path_delay(delay);
         self.follower.on_status(now, video);
-        let is_held = video.allowed.video < video.reserved || self.follower.is_refused();
+        let is_held = self.follower.is_held_by(video);
         self.shaper.set_rate(video.allowed.video, !is_held && video.reserved < limit);
     }
 

@@ -1,8 +1,9 @@
 //! A pair's reservation for the video that it sends. TURN does not say what a client will send. So unless its user name
 //! does, video is asked for when it is seen. It follows the rate as that of a party by ICE does, and is given back when it
-//! has stopped.
+//! has stopped. While the edge allows less than the client sends, its media passes ICE's shaper too, so that whole frames get
+//! through and its estimator slows down.
 
-use party::Follower;
+use party::{Follower, Shaper};
 use rtp::VIDEO_MEMORY;
 use wire::access::{VideoRequest, VideoStatus};
 use wire::{Bucket, Instant, Rate, Span, VideoRate};
@@ -32,6 +33,9 @@ pub struct Video {
     passed: Bucket,
     /// When it last asked for what it had seen.
     asked: Instant,
+    /// There is none unless the client is held back, or has just been.
+    pub shaper: Option<Box<Shaper>>,
+    is_held: bool,
     last_packet: Instant,
     /// Its unit of the user's quota, held from the first packet until the reservation ends.
     permit: Option<Permit>,
@@ -50,6 +54,8 @@ impl Video {
             ahead: Bucket::default(),
             passed: Bucket::default(),
             asked: Instant(0),
+            shaper: None,
+            is_held: false,
             last_packet: now,
             permit,
         }
@@ -123,8 +129,26 @@ impl Video {
         is_held
     }
 
-    /// Takes the edge's status, and says what came of it.
-    pub fn on_status(&mut self, now: Instant, status: VideoStatus) -> Option<Outcome> {
+    /// When a packet in its shaper is next due. One that is no longer needed is freed.
+    pub fn shaper_deadline(&mut self) -> Instant {
+        let deadline = self.shaper.as_ref().map_or(Instant::NEVER, |it| it.deadline());
+        self.shaper.take_if(|_| !self.is_held && deadline == Instant::NEVER);
+        deadline
+    }
+
+    /// Takes the edge's `status`, and the `delay` to the other party. Says what came of it.
+    pub fn on_status(&mut self, now: Instant, status: VideoStatus, delay: Span) -> Option<Outcome> {
+        let outcome = self.take_reservation(now, status);
+        self.is_held = status.reserved.is_some() && self.follower.is_held_by(status);
+        if self.is_held || self.shaper.is_some() {
+            let shaper = self.shaper.get_or_insert_default();
+            shaper.set_path_delay(delay);
+            shaper.set_rate(status.allowed.video, !self.is_held);
+        }
+        outcome
+    }
+
+    fn take_reservation(&mut self, now: Instant, status: VideoStatus) -> Option<Outcome> {
         let (before, was_open) =
             (std::mem::replace(&mut self.reserved, status.reserved), self.follower.is_asking());
         if self.reserved != before {

@@ -167,9 +167,11 @@ impl Pair {
     }
 
     fn on_status(&mut self, cx: &mut Context, state: State) {
-        let (video, ticket, call) = match (state, &mut self.call) {
+        let (video, ticket, round_trip, call) = match (state, &mut self.call) {
             (State::Refused(refusal), _) => return self.on_refusal(cx, refusal),
-            (State::Admitted { video, ticket, .. }, Some(call)) => (video, ticket, call),
+            (State::Admitted { video, ticket, round_trip, .. }, Some(call)) => {
+                (video, ticket, round_trip, call)
+            }
             _ => return,
         };
         let is_news = !std::mem::replace(&mut call.is_admitted, true);
@@ -178,7 +180,7 @@ impl Pair {
             call.usage.on_admitted(cx.now);
             self.last_mile.on_admitted(cx.now);
         }
-        match call.video.on_status(cx.now, video) {
+        match call.video.on_status(cx.now, video, round_trip / 2 + self.last_mile.least()) {
             Some(Outcome::Refused) => cx.counters.calls_refused += 1,
             Some(Outcome::Inherited) => self.attach(cx, false),
             None => {}
@@ -223,6 +225,7 @@ impl Pair {
         if let Some(challenge) = self.last_mile.poll_request(cx.now) {
             cx.shared.news.push_back((self.near.port, News::Challenge(self.far.address, challenge)));
         }
+        let shaped = self.release_shaped(cx);
         let next = match &mut self.call {
             None => self.waiting.back().map_or(Instant::NEVER, |it| it.sent_at + max_age),
             Some(call) if cx.now < call.next_note => call.next_note,
@@ -247,7 +250,7 @@ impl Pair {
             }
         };
         self.call.iter_mut().for_each(|call| call.next_note = next);
-        self.alarm = next.min(self.last_mile.deadline()).min(self.end());
+        self.alarm = next.min(shaped).min(self.last_mile.deadline()).min(self.end());
     }
 
     /// The allocation has ended, perhaps because its user `is_denied`.

@@ -11,6 +11,7 @@ mod handover;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use party::{Media, Shaped};
 use rand::Rng;
 use rtp::{Classifier, Handshake};
 use wire::embedded::{self, Envelope, ToEdge};
@@ -245,8 +246,28 @@ impl Pair {
                 return cx.counters.unadmitted += 1;
             }
         }
+        if let Some(shaper) = self.call.as_mut().and_then(|it| it.video.shaper.as_mut()) {
+            let media =
+                Media { leg: self.leg, flow: 0, kind, sent: sent_at, is_excess: false, is_unreserved: false };
+            match shaper.offer(cx.now, media, payload, false) {
+                Shaped::Pass => {}
+                Shaped::Held => return self.alarm = self.alarm.min(shaper.deadline()),
+                Shaped::Excess | Shaped::Dropped => return cx.counters.policed += 1,
+            }
+        }
         cx.counters.sent_overlay += 1;
         self.write(cx, sent_at, kind, payload);
+    }
+
+    /// Sends what has waited long enough in the shaper, and says when more has.
+    fn release_shaped(&mut self, cx: &mut Context) -> Instant {
+        while let Some((media, payload)) =
+            self.call.as_mut().and_then(|it| it.video.shaper.as_mut()?.release(cx.now))
+        {
+            cx.counters.sent_overlay += 1;
+            self.write(cx, media.sent, media.kind, &payload);
+        }
+        self.call.as_mut().map_or(Instant::NEVER, |it| it.video.shaper_deadline())
     }
 
     fn wait(&mut self, cx: &mut Context, packet: Waiting) {

@@ -6,6 +6,7 @@ use wire::Span;
 use super::connection::*;
 use super::{AUDIO, VIDEO, calls, cameras};
 use crate::client::CHANNEL;
+use crate::last_mile::rtp;
 use crate::world::{LONDON, NEW_YORK, World};
 
 /// Each user has two allocations at each of two servers. Returns how many of the checks of all pairs arrive.
@@ -169,4 +170,25 @@ fn a_first_key_frame_waits_whole_for_video_that_no_user_name_states() {
         world.run(Span::from_micros(10));
     }
     assert_eq!(call.loses(&mut world, [VIDEO], 0), 0);
+}
+
+/// The link has room for 1.5 Mbit/s of video and no more, and frames of eight packets come at 2.4.
+#[test]
+fn video_that_is_refused_more_loses_whole_frames_and_not_a_part_of_each() {
+    let (mut world, call) = connected(2.2);
+    let (sender, receiver) = (&call.parties[0], &call.parties[1]);
+    for frame in 0..240_u16 {
+        for packet in 0..8 {
+            let ticks = u64::from(frame) * 2_970;
+            sender.send_on_channel(&mut world, &rtp(frame.into(), 7, frame * 8 + packet, ticks, 1_200));
+        }
+        world.run(Span::from_millis(33));
+    }
+    let mut counts = [0; 240];
+    for packet in receiver.collect(&mut world).iter().filter(|it| it.payload.len() == 1_200) {
+        counts[usize::from(packet.payload[19])] += 1;
+    }
+    let [whole, partial] =
+        [8..9, 1..8].map(|it| counts[120..].iter().filter(|count| it.contains(*count)).count());
+    assert!(whole >= 70 && partial == 0, "of 120 frames {whole} came whole, and {partial} in part");
 }
