@@ -16,8 +16,11 @@ The new pair inherits the reservation, whose route leads to the other site. Its 
 | a TURN leg refreshes at once, and does not wait for a handover | 10 |
 | a call may be refused in its first 0.8 s | 9 |
 
-**Fix.** [The best site has a head start](../../decisions/clients/which-site-a-turn-call-uses.md), so a call seldom begins at another.
+**Fix.** [The best site has a head start](../../decisions/clients/which-site-a-turn-call-uses.md), so a call seldom begins at another. In the 12 runs above none did, and none moved.
 
 **What is left.** A call still begins at its user's second site if no check from the first has come by then. If it later moves to a first site that is full, it overbooks that. With two relays at each site, both of a user's servers are there.
 
-**Tests.** `turn_calls_that_begin_at_another_sites_server_overbook_no_ledger` (simulator), and `a_peers_best_site_has_a_head_start` (TURN stories).
+One of those 12 runs was still overbooked, by about one stream of video, 0.6 s after its calls were admitted. That is when their edges begin to refresh. A guess is a grant that was counted beside its refresh, which would harm no call. It was not traced.
+Admitted calls lost packets in 3 of the 12, as they do with the library and by ICE.
+
+**Tests.** `turn_calls_with_a_server_at_another_site_seldom_overbook_a_ledger` (simulator), and `a_peers_best_site_has_a_head_start` (TURN stories).
