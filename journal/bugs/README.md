@@ -16,7 +16,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Records](records/README.md) | 0 | 2 | 1 | 68 |
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
-| [TURN](turn/README.md) | 2 | 4 | 4 | 37 |
+| [TURN](turn/README.md) | 1 | 5 | 4 | 37 |
 | [WebRTC](webrtc/README.md) | 4 | 11 | 8 | 50 |
 
 ## Open
@@ -50,7 +50,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Pinned worlds flipped when edges stopped sending halves of records](tests/bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](tests/bug-worlds-that-longer-notes-flipped.md)
 - [Five pinned worlds broke when relays and callers began to send more signals](tests/bug-worlds-that-more-signals-flipped.md)
-- [A TURN call that moves to another site's server overbooks that site](turn/bug-a-call-that-changes-site-overbooks-it.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [A bridge that passes on another call's stream is silenced until its next check](webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)

@@ -72,6 +72,7 @@
 - [TURN on the overlay](clients/turn-on-the-overlay.md)
 - [TURN without a caller](clients/turn-without-a-caller.md)
 - [What a standby may send when a browser's edge dies](clients/what-a-standby-may-send.md)
+- [Which site a TURN call uses](clients/which-site-a-turn-call-uses.md)
 
 ## Failover
 
@@ -173,6 +174,7 @@
 - [Stalls and storms](speed/stalls-and-storms.md)
 - [The packets of stock clients](speed/the-packets-of-stock-clients.md)
 - [The target's calls in the benchmark](speed/the-targets-calls-in-the-benchmark.md)
+- [TURN on the lanes](speed/turn-on-the-lanes.md)
 - [Waiting for memory](speed/waiting-for-memory.md)
 - [What a packet costs](speed/what-a-packet-costs.md)
 - [What a sidecar's packet costs](speed/what-a-sidecars-packet-costs.md)

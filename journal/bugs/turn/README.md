@@ -2,11 +2,11 @@
 
 ## Open
 
-- [A TURN call that moves to another site's server overbooks that site](bug-a-call-that-changes-site-overbooks-it.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
 
 ## Partly mended
 
+- [A TURN call that moves to another site's server overbooks that site](bug-a-call-that-changes-site-overbooks-it.md)
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
 - [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
 - [A party lost seconds when its edge was also its TURN server](bug-an-edge-that-is-also-the-turn-server.md)
