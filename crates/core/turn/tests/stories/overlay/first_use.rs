@@ -192,3 +192,17 @@ fn video_that_is_refused_more_loses_whole_frames_and_not_a_part_of_each() {
         [8..9, 1..8].map(|it| counts[120..].iter().filter(|count| it.contains(*count)).count());
     assert!(whole >= 70 && partial == 0, "of 120 frames {whole} came whole, and {partial} in part");
 }
+
+/// As `turnutils_uclient` sends. Its first packets pass as audio, and use up that reservation's burst.
+#[test]
+fn data_that_starts_at_its_full_rate_loses_nothing() {
+    for every_ms in [5, 2] {
+        let (mut world, call) = super::far_call(100.0);
+        for number in 0..500_u16 {
+            call.parties[0]
+                .send_on_channel(&mut world, &[&[0x70][..], &number.to_be_bytes(), &[0; 997]].concat());
+            world.run(Span::from_millis(every_ms));
+        }
+        assert_eq!(call.parties[1].collect(&mut world).len(), 500, "every {every_ms} ms");
+    }
+}
