@@ -103,13 +103,13 @@ fn data_that_only_looks_like_rtp_is_judged_by_its_rate() {
     assert!(kinds(590).contains('v'));
 }
 
-/// As Firefox sends it on a full link: 64 kbit/s of Opus, and a probe of fifteen packets every second.
+/// As Firefox sends it on a full link: 64 kbit/s of Opus, and two probes of fifteen packets every second.
 #[test]
 fn audio_stays_audio_through_the_probes_in_its_stream() {
     let mut sender = Sender::webrtc();
     for _ in 0..20 {
         assert!(!sender.send(&[(PLAIN, 201, 960); 50]).contains('v'));
-        for _ in 0..15 {
+        for _ in 0..30 {
             sender.now = sender.now - Span::from_millis(20);
             assert_eq!(sender.send(&[(PADDED, 295, 0)]), "a");
         }

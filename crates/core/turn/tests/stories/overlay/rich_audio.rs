@@ -8,7 +8,7 @@ use super::{AUDIO, Conversation, Flow};
 use crate::client::CHANNEL;
 use crate::world::World;
 
-/// How many calls with packets of so many `bytes` a link of 0.5 Mbit/s admits, if one comes every 1.5 s to an empty fleet.
+/// How many calls with packets of so many `bytes` a link of 0.5 Mbit/s admits, if one comes every second to an empty fleet.
 fn admitted(bytes: usize) -> usize {
     let (mut world, mut calls) = (World::new(0.5, Rules::default()), Vec::<Conversation>::new());
     // One way is left, by Paris.
@@ -21,7 +21,7 @@ fn admitted(bytes: usize) -> usize {
         }
         b.bind(&mut world, CHANNEL, a.relayed).unwrap();
         calls.push(Conversation { parties: [a, b], sent: Vec::new() });
-        for _ in 0..75 {
+        for _ in 0..50 {
             calls.iter_mut().for_each(|it| it.say(&mut world, Flow { bytes, ..AUDIO }));
             world.run(Span::from_millis(20));
         }
@@ -29,8 +29,8 @@ fn admitted(bytes: usize) -> usize {
     calls.len()
 }
 
-/// Firefox's packets have 200 bytes, and cost 117 kbit/s.
+/// Packets of 230 bytes cost 129 kbit/s, about as much as Firefox's audio with its reports.
 #[test]
 fn new_calls_leave_room_for_rich_audio_from_its_first_second() {
-    assert_eq!([100, 200].map(admitted), [5, 4]);
+    assert_eq!([100, 230].map(admitted), [5, 3]);
 }
