@@ -174,6 +174,7 @@ impl Address {
 
     pub fn on_claimed(&mut self, now: Instant) {
         (self.claims.over, self.next_probe) = (now, now);
+        self.probes.on_claimed(now);
     }
 
     pub fn write(&mut self, now: Instant, write: Write) {

@@ -3,12 +3,12 @@
 //! A relay sends a *probe* to the address through each router. One that comes back shows that the router sent the address
 //! here at some moment in between.
 //!
-//! - To **get** the lease, a relay needs every router to do so for a whole [`LEASE`], with no claim of its own meanwhile.
+//! - To **get** the lease, a relay needs every router to do so for a whole [`LEASE`], and no claim of its own may take effect there meanwhile.
 //! - To **keep** it, one router is enough. It lasts until a [`LEASE`] after the last such probe left.
 //!
 //! While one relay gets the lease, no probe of another comes back, so that one's lease has ended. This holds however the
-//! routers disagree, and however late a claim takes effect. It fails only if a router goes from one relay to another, back,
-//! and to the other again within one lease, with no new claim by that other.
+//! routers disagree, and however late a claim takes effect. For a router to go away and come back unseen, this relay would
+//! need a claim that takes effect after it was reported to be over.
 
 use std::net::IpAddr;
 
@@ -48,9 +48,15 @@ struct Router {
     ip: IpAddr,
     probes: Option<Series>,
     loops: Option<Series>,
+    /// A probe that left before this may have come back before a claim took effect.
+    counted_from: Instant,
 }
 
 impl Router {
+    fn is_elsewhere(&self, now: Instant) -> bool {
+        self.worked_at(now).is_some_and(|at| self.probes.is_none_or(|probes| at >= probes.last + SHOWN))
+    }
+
     fn works(&self, now: Instant) -> bool {
         self.loops.is_some_and(|it| it.is_alive(now))
     }
@@ -68,8 +74,6 @@ pub struct Probes {
     until: Instant,
     /// Since when it has had the lease, with no lapse.
     leased_from: Option<Instant>,
-    /// A probe that left before this counts for nothing: it was before a claim.
-    counted_from: Instant,
 }
 
 impl Probes {
@@ -77,7 +81,12 @@ impl Probes {
         let mut former = std::mem::take(&mut self.routers);
         for ip in ips {
             let known = former.iter().position(|it| it.ip == ip).map(|index| former.swap_remove(index));
-            self.routers.push(known.unwrap_or(Router { ip, probes: None, loops: None }));
+            self.routers.push(known.unwrap_or(Router {
+                ip,
+                probes: None,
+                loops: None,
+                counted_from: Instant(0),
+            }));
         }
     }
 
@@ -100,10 +109,11 @@ impl Probes {
 
     pub fn on_probe(&mut self, now: Instant, router: IpAddr, sent: Instant) {
         if let Some(router) = self.routers.iter_mut().find(|it| it.ip == router)
-            && (self.counted_from..=now).contains(&sent)
-            && now < sent + LEASE
+            && (sent..sent + LEASE).contains(&now)
         {
-            extend(&mut router.probes, now, sent);
+            if sent >= router.counted_from {
+                extend(&mut router.probes, now, sent);
+            }
             self.until = self.until.max(sent + LEASE);
         }
     }
@@ -116,18 +126,26 @@ impl Probes {
         }
     }
 
-    /// This relay asks the routers for the address. That could hide a time in which it was another's.
+    /// This relay asks the routers for the address, which could hide a time in which it was another's.
+    ///
+    /// A router that sends it elsewhere shows when the claim has taken effect. Any other counts only once the claim is over.
     pub fn on_claim(&mut self, now: Instant) {
-        if self.leased_from.is_none() {
-            self.counted_from = now;
-            self.routers.iter_mut().for_each(|it| it.probes = None);
+        for router in &mut self.routers {
+            router.counted_from = if router.is_elsewhere(now) { now } else { Instant::NEVER };
+            router.probes = None;
         }
+    }
+
+    pub fn on_claimed(&mut self, now: Instant) {
+        self.routers.iter_mut().for_each(|it| it.counted_from = it.counted_from.min(now));
     }
 
     /// Forgets the lease and the probes, so that a later term must get its own.
     pub fn forget(&mut self, now: Instant) {
         (self.leased_from, self.until) = (None, self.until.min(now));
-        self.on_claim(now);
+        self.routers
+            .iter_mut()
+            .for_each(|it| (it.probes, it.counted_from) = (None, it.counted_from.max(now)));
     }
 
     /// Since when every router that works has sent the address here, and until when that is known.
@@ -188,7 +206,40 @@ impl Probes {
 
     /// Whether a router that works does not send the address here.
     pub fn is_elsewhere(&self, now: Instant) -> bool {
-        let lacks = |it: &Router, at| it.probes.is_none_or(|probes| at >= probes.last + SHOWN);
-        self.routers.iter().any(|it| it.worked_at(now).is_some_and(|at| lacks(it, at)))
+        self.routers.iter().any(|it| it.is_elsewhere(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUTERS: [IpAddr; 2] =
+        [IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 1)), IpAddr::V4(std::net::Ipv4Addr::new(10, 0, 0, 2))];
+
+    /// The first router already sends the address here, and the second does from 60 ms on. A claim is made at 50 ms, and is
+    /// over at 150. Until then the first could turn to another relay and back, between two probes.
+    #[test]
+    fn a_router_that_had_the_address_here_before_a_claim_counts_only_once_that_is_over() {
+        let mut probes = Probes::default();
+        probes.set_routers(ROUTERS.into_iter());
+        for ms in (0..300).step_by(10) {
+            let now = Instant(0) + Span::from_millis(ms);
+            if ms == 150 {
+                probes.on_claimed(now);
+            }
+            ROUTERS.into_iter().for_each(|it| probes.on_loop(now, it, now));
+            ROUTERS
+                .into_iter()
+                .take(if ms < 60 { 1 } else { 2 })
+                .for_each(|it| probes.on_probe(now, it, now));
+            if ms == 50 {
+                probes.on_claim(now);
+            }
+            if probes.is_undisputed(now, |_| false) {
+                probes.try_lease(now);
+            }
+        }
+        assert_eq!(probes.leased_from(), Some(Instant(150_000) + LEASE));
     }
 }
