@@ -204,7 +204,7 @@ impl Addresses {
     /// Takes a new directory. An address for which it no longer lists this relay is handed over, and one that it lacks is dropped.
     pub fn follow(&mut self, now: Instant, directory: &Directory) {
         let cx = &mut self.cx;
-        cx.seals.follow(directory);
+        cx.seals.follow(now, directory);
         cx.is_drained = directory.drained.has_relay(cx.me);
         let mut former = std::mem::take(&mut self.addresses);
         for succession in directory.floating_at(cx.me.site) {
@@ -256,6 +256,7 @@ impl Addresses {
     /// Does what is due. Call it after any input, and at its [deadline](Self::deadline).
     pub fn advance(&mut self, now: Instant) {
         self.addresses.values_mut().for_each(|address| address.advance(now, &mut self.cx));
+        self.cx.seals.forget_removed(now);
         self.addresses.retain(|_, address| address.is_needed(self.cx.me));
     }
 

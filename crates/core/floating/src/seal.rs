@@ -12,12 +12,16 @@ use std::net::IpAddr;
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
-use wire::{Directory, Identity, PublicKey, RelayId, Secret};
+use wire::{Directory, Identity, Instant, PublicKey, RelayId, Secret, Span};
 
 use crate::message::Message;
 
 const VERSION: u8 = 1;
 const HEADER: usize = 18;
+
+/// A relay that has been removed is talked to for this long, which outlasts its lease on its old directory. Until then it may
+/// be an heir, and would take its holder for dead.
+const REMOVED: Span = Span::from_secs(30);
 
 /// The keys of one relay with each relay of its site, itself included.
 pub struct Seals {
@@ -33,6 +37,8 @@ struct Relay {
     addresses: [Option<IpAddr>; 2],
     /// They are made at their first use, since a relay talks to few of its site.
     keys: Option<Keys>,
+    /// When it is forgotten, if the directory no longer lists it.
+    until: Instant,
 }
 
 struct Keys {
@@ -47,15 +53,22 @@ impl Seals {
         Self { me, run, identity, counter: 0, relays: BTreeMap::new() }
     }
 
-    pub fn follow(&mut self, directory: &Directory) {
+    pub fn follow(&mut self, now: Instant, directory: &Directory) {
         let mut former = std::mem::take(&mut self.relays);
         for (&index, member) in directory.sites.get(&self.me.site).into_iter().flat_map(|it| &it.relays) {
             let public =
                 if index == self.me.index { self.identity.exchange_key() } else { member.exchange_key };
             let keys = former.remove(&index).filter(|it| it.public == public).and_then(|it| it.keys);
             let addresses = [Some(member.address.ip()), member.ipv6.map(IpAddr::V6)];
-            self.relays.insert(index, Relay { public, addresses, keys });
+            self.relays.insert(index, Relay { public, addresses, keys, until: Instant::NEVER });
         }
+        self.relays.extend(
+            former.into_iter().map(|(index, it)| (index, Relay { until: it.until.min(now + REMOVED), ..it })),
+        );
+    }
+
+    pub fn forget_removed(&mut self, now: Instant) {
+        self.relays.retain(|_, it| now < it.until);
     }
 
     /// The host's own addresses, of a relay of this site.

@@ -36,7 +36,7 @@ fn draw_faults(random: &mut ChaCha8Rng, plan: Plan, has_filters: bool) -> Vec<Fa
     match random.random_range(0..16) {
         0 | 1 => vec![Fault::Dead(relay)],
         2..=4 => vec![Fault::Paused(relay)],
-        5 => vec![Fault::Unfit(relay)],
+        5 => vec![if random.random_ratio(2, 3) { Fault::Unfit(relay) } else { Fault::Removed(relay) }],
         6 => routers.flat_map(|it| [Fault::CutIn(relay, it), Fault::CutOut(relay, it)]).collect(),
         7 => routers.map(|it| Fault::CutIn(relay, it)).collect(),
         8 => routers.map(|it| Fault::CutOut(relay, it)).collect(),

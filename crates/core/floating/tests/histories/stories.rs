@@ -116,6 +116,16 @@ fn a_relay_that_the_directory_drains_or_no_longer_lists_hands_over() {
 }
 
 #[test]
+fn an_heir_that_is_removed_from_the_directory_and_does_not_know_takes_nothing() {
+    let mut world = running(Plan::default());
+    world.begin(Fault::Removed(1));
+    assert!(gap_of(&mut world, |it| it.run(ms(10_000))) <= ms(21));
+    assert_eq!((world.holder(address()), world.heir(address())), (Some(0), Some(2)));
+    world.begin(Fault::Unfit(1));
+    assert!(gap_of(&mut world, |it| it.run(ms(30_000))) <= ms(21));
+}
+
+#[test]
 fn a_holder_whose_heir_fails_serves_alone_and_answers_within_half_a_second() {
     let mut world = running(Plan { relays: 2, ..Plan::default() });
     let answers = world.judge.answers;

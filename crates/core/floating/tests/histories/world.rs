@@ -48,6 +48,8 @@ pub enum Fault {
     Dead(usize),
     Paused(usize),
     Unfit(usize),
+    /// Its siblings have a directory without it. It keeps its own, and is fit until its lease on that has run out.
+    Removed(usize),
     /// What a relay sends to a router is lost, or what that sends to it.
     CutOut(usize, usize),
     CutIn(usize, usize),
@@ -173,18 +175,31 @@ impl World {
         let settings =
             Settings { me: RelayId { site: SITE, index: relay as u8 }, identity: identity(relay), routers };
         let (offset, life) = (Span(self.random.random_range(1_000_000..1_000_000_000)), self.next_serial());
-        let addresses = Addresses::new(self.now + offset, settings, &self.directory, self.random.random());
+        let addresses =
+            Addresses::new(self.now + offset, settings, &self.directory_at(relay), self.random.random());
         let (shards, backlog, traced) = Default::default();
         self.relays[relay] =
             Some(Relay { addresses, shards, life, offset, alarm: self.now, backlog, traced });
     }
 
+    fn directory_at(&self, relay: usize) -> Directory {
+        let mut directory = self.directory.clone();
+        let is_listed = |it: usize| !self.has(Fault::Removed(it)) || self.has(Fault::Removed(relay));
+        directory.sites.get_mut(&SITE).unwrap().relays.retain(|&it, _| is_listed(it.into()));
+        directory
+    }
+
     pub fn publish(&mut self, change: impl FnOnce(&mut Directory)) {
         change(&mut self.directory);
-        self.relays
-            .iter_mut()
-            .flatten()
-            .for_each(|it| it.addresses.follow(self.now + it.offset, &self.directory));
+        for index in 0..self.plan.relays {
+            let directory = self.directory_at(index);
+            self.relays[index]
+                .iter_mut()
+                .for_each(|it| it.addresses.follow(self.now + it.offset, &directory));
+            if !self.has(Fault::Paused(index)) {
+                self.turn(index, [Input::Nothing]);
+            }
+        }
     }
 
     fn trace(&self, what: std::fmt::Arguments) {
@@ -198,6 +213,7 @@ impl World {
         self.faults.insert(fault);
         match fault {
             Fault::Dead(relay) => self.relays[relay] = None,
+            Fault::Removed(_) => self.publish(|_| ()),
             Fault::Filtered(..) => self.judge.has_had_filter = true,
             // One that restarts has forgotten what ARP had told it.
             Fault::RouterDown(router) if self.plan.hook.is_none() => {
@@ -211,6 +227,7 @@ impl World {
         self.trace(format_args!("{fault:?} ends"));
         match (self.faults.remove(&fault), fault) {
             (true, Fault::Dead(relay)) => self.start(relay),
+            (true, Fault::Removed(_)) => self.publish(|_| ()),
             (true, Fault::Paused(relay)) => {
                 let backlog = self.relays[relay].as_mut().map(|it| std::mem::take(&mut it.backlog));
                 // It may run its timers before it has read its sockets.
