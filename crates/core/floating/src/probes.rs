@@ -50,11 +50,13 @@ struct Router {
     loops: Option<Series>,
     /// A probe that left before this may have come back before a claim took effect.
     counted_from: Instant,
+    /// When the last probe left that has come back, whether or not it counts.
+    returned: Option<Instant>,
 }
 
 impl Router {
     fn is_elsewhere(&self, now: Instant) -> bool {
-        self.worked_at(now).is_some_and(|at| self.probes.is_none_or(|probes| at >= probes.last + SHOWN))
+        self.worked_at(now).is_some_and(|at| self.returned.is_none_or(|returned| at >= returned + SHOWN))
     }
 
     fn works(&self, now: Instant) -> bool {
@@ -86,6 +88,7 @@ impl Probes {
                 probes: None,
                 loops: None,
                 counted_from: Instant(0),
+                returned: None,
             }));
         }
     }
@@ -111,6 +114,7 @@ impl Probes {
         if let Some(router) = self.routers.iter_mut().find(|it| it.ip == router)
             && (sent..sent + LEASE).contains(&now)
         {
+            router.returned = router.returned.max(Some(sent));
             if sent >= router.counted_from {
                 extend(&mut router.probes, now, sent);
             }

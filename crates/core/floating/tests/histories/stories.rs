@@ -178,6 +178,18 @@ fn two_routers_that_disagree_give_no_second_holder() {
     assert!(gap <= ms(21) && world.holder(address()) == Some(0));
 }
 
+/// Each claims the address from the other, and each router follows in its own time. One may turn away and back within a lease.
+#[test]
+fn two_relays_that_fight_through_slow_routers_never_both_hold_the_lease() {
+    for seed in 0..200 {
+        let mut world =
+            World::new(Plan { relays: 2, routers: 3, hook: Some((ms(1), ms(60))), ..Plan::default() }, seed);
+        assert!(world.settle(ms(10_000)));
+        world.suffer(&[Fault::Filtered(0, 1), Fault::Filtered(1, 0)], ms(1_000));
+        assert_eq!(world.judge.broken, [].into(), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_router_that_is_down_stops_neither_the_holder_nor_a_drain() {
     let mut world = running(Plan { routers: 2, ..Plan::default() });
