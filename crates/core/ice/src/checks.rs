@@ -17,7 +17,7 @@ impl Agent {
         check: &Check,
         bytes: usize,
     ) {
-        if self.is_for_former_term(from) {
+        if self.is_for_former_term(now, from) {
             return;
         }
         let Some(key) = self.verify(check) else {
@@ -82,7 +82,7 @@ impl Agent {
             self.shared.actions.push_back(Action::Renewed(claims));
         }
         self.sessions.note_check(slot, from);
-        self.note_address_of_check(slot, from);
+        self.note_address_of_check(now, slot, from);
         self.review_newcomer(slot, from);
         let evicted = self.with(Some(slot), |session, shared| {
             session.set_claims(claims);

@@ -23,6 +23,9 @@ use crate::{Action, Admission, Agent, Lead, Title};
 /// The addresses that so many sources of STUN have sent to are remembered, and at most twice as many. A check may be put off.
 const MOST_SOURCES: usize = 16_384;
 
+/// No check is put off for this long. After that the same source may be sending to the host's own address.
+const LONGEST_PUT_OFF: Span = Span::from_secs(2);
+
 /// The most records that are written in one turn, so that they do not delay media.
 const WRITTEN_AT_ONCE: usize = 64;
 
@@ -37,7 +40,7 @@ const HANDING_ON: Span = Span::from_secs(1);
 pub struct Floating {
     holdings: BTreeMap<IpAddr, Holding>,
     /// The newer generation comes first.
-    sources: [FxHashMap<SocketAddr, IpAddr>; 2],
+    sources: [FxHashMap<SocketAddr, (IpAddr, Instant)>; 2],
     /// The records that must be written again.
     touched: BTreeSet<(IpAddr, Leg)>,
     /// The records that bar a denied party's other credentials.
@@ -124,8 +127,9 @@ impl Floating {
         self.holdings.get(&afloat.address).map(|it| *it.lease()).unwrap_or_default()
     }
 
-    fn address_of(&self, source: SocketAddr) -> Option<IpAddr> {
-        self.sources.iter().find_map(|it| it.get(&source).copied())
+    fn address_of(&self, now: Instant, source: SocketAddr) -> Option<IpAddr> {
+        let &(address, noted) = self.sources.iter().find_map(|it| it.get(&source))?;
+        (now < noted + LONGEST_PUT_OFF).then_some(address)
     }
 
     pub fn deadline(&self) -> Instant {
@@ -194,21 +198,21 @@ impl Agent {
             sources.swap(0, 1);
             sources[0].clear();
         }
-        sources[0].insert(from, address);
+        sources[0].insert(from, (address, now));
         holdings.get(&address).is_some_and(|it| it.is_leased(now))
     }
 
     /// Whether a check `from` a source came to a floating address that this lane has given up since.
-    pub(crate) fn is_for_former_term(&self, from: SocketAddr) -> bool {
+    pub(crate) fn is_for_former_term(&self, now: Instant, from: SocketAddr) -> bool {
         self.shared
             .floating
-            .address_of(from)
+            .address_of(now, from)
             .is_some_and(|it| !self.shared.floating.holdings.contains_key(&it))
     }
 
     /// Notes the floating address, if any, to which the party in `slot` has sent a check `from` a source.
-    pub(crate) fn note_address_of_check(&mut self, slot: usize, from: SocketAddr) {
-        let Some(address) = self.shared.floating.address_of(from) else { return };
+    pub(crate) fn note_address_of_check(&mut self, now: Instant, slot: usize, from: SocketAddr) {
+        let Some(address) = self.shared.floating.address_of(now, from) else { return };
         let session = &mut self.sessions[slot];
         if session.afloat.as_ref().is_none_or(|it| it.address != address) {
             self.shared.floating.touched.extend(session.record_key());

@@ -9,7 +9,7 @@ use party::Grants;
 use rustc_hash::FxHashMap;
 use stun_types::message::TransactionId;
 use wire::prefetch::Pass;
-use wire::{Instant, Span, UserId};
+use wire::{Bucket, Instant, Span, UserId};
 
 use crate::Client;
 use crate::authenticator::Login;
@@ -55,6 +55,8 @@ pub struct Allocation {
     _permits: [Permit; 2],
     pub held: Vec<Held>,
     pub peers: Grants,
+    /// What its records have lately cost, on a floating address.
+    pub copied: Bucket,
 }
 
 /// The ChannelBind of a client without ICE, whose answer waits for the overlay to admit or refuse a call.
@@ -96,6 +98,7 @@ impl Allocation {
             _permits: permits,
             held: Vec::new(),
             peers: Grants::default(),
+            copied: Bucket::default(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use floating::{Holding, Key, Lease, Record, Shard, Term, Write};
 use party::{Proof, State, TurnProof};
-use wire::{Instant, Span};
+use wire::{Instant, Rate, Span};
 
 use crate::allocation::Allocation;
 use crate::authenticator::Login;
@@ -24,6 +24,9 @@ const OPENED_AT_ONCE: usize = 16;
 
 /// The most answers that wait. A client on UDP asks again.
 const MOST_ANSWERS: usize = 4_096;
+
+/// The rate of one allocation's records, and for how long it may be ahead. That is enough to name 64 peers one by one.
+const MOST_COPIED: (Rate, Span) = (Rate::from_kbps(256), Span::from_secs(8));
 
 /// How often a server with no lease looks for one.
 const LOOK_EVERY: Span = Span::from_millis(2);
@@ -148,6 +151,13 @@ impl Server {
         self.overlay.holding_mut()?.poll_write()
     }
 
+    /// Whether to take a request from `client`. Each has its whole record copied, which a flood of them must not multiply.
+    pub(crate) fn may_change(&mut self, now: Instant, client: Client) -> bool {
+        let may = self.allocations.of(client).is_none_or(|it| it.copied.debt(now) < MOST_COPIED.1);
+        self.counters.rationed += u64::from(!may);
+        may
+    }
+
     /// Sends a client a `message` that rests on no state.
     pub(crate) fn reply(&self, client: Client, message: &[u8], sockets: &mut dyn Sockets) {
         match self.overlay.holding() {
@@ -176,6 +186,9 @@ impl Server {
     pub(crate) fn write_records(&mut self, now: Instant) {
         while let Some(port) = self.overlay.poll_touched() {
             let record = self.state(now, port).map(|it| wire::encode(&it));
+            if let Some((allocation, record)) = self.allocations.at(port).zip(record.as_ref()) {
+                allocation.copied.charge(now, record.len(), MOST_COPIED.0, MOST_COPIED.1 * 2);
+            }
             self.overlay.write(port, record);
         }
     }

@@ -215,3 +215,20 @@ fn a_record_with_any_byte_changed_does_no_harm() {
         assert_eq!(heir.record.is_some(), !heir.inherited.is_empty(), "byte {place} as {byte}");
     }
 }
+
+#[test]
+fn a_socket_that_has_used_a_floating_address_is_later_served_at_the_hosts_own() {
+    let [ada] = credentials([None]);
+    let (mut holder, _) = Holder::admitting(&[&ada]);
+    holder.agent.end_term(holder.now, ADDRESS);
+    holder.run(Span::from_secs(2));
+    let Holder { mut agent, now, .. } = holder;
+    agent.outbox().clear();
+    agent.handle_datagram(
+        now,
+        now,
+        agent.source(PARTY),
+        &Signer::new(ada.ice.as_ref().unwrap(), 1).check(1, false),
+    );
+    assert_eq!(Vec::from_iter(agent.outbox().with_expiry().map(|it| it.3)), [Instant::NEVER; 2]);
+}

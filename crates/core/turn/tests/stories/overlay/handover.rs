@@ -162,6 +162,19 @@ fn a_request_is_answered_only_once_the_heir_has_it_and_never_without_the_lease()
 }
 
 #[test]
+fn a_flood_of_requests_is_copied_at_a_bounded_rate_and_its_client_is_served_afterwards() {
+    let mut world = floating_world(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let request = user.write(MessageClass::Request, REFRESH, &[], &[]);
+    (0..10_000).for_each(|_| world.client_sends(user.client, LONDON, &request));
+    world.run(ms(100));
+    let tenure = world.host(LONDON).tenure.as_ref().unwrap();
+    let bytes = tenure.mark as usize * tenure.records.values().next().unwrap().bytes.len();
+    assert!((250_000..260_000).contains(&bytes), "{bytes} bytes");
+    assert_eq!(user.refresh(&mut world, 600), Ok(600));
+}
+
+#[test]
 fn the_heir_carries_on_no_allocation_that_was_released_has_expired_or_is_denied() {
     let mut world = floating_world(Rules::default());
     let named = |number, name| User::new(LONDON, number).named(format!("{}:{name}", UNIX_START + 600));
