@@ -23,7 +23,7 @@ An older relay refuses any key that it does not know, and would then refuse ever
 | Keep it on `lo`, as the trial did | needs `arp_ignore` and `arp_announce`, which the unit may not write. An heir's own packets for the address never reach the holder. A dead relay's host sends clients ICMP errors |
 | **A rule for UDP that arrives, to a table with a local route** | the address is never the host's. ARP's lookup has no protocol, so it misses the rule. Sockets send from it by `IP_TRANSPARENT` |
 
-The cost is that the address answers no ping. A second rule delivers what the host itself sends to an address that it holds. Both are checked every second, since network managers delete rules that are not theirs.
+The cost is that the address answers no ping. A second rule delivers what the host itself sends to an address that it holds. Both are checked four times a second, since network managers delete rules that are not theirs.
 
 Probes leave as raw frames, and are read as raw frames too. They come back with the host's own address as their source, which the kernel drops unless `accept_local` is set.
 That bypasses the host's firewall, so a filter takes only siblings' addresses. The socket takes every protocol, since one for IPv4 alone would make the kernel clone each packet (by reading; not timed).
@@ -49,6 +49,16 @@ Now the relay deletes the router's unresolved entry when a lease runs out, which
 
 A relay counts as fit from when it is first ready. `/readyz` itself would not do: it fails while a new site leader learns the reservations, which is just after a sibling has died.
 `/readyz` has a header that says whether the relay's addresses have a holder, and the minter gives out the host's own address when they have none. A wrong address or a silent router then costs the failover, and not the call.
+
+A probe shows less than it seems to, since it passes beside the IP stack. A tester deleted the holder's default route, and it kept its addresses for good while its calls were silent. A lost default route now makes a relay unfit.
+The same tester gave an heir a firewall that dropped its sibling's address. Nothing finds that, and the manual says so.
+
+A relay that is removed while it runs keeps its last directory. Its siblings stopped answering it, so as an heir it took a live address from its holder. It is now unfit as soon as it knows.
+
+## Two parties at one address
+
+`turnutils_uclient` lost 1.38 s in some hand-overs and in no crash. The first guess was that it stalls on a stale nonce, but a trace showed that it kept sending.
+Both its ends were at one address. Each resumed at the new edge and told the old one, whose other leg still answered, so neither looked further. A leg now also tells its own relay, if the other leg is there: 60 ms.
 
 ## The lab
 

@@ -1,7 +1,7 @@
 //! Decides which site a new host is at, and where that lies. Neighbours, cells and packets' ages are worked out from the
 //! position, so none is guessed.
 
-use wire::{Directory, distance_km};
+use wire::{Directory, RelayId, distance_km};
 
 use super::hosts::Host;
 use crate::Problem;
@@ -45,6 +45,15 @@ pub(super) fn without_a_position(directory: &Directory) -> impl Iterator<Item = 
             "{} has no position, so its neighbours and cells are a guess: add `at=NORTH,EAST`.",
             site.name
         )
+    })
+}
+
+/// A note for each relay whose floating addresses no sibling could take over.
+pub(super) fn without_an_heir(directory: &Directory) -> impl Iterator<Item = String> {
+    let is_alone = |&id: &RelayId| directory.floating_from(id).iter().any(|it| it.relays.len() == 1);
+    directory.relays().filter(is_alone).map(|id| {
+        let name = directory.relay_name(id);
+        format!("The floating addresses of {name} have NO HEIR: give some to a sibling with the same port, lanes and families.")
     })
 }
 

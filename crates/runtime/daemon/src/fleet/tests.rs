@@ -69,6 +69,9 @@ fn one_word_gives_a_relay_floating_addresses_and_can_move_to_another_line() {
     let both = with("floating=192.0.2.8,192.0.2.9", "floating=192.0.2.7").unwrap();
     assert_eq!(both, ["192.0.2.8 02", "192.0.2.9 02", "192.0.2.7 12"]);
     assert_eq!(with("", "floating=192.0.2.7,192.0.2.8").unwrap(), ["192.0.2.7 11", "192.0.2.8 11"]);
+    let notes =
+        write(&folder.path().join("hosts"), &folder.path().join("out"), &Options::default()).unwrap().notes;
+    assert!(notes.iter().any(|it| it.contains("london/1 have NO HEIR")), "{notes:?}");
     for (word, mistake) in [
         ("floating=192.0.2.7", "192.0.2.7 can't float, since london/0 has it already"),
         ("floating=192.0.2.2", "192.0.2.2 can't float, since london/1 has it already"),

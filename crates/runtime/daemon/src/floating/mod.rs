@@ -134,7 +134,7 @@ impl Floats {
         let (all, counters, failure) = driver.ask(read).await?;
         let addresses =
             all.into_iter().map(|it| AddressReport::new(it, settings.id, &settings.listing.directory));
-        let failure = failure.map(|it| format!("cannot set up floating addresses: {it}"));
+        let failure = failure.map(|it| format!("cannot serve floating addresses: {it}"));
         Some(FloatingReport { addresses: addresses.collect(), problem: problem.or(failure), counters })
     }
 

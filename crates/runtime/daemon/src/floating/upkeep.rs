@@ -10,7 +10,7 @@ use net::{Macs, Segment};
 use super::driver::Remote;
 
 /// How often the tables are looked at, and how often while a router has yet to answer.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 const RESOLVE_EVERY: Duration = Duration::from_millis(50);
 
 /// What the kernel should know.
@@ -36,13 +36,13 @@ pub(super) fn run(
     (mut wanted, changes): (Wanted, Receiver<Wanted>),
     driver: &Remote,
 ) {
-    let (mut macs, mut failure) = (Macs::default(), None);
+    let (mut macs, mut failure, mut routed) = (Macs::default(), None, [false; 2]);
     loop {
         let before = (macs.clone(), failure);
-        failure =
-            wanted.apply(segment).and(segment.resolve(routers, &mut macs)).err().map(|it| it.to_string());
+        let outcome = wanted.apply(segment).and(segment.resolve(routers, &mut macs));
+        failure = outcome.and(check_gateways(segment, &mut routed)).err().map(|it| it.to_string());
         if before != (macs.clone(), failure.clone()) {
-            failure.iter().for_each(|error| tracing::error!(error, "cannot set up floating addresses"));
+            failure.iter().for_each(|error| tracing::error!(error, "cannot serve floating addresses"));
             let (macs, failure) = (macs.clone(), failure.clone());
             driver.tell(move |driver, _| driver.follow_host(macs, failure));
         }
@@ -52,4 +52,17 @@ pub(super) fn run(
             Err(RecvTimeoutError::Disconnected) => return drop(Wanted::default().apply(segment)),
         }
     }
+}
+
+/// Fails if the host has lost the default route of a family that has been `routed`. Probes need none, but clients' packets do.
+fn check_gateways(segment: &Segment, routed: &mut [bool; 2]) -> io::Result<()> {
+    let gateways = segment.gateways()?;
+    for (was_routed, is_ipv4) in routed.iter_mut().zip([true, false]) {
+        let is_routed = gateways.iter().any(|it| it.is_ipv4() == is_ipv4);
+        if *was_routed && !is_routed {
+            return Err(io::Error::other("the host has lost its default route"));
+        }
+        *was_routed = is_routed;
+    }
+    Ok(())
 }
