@@ -107,11 +107,12 @@ impl Parts {
     }
 
     /// Prefetches what a packet needs of the party in `slot`.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass, slot: usize) {
-        self.neighbours.endpoint.prefetch_trunk(pass, slot);
         self.flows.prefetch(pass, slot);
-        self.webrtc.agent.prefetch(pass, slot);
+        if !self.webrtc.agent.prefetch(pass, slot) {
+            self.neighbours.endpoint.prefetch_trunk(pass, slot);
+        }
     }
 
     pub fn control(&mut self) -> Control<'_> {

@@ -28,10 +28,17 @@ impl Agent {
         self.sessions.flow_of(from)
     }
 
-    /// Prefetches the party of the `flow` in this slot, if it is here.
-    #[inline]
-    pub fn prefetch(&self, pass: Pass, flow: usize) -> Option<()> {
-        self.sessions.of_flow(flow)?.prefetch(pass)
+    /// Prefetches the party of the `flow` in this slot, and says whether it is one of the agent's.
+    #[inline(always)]
+    pub fn prefetch(&self, pass: Pass, flow: usize) -> bool {
+        self.sessions.of_flow(flow).inspect(|&slot| _ = self.sessions.prefetch(pass, slot)).is_some()
+    }
+
+    /// Prefetches what [`Self::handle_datagram`] will need for a datagram `from` there.
+    #[inline(always)]
+    pub fn prefetch_for(&self, pass: Pass, from: Source, is_stun: bool) -> Option<()> {
+        let slot = self.sessions.slot_of(from)?;
+        if is_stun { self.sessions.prefetch_control(pass, slot) } else { self.sessions.prefetch(pass, slot) }
     }
 
     /// Whether a datagram is for the agent, and not for the trunks that share its port.

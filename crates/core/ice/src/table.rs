@@ -8,6 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
+use wire::prefetch::{Pass, Way};
 use wire::{Instant, Leg};
 
 use crate::Handle;
@@ -33,8 +34,8 @@ pub struct Table {
     slots: Vec<Option<Box<Session>>>,
     /// A copy of each session's `flow` and leg, which can be read before the session has been prefetched.
     flows: Vec<Option<(u32, Leg)>>,
-    /// The reverse, for prefetching only. An entry may be out of date.
-    by_flow: Vec<u32>,
+    /// The reverse, for prefetching only.
+    by_flow: Vec<Option<u32>>,
     free: Vec<usize>,
     by_leg: FxHashMap<Leg, usize>,
     by_address: FxHashMap<SocketAddr, usize>,
@@ -57,10 +58,11 @@ impl Table {
         self.by_leg.get(&leg).copied()
     }
 
+    #[inline]
     pub fn find(&self, Handle { leg, slot }: Handle) -> Option<usize> {
-        Some(slot as usize)
-            .filter(|&slot| self.get(slot).is_some_and(|it| it.leg() == leg))
-            .or_else(|| self.of(leg))
+        let leg_of =
+            |session: &Session| session.media.settled.map_or_else(|| session.leg(), |terms| terms.leg);
+        Some(slot as usize).filter(|&slot| self.get(slot).map(leg_of) == Some(leg)).or_else(|| self.of(leg))
     }
 
     pub fn at(&self, address: SocketAddr) -> Option<usize> {
@@ -86,14 +88,32 @@ impl Table {
         self.flows.get(self.slot_of(source)?)?.map(|(flow, leg)| (flow as usize, leg))
     }
 
+    /// The slot of the party whose flow is in this slot.
     #[inline]
-    pub fn of_flow(&self, flow: usize) -> Option<&Session> {
-        self.get(*self.by_flow.get(flow)? as usize)
+    pub fn of_flow(&self, flow: usize) -> Option<usize> {
+        self.by_flow.get(flow).copied().flatten().map(|slot| slot as usize)
+    }
+
+    /// Prefetches what a usual packet needs of the party in `slot`.
+    #[inline(always)]
+    pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
+        let session = self.get(slot)?;
+        session.paths.prefetch(pass, false);
+        session.media.prefetch(pass)
+    }
+
+    /// Prefetches what control needs.
+    #[inline(always)]
+    pub fn prefetch_control(&self, pass: Pass, slot: usize) -> Option<()> {
+        let session = self.get(slot)?;
+        pass.fetch(session);
+        session.paths.prefetch(pass, true);
+        session.media.prefetch_streams(pass)
     }
 
     pub fn link_flow(&mut self, slot: usize, flow: u32) {
-        self.by_flow.resize(self.by_flow.len().max(flow as usize + 1), u32::MAX);
-        self.by_flow[flow as usize] = slot as u32;
+        self.by_flow.resize(self.by_flow.len().max(flow as usize + 1), None);
+        self.by_flow[flow as usize] = Some(slot as u32);
         self.flows.resize(self.slots.len(), None);
         (self.flows[slot], self[slot].flow) = (Some((flow, self[slot].leg())), flow);
     }
@@ -155,7 +175,10 @@ impl Table {
         let Session { media, paths, .. } = self.slots.get_mut(slot)?.as_deref_mut()?;
         let outcome = act(&mut Carrier { slot, terms: media.settled?, media, paths })?;
         let next = media.deadline();
-        self.wake_by(slot, next);
+        // Its alarm lies outside the record, and is read only if a packet is held.
+        if next != Instant::NEVER {
+            self.wake_by(slot, next);
+        }
         Some(outcome)
     }
 
@@ -185,6 +208,7 @@ impl Table {
         let session = self.slots[slot].take().expect("the slot is in use");
         self.by_leg.remove(&session.leg());
         self.departed.extend(session.record_key());
+        self.by_flow.get_mut(session.flow as usize).and_then(|it| it.take_if(|it| *it as usize == slot));
         session.paths.addresses().for_each(|address| self.unbind(slot, address));
         self.change_ssrc(slot, session.media.ssrc(), None);
         self.free.push(slot);
@@ -235,6 +259,15 @@ impl Table {
 
     pub fn deadline(&self) -> Instant {
         self.alarms.peek().map_or(Instant::NEVER, |Reverse((time, _))| *time)
+    }
+
+    /// Prefetches the sessions that will be due next, as far as the top of the heap shows them.
+    pub fn prefetch_due(&self, now: Instant) {
+        let due = |at: usize| self.alarms.as_slice().get(at).filter(|it| it.0.0 <= now).map(|it| it.0.1);
+        let Some(first) = due(0) else { return };
+        let second = [1, 2].into_iter().max_by_key(|&at| self.alarms.as_slice().get(at)).and_then(due);
+        self.prefetch_control(Pass::hint(Way::In, 1), first);
+        second.and_then(|slot| self.prefetch_control(Pass::hint(Way::In, 0), slot));
     }
 
     /// The next session that is due. Its alarm is cleared.

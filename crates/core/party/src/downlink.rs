@@ -1,5 +1,7 @@
 //! The edge's last checks on a packet for its party: drop duplicates, and put video back in order.
 
+use std::mem::offset_of;
+
 use rtp::age::Overtaking;
 use rtp::{Classifier, RecentPackets};
 use wire::prefetch::Pass;
@@ -7,13 +9,16 @@ use wire::{Deadline, Instant};
 
 use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
+/// What a usual packet needs comes first, and ends with the start of `recent`.
+#[repr(C, align(64))]
 pub struct Downlink {
-    /// Those that were sent or handed on, and those that were lent to the standby and have not come back.
-    pub recent: RecentPackets,
-    pub lent: RecentPackets,
+    /// Those that were lent to the standby and have not come back. Most edges never lend any.
+    pub lent: Option<Box<RecentPackets>>,
     pub resequencer: Resequencer,
     pub classifier: Classifier,
     pub overtaking: Overtaking,
+    /// Those that were sent or handed on.
+    pub recent: RecentPackets,
     pub joiner: rtp::pieces::Joiner,
     /// Those that wait, each with its send time, because another call has claimed the party's address.
     pub withheld: Vec<(Instant, Vec<u8>)>,
@@ -22,27 +27,47 @@ pub struct Downlink {
 impl Downlink {
     pub fn new(deadline: Deadline) -> Self {
         let (resequencer, overtaking, joiner, withheld) = Default::default();
-        let [recent, lent] = [deadline.span(); 2].map(RecentPackets::new);
+        let (recent, lent) = (RecentPackets::new(deadline.span()), None);
         Self { recent, lent, resequencer, classifier: Classifier::of_webrtc(), overtaking, joiner, withheld }
     }
 
     /// Whether it holds no packet, and remembers none of which a copy could still be in time.
     pub fn is_idle(&self, now: Instant) -> bool {
-        self.resequencer.deadline() == Instant::NEVER && self.recent.is_idle(now) && self.lent.is_idle(now)
+        self.resequencer.deadline() == Instant::NEVER
+            && self.recent.is_idle(now)
+            && self.lent.iter().all(|it| it.is_idle(now))
     }
 
+    /// Takes the party's latest `deadline`.
+    pub fn allow_for(&mut self, deadline: Deadline) {
+        let both = self.lent.as_deref_mut().into_iter().chain([&mut self.recent]);
+        both.for_each(|it| it.lengthen(deadline.span()));
+    }
+
+    /// Notes a `packet` that is lent to the standby.
+    pub fn lend(&mut self, now: Instant, packet: &[u8]) {
+        self.lent.get_or_insert_with(|| RecentPackets::new(self.recent.memory()).into()).insert(now, packet);
+    }
+
+    pub fn is_lent(&self, packet: &[u8]) -> bool {
+        self.lent.as_ref().is_some_and(|it| it.contains(packet))
+    }
+
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass) -> Option<()> {
-        let pass = pass.follow(self)?;
+        pass.fetch_part(self, 0..offset_of!(Self, recent) + RecentPackets::USUAL_BYTES);
+        let pass = pass.deeper()?;
         self.recent.prefetch(pass);
         self.classifier.prefetch(pass);
         self.overtaking.prefetch(pass);
+        self.resequencer.prefetch(pass);
         Some(())
     }
 
     /// Notes that `packet` is being sent, and says whether that is the first time.
     pub fn is_new(&mut self, now: Instant, packet: &[u8]) -> bool {
         // Another copy may have been lent while this one waited for its turn.
-        !self.lent.contains(packet) && self.recent.insert(now, packet)
+        !self.is_lent(packet) && self.recent.insert(now, packet)
     }
 
     /// Passes `packet` to `send`, unless it is a duplicate. Video may be held for reordering, if it `expires` late

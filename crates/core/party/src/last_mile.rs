@@ -20,6 +20,7 @@ const DOUBLING: Span = Span::from_secs(8);
 
 /// The challenges to one address, and the RTTs that their echoes have shown.
 #[derive(Clone, Default)]
+#[repr(C)]
 pub struct LastMile {
     /// The identifiers of the open challenges, and when each was sent.
     challenges: VecDeque<(u128, Instant)>,
@@ -39,6 +40,9 @@ pub struct LastMile {
 
 /// Challenges and their echoes.
 impl LastMile {
+    /// A packet of media needs only so many of its first bytes.
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, last_slow);
+
     /// Notes a challenge that is sent now.
     pub fn note_challenge(&mut self, now: Instant, id: u128) {
         if self.is_full() {

@@ -4,6 +4,7 @@
 //! once. After three in a minute it adds an RTT to its video jitter buffer, and delays the audio to match. A packet
 //! that leaves a gap therefore waits briefly for the one before it.
 
+use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
 /// How long a gap is waited for. A packet that was really lost delays those behind it by this much.
@@ -66,6 +67,11 @@ impl Resequencer {
     /// Passes to `send` what has waited long enough.
     pub fn release(&mut self, now: Instant, mut send: impl FnMut(&[u8], Instant)) {
         self.streams.iter_mut().for_each(|stream| stream.release(now, &mut send));
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, pass: Pass) {
+        self.streams.first().into_iter().for_each(|stream| pass.fetch(stream));
     }
 
     pub fn deadline(&self) -> Instant {

@@ -66,7 +66,12 @@ impl Relay {
                 senders.extend(first_of_runs(parties.iter().map(|it| it[0])));
                 receivers.extend(first_of_runs(parties.iter().map(|it| it[1])));
             }
+            let checks: ArrayVec<_, BATCH> =
+                batch.iter().map(|(_, from, it)| ice::is_stun(it).then_some(*from)).collect();
             for (index, (arrived, from, datagram)) in batch.iter_mut().enumerate() {
+                READING.step(&checks, index, |pass, from| {
+                    _ = self.parts.webrtc.agent.prefetch_for(pass, from, true)
+                });
                 READING.step(&senders, index, |pass, slot| self.parts.prefetch(pass, slot));
                 PASSING.step(&receivers, index, |pass, slot| self.parts.prefetch(pass, slot));
                 self.read(now, *arrived, *from, datagram);

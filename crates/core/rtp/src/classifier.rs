@@ -151,6 +151,7 @@ impl Classifier {
     }
 
     /// Prefetches what [`Self::classify`] will need.
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch(&self.streams[..]);
     }

@@ -26,6 +26,7 @@ const NUMBERED: u8 = 16;
 const MOST_COPIES: u8 = 64;
 
 /// The packets that have lately passed in one direction.
+#[repr(C)]
 pub struct RecentPackets {
     /// Each is remembered for at least this long.
     memory: Span,
@@ -39,9 +40,9 @@ pub struct RecentPackets {
     has_handshake: bool,
     /// How many packets of another format have differed since one was last repeated on purpose.
     distinct: u8,
-    /// The digests of the latest that came again, and how many have done so since the last new one.
-    copies: VecDeque<u64>,
+    /// How many have come again since the last new one, and the digests of the latest that did.
     copies_in_a_row: u8,
+    copies: VecDeque<u64>,
 }
 
 #[derive(Default)]
@@ -49,7 +50,10 @@ struct Period {
     ranges: ArrayVec<Range, MOST_RANGES>,
     digests: Vec<u64>,
     /// Those for which the list had no more room.
-    earlier: BTreeSet<u64>,
+    #[expect(clippy::box_collection, reason = "it is rare, and each packet reads what lies beside it")]
+    earlier: Option<Box<BTreeSet<u64>>>,
+    /// A Bloom filter of the packets that are not RTP, and so have no range. Most of them are reports.
+    others: u64,
 }
 
 /// The sequence numbers that one stream has had in a period: from `first`, and `more` after it. They may wrap.
@@ -57,6 +61,21 @@ struct Range {
     ssrc: u32,
     first: u16,
     more: u16,
+}
+
+/// What shows without a search that a packet is new: its header, or else its two bits of the Bloom filter.
+#[derive(Clone, Copy)]
+enum Key {
+    Rtp(Header),
+    Other(u64),
+}
+
+impl Key {
+    #[inline]
+    fn of(packet: &[u8]) -> Self {
+        let bits = |digest: u64| 1 << (digest % 64) | 1 << (digest / 64 % 64);
+        Header::of(packet).map_or_else(|| Self::Other(bits(digest(packet))), Self::Rtp)
+    }
 }
 
 impl Default for RecentPackets {
@@ -67,6 +86,9 @@ impl Default for RecentPackets {
 }
 
 impl RecentPackets {
+    /// A packet of RTP or RTCP needs only so many of its first bytes.
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, copies);
+
     /// One that has at least so long a `memory`.
     pub fn new(memory: Span) -> Self {
         Self {
@@ -81,6 +103,11 @@ impl RecentPackets {
         }
     }
 
+    /// For how long it remembers at least.
+    pub fn memory(&self) -> Span {
+        self.memory
+    }
+
     /// Makes its `memory` at least so long.
     pub fn lengthen(&mut self, memory: Span) {
         self.memory = self.memory.max(memory);
@@ -88,8 +115,8 @@ impl RecentPackets {
 
     /// Whether a packet with the very same bytes is remembered.
     pub fn contains(&self, packet: &[u8]) -> bool {
-        let header = Header::of(packet);
-        self.periods.iter().any(|it| it.may_have(header) && it.has(digest(packet)))
+        let key = Key::of(packet);
+        self.periods.iter().any(|it| it.may_have(key) && it.has(digest(packet)))
     }
 
     /// Remembers `packet`, and says whether it is new.
@@ -98,27 +125,31 @@ impl RecentPackets {
             self.periods.swap(0, 1);
             self.periods[0].ranges.clear();
             self.periods[0].digests.clear();
-            self.periods[0].earlier.clear();
+            (self.periods[0].earlier, self.periods[0].others) = (None, 0);
             self.turned = now;
         }
-        let is_new = !self.contains(packet);
+        let (key, digest) = (Key::of(packet), digest(packet));
+        let is_new = !self.periods.iter().any(|it| it.may_have(key) && it.has(digest));
         if is_new {
             let [current, before] = &mut self.periods;
             if current.digests.len() == LONGEST_LIST {
-                current.earlier.extend(current.digests.drain(..));
+                current.earlier.get_or_insert_default().extend(current.digests.drain(..));
             }
-            current.digests.push(digest(packet));
-            self.has_rtp |= Header::of(packet).is_some_and(|header| current.extend(header, before));
+            current.digests.push(digest);
+            match key {
+                Key::Rtp(header) => self.has_rtp |= current.extend(header, before),
+                Key::Other(bits) => current.others |= bits,
+            }
         }
         is_new
     }
 
     /// Forgets `packet`.
     pub fn remove(&mut self, packet: &[u8]) {
-        for period in self.periods.iter_mut().filter(|it| it.may_have(Header::of(packet))) {
+        for period in self.periods.iter_mut().filter(|it| it.may_have(Key::of(packet))) {
             let digest = digest(packet);
             period.digests.retain(|&it| it != digest);
-            period.earlier.remove(&digest);
+            period.earlier.iter_mut().for_each(|it| _ = it.remove(&digest));
         }
     }
 
@@ -179,6 +210,7 @@ impl RecentPackets {
     }
 
     /// Prefetches what [`Self::insert`] will need.
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_end(&self.periods[0].digests, 1);
     }
@@ -186,18 +218,21 @@ impl RecentPackets {
 
 impl Period {
     fn has(&self, digest: u64) -> bool {
-        self.digests.contains(&digest) || self.earlier.contains(&digest)
+        self.digests.contains(&digest) || self.earlier.as_ref().is_some_and(|it| it.contains(&digest))
     }
 
     fn range(&self, ssrc: u32) -> Option<&Range> {
         self.ranges.iter().find(|it| it.ssrc == ssrc)
     }
 
-    fn may_have(&self, header: Option<Header>) -> bool {
-        let Some(Header { ssrc, sequence, .. }) = header else {
-            return !(self.digests.is_empty() && self.earlier.is_empty());
-        };
-        self.range(ssrc).map_or(self.ranges.is_full(), |it| sequence.wrapping_sub(it.first) <= it.more)
+    #[inline]
+    fn may_have(&self, key: Key) -> bool {
+        match key {
+            Key::Rtp(Header { ssrc, sequence, .. }) => self
+                .range(ssrc)
+                .map_or(self.ranges.is_full(), |it| sequence.wrapping_sub(it.first) <= it.more),
+            Key::Other(bits) => self.others & bits == bits,
+        }
     }
 
     /// Makes a stream's range take in one more number, by whichever end is nearer. Says whether that was the very next.

@@ -5,6 +5,7 @@
 //! pointer than the last. Prefetching never changes a result. See journal/decisions/speed/waiting-for-memory.md.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
@@ -47,6 +48,11 @@ impl Pass {
         (0..pointers).map(move |pointers| Self { way, pointers, waits: true })
     }
 
+    /// The one pass that gives hints for what lies so many `pointers` away.
+    pub fn hint(way: Way, pointers: u8) -> Self {
+        Self { way, pointers, waits: false }
+    }
+
     /// Whether it is for a packet that will be received.
     pub fn receives(self) -> bool {
         self.way != Way::Out
@@ -57,7 +63,20 @@ impl Pass {
         self.way != Way::In
     }
 
+    /// Prefetches the part of a `record` that its packet needs, and returns the pass for what that points to. A packet that
+    /// is received needs the bytes before `shared.end`, and one that is sent those from `shared.start` up to `end`.
+    #[inline(always)]
+    pub fn follow_record<T>(self, record: &T, shared: Range<usize>, end: usize) -> Option<Self> {
+        match self.way {
+            Way::In => self.fetch_part(record, 0..shared.end),
+            Way::Out => self.fetch_part(record, shared.start..end),
+            Way::Both => self.fetch_part(record, 0..end),
+        }
+        self.deeper()
+    }
+
     /// Prefetches `value` if this pass ends here. Otherwise returns the pass for what `value` points to.
+    #[inline(always)]
     pub fn follow<T: ?Sized>(self, value: &T) -> Option<Self> {
         self.fetch(value);
         self.deeper()
@@ -69,19 +88,18 @@ impl Pass {
     }
 
     /// Prefetches a `value` whose pointers are not followed.
+    #[inline(always)]
     pub fn fetch<T: ?Sized>(self, value: &T) {
         self.fetch_part(value, 0..size_of_val(value));
     }
 
     /// Prefetches only these `bytes` of it.
-    #[inline]
-    pub fn fetch_part<T: ?Sized>(self, value: &T, bytes: std::ops::Range<usize>) {
+    #[inline(always)]
+    pub fn fetch_part<T: ?Sized>(self, value: &T, bytes: Range<usize>) {
         if !self.waits {
             self.lines(std::ptr::from_ref(value).addr() + bytes.start, bytes.len());
         } else if self.is_here() && !bytes.is_empty() {
-            (0..bytes.len().div_ceil(CACHE_LINE))
-                .for_each(|line| touch(value, bytes.start + line * CACHE_LINE));
-            touch(value, bytes.end - 1);
+            touch_all(value, bytes);
         }
     }
 
@@ -104,7 +122,7 @@ impl Pass {
         self.pointers == 0
     }
 
-    #[inline]
+    #[inline(always)]
     fn lines(self, start: usize, bytes: usize) {
         if self.is_here() {
             // The count depends only on the size, so that the loop is unrolled or at least predicted.
@@ -149,8 +167,7 @@ impl Pipeline {
     /// Makes the passes that are due before the work on `items[index]`.
     #[inline(always)]
     pub fn step<T>(self, items: &[impl Copy + Into<Option<T>>], index: usize, fetch: impl Fn(Pass, T)) {
-        for pass in Pass::all(self.way, self.depth) {
-            let pass = Pass { waits: false, ..pass };
+        for pass in (0..self.depth).map(|pointers| Pass::hint(self.way, pointers)) {
             let ahead = index + usize::from(self.depth - pass.pointers) * self.stride;
             if index == 0 {
                 items.iter().take(ahead).filter_map(|&item| item.into()).for_each(|item| fetch(pass, item));
@@ -160,6 +177,11 @@ impl Pipeline {
             }
         }
     }
+}
+
+fn touch_all<T: ?Sized>(value: &T, bytes: Range<usize>) {
+    (0..bytes.len().div_ceil(CACHE_LINE)).for_each(|line| touch(value, bytes.start + line * CACHE_LINE));
+    touch(value, bytes.end - 1);
 }
 
 /// Reads the byte at `offset` of `value`, and ignores it.

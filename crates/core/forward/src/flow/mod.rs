@@ -233,16 +233,13 @@ impl Flows {
         self.receivers.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
         let entry = self.slots.get(slot)?;
         let (pass, flow) = (pass.follow(entry)?, entry.as_deref()?);
-        if pass.receives() {
-            pass.fetch_part(flow, 0..offset_of!(Flow, last_packet));
-            return None;
-        }
-        pass.fetch_part(flow, offset_of!(Flow, id)..size_of::<Flow>());
-        pass.deeper()?.fetch(flow.repeats.as_deref()?);
+        let pass =
+            pass.follow_record(flow, offset_of!(Flow, id)..offset_of!(Flow, last_packet), size_of::<Flow>())?;
+        pass.fetch(flow.repeats.as_deref().filter(|_| pass.sends())?);
         Some(())
     }
 }

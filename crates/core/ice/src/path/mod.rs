@@ -66,25 +66,16 @@ pub struct Origin {
     pub priority: u32,
 }
 
-/// One address of the party.
+/// One address of the party. What its usual packets need comes first, and ends with the start of its last mile.
+#[repr(C)]
 pub struct Path {
     pub address: SocketAddr,
-    pub origin: Origin,
-    /// There is one if the party's own password was known at its last check.
-    pub signer: Option<Box<ChallengeSigner>>,
-    /// A signed echo has come from here.
-    has_signed: bool,
     /// From when the address counts as another's, unless the party has signed by then.
     disputed: Option<Instant>,
-    /// The users whose credentials have been shown from it. Only a check shows one.
-    users: Vec<UserId>,
     /// When it loses consent, if no check has come from it.
     lapses: Option<Instant>,
     /// When a check or an echo last came.
     heard: Instant,
-    /// The anti-amplification budget: bytes that may still be sent to it before it is validated.
-    credit: usize,
-    pub last_mile: LastMile,
     /// When an echo or media last came. It is zero once the party has moved on, until either comes again.
     worked: Instant,
     /// When the party last showed that it, and no other, is here: by a check, or by a stream that it has sent before.
@@ -95,12 +86,23 @@ pub struct Path {
     claimed: Option<Instant>,
     /// The challenges of the present silence: how many, and when the last was sent.
     unanswered: (u64, Instant),
+    /// When media last came.
+    sent: Instant,
+    pub last_mile: LastMile,
+
+    pub origin: Origin,
+    /// There is one if the party's own password was known at its last check.
+    pub signer: Option<Box<ChallengeSigner>>,
+    /// A signed echo has come from here.
+    has_signed: bool,
+    /// The users whose credentials have been shown from it. Only a check shows one.
+    users: Vec<UserId>,
+    /// The anti-amplification budget: bytes that may still be sent to it before it is validated.
+    credit: usize,
     /// When the first check came, when the last did, and the longest time between two.
     checks: (Instant, Instant, Span),
     /// Until when echoes keep it for a party that sends keepalives, and no checks. Neither is proof, so they bring no media.
     kept_until: Instant,
-    /// When media last came.
-    sent: Instant,
     /// When it may next be challenged because a copy of it has been heard.
     next_challenge: Instant,
 }

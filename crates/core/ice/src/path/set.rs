@@ -352,8 +352,17 @@ impl Paths {
             .collect()
     }
 
-    pub fn prefetch(&self, pass: Pass) {
-        pass.fetch(&self.all[..]);
+    /// Prefetches what a usual packet needs, or `all`.
+    #[inline(always)]
+    pub fn prefetch(&self, pass: Pass, all: bool) -> Option<()> {
+        let pass = pass.follow(self)?;
+        match &self.all[..] {
+            [only] if !all => {
+                pass.fetch_part(only, 0..std::mem::offset_of!(Path, last_mile) + LastMile::USUAL_BYTES)
+            }
+            paths => pass.fetch(paths),
+        }
+        Some(())
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {

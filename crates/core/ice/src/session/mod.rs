@@ -18,7 +18,6 @@ use rand_chacha::ChaCha20Rng;
 use rtp::age::Stalls;
 use stun_types::message::TransactionId;
 use wire::access::Reason;
-use wire::prefetch::Pass;
 use wire::reception::Echoes;
 use wire::{
     Address, Directory, IceClaims, Instant, Leg, PublicKey, RelayId, SiteId, Span, Trouble, VideoRate,
@@ -242,12 +241,6 @@ impl Session {
 
     pub fn leg(&self) -> Leg {
         self.claims.leg
-    }
-
-    pub fn prefetch(&self, pass: Pass) -> Option<()> {
-        let pass = pass.follow(self)?;
-        self.paths.prefetch(pass);
-        self.media.prefetch(pass)
     }
 
     pub fn video_limit(&self) -> VideoRate {

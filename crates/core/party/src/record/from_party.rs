@@ -127,6 +127,9 @@ impl MediaRecord {
         let media = Media { leg, flow, kind, sent, is_excess: false, is_unreserved };
         // Without video there is nothing to shape, and the packets of a high-rate audio codec may look like video.
         let shaped = (limit != VideoRate::NONE).then(|| self.shaper.offer(now, media, packet, is_overloaded));
+        if shaped.is_some() {
+            self.shaped_until = self.shaper.deadline();
+        }
         let verdict = match shaped {
             None | Some(shaper::Verdict::Pass) => Verdict::Pass(media),
             Some(shaper::Verdict::Excess) => Verdict::Pass(Media { is_excess: true, ..media }),
@@ -141,7 +144,9 @@ impl MediaRecord {
 
     /// The next packet that was [held](Verdict::Held), and has waited long enough.
     pub fn release_shaped(&mut self, now: Instant) -> Option<(Media, Vec<u8>)> {
-        self.shaper.release(now)
+        let released = self.shaper.release(now);
+        self.shaped_until = self.shaper.deadline();
+        released
     }
 
     /// Whether the party's former edge may have passed on a `packet`. Its media has come here `since` then. The other party's

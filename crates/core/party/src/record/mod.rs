@@ -5,6 +5,8 @@
 mod from_party;
 mod to_party;
 
+use std::mem::offset_of;
+
 use rtp::age::{Stalls, Uplink};
 use rtp::{Classifier, Handshake, Protocol, RecentPackets};
 use wire::access::VideoStatus;
@@ -21,30 +23,37 @@ use crate::{AudioClock, Floor, Follower, LastMile, Terms};
 pub const DTLS_LIFETIME: Span = Span::from_secs(1);
 
 /// One party's media at one relay.
+///
+/// Its fields lie in four groups, so that a packet fetches few cache lines: those that only a packet from the party needs,
+/// those of both directions, those that only a packet for the party needs, and those that no usual packet does.
+#[repr(C, align(64))]
 pub struct MediaRecord {
-    /// Control's terms, while the party is *settled*: it is admitted, this relay is its edge, and nothing is in question.
-    /// Whatever may change any of that must void them first.
-    pub settled: Option<Terms>,
-
     /// The party's streams.
     pub classifier: Classifier,
     /// The SSRC and the sequence number of its latest audio, or of video while it sends none.
     pub position: Option<(u32, u16)>,
     /// When that came.
     positioned: Instant,
-    handshake: Handshake,
-    stalls: Stalls,
     uplink: Uplink,
     /// The party's own latest packets. The other party's edge drops copies too, but it may change between the two.
     passed_on: RecentPackets,
     /// When its media began to come here, since it last had another edge. This relay knows none of its earlier packets.
     pub heard_since: Option<Instant>,
-    /// How far its audio had got at that edge.
-    pub audio_clock: AudioClock,
     /// Its reservation of video.
     pub follower: Follower,
     shaper: Shaper,
 
+    /// Control's terms, while the party is *settled*: it is admitted, this relay is its edge, and nothing is in question.
+    /// Whatever may change any of that must void them first.
+    pub settled: Option<Terms>,
+    handshake: Handshake,
+    stalls: Stalls,
+    /// The deadlines of its shaper and of its resequencer. They are kept here so that a packet need not read the other direction's.
+    shaped_until: Instant,
+    reordered_until: Instant,
+
+    /// Only the edge has one, and a relay that still gets packets for the party.
+    downlink: Option<Box<Downlink>>,
     /// When the last packet came that this relay is to send it.
     pub last_delivery: Instant,
     /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
@@ -53,10 +62,9 @@ pub struct MediaRecord {
     pub late: Option<(Instant, Instant)>,
     /// Its part of the lease under which this relay sends it packets.
     pub floor: Floor,
-    /// Only the edge has one, and a relay that still gets packets for the party.
-    downlink: Option<Box<Downlink>>,
-    /// The deadline of its resequencer. It is kept here so that a packet from the party need not read the downlink.
-    reordered_until: Instant,
+
+    /// How far its audio had got at that edge.
+    pub audio_clock: AudioClock,
 }
 
 /// What control does with it.
@@ -81,14 +89,15 @@ impl MediaRecord {
             late: None,
             floor: Floor::default(),
             downlink: None,
+            shaped_until: Instant::NEVER,
             reordered_until: Instant::NEVER,
         }
     }
 
     /// Takes the party's latest `deadline`. A longer one needs a longer memory for copies.
     pub fn allow_for(&mut self, deadline: Deadline) {
-        let of_downlink = self.downlink.iter_mut().flat_map(|it| [&mut it.recent, &mut it.lent]);
-        of_downlink.chain([&mut self.passed_on]).for_each(|it| it.lengthen(deadline.span()));
+        self.passed_on.lengthen(deadline.span());
+        self.downlink.iter_mut().for_each(|it| it.allow_for(deadline));
     }
 
     /// Takes the edge's word on its `video`, of which it may reserve up to a `limit`, and on the `delay` to the other party.
@@ -132,12 +141,20 @@ impl MediaRecord {
     /// When a packet that it holds is next due, in either direction.
     #[inline]
     pub fn deadline(&self) -> Instant {
-        self.shaper.deadline().min(self.reordered_until)
+        self.shaped_until.min(self.reordered_until)
     }
 
-    /// Prefetches what it points to.
-    #[inline]
+    /// Prefetches the streams that control reads, once it has prefetched the record.
+    #[inline(always)]
+    pub fn prefetch_streams(&self, pass: Pass) -> Option<()> {
+        pass.deeper().map(|pass| self.uplink.prefetch(pass))
+    }
+
+    /// Prefetches what a usual packet needs.
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass) -> Option<()> {
+        let shared = offset_of!(Self, settled)..offset_of!(Self, downlink);
+        let pass = pass.follow_record(self, shared, offset_of!(Self, audio_clock))?;
         if pass.receives() {
             self.classifier.prefetch(pass);
             self.uplink.prefetch(pass);

@@ -44,16 +44,16 @@ impl MediaRecord {
     /// Whether a `packet` that was `sent` then has been here before. One that was lent may come back, if it `is_handed` here.
     pub fn is_copy_for_party(&mut self, sent: Instant, packet: &[u8], is_handed: bool) -> bool {
         let Some(downlink) = &mut self.downlink else { return false };
-        if is_handed {
-            downlink.lent.remove(packet);
+        if let Some(lent) = downlink.lent.as_mut().filter(|_| is_handed) {
+            lent.remove(packet);
         }
         downlink.recent.allow_retransmission(sent, packet);
-        downlink.recent.contains(packet) || downlink.lent.contains(packet)
+        downlink.recent.contains(packet) || downlink.is_lent(packet)
     }
 
     /// Notes a `packet` that is lent to the standby.
     pub fn note_lent(&mut self, now: Instant, terms: &Terms, packet: &[u8]) {
-        downlink_in(&mut self.downlink, terms.deadline).lent.insert(now, packet);
+        downlink_in(&mut self.downlink, terms.deadline).lend(now, packet);
     }
 
     /// Notes one that is handed on to the party's edge.

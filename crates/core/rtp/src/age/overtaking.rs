@@ -45,6 +45,7 @@ pub struct Overtaking {
 
 impl Overtaking {
     /// Prefetches what [`Self::date`] will need.
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch(&self.streams[..]);
     }

@@ -148,6 +148,7 @@ impl Uplink {
     }
 
     /// Prefetches what [`Self::wait`] will need.
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch(&self.streams[..]);
     }
