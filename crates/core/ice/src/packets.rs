@@ -8,6 +8,13 @@ use wire::{Instant, Leg, RelayId, Timestamp, Trouble};
 use crate::stun::Incoming;
 use crate::{Agent, Delivery, Handle, Media, Source, Title};
 
+/// Whose state a datagram needs, and how much of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Sender {
+    slot: u32,
+    is_stun: bool,
+}
+
 impl Agent {
     /// Gives the slot of a party's `flow` in the relay's table, and returns its own here.
     pub fn link_flow(&mut self, leg: Leg, flow: u32) -> Option<u32> {
@@ -34,11 +41,23 @@ impl Agent {
         self.sessions.of_flow(flow).inspect(|&slot| _ = self.sessions.prefetch(pass, slot)).is_some()
     }
 
-    /// Prefetches what [`Self::handle_datagram`] will need for a datagram `from` there.
+    /// The party that a `datagram` seems to be from.
+    #[inline]
+    pub fn sender_of(&self, from: Source, datagram: &[u8]) -> Option<Sender> {
+        Some(Sender { slot: self.sessions.slot_of(from)? as u32, is_stun: rtp::is_stun(datagram) })
+    }
+
+    /// Prefetches what [`Self::handle_datagram`] will need for that.
     #[inline(always)]
-    pub fn prefetch_for(&self, pass: Pass, from: Source, is_stun: bool) -> Option<()> {
-        let slot = self.sessions.slot_of(from)?;
-        if is_stun { self.sessions.prefetch_control(pass, slot) } else { self.sessions.prefetch(pass, slot) }
+    pub fn prefetch_sender(&self, pass: Pass, Sender { slot, is_stun }: Sender) {
+        let (sessions, slot) = (&self.sessions, slot as usize);
+        _ = if is_stun { sessions.prefetch_control(pass, slot) } else { sessions.prefetch(pass, slot) };
+    }
+
+    /// Whether [`Self::poll_action`] has any.
+    #[inline]
+    pub fn has_actions(&self) -> bool {
+        !self.shared.actions.is_empty()
     }
 
     /// Whether a datagram is for the agent, and not for the trunks that share its port.

@@ -1,12 +1,17 @@
-//! The relay's input: datagrams are read a batch at a time, and then their payloads are switched.
+//! The relay's input, which passes three stages a batch at a time, as in vector packet processing:
 //!
-//! Each stage first finds whose state its items need, so that it can [prefetch](wire::prefetch) that a few items ahead.
+//! 1. Each datagram is read: by its trunk, or by the media record of its WebRTC party.
+//! 2. The packets that those records have passed are switched.
+//! 3. The trunks' payloads are switched.
+//!
+//! So each stage's code stays in the instruction cache. A stage first finds whose state its items need, so that it can
+//! [prefetch](wire::prefetch) that a few items ahead.
 
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
 use forward::parts::Parts;
-use ice::Source;
+use ice::{Media, Source};
 use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::{Pipeline, Way};
 use wire::{Header, Instant};
@@ -20,8 +25,17 @@ const BATCH: usize = 64;
 const GUESTS_FOR_EACH: usize = 2;
 
 const READING: Pipeline = Pipeline { way: Way::In, depth: Endpoint::PREFETCH_DEPTH, stride: 1 };
-const PASSING: Pipeline = Pipeline { way: Way::Out, ..READING };
+const ORIGINATING: Pipeline = Pipeline { way: Way::In, depth: 2, stride: 2 };
+const PASSING: Pipeline = Pipeline { way: Way::Out, depth: 3, stride: 1 };
 const SWITCHING: Pipeline = Pipeline { way: Way::Out, depth: Endpoint::PREFETCH_DEPTH, stride: 3 };
+
+/// Whose state a datagram needs.
+#[derive(Clone, Copy, PartialEq)]
+enum Sender {
+    /// That of the trunk in this slot.
+    Caller(u32),
+    Stock(ice::Sender),
+}
 
 /// The payloads that have been read, and not yet switched.
 #[derive(Default)]
@@ -44,7 +58,8 @@ impl Relay {
     /// Takes one that may have waited since it `arrived`. A trunk's datagrams carry their time of sending, but SRTP
     /// does not, and a packet that waited through a pause must not be taken for fresh.
     pub fn handle_waited(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &mut [u8]) {
-        self.read(now, arrived, self.parts.webrtc.agent.source(from), datagram);
+        let media = self.read(now, arrived, self.parts.webrtc.agent.source(from), datagram);
+        self.switch_media(now, media.map(|it| (it, &*datagram)).as_slice());
         self.switch_all(now);
     }
 
@@ -54,40 +69,70 @@ impl Relay {
         now: Instant,
         datagrams: impl Iterator<Item = (Instant, SocketAddr, &'a mut [u8])>,
     ) {
-        let mut datagrams = datagrams.peekable();
-        while datagrams.peek().is_some() {
-            let look_up =
-                |(arrived, from, datagram)| (arrived, self.parts.webrtc.agent.source(from), datagram);
-            let mut batch: ArrayVec<_, BATCH> = datagrams.by_ref().take(BATCH).map(look_up).collect();
-            let [mut senders, mut receivers] = [const { ArrayVec::<_, BATCH>::new_const() }; 2];
-            if !self.parts.flows.is_empty() {
-                let parties: ArrayVec<_, BATCH> =
-                    batch.iter().map(|(_, from, it)| self.parties_of(*from, it)).collect();
-                senders.extend(first_of_runs(parties.iter().map(|it| it[0])));
-                receivers.extend(first_of_runs(parties.iter().map(|it| it[1])));
+        let mut batch = ArrayVec::<_, BATCH>::new();
+        // `for_each` goes through nested iterators much faster than `next` does.
+        datagrams.for_each(|(arrived, from, datagram)| {
+            batch.push((arrived, self.parts.webrtc.agent.source(from), datagram));
+            if batch.is_full() {
+                self.read_batch(now, &mut batch);
+                batch.clear();
             }
-            let checks: ArrayVec<_, BATCH> =
-                batch.iter().map(|(_, from, it)| ice::is_stun(it).then_some(*from)).collect();
-            for (index, (arrived, from, datagram)) in batch.iter_mut().enumerate() {
-                READING.step(&checks, index, |pass, from| {
-                    _ = self.parts.webrtc.agent.prefetch_for(pass, from, true)
-                });
-                READING.step(&senders, index, |pass, slot| self.parts.prefetch(pass, slot));
-                PASSING.step(&receivers, index, |pass, slot| self.parts.prefetch(pass, slot));
-                self.read(now, *arrived, *from, datagram);
-            }
-            self.switch_all(now);
-        }
+        });
+        self.read_batch(now, &mut batch);
     }
 
-    /// The slot of the party that a datagram claims to be from, unless it will be dropped unread. A WebRTC party's
-    /// packet is switched as it is read, so there is also the slot of the other party, if that is here.
-    fn parties_of(&self, from: Source, datagram: &[u8]) -> [Option<usize>; 2] {
-        let Parts { webrtc, neighbours, flows, load, .. } = &self.parts;
-        let (slot, leg) = webrtc.agent.flow_of(from).unzip();
-        let sender = slot.or_else(|| neighbours.endpoint.slot_of(datagram));
-        let sender = sender.filter(|&slot| !load.cpu_overload.suspension.has_caller(slot));
-        [sender, sender.and(leg).and_then(|leg| flows.slot_of(&leg.other()))]
+    fn read_batch(&mut self, now: Instant, batch: &mut [(Instant, Source, &mut [u8])]) {
+        let mut senders = ArrayVec::<_, BATCH>::new();
+        if !self.parts.flows.is_empty() {
+            senders.extend(first_of_runs(batch.iter().map(|(_, from, it)| self.sender_of(*from, it))));
+        }
+        let mut passed = ArrayVec::<_, BATCH>::new();
+        for (index, (arrived, from, datagram)) in batch.iter_mut().enumerate() {
+            READING.step(&senders, index, |pass, sender| match sender {
+                Sender::Caller(slot) => self.parts.prefetch(pass, slot as usize),
+                Sender::Stock(party) => self.parts.webrtc.agent.prefetch_sender(pass, party),
+            });
+            let media = self.read(now, *arrived, *from, datagram);
+            passed.extend(media.map(|it| (it, &**datagram)));
+        }
+        self.switch_media(now, &passed);
+        self.switch_all(now);
+    }
+
+    /// The party that a datagram claims to be from, unless it will be dropped unread.
+    #[inline]
+    fn sender_of(&self, from: Source, datagram: &[u8]) -> Option<Sender> {
+        let Parts { webrtc, neighbours, load, .. } = &self.parts;
+        let is_suspended = |slot| load.cpu_overload.suspension.has_caller(slot);
+        if let Some(party) = webrtc.agent.sender_of(from, datagram) {
+            let is_dropped =
+                load.cpu_overload.is_on() && webrtc.agent.flow_of(from).is_some_and(|it| is_suspended(it.0));
+            return (!is_dropped).then_some(Sender::Stock(party));
+        }
+        neighbours
+            .endpoint
+            .slot_of(datagram)
+            .filter(|&slot| !is_suspended(slot))
+            .map(|slot| Sender::Caller(slot as u32))
+    }
+
+    /// Switches the packets of WebRTC parties that their records have `passed`.
+    fn switch_media(&mut self, now: Instant, passed: &[(Media, &[u8])]) {
+        let [mut senders, mut receivers] = [const { ArrayVec::<_, BATCH>::new_const() }; 2];
+        if passed.len() > 1 {
+            senders.extend(first_of_runs(passed.iter().map(|(it, _)| Some(it.flow as usize))));
+            receivers.extend(first_of_runs(
+                passed.iter().map(|(it, _)| self.parts.flows.slot_of(&it.leg.other())),
+            ));
+        }
+        for (index, &(media, packet)) in passed.iter().enumerate() {
+            ORIGINATING.step(&senders, index, |pass, slot| _ = self.parts.flows.prefetch(pass, slot));
+            PASSING.step(&receivers, index, |pass, slot| self.parts.prefetch(pass, slot));
+            self.edge.on_webrtc_media(now, &mut self.parts, media, packet);
+        }
+        if !passed.is_empty() {
+            self.handle_signals(now);
+        }
     }
 
     /// The slot of the local party that a payload is for.
@@ -100,7 +145,9 @@ impl Relay {
         flows.slot_of(&leg).filter(|_| !self.parts.load.cpu_overload.suspension.has_call(leg.call))
     }
 
-    fn read(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &mut [u8]) {
+    /// Reads a datagram, and says if it is a WebRTC party's packet that is to be switched.
+    #[inline]
+    fn read(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &mut [u8]) -> Option<Media> {
         for _ in 0..GUESTS_FOR_EACH {
             let Some((arrived, from, mut held)) = self.parts.load.cpu_overload.guest_queue.pop(now - arrived)
             else {
@@ -108,24 +155,40 @@ impl Relay {
             };
             let from = self.parts.webrtc.agent.source(from);
             if !self.parts.turns_away(now, arrived, from, &held) {
-                self.take_in(now, arrived, from, &mut held);
+                let media = self.take_in(now, arrived, from, &mut held);
+                self.switch_media(now, media.map(|it| (it, &held[..])).as_slice());
             }
         }
-        if !self.parts.puts_off(now, arrived, from, datagram)
-            && !self.parts.turns_away(now, arrived, from, datagram)
+        if self.parts.puts_off(now, arrived, from, datagram)
+            || self.parts.turns_away(now, arrived, from, datagram)
         {
-            self.take_in(now, arrived, from, datagram);
+            return None;
         }
+        self.take_in(now, arrived, from, datagram)
     }
 
-    fn take_in(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &mut [u8]) {
-        if self.parts.webrtc.agent.accepts(from, datagram) {
-            if !self.parts.view.is_catching_up {
-                self.switch_all(now);
-                self.handle_webrtc_datagram(now, arrived, from, datagram);
-            }
-            return;
+    #[inline]
+    fn take_in(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        from: Source,
+        datagram: &mut [u8],
+    ) -> Option<Media> {
+        if !self.parts.webrtc.agent.accepts(from, datagram) {
+            self.take_in_by_trunk(now, arrived, from, datagram);
+            return None;
+        } else if self.parts.view.is_catching_up {
+            return None;
         }
+        let media = self.parts.webrtc.agent.handle_datagram(now, arrived, from, datagram);
+        if media.is_none() || self.parts.webrtc.agent.has_actions() {
+            self.handle_signals(now);
+        }
+        media
+    }
+
+    fn take_in_by_trunk(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &mut [u8]) {
         let (endpoint, before) = (&mut self.parts.neighbours.endpoint, self.input.payloads.len());
         let was_isolated = now >= endpoint.last_heard() + ISOLATED_AFTER;
         let peer = endpoint.handle_datagram(now, from.address, datagram, &mut self.input.payloads);
@@ -184,7 +247,9 @@ impl Relay {
 }
 
 /// Blanks each slot that repeats the one before it, as with the packets of a video frame.
-fn first_of_runs(slots: impl Iterator<Item = Option<usize>>) -> impl Iterator<Item = Option<usize>> {
+fn first_of_runs<T: Copy + PartialEq>(
+    slots: impl Iterator<Item = Option<T>>,
+) -> impl Iterator<Item = Option<T>> {
     let mut last = None;
     slots.map(move |slot| slot.filter(|_| std::mem::replace(&mut last, slot) != slot))
 }

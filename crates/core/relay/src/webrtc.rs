@@ -1,7 +1,7 @@
 //! Stock WebRTC parties. The [`ice::Agent`] speaks for each as the caller library would, and this connects it
 //! to the edge, to the trunks' liveness detection, and to the agents of other relays.
 
-use ice::{Action, Message, Source};
+use ice::{Action, Message};
 use trunk::{Health, Peer};
 use wire::{Address, Instant, Leg, RelayId, SiteId};
 
@@ -14,21 +14,6 @@ impl Relay {
     /// What another relay would need in order to carry on the WebRTC party of `leg`, if this is its edge.
     pub fn party_state(&self, now: Instant, leg: Leg) -> Option<party::State> {
         self.parts.webrtc.agent.state(now, leg)
-    }
-
-    pub(super) fn handle_webrtc_datagram(
-        &mut self,
-        now: Instant,
-        arrived: Instant,
-        from: Source,
-        datagram: &[u8],
-    ) {
-        let media = self.parts.webrtc.agent.handle_datagram(now, arrived, from, datagram);
-        self.handle_signals(now);
-        if let Some(media) = media {
-            self.edge.on_webrtc_media(now, &mut self.parts, media, datagram);
-            self.handle_signals(now);
-        }
     }
 
     /// Takes a message from another relay's agent.
