@@ -2,7 +2,7 @@
 //!
 //! Checking the clock is not enough: the thread may be stopped or preempted between the check and the system call. So
 //! the thread keeps a timer that is due no later than the message expires, and its signal handler spoils the header
-//! that the kernel is about to read. However long the thread is paused, it handles the signal before it goes on.
+//! or the address that the kernel is about to read. However long the thread is paused, it handles the signal before it goes on.
 
 use std::cell::{RefCell, UnsafeCell};
 use std::io;
@@ -14,6 +14,7 @@ use nix::sys::timer::{Expiration, Timer, TimerSetTimeFlags};
 use nix::time::ClockId;
 
 use crate::since_boot;
+use crate::socket::RawAddress;
 
 /// The timer's signal, which nothing else uses.
 const SIGNAL: Signal = Signal::SIGVTALRM;
@@ -21,9 +22,15 @@ const SIGNAL: Signal = Signal::SIGVTALRM;
 /// More buffers than a message may have, so that the kernel refuses it.
 const SPOILT: usize = 1 << 20;
 
+/// No family of addresses has this number.
+const NO_FAMILY: libc::sa_family_t = libc::sa_family_t::MAX;
+
 thread_local! {
     // SAFETY: all zeros is a valid header.
     static HEADER: UnsafeCell<libc::msghdr> = const { UnsafeCell::new(unsafe { std::mem::zeroed() }) };
+
+    // SAFETY: all zeros is a valid address.
+    static ADDRESS: UnsafeCell<RawAddress> = const { UnsafeCell::new(unsafe { std::mem::zeroed() }) };
 
     /// The thread's timer, and when it is due. Without one, only the clock is checked.
     static TIMER: RefCell<(Option<Timer>, Duration)> = RefCell::new((open_timer().ok(), Duration::ZERO));
@@ -32,10 +39,12 @@ thread_local! {
 extern "C" fn spoil(_: libc::c_int) {
     // SAFETY: the header is this thread's, needs no setting up, and is never borrowed.
     HEADER.with(|header| unsafe { (&raw mut (*header.get()).msg_iovlen).write_volatile(SPOILT) });
+    // SAFETY: so is the address, which begins with its family.
+    ADDRESS.with(|address| unsafe { address.get().cast::<libc::sa_family_t>().write_volatile(NO_FAMILY) });
 }
 
 fn open_timer() -> nix::Result<Timer> {
-    // SAFETY: the handler only stores one integer.
+    // SAFETY: the handler only stores two integers.
     unsafe {
         sigaction(SIGNAL, &SigAction::new(SigHandler::Handler(spoil), SaFlags::SA_RESTART, SigSet::empty()))
     }?;
@@ -64,13 +73,39 @@ pub unsafe fn send(
     None
 }
 
+/// The same for one `datagram` with no control message. `sendto` spares the kernel the copying of a header and a list.
+pub(crate) fn send_to(
+    socket: RawFd,
+    datagram: &[u8],
+    to: RawAddress,
+    expires: Duration,
+) -> Option<io::Result<usize>> {
+    while aim_at(to, expires) {
+        if let Some(outcome) = release_to(socket, datagram) {
+            return Some(outcome);
+        }
+    }
+    None
+}
+
 /// Makes the header a copy of `message` that will be spoilt before it `expires`. Returns false if it already has.
 fn aim(message: &libc::msghdr, expires: Duration) -> bool {
+    // SAFETY: as in `spoil`.
+    arm(expires, || HEADER.with(|header| unsafe { header.get().write_volatile(*message) }))
+}
+
+/// The same for the address.
+fn aim_at(to: RawAddress, expires: Duration) -> bool {
+    // SAFETY: as in `spoil`.
+    arm(expires, || ADDRESS.with(|address| unsafe { address.get().write_volatile(to) }))
+}
+
+/// Has the timer fire after a `write`, and before it `expires`.
+fn arm(expires: Duration, write: impl Fn()) -> bool {
     TIMER.with_borrow_mut(|(timer, due)| {
         loop {
-            // The header is written before the clock is read, so a timer that is still ahead will fire after this.
-            // SAFETY: as in `spoil`.
-            HEADER.with(|header| unsafe { header.get().write_volatile(*message) });
+            // It is written before the clock is read, so a timer that is still ahead will fire after this.
+            write();
             let now = since_boot();
             if now >= expires || (now < *due && *due <= expires) {
                 return now < expires;
@@ -86,17 +121,33 @@ fn aim(message: &libc::msghdr, expires: Duration) -> bool {
 unsafe fn release(socket: RawFd, flags: libc::c_int) -> Option<io::Result<usize>> {
     // SAFETY: the caller vouches for the pointers, and the kernel follows none of them in a header that is spoilt.
     HEADER.with(|header| unsafe {
-        let sent = usize::try_from(libc::sendmsg(socket, header.get(), flags));
-        let outcome = sent.map_err(|_| io::Error::last_os_error());
-        let is_spoilt = (&raw const (*header.get()).msg_iovlen).read_volatile() == SPOILT;
-        (outcome.is_ok() || !is_spoilt).then_some(outcome)
+        let sent = libc::syscall(libc::SYS_sendmsg, socket, header.get(), flags);
+        outcome(sent, (&raw const (*header.get()).msg_iovlen).read_volatile() == SPOILT)
     })
+}
+
+/// Sends a `datagram` to the address. Returns `None` if that was spoilt first.
+fn release_to(socket: RawFd, datagram: &[u8]) -> Option<io::Result<usize>> {
+    // SAFETY: the kernel reads the datagram and the address, each with its length.
+    ADDRESS.with(|address| unsafe {
+        let (bytes, len) = (datagram.as_ptr(), datagram.len());
+        let sent = libc::syscall(libc::SYS_sendto, socket, bytes, len, 0, address.get(), RawAddress::LEN);
+        outcome(sent, address.get().cast::<libc::sa_family_t>().read_volatile() == NO_FAMILY)
+    })
+}
+
+/// What a system call has done. Both are made directly, since libc's wrappers take two atomic operations to allow for
+/// `pthread_cancel`.
+fn outcome(sent: libc::c_long, is_spoilt: bool) -> Option<io::Result<usize>> {
+    let outcome = usize::try_from(sent).map_err(|_| io::Error::last_os_error());
+    (outcome.is_ok() || !is_spoilt).then_some(outcome)
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::IoSlice;
-    use std::os::fd::AsRawFd;
+    use std::net::UdpSocket;
+    use std::os::fd::{AsFd, AsRawFd};
     use std::os::unix::net::UnixDatagram;
 
     use super::*;
@@ -118,5 +169,27 @@ mod tests {
             assert!(send(socket, &message, 0, since_boot()).is_none());
         }
         assert_eq!([(); 2].map(|()| to.recv(&mut [0; 9]).ok()), [Some(5), None]);
+    }
+
+    #[test]
+    fn nor_does_one_that_sends_by_address_on_either_kind_of_socket() {
+        for (listen, peer) in
+            [("127.0.0.1:0", "127.0.0.1:0"), ("[::1]:0", "[::1]:0"), ("[::]:0", "127.0.0.1:0")]
+        {
+            let (from, to) =
+                (crate::Socket::bind(listen.parse().unwrap()).unwrap(), UdpSocket::bind(peer).unwrap());
+            let (socket, soon, mut address) =
+                (from.as_fd().as_raw_fd(), Duration::from_millis(20), RawAddress::zeroed());
+            address.set(to.local_addr().unwrap());
+            while !aim_at(address, since_boot() + soon) {}
+            std::thread::sleep(soon * 2);
+            assert!(release_to(socket, b"late").is_none());
+            assert!(send_to(socket, b"late", address, since_boot()).is_none());
+            assert_eq!(
+                send_to(socket, b"in time", address, since_boot() + soon * 1_000).unwrap().unwrap(),
+                7
+            );
+            assert_eq!(to.recv(&mut [0; 9]).unwrap(), 7);
+        }
     }
 }

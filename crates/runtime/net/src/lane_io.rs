@@ -124,10 +124,10 @@ impl LaneIo {
         datagrams: impl Fn() -> I,
     ) -> Sent {
         let ports = self.spares.len() as u8;
-        let datagrams =
-            || datagrams().map(|it| Outgoing { source: if it.source > ports { 0 } else { it.source }, ..it });
+        let known =
+            |it: Outgoing<'a>| Outgoing { source: if it.source > ports { 0 } else { it.source }, ..it };
         let Some(xdp) = &mut self.xdp else {
-            return Sent { refused: self.send_by_sockets(sender, datagrams), by_xdp: 0 };
+            return Sent { refused: self.send_by_sockets(sender, datagrams().map(known)), by_xdp: 0 };
         };
         let (mut unrouted, mut floating) = (Vec::new(), Vec::new());
         let is_direct = |datagram: &Outgoing<'a>| {
@@ -136,9 +136,9 @@ impl LaneIo {
             floating.extend(floats.then_some(*datagram));
             !floats
         };
-        let sent = xdp.output.send(datagrams().filter(is_direct), |datagram| unrouted.push(datagram));
+        let sent = xdp.output.send(datagrams().map(known).filter(is_direct), |datagram| unrouted.push(datagram));
         unrouted.append(&mut floating);
-        Sent { refused: sent.refused + self.send_by_sockets(sender, || unrouted.iter().copied()), ..sent }
+        Sent { refused: sent.refused + self.send_by_sockets(sender, unrouted.into_iter()), ..sent }
     }
 
     /// Whether the device was too busy to take all the output. Call [`Self::send`] again soon, even with nothing new.
@@ -146,29 +146,39 @@ impl LaneIo {
         self.xdp.as_ref().is_some_and(|xdp| xdp.output.is_blocked())
     }
 
-    fn send_by_sockets<'a, I: Iterator<Item = Outgoing<'a>>>(
+    fn send_by_sockets<'a>(
         &self,
         sender: &mut Sender,
-        datagrams: impl Fn() -> I,
+        datagrams: impl Iterator<Item = Outgoing<'a>>,
     ) -> usize {
-        // A group for each port, and for whether its datagrams expire. Usually there are one or two.
-        let group = |it: &Outgoing| u32::from(it.source) * 2 + u32::from(it.expires.is_some());
-        let used = datagrams().fold(0_u64, |used, it| used | 1 << group(&it));
-        let send = |index: u32| {
-            let socket =
-                (index as usize / 2).checked_sub(1).map_or(&self.socket, |spare| &self.spares[spare]);
-            let own = || datagrams().filter(|it| group(it) == index);
-            let expiring = own().filter_map(|it| Some((it.to, it.bytes, it.expires?)));
-            match index % 2 {
-                0 => sender.send(socket, own().map(|it| (it.to, it.bytes))),
-                _ if index == 1 && own().any(|it| it.bytes.len() > FITS_ANY_PATH) => {
-                    socket.with_fragments(|| sender.send_in_time(socket, expiring))
-                }
-                _ => sender.send_in_time(socket, expiring),
+        // Nearly all leave from the lane's own port.
+        let mut groups = vec![Group::default()];
+        for Outgoing { source, to, bytes, expires } in datagrams {
+            groups.resize_with(groups.len().max(usize::from(source) + 1), Group::default);
+            let group = &mut groups[usize::from(source)];
+            match expires {
+                None => group.lasting.push((to, bytes)),
+                Some(expires) => group.expiring.push((to, bytes, expires)),
             }
+        }
+        let send = |(source, Group { lasting, expiring }): (usize, Group)| {
+            let socket = source.checked_sub(1).map_or(&self.socket, |spare| &self.spares[spare]);
+            let may_need_fragments = source == 0 && expiring.iter().any(|it| it.1.len() > FITS_ANY_PATH);
+            sender.send(socket, lasting)
+                + match may_need_fragments {
+                    true => socket.with_fragments(|| sender.send_in_time(socket, expiring)),
+                    false => sender.send_in_time(socket, expiring),
+                }
         };
-        (0..u64::BITS - used.leading_zeros()).filter(|index| used & 1 << index != 0).map(send).sum()
+        groups.into_iter().enumerate().map(send).sum()
     }
+}
+
+/// The datagrams that leave from one port.
+#[derive(Default)]
+struct Group<'a> {
+    lasting: Vec<(SocketAddr, &'a [u8])>,
+    expiring: Vec<(SocketAddr, &'a [u8], Duration)>,
 }
 
 #[cfg(test)]

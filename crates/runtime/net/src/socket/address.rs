@@ -7,7 +7,7 @@ use libc::{AF_INET, AF_INET6, in_addr, in6_addr, sockaddr_in, sockaddr_in6};
 /// An IPv4 or IPv6 socket address. It always starts as all zeros, so either field may be read.
 #[derive(Clone, Copy)]
 #[repr(C)]
-pub(super) union RawAddress {
+pub(crate) union RawAddress {
     v4: sockaddr_in,
     v6: sockaddr_in6,
 }

@@ -15,6 +15,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, OnceLock};
 
+pub(crate) use address::RawAddress;
 pub use inbox::Inbox;
 use nix::sys::socket::{setsockopt, sockopt};
 pub use sender::Sender;

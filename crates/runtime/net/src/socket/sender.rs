@@ -227,9 +227,14 @@ impl Sender {
     }
 
     fn flush_in_time(&mut self, socket: &Socket, batch: &[IoSlice]) -> usize {
-        // SAFETY: the header points into `run` and `batch`, as in `flush`.
-        let send = |run: &mut Run| unsafe {
-            expiry::send(socket.socket.as_raw_fd(), &run.header(batch).msg_hdr, 0, run.expires)
+        let fd = socket.socket.as_raw_fd();
+        let send = |run: &mut Run| match &batch[run.datagrams.clone()] {
+            [only] if run.source.is_none() => {
+                run.address.set(run.to);
+                expiry::send_to(fd, only, run.address, run.expires)
+            }
+            // SAFETY: the header points into `run` and `batch`, as in `flush`.
+            _ => unsafe { expiry::send(fd, &run.header(batch).msg_hdr, 0, run.expires) },
         };
         let refused = |run: &mut Run| match send(run) {
             None => run.datagrams.len(),
