@@ -86,6 +86,7 @@ impl Paths {
                 checks: (now, now, Span::ZERO),
                 kept_until: Instant(0),
                 sent: Instant(0),
+                fed_back: Instant(0),
                 next_challenge: Instant(0),
             }),
         };

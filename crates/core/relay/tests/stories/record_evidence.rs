@@ -164,3 +164,48 @@ fn a_move_to_an_edge_whose_clock_is_wrong_is_no_part_of_a_calls_length() {
         );
     }
 }
+
+/// Prints what heartbeats show, and what feedback in their place does, for faults that begin at twenty phases.
+#[test]
+fn trial_of_feedback_in_place_of_heartbeats() {
+    for sends_feedback in [false, true] {
+        let start = |phase: u64| {
+            let mut world = fleet(2, 20);
+            let parties @ [a, _] = webrtc_call(&mut world);
+            parties.into_iter().for_each(|it| world.browser(it).sends_feedback = sends_feedback);
+            world.run(Span::from_millis(3_000 + phase * 53));
+            (world.browser(a).is_judged, world.browser(a).counts_late) = (false, true);
+            let edge = address(edge_of(&mut world, a));
+            (world, parties, edge)
+        };
+        let (mut gaps, mut late, mut blamed) = (Vec::new(), [0; 2], [0; 2]);
+        for phase in 0..20 {
+            let (mut world, [a, _], edge) = start(phase);
+            world.broken_paths.insert([edge, a]);
+            world.run(Span::from_secs(4));
+            gaps.push(world.browser(a).longest_gap.0 / 1_000);
+            for (late, steps) in late.iter_mut().zip([1, 45]) {
+                let (mut world, [a, _], edge) = start(phase);
+                for step in 1..=steps {
+                    world.slow_paths.insert([edge, a], Span::from_millis(450 * step / steps));
+                    world.run(Span::from_millis(20));
+                }
+                world.run(Span::from_secs(4));
+                *late += world.browser(a).late;
+            }
+            for (blamed, (cut, period)) in blamed.iter_mut().zip([(17, 83), (800, 12_000)]) {
+                let (mut world, parties @ [a, _], _) = start(phase);
+                let paths = Vec::from_iter(world.directory.relays().map(|it| [address(it), a]));
+                for _ in 0..12_000 / period {
+                    world.broken_paths.extend(&paths);
+                    world.run(Span::from_millis(cut));
+                    world.broken_paths.clear();
+                    world.run(Span::from_millis(period - cut));
+                }
+                *blamed += u32::from(record(world, parties).parties[0].blame.is_some());
+            }
+        }
+        gaps.sort_unstable();
+        println!("feedback {sends_feedback}: gaps {gaps:?}, late {late:?}, blamed {blamed:?} of 20");
+    }
+}
