@@ -46,9 +46,6 @@ impl Carrier<'_> {
             shared.counters.malformed += 1;
             return None;
         };
-        if packet.starts_with(&[0x8f, 205]) {
-            path.fed_back = arrived;
-        }
         if dated.needs_echo || path.needs_consent(now) {
             shared.challenge(now, self.slot, path);
         }

@@ -28,14 +28,6 @@ pub struct Browser {
     pub is_refused: bool,
     /// Whether what it hears is checked. An attacker can replay its own call's packets.
     pub is_judged: bool,
-    /// Whether it sends transport feedback every 100 ms in which it has heard something, as libwebrtc does.
-    pub sends_feedback: bool,
-    /// How many packets have come after their deadline, if it is not judged.
-    pub late: u64,
-    /// Whether it counts them.
-    pub counts_late: bool,
-    ssrc: u32,
-    fed_back: (Instant, u64),
     call: String,
     deadline: Deadline,
     last_heard: Option<Instant>,
@@ -55,11 +47,6 @@ impl Browser {
             longest_gap: Span::ZERO,
             is_refused: false,
             is_judged: true,
-            sends_feedback: false,
-            late: 0,
-            counts_late: false,
-            ssrc: seed as u32,
-            fed_back: (now, 0),
             call: credential.call.clone(),
             deadline: Claims::peek(&credential.token).map_or(Deadline::USUAL, |it| it.deadline),
             last_heard: None,
@@ -77,17 +64,6 @@ impl Browser {
             self.longest_gap = self.longest_gap.max(now - self.last_heard.unwrap_or(now));
             self.say(now, Stream::Audio, AUDIO_BYTES);
             (0..self.video_packets).for_each(|_| self.say(now, Stream::Video, VIDEO_BYTES));
-            let heard = self.heard[0] + self.late;
-            if self.sends_feedback
-                && now >= self.fed_back.0 + Span::from_millis(100)
-                && heard > self.fed_back.1
-            {
-                self.fed_back = (now, heard);
-                let report =
-                    [&[0x8f, 205, 0, 7][..], &self.ssrc.to_be_bytes(), &now.0.to_be_bytes(), &[0; 16]]
-                        .concat();
-                self.client.edge().into_iter().for_each(|edge| out.push(edge, &report));
-            }
         }
         self.client.advance(now, out);
         while let Some(event) = self.client.poll_event() {
@@ -95,14 +71,6 @@ impl Browser {
                 Event::Admitted(_) => self.next_frame = now + FRAME,
                 Event::Refused(_) => self.is_refused = true,
                 Event::Media { stream, payload, .. } if self.is_judged => self.hear(now, stream, &payload),
-                Event::Media { stream, payload, .. } if self.sends_feedback || self.counts_late => {
-                    let (_, sent_at): (String, Instant) = wire::decode(&payload).expect("a packet is whole");
-                    if now - sent_at > self.deadline.span() {
-                        self.late += 1
-                    } else {
-                        self.hear(now, stream, &payload)
-                    }
-                }
                 _ => {}
             }
         }

@@ -54,9 +54,6 @@ const PROOF: Span = Span::from_millis(500);
 /// A party that sends is challenged this long after its last answer, since the path may fail only towards it.
 const HEARTBEAT: Span = Span::from_millis(150);
 
-/// The same while it sends transport feedback, which it does only if packets reach it.
-const BESIDE_FEEDBACK: Span = Span::from_secs(1);
-
 /// It has, if so many challenges in a row have had their time and got no answer. A queue only delays the answers.
 const MISSED_HEARTBEATS: usize = 3;
 
@@ -91,8 +88,6 @@ pub struct Path {
     unanswered: (u64, Instant),
     /// When media last came.
     sent: Instant,
-    /// When RTCP with transport feedback last did.
-    pub fed_back: Instant,
     pub last_mile: LastMile,
 
     pub origin: Origin,
@@ -167,8 +162,7 @@ impl Path {
 
     /// Whether a challenge is due, to show that what is sent to the party still arrives.
     pub fn needs_heartbeat(&self, now: Instant) -> bool {
-        let interval = if now < self.fed_back + HEARTBEAT { BESIDE_FEEDBACK } else { HEARTBEAT };
-        self.last_mile.echoed().is_none_or(|echoed| now + self.round_trip() >= echoed + interval)
+        self.last_mile.echoed().is_none_or(|echoed| now + self.round_trip() >= echoed + HEARTBEAT)
     }
 
     /// Whether the party has stopped answering, though it may still send.

@@ -86,7 +86,6 @@ impl Paths {
                 checks: (now, now, Span::ZERO),
                 kept_until: Instant(0),
                 sent: Instant(0),
-                fed_back: Instant(0),
                 next_challenge: Instant(0),
             }),
         };
