@@ -25,14 +25,14 @@ pub struct Carrier<'a> {
 impl Carrier<'_> {
     /// Takes a `packet` for a settled party's own, and gives its path's place, if it goes on with a known stream from an
     /// address that is not in question. Otherwise nothing changes, and control must decide.
-    #[inline(always)]
+    #[inline]
     pub fn recognise(&mut self, arrived: Instant, from: SocketAddr, packet: &[u8]) -> Option<usize> {
         let is_known = self.media.classifier.knows(packet) && is_in_step(packet, self.media.position);
         is_known.then(|| self.paths.on_settled_media(arrived, from))?
     }
 
     /// Dates a `packet` from the path in this `place`, unless it is malformed.
-    #[inline(always)]
+    #[inline]
     pub fn date(
         &mut self,
         (now, arrived): (Instant, Instant),
@@ -53,7 +53,7 @@ impl Carrier<'_> {
     }
 
     /// Gives a `packet` of an admitted party if it goes on now, and any news for control.
-    #[inline(always)]
+    #[inline]
     pub fn judge(
         &mut self,
         times: (Instant, Instant),
@@ -75,7 +75,6 @@ impl Carrier<'_> {
 /// To the party.
 impl Carrier<'_> {
     /// Where a packet must go, if control does not send it `elsewhere`. Of all its copies, one goes on.
-    #[inline(always)]
     pub fn route(
         &mut self,
         now: Instant,
@@ -133,7 +132,6 @@ impl Carrier<'_> {
     }
 
     /// Sends a packet that the other party `sent` then, unless it would be late. Says whether it is in time.
-    #[inline(always)]
     pub fn send(&mut self, now: Instant, shared: &mut Shared, sent: Instant, packet: &[u8]) -> bool {
         if !rtp::pieces::is_piece(packet) {
             return self.send_whole(now, shared, sent, packet);

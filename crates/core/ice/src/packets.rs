@@ -110,7 +110,6 @@ impl Agent {
     }
 
     /// Gives control a `packet` from an address of the session in `slot`.
-    #[inline(never)]
     fn handle_unusual(
         &mut self,
         (now, arrived): (Instant, Instant),
@@ -127,7 +126,6 @@ impl Agent {
         self.with(Some(slot), |session, shared| session.on_media((now, arrived), shared, from, packet))?
     }
 
-    #[inline(never)]
     fn handle_stun(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &[u8]) {
         match Incoming::parse(datagram) {
             Some(Incoming::Check(check)) => self.handle_check((now, arrived), from, &check, datagram.len()),

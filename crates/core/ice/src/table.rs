@@ -65,7 +65,6 @@ impl Table {
         Some(slot as usize).filter(|&slot| self.get(slot).map(leg_of) == Some(leg)).or_else(|| self.of(leg))
     }
 
-    #[inline]
     pub fn at(&self, address: SocketAddr) -> Option<usize> {
         self.by_address.get(&address).copied()
     }
@@ -171,7 +170,7 @@ impl Table {
     }
 
     /// Runs `act` on the carrier of the party in `slot`, if that is settled. Its terms stay, since a carrier can't change them.
-    #[inline(always)]
+    #[inline]
     pub fn carry<T>(&mut self, slot: usize, act: impl FnOnce(&mut Carrier) -> Option<T>) -> Option<T> {
         let Session { media, paths, .. } = self.slots.get_mut(slot)?.as_deref_mut()?;
         let outcome = act(&mut Carrier { slot, terms: media.settled?, media, paths })?;

@@ -65,7 +65,6 @@ impl Downlink {
     }
 
     /// Notes that `packet` is being sent, and says whether that is the first time.
-    #[inline(always)]
     pub fn is_new(&mut self, now: Instant, packet: &[u8]) -> bool {
         // Another copy may have been lent while this one waited for its turn.
         !self.is_lent(packet) && self.recent.insert(now, packet)
@@ -73,7 +72,6 @@ impl Downlink {
 
     /// Passes `packet` to `send`, unless it is a duplicate. Video may be held for reordering, if it `expires` late
     /// enough.
-    #[inline(always)]
     pub fn push(
         &mut self,
         now: Instant,

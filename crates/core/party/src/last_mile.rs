@@ -29,14 +29,11 @@ pub struct LastMile {
     echoed: Option<Instant>,
     /// The latest RTTs, newest first.
     round_trips: [Option<Span>; SAMPLES],
+    /// How much of each is known to have been a wait on the uplink.
+    uplink_waits: [Span; SAMPLES],
     shortest: Option<Span>,
-    /// The least of the latest, and the same without their waits on the uplink. Every packet asks for one of the two.
-    round_trip: Span,
-    way_down: Span,
     /// The RTT of a slow way that an echo has overtaken, and until when packets may still come by that way.
     overtaken: (Span, Instant),
-    /// How much of each of the latest RTTs is known to have been a wait on the uplink.
-    uplink_waits: [Span; SAMPLES],
     /// The last challenge that went that way, and how long before the quick one.
     last_slow: Option<(u128, Span)>,
 }
@@ -44,7 +41,7 @@ pub struct LastMile {
 /// Challenges and their echoes.
 impl LastMile {
     /// A packet of media needs only so many of its first bytes.
-    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, uplink_waits);
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, last_slow);
 
     /// Notes a challenge that is sent now.
     pub fn note_challenge(&mut self, now: Instant, id: u128) {
@@ -110,17 +107,6 @@ impl LastMile {
         self.uplink_waits.rotate_right(1);
         (self.round_trips[0], self.uplink_waits[0], self.echoed) = (Some(round_trip), Span::ZERO, Some(now));
         self.shortest = Some(self.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
-        self.sum_up();
-    }
-
-    fn sum_up(&mut self) {
-        let samples = self.round_trips.into_iter().flatten();
-        self.round_trip = samples.clone().min().unwrap_or_default();
-        self.way_down = samples
-            .zip(self.uplink_waits)
-            .map(|(round_trip, wait)| round_trip - wait)
-            .min()
-            .unwrap_or_default();
     }
 
     /// Gives the latest echo to the `uplink` that it has come by, and learns how long it waited there. It took at most
@@ -128,7 +114,6 @@ impl LastMile {
     pub fn compare_with(&mut self, now: Instant, uplink: &mut Uplink, round_trip: Span, least: Span) {
         uplink.on_echo(round_trip, least, self.overtaken_queue(now));
         self.uplink_waits[0] = uplink.wait_of_echo(now);
-        self.sum_up();
     }
 
     /// Closes the challenge that has this `id`, and those before it, if its echo is timed in another way.
@@ -156,15 +141,13 @@ impl LastMile {
 /// The delays that follow from those.
 impl LastMile {
     /// The present RTT.
-    #[inline]
     pub fn round_trip(&self) -> Span {
-        self.round_trip
+        self.round_trips.into_iter().flatten().min().unwrap_or_default()
     }
 
     /// The most that a packet which arrives now has taken. On a last mile that is the whole RTT, since one direction
     /// may be much the slower. If the path also crosses a `link` with this RTT, each direction has half of that, and all
     /// growth of the RTT is assumed to be a queue in this direction.
-    #[inline(always)]
     pub fn uplink_delay(&self, now: Instant, link: Option<Span>) -> Span {
         // A packet may have left just after the last echo, and where there is a queue it may have waited ever since.
         let behind_echo = self.echoed.filter(|_| link.is_some() && self.queue(now) >= NOTABLE);
@@ -182,7 +165,6 @@ impl LastMile {
     }
 
     /// The longest wait in a queue for a packet that `arrived` then. It was sent after the last echo's challenge.
-    #[inline(always)]
     pub fn longest_wait(&self, arrived: Instant) -> Option<Span> {
         self.echoed.map(|echoed| self.last_queue().max(self.overtaken_queue(arrived)) + (arrived - echoed))
     }
@@ -216,12 +198,12 @@ impl LastMile {
     /// How long a packet that is sent now will take. A challenge shows the queue as it was when the challenge joined
     /// it. If a link is offered three times its rate, as when a whole site's parties move to it, the queue has tripled
     /// by the time that the challenge comes out.
-    #[inline(always)]
     pub fn downlink_delay(&self, now: Instant, link: Option<Span>) -> Span {
         if link.is_some() {
             return self.delay(now, link, 0) + self.downlink_queue(now) * 3;
         }
-        self.way_down.max(self.shortest.unwrap_or_default())
+        let samples = self.round_trips.into_iter().flatten().zip(self.uplink_waits);
+        samples.map(|(round_trip, wait)| round_trip - wait).min().max(self.shortest).unwrap_or_default()
     }
 
     /// How much of the growth of the RTT may be on the way down.
@@ -239,7 +221,6 @@ impl LastMile {
         self.delay(now, link, 0) - self.round_trip() / 2
     }
 
-    #[inline(always)]
     fn delay(&self, now: Instant, link: Option<Span>, growth: u64) -> Span {
         let Some((shortest, link)) = self.shortest.zip(link) else { return self.round_trip() };
         shortest - link.min(shortest) / 2 + self.queue(now) * growth

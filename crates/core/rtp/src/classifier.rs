@@ -103,7 +103,6 @@ impl Classifier {
     }
 
     /// Audio or video. RTCP goes as audio, since the sender needs it most when video is being dropped.
-    #[inline(always)]
     pub fn classify(&mut self, now: Instant, packet: &[u8]) -> Kind {
         let (bytes, limit) = (packet.len(), (FASTEST_SPEECH, Span::ZERO));
         // WebRTC begins with a handshake of DTLS.
@@ -121,13 +120,11 @@ impl Classifier {
     }
 
     /// Whether a `packet` that was just classified should be dropped, to end a storm of retransmissions.
-    #[inline(always)]
     pub fn is_surplus_resend(&mut self, now: Instant, packet: &[u8]) -> bool {
         self.resends.is_surplus(now, packet)
     }
 
     /// Whether `packet` is RTP of a stream that has been seen, or RTCP from its sender.
-    #[inline(always)]
     pub fn knows(&self, packet: &[u8]) -> bool {
         let ssrc = crate::sender(packet);
         self.streams.iter().any(|it| Some(it.ssrc) == ssrc)
@@ -159,7 +156,6 @@ impl Classifier {
         pass.fetch(&self.streams[..]);
     }
 
-    #[inline(always)]
     fn is_video(&mut self, now: Instant, header: Header, bytes: usize) -> bool {
         self.put_first(header.ssrc);
         let stream = &mut self.streams[0];
@@ -184,7 +180,6 @@ impl Classifier {
                 && self.other.exceeds(now, bytes, (FASTEST_SPEECH, Span::ZERO)))
     }
 
-    #[inline(always)]
     fn put_first(&mut self, ssrc: u32) {
         match self.streams.iter().position(|it| it.ssrc == ssrc) {
             Some(0) => {}
@@ -199,7 +194,6 @@ impl Classifier {
 
 impl Stream {
     /// Its header's flags count only if it `is_rtp` for sure.
-    #[inline(always)]
     fn is_video(&mut self, now: Instant, header: Header, bytes: usize, is_rtp: bool) -> bool {
         // A frame of video now and then takes as many ticks as a packet of audio.
         let has_audio_clock = self.audio_steps.0 >= self.video_signs.0.max(1);
@@ -230,7 +224,6 @@ impl Score {
 
 impl Pace {
     /// Counts a packet, and says whether it is beyond `rate`. A flow that is so for longer than `patience` becomes video.
-    #[inline(always)]
     fn exceeds(&mut self, now: Instant, bytes: usize, (rate, patience): (Rate, Span)) -> bool {
         if self.bucket.debt(now) <= BURST / 2 {
             self.calm = now;
@@ -242,7 +235,6 @@ impl Pace {
         is_fast
     }
 
-    #[inline(always)]
     fn is_video(&self, now: Instant) -> bool {
         now < self.video_until
     }

@@ -114,24 +114,26 @@ impl RecentPackets {
     }
 
     /// Whether a packet with the very same bytes is remembered.
-    #[inline(always)]
     pub fn contains(&self, packet: &[u8]) -> bool {
         let key = Key::of(packet);
         self.periods.iter().any(|it| it.may_have(key) && it.has(digest(packet)))
     }
 
     /// Remembers `packet`, and says whether it is new.
-    #[inline(always)]
     pub fn insert(&mut self, now: Instant, packet: &[u8]) -> bool {
         if now >= self.turned + self.memory {
-            self.turn(now);
+            self.periods.swap(0, 1);
+            self.periods[0].ranges.clear();
+            self.periods[0].digests.clear();
+            (self.periods[0].earlier, self.periods[0].others) = (None, 0);
+            self.turned = now;
         }
         let (key, digest) = (Key::of(packet), digest(packet));
         let is_new = !self.periods.iter().any(|it| it.may_have(key) && it.has(digest));
         if is_new {
             let [current, before] = &mut self.periods;
             if current.digests.len() == LONGEST_LIST {
-                current.spill();
+                current.earlier.get_or_insert_default().extend(current.digests.drain(..));
             }
             current.digests.push(digest);
             match key {
@@ -140,16 +142,6 @@ impl RecentPackets {
             }
         }
         is_new
-    }
-
-    /// Begins a new period, and forgets the one before the last.
-    #[cold]
-    fn turn(&mut self, now: Instant) {
-        self.periods.swap(0, 1);
-        self.periods[0].ranges.clear();
-        self.periods[0].digests.clear();
-        (self.periods[0].earlier, self.periods[0].others) = (None, 0);
-        self.turned = now;
     }
 
     /// Forgets `packet`.
@@ -163,7 +155,6 @@ impl RecentPackets {
 
     /// Forgets what has expired, before a `packet` of a handshake that was `sent` then. werift retransmits the very
     /// same bytes, and while its handshake waits no other packet comes to age this memory.
-    #[inline(always)]
     pub fn allow_retransmission(&mut self, sent: Instant, packet: &[u8]) {
         if matches!(packet, [20 | 22, ..]) && self.is_idle(sent) {
             self.periods = Default::default();
@@ -226,21 +217,15 @@ impl RecentPackets {
 }
 
 impl Period {
-    #[cold]
     fn has(&self, digest: u64) -> bool {
         self.digests.contains(&digest) || self.earlier.as_ref().is_some_and(|it| it.contains(&digest))
-    }
-
-    #[cold]
-    fn spill(&mut self) {
-        self.earlier.get_or_insert_default().extend(self.digests.drain(..));
     }
 
     fn range(&self, ssrc: u32) -> Option<&Range> {
         self.ranges.iter().find(|it| it.ssrc == ssrc)
     }
 
-    #[inline(always)]
+    #[inline]
     fn may_have(&self, key: Key) -> bool {
         match key {
             Key::Rtp(Header { ssrc, sequence, .. }) => self
@@ -251,7 +236,6 @@ impl Period {
     }
 
     /// Makes a stream's range take in one more number, by whichever end is nearer. Says whether that was the very next.
-    #[inline(always)]
     fn extend(&mut self, Header { ssrc, sequence, .. }: Header, before: &Self) -> bool {
         let Some(range) = self.ranges.iter_mut().find(|it| it.ssrc == ssrc) else {
             self.ranges.try_push(Range { ssrc, first: sequence, more: 0 }).ok();

@@ -25,7 +25,7 @@ pub enum Protocol {
 
 impl Protocol {
     /// The protocol of `packet`.
-    #[inline(always)]
+    #[inline]
     pub fn of(packet: &[u8]) -> Self {
         match *packet {
             [128..=191, 192..=223, ..] => Self::Rtcp,
@@ -71,7 +71,7 @@ pub struct Header {
 
 impl Header {
     /// The header of `packet`, if that is RTP.
-    #[inline(always)]
+    #[inline]
     pub fn of(packet: &[u8]) -> Option<Self> {
         let Protocol::Rtp(header) = Protocol::of(packet) else { return None };
         Some(header)
@@ -100,21 +100,18 @@ pub fn is_stun(datagram: &[u8]) -> bool {
 }
 
 /// Whether `packet` begins with a DTLS handshake record that is not encrypted, as the first from each end does.
-#[inline]
 pub fn is_handshake(packet: &[u8]) -> bool {
     packet.first() == Some(&22)
 }
 
 /// Whether `packet` is whole records of application data, in DTLS 1.0 or 1.2, or encrypted records of 1.3.
-#[inline]
 pub fn is_dtls_data(packet: &[u8]) -> bool {
     std::iter::successors(after_record(packet), |rest| after_record(rest)).any(<[u8]>::is_empty)
 }
 
 /// Whether `packet` is a data channel's. DTLS 1.3 also encrypts the end of its handshake, in epoch 2.
-#[inline]
 pub fn is_channel_data(packet: &[u8]) -> bool {
-    Protocol::of(packet) == Protocol::Dtls && is_dtls_data(packet) && packet[0] & 0xe3 != 0x22
+    is_dtls_data(packet) && packet[0] & 0xe3 != 0x22
 }
 
 /// What follows the first such record in `bytes`.
@@ -136,13 +133,13 @@ pub fn record_number(packet: &[u8]) -> Option<(u16, u64)> {
 }
 
 /// The SSRC and the sequence number of a packet of RTP.
-#[inline(always)]
+#[inline]
 pub fn position(packet: &[u8]) -> Option<(u32, u16)> {
     Header::of(packet).map(|it| (it.ssrc, it.sequence))
 }
 
 /// The SSRC of a packet of RTP, or of the sender of RTCP.
-#[inline(always)]
+#[inline]
 pub fn sender(packet: &[u8]) -> Option<u32> {
     match Protocol::of(packet) {
         Protocol::Rtp(header) => Some(header.ssrc),
@@ -152,7 +149,6 @@ pub fn sender(packet: &[u8]) -> Option<u32> {
 }
 
 /// What a meter needs to know of a `packet` of this `kind`, if that is RTP or its first piece.
-#[inline(always)]
 pub fn sample(kind: Kind, sent_at: Instant, packet: &[u8]) -> Option<Sample> {
     let (packet, bytes) = crate::pieces::start_of(packet);
     let header @ Header { ssrc: source, sequence, timestamp, .. } = Header::of(packet)?;

@@ -44,7 +44,6 @@ impl Resends {
     }
 
     /// Whether a packet is part of a storm, and of a frame that has had its turn.
-    #[inline]
     pub fn is_surplus(&mut self, now: Instant, packet: &[u8]) -> bool {
         let header = self.is_storm(now).then(|| Header::of(packet)).flatten();
         let Some(Header { timestamp, .. }) = header.filter(|it| it.ssrc == self.ssrc) else { return false };

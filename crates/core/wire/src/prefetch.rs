@@ -198,13 +198,12 @@ fn touch<T: ?Sized>(value: &T, offset: usize) {
     hint(byte.addr());
 }
 
-/// It fetches only as far as the L2 cache, which can await three times as many lines at once as the L1.
 #[cfg(target_arch = "x86_64")]
 #[inline]
 fn hint(address: usize) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: every x86-64 has the instruction, which reads nothing and can't fault, whatever the address.
-    unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::without_provenance(address)) }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::without_provenance(address)) }
 }
 
 #[cfg(target_arch = "aarch64")]

@@ -107,11 +107,8 @@ impl Rate {
     }
 
     /// The rate at which `bytes` pass in `span`.
-    #[inline]
     pub fn of(bytes: u64, span: Span) -> Self {
-        // A division of 128 bits is a call of a slow function.
-        let wide = || (u128::from(bytes) * 8_000_000 / u128::from(span.0.max(1))) as u64;
-        Self(bytes.checked_mul(8_000_000).map_or_else(wide, |bits| bits / span.0.max(1)))
+        Self((u128::from(bytes) * 8_000_000 / u128::from(span.0.max(1))) as u64)
     }
 
     /// The bytes that pass in `span`.

@@ -42,7 +42,6 @@ pub enum Access {
 
 impl Access {
     /// What a meter needs of such a party's packet, if that is media.
-    #[inline(always)]
     fn sample(self, kind: Kind, sent_at: Instant, body: &[u8]) -> Option<Sample> {
         match self {
             Self::Trunk => Sample::sealed(kind, sent_at, body),
@@ -99,7 +98,6 @@ impl Flow {
     }
 
     /// Counts a packet for the party. Returns its class on the last hop, or `None` if it is a duplicate.
-    #[inline(always)]
     pub(crate) fn admit_down(&mut self, now: Instant, packet: &Packet) -> Option<TrafficClass> {
         let Packet { header, sent_at, body, .. } = packet;
         (self.last_packet, self.packets) = (now, self.packets + 1);

@@ -56,7 +56,6 @@ pub struct Policer {
 impl Policer {
     /// The class of a media packet, or `None` if it exceeds the leg's reservation of `video`. `minimum` says that video
     /// is now limited to the minimum rate, and `is_shaped` that it is the edge that limits it.
-    #[inline(always)]
     pub fn classify(
         &mut self,
         now: Instant,

@@ -84,7 +84,6 @@ impl Flow {
     }
 
     /// Meters and polices a packet that is not a signal. Returns `None` if it is dropped.
-    #[inline(always)]
     pub(crate) fn admit_up(
         &mut self,
         now: Instant,
@@ -118,7 +117,6 @@ impl Flow {
         marked
     }
 
-    #[inline(always)]
     fn mark(
         &mut self,
         now: Instant,
@@ -163,7 +161,6 @@ impl Flow {
 
 impl Uplink {
     /// The class that a packet of media earns, or `None` if it is so far beyond the reservation that it is dropped.
-    #[inline(always)]
     fn police(
         &mut self,
         now: Instant,

@@ -22,7 +22,6 @@ impl Switch<'_> {
     }
 
     /// The `payload` is what a party with a trunk would be sent.
-    #[inline(always)]
     pub(super) fn deliver_to_webrtc(
         &mut self,
         now: Instant,

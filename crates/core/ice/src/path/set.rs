@@ -229,7 +229,6 @@ impl Paths {
     }
 
     /// The same for a known stream, which is proof, if nothing is in question about `address`. No path may be [a copy](Self::has_copies).
-    #[inline(always)]
     pub fn on_settled_media(&mut self, now: Instant, address: SocketAddr) -> Option<usize> {
         let index = self.all.iter().position(|path| path.address == address && path.is_settled(now))?;
         self.note_media(now, index).note_proof(now);

@@ -62,7 +62,6 @@ pub enum News {
 impl MediaRecord {
     /// Dates a `packet` that `arrived` by this `last_mile` then at the earliest, unless it is neither DTLS nor SRTP.
     /// It may have come over TCP, and across a [`link`](Terms::link).
-    #[inline(always)]
     pub fn date(
         &mut self,
         (now, arrived): (Instant, Instant),
@@ -105,7 +104,6 @@ impl MediaRecord {
     }
 
     /// Decides about a `packet` of an admitted party, which has just been `dated`. A relay that `is_overloaded` holds nothing back.
-    #[inline(always)]
     pub fn judge(
         &mut self,
         (now, arrived): (Instant, Instant),
@@ -156,7 +154,6 @@ impl MediaRecord {
     ///
     /// Its first copy was sent a `lag` ago, if a newer packet shows that. Otherwise it was as long ago as its audio's clock
     /// says, or the party's habit allows.
-    #[inline(always)]
     fn may_have_passed_elsewhere(
         &mut self,
         terms: &Terms,

@@ -165,7 +165,6 @@ impl MediaRecord {
 }
 
 /// The kind of a packet of WebRTC. DTLS goes as control, which the overlay repairs for longer.
-#[inline(always)]
 fn classify(classifier: &mut Classifier, now: Instant, packet: &[u8]) -> Option<Kind> {
     match Protocol::of(packet) {
         Protocol::Rtp(_) | Protocol::Rtcp => Some(classifier.classify(now, packet)),

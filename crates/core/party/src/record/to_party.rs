@@ -42,7 +42,6 @@ impl MediaRecord {
     }
 
     /// Whether a `packet` that was `sent` then has been here before. One that was lent may come back, if it `is_handed` here.
-    #[inline(always)]
     pub fn is_copy_for_party(&mut self, sent: Instant, packet: &[u8], is_handed: bool) -> bool {
         let Some(downlink) = &mut self.downlink else { return false };
         if let Some(lent) = downlink.lent.as_mut().filter(|_| is_handed) {
@@ -87,7 +86,6 @@ impl MediaRecord {
     }
 
     /// Passes to `send` a whole `packet` that the other party `sent` then, with the time when it would be late on this `last_mile`.
-    #[inline(always)]
     pub fn send(
         &mut self,
         (now, sent): (Instant, Instant),

@@ -33,19 +33,14 @@ impl Gain {
     }
 
     /// Notes a packet whose timestamp has `counted` so much in the `interval` since one that had this `wait`.
-    #[inline]
     pub fn on_packet(&mut self, counted: Span, interval: Span, wait: Span) {
         self.lead += counted.0.cast_signed() - interval.0.cast_signed();
         let best = self.best.map_or(self.lead, |best| best.max(self.lead));
         (self.best, self.period) =
             (Some(best), (self.period.0 + interval, self.period.1 || wait >= super::NOTABLE));
-        if self.period.0 >= PERIOD {
-            self.end_period(best);
+        if self.period.0 < PERIOD {
+            return;
         }
-    }
-
-    #[cold]
-    fn end_period(&mut self, best: i64) {
         let (time, may_have_drained) = std::mem::take(&mut self.period);
         let gained = Span(best.try_into().unwrap_or(0));
         (self.lead, self.best) = (self.lead - best, None);

@@ -30,7 +30,6 @@ pub struct History {
 
 impl History {
     /// Notes a `packet` that nothing has overtaken.
-    #[inline]
     pub fn note(&mut self, arrived: Instant, Header { timestamp, sequence, .. }: Header, packet: &[u8]) {
         if arrived >= self.next {
             self.next = arrived + INTERVAL;

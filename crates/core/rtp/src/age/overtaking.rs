@@ -51,7 +51,6 @@ impl Overtaking {
     }
 
     /// When a `packet` was sent, which its sender's edge has dated as `sent`.
-    #[inline(always)]
     pub fn date(&mut self, now: Instant, sent: Instant, packet: &[u8]) -> Instant {
         let Some(header @ Header { ssrc, sequence, timestamp, .. }) = Header::of(packet) else { return sent };
         // A stream may begin again with lower numbers.

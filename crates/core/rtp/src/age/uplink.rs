@@ -43,7 +43,6 @@ pub struct Uplink {
 impl Uplink {
     /// How much longer a `packet` has waited than the newest of its stream, if that has overtaken it, or is the same.
     /// It must be asked before [`Self::wait`].
-    #[inline(always)]
     pub fn lag(&mut self, arrived: Instant, packet: &[u8]) -> Span {
         let Some(header) = Header::of(packet) else { return Span::ZERO };
         let stream = self.streams.iter_mut().find(|it| it.ssrc == header.ssrc);
@@ -53,7 +52,6 @@ impl Uplink {
     /// How long a `packet` that `arrived` then has waited. It has been in the same queue as the audio before it.
     ///
     /// `longest` is the most that it can have waited, by the latest echo of a challenge, if there has been one.
-    #[inline(always)]
     pub fn wait(&mut self, arrived: Instant, packet: &[u8], is_video: bool, longest: Option<Span>) -> Span {
         let evidence = Evidence { has_echoes: longest.or(self.queue).is_some(), longest };
         let header = Header::of(packet);
@@ -95,7 +93,6 @@ impl Uplink {
     }
 
     /// The wait of a packet whose `own` wait is only a guess.
-    #[inline(always)]
     pub fn beside_audio(&self, arrived: Instant, own: Span) -> Span {
         // Video also waits for its encoder and its pacer, so its own wait counts only as far as audio is overdue.
         self.audio()
@@ -156,13 +153,11 @@ impl Uplink {
         pass.fetch(&self.streams[..]);
     }
 
-    #[inline(always)]
     fn stream_of(&self, header: Option<Header>) -> Option<&Stream> {
         header.and_then(|header| self.streams.iter().find(|it| it.ssrc == header.ssrc))
     }
 
     /// The stream of audio that was heard last.
-    #[inline(always)]
     fn audio(&self) -> Option<&Stream> {
         self.streams.iter().filter(|it| it.rate.is_audio()).max_by_key(|it| it.arrived)
     }
@@ -192,7 +187,6 @@ impl Uplink {
         self.last.iter_mut().for_each(|(_, wait)| *wait = queue.min(*wait));
     }
 
-    #[inline(always)]
     fn follow(
         &mut self,
         arrived: Instant,
@@ -227,7 +221,6 @@ impl Uplink {
     }
 
     /// Follows a new stream, and returns the wait of its first packet. With no echo, that is the present queue's.
-    #[cold]
     fn begin(
         &mut self,
         arrived: Instant,

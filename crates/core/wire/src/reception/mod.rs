@@ -228,7 +228,6 @@ impl Meter {
     }
 
     /// Notes an arrival. Returns whether it counted, which a duplicate or a late packet does not.
-    #[inline(always)]
     pub fn note(&mut self, now: Instant, sample: Sample) -> bool {
         if now - sample.sent_at > LIFETIME {
             return false;
@@ -256,7 +255,6 @@ impl Meter {
 
     /// Whether a packet is of a lesser stream that looks like a browser's probes, which are resends and padding. Edges drop
     /// the surplus, and take some for audio, so its numbers show no real loss.
-    #[inline(always)]
     fn is_probe(&mut self, kind: usize, sample: &Sample) -> bool {
         let may_be_probes = self.latest[kind].may_be_probes(sample);
         let (series, mut all) = (&self.latest[kind], self.others.iter().chain(&self.latest));
@@ -264,7 +262,6 @@ impl Meter {
     }
 
     /// Makes the series that is nearest to a packet the latest. Returns false if the packet has to begin a new one.
-    #[inline(always)]
     fn turn_to_series_of(&mut self, now: Instant, sample: &Sample) -> bool {
         let [audio, video] = &mut self.latest;
         let (latest, of_other_kind) = if sample.is_video() { (video, audio) } else { (audio, video) };

@@ -68,7 +68,6 @@ impl Series {
     }
 
     /// How far a packet is beyond this series' window, if it can be of this series.
-    #[inline(always)]
     pub fn distance_to(&self, now: Instant, sample: &Sample) -> Option<u32> {
         // The kind of RTP is a guess, and its source alone names its stream. The library numbers each kind apart.
         let is_of_kind = sample.clock.is_some() || self.is_video == sample.is_video();
@@ -94,7 +93,6 @@ impl Series {
     }
 
     /// Adds the loss and the gap that a packet of this series shows to `tally`. Returns false for a repeat.
-    #[inline(always)]
     pub fn note(&mut self, now: Instant, sample: &Sample, tally: &mut Tally) -> bool {
         let (step, idle_ms) = (self.step_to(sample), millis(now - self.arrived));
         let distance = step.unsigned_abs();

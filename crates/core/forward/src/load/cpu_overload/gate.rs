@@ -13,7 +13,6 @@ use crate::parts::Parts;
 
 impl Parts {
     /// Measures a datagram's wait, and says whether this lane has no time to read it.
-    #[inline]
     pub fn turns_away(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &[u8]) -> bool {
         self.load.cpu_overload.backlog.note_read(now, arrived);
         let is_old = now - arrived >= TOO_OLD;

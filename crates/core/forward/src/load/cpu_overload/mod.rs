@@ -80,7 +80,6 @@ pub struct CpuOverload {
 impl CpuOverload {
     /// Whether relay `me` drops a packet of media to save the work of sending it. The video that its own callers sent,
     /// or were sent, before they could be told to slow down is carried.
-    #[inline]
     pub fn drops(&self, &Packet { header, via, .. }: &Packet, me: RelayId) -> bool {
         let (true, Address::Caller(leg, location)) = (self.is_on(), header.to) else { return false };
         let is_transit = via != me && location.edge != me;
