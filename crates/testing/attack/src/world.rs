@@ -83,6 +83,10 @@ pub struct World {
     pub fleet_secrets: Vec<Secret>,
     /// The keys with which relays start, where those are not their first.
     pub identities: BTreeMap<RelayId, Secret>,
+    /// Relays read their input only at this interval, all at once, as a busy lane does.
+    pub beat: Option<Span>,
+    /// What waits for that.
+    gathered: BTreeMap<Handle, Vec<(Instant, Handle, Vec<u8>)>>,
     network: Network,
     serial: u32,
 }
@@ -114,6 +118,8 @@ impl World {
             app_key: APP_KEY,
             fleet_secrets: vec![FLEET_SECRET],
             identities: BTreeMap::new(),
+            beat: None,
+            gathered: BTreeMap::new(),
             network,
             serial: 0,
         }
@@ -443,6 +449,10 @@ impl World {
             let port = to;
             to = Some(Handle::new(to.ip(), 0)).filter(|it| self.hosts.contains_key(it)).unwrap_or(to);
             match self.hosts.get_mut(&to).filter(|_| !self.paused.contains(&to) && !self.deaf.contains(&to)) {
+                Some(Host::Relay(_)) if self.beat.is_some() => {
+                    self.gathered.entry(to).or_default().push((now, from, datagram));
+                    continue;
+                }
                 Some(Host::Relay(relay)) => match self.on_tcp.filter(|&(host, _)| host == from) {
                     Some((_, since)) => {
                         relay.handle_waited(now, now.min(since), connection_of(from), &mut datagram)
@@ -457,7 +467,20 @@ impl World {
             }
             woken.push(to);
         }
+        if self.next_beat() == now {
+            for (to, mut batch) in std::mem::take(&mut self.gathered) {
+                let Some(Host::Relay(relay)) = self.hosts.get_mut(&to) else { continue };
+                relay.handle_datagrams(now, batch.iter_mut().map(|(at, from, it)| (*at, *from, &mut it[..])));
+                woken.push(to);
+            }
+        }
         woken
+    }
+
+    /// When relays next read what has gathered.
+    fn next_beat(&self) -> Instant {
+        let beat = self.beat.filter(|_| !self.gathered.is_empty());
+        beat.map_or(Instant::NEVER, |beat| Instant(self.now.0.next_multiple_of(beat.0)))
     }
 
     /// Does all that is due now, and says when more will be.
@@ -498,7 +521,7 @@ impl World {
             let to = self.on_tcp.map(|(host, _)| host).filter(|&it| connection_of(it) == to).unwrap_or(to);
             self.inject(from, to, &datagram);
         }
-        next.min(self.network.deadline())
+        next.min(self.network.deadline()).min(self.next_beat())
     }
 
     /// Gives a caller an address of its own at `site`.
