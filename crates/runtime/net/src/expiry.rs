@@ -29,8 +29,7 @@ thread_local! {
     // SAFETY: all zeros is a valid header.
     static HEADER: UnsafeCell<libc::msghdr> = const { UnsafeCell::new(unsafe { std::mem::zeroed() }) };
 
-    // SAFETY: all zeros is a valid address.
-    static ADDRESS: UnsafeCell<RawAddress> = const { UnsafeCell::new(unsafe { std::mem::zeroed() }) };
+    static ADDRESS: UnsafeCell<RawAddress> = const { UnsafeCell::new(RawAddress::EMPTY) };
 
     /// The thread's timer, and when it is due. Without one, only the clock is checked.
     static TIMER: RefCell<(Option<Timer>, Duration)> = RefCell::new((open_timer().ok(), Duration::ZERO));

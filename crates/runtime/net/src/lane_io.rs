@@ -116,18 +116,13 @@ impl LaneIo {
         self.socket.overflows() + self.xdp.as_ref().map_or(0, |xdp| xdp.input.overflows())
     }
 
-    /// Sends the `datagrams`, which it may go through more than once.
-    /// Those to one peer keep their order, if they leave from one port and all or none expire.
-    pub fn send<'a, I: Iterator<Item = Outgoing<'a>>>(
-        &mut self,
-        sender: &mut Sender,
-        datagrams: impl Fn() -> I,
-    ) -> Sent {
+    /// Sends the `datagrams`. Those to one peer keep their order, if they leave from one port and all or none expire.
+    pub fn send<'a>(&mut self, sender: &mut Sender, datagrams: impl Iterator<Item = Outgoing<'a>>) -> Sent {
         let ports = self.spares.len() as u8;
         let known =
             |it: Outgoing<'a>| Outgoing { source: if it.source > ports { 0 } else { it.source }, ..it };
         let Some(xdp) = &mut self.xdp else {
-            return Sent { refused: self.send_by_sockets(sender, datagrams().map(known)), by_xdp: 0 };
+            return Sent { refused: self.send_by_sockets(sender, datagrams.map(known)), by_xdp: 0 };
         };
         let (mut unrouted, mut floating) = (Vec::new(), Vec::new());
         let is_direct = |datagram: &Outgoing<'a>| {
@@ -136,7 +131,8 @@ impl LaneIo {
             floating.extend(floats.then_some(*datagram));
             !floats
         };
-        let sent = xdp.output.send(datagrams().map(known).filter(is_direct), |datagram| unrouted.push(datagram));
+        let sent =
+            xdp.output.send(datagrams.map(known).filter(is_direct), |datagram| unrouted.push(datagram));
         unrouted.append(&mut floating);
         Sent { refused: sent.refused + self.send_by_sockets(sender, unrouted.into_iter()), ..sent }
     }
@@ -196,7 +192,7 @@ mod tests {
         peer.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
         let hello =
             |source| Outgoing { source, to: peer.local_addr().unwrap(), bytes: b"hello", expires: None };
-        assert_eq!(io.send(&mut Sender::default(), || (0..8).map(hello)), Sent::default());
+        assert_eq!(io.send(&mut Sender::default(), (0..8).map(hello)), Sent::default());
         (0..8).map(|_| peer.recv_from(&mut [0; 8]).unwrap().1).collect::<BTreeSet<_>>().len()
     }
 
@@ -223,7 +219,7 @@ mod tests {
         let fragmented = [(); 2].map(|()| {
             let expires = Some(crate::since_boot() + Duration::from_secs(60));
             let long = Outgoing { source: 0, to, bytes: &[7; 1_400], expires };
-            assert_eq!(io.send(&mut Sender::default(), || [long; 3].into_iter()).refused, 0);
+            assert_eq!(io.send(&mut Sender::default(), [long; 3].into_iter()).refused, 0);
             let counters = std::fs::read_to_string("/proc/thread-self/net/snmp6").unwrap();
             router.send_to(&too_big.concat(), &loopback.into()).unwrap();
             std::thread::sleep(Duration::from_millis(200));
@@ -248,7 +244,7 @@ mod tests {
             let refused = [Some(crate::since_boot() + Duration::from_secs(60)), None].map(|expires| {
                 let long =
                     Outgoing { source: 0, to: peer.local_addr().unwrap(), bytes: &[7; 1_400], expires };
-                io.send(&mut Sender::default(), || [long; 3].into_iter()).refused
+                io.send(&mut Sender::default(), [long; 3].into_iter()).refused
             });
             assert_eq!(refused, [0, 3]);
             assert_eq!([(); 3].map(|()| peer.recv(&mut [0; 2_000]).unwrap()), [1_400; 3]);

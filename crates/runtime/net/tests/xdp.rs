@@ -106,7 +106,7 @@ impl World {
 
     fn send(&mut self, lane: usize, source: u8, to: &UdpSocket, bytes: &[u8]) -> Sent {
         let datagram = Outgoing { source, to: to.local_addr().unwrap(), bytes, expires: None };
-        self.lanes[lane].send(&mut Sender::default(), || [datagram].into_iter())
+        self.lanes[lane].send(&mut Sender::default(), [datagram].into_iter())
     }
 
     /// Sends until the kernel has resolved the next hop, and the lanes know of it.
@@ -293,7 +293,7 @@ fn a_datagram_that_expires_while_its_lane_is_paused_does_not_leave() {
     let all = all.map(|(bytes, expires)| Outgoing { source: 0, to, bytes, expires });
     // The pause comes when the others are in the ring already.
     let paused =
-        || all.into_iter().inspect(|it| sleep(if it.bytes == b"d" { life * 2 } else { Duration::ZERO }));
+        all.into_iter().inspect(|it| sleep(if it.bytes == b"d" { life * 2 } else { Duration::ZERO }));
     assert_eq!(world.lanes[0].send(&mut Sender::default(), paused).refused, 2);
     assert_eq!([next(&peer).1, next(&peer).1].concat(), b"cd");
 }

@@ -85,15 +85,11 @@ impl Io {
         Input { kernel: self.kernel.receive(inbox), from_rig: &mut self.from_rig }
     }
 
-    pub fn send<'a, I: Iterator<Item = Outgoing<'a>>>(
-        &mut self,
-        sender: &mut Sender,
-        datagrams: impl Fn() -> I,
-    ) -> Sent {
+    pub fn send<'a>(&mut self, sender: &mut Sender, datagrams: impl Iterator<Item = Outgoing<'a>>) -> Sent {
         let Some(rig) = &mut self.rig else { return self.kernel.send(sender, datagrams) };
-        let (own, others): (Vec<_>, Vec<_>) = datagrams().partition(|it| rig.reaches(it.to));
+        let (own, others): (Vec<_>, Vec<_>) = datagrams.partition(|it| rig.reaches(it.to));
         let refused = rig.send(&mut own.into_iter());
-        let sent = self.kernel.send(sender, || others.iter().copied());
+        let sent = self.kernel.send(sender, others.into_iter());
         Sent { refused: sent.refused + refused, ..sent }
     }
 

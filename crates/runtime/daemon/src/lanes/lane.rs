@@ -186,14 +186,12 @@ impl Lane {
             let tunnelled = outbox.with_expiry().filter(|&(_, to, ..)| is_tunnelled(to));
             let lost = tunnelled.filter(|&(_, to, it, expires)| !self.tunnel.send(now, to, it, expires));
             let lost = lost.count();
-            let datagrams = || {
-                outbox.with_expiry().filter(|&(_, to, ..)| !is_tunnelled(to)).map(
-                    |(port, to, bytes, expires)| {
-                        let expires = (expires != Instant::NEVER).then(|| clock.since_boot_at(expires));
-                        Outgoing { source: port.0, to, bytes, expires }
-                    },
-                )
-            };
+            let datagrams = outbox.with_expiry().filter(|&(_, to, ..)| !is_tunnelled(to)).map(
+                |(port, to, bytes, expires)| {
+                    let expires = (expires != Instant::NEVER).then(|| clock.since_boot_at(expires));
+                    Outgoing { source: port.0, to, bytes, expires }
+                },
+            );
             let sent = self.io.send(sender, datagrams);
             self.traffic.sent_by_xdp += sent.by_xdp as u64;
             lost + sent.refused

@@ -16,6 +16,8 @@ pub(crate) union RawAddress {
 unsafe impl super::Plain for RawAddress {}
 
 impl RawAddress {
+    // SAFETY: integers only.
+    pub const EMPTY: Self = unsafe { std::mem::zeroed() };
     pub const LEN: libc::socklen_t = size_of::<Self>() as _;
 
     /// Stores `address`. IPv4 needs no mapping to IPv6, since Linux lets a dual-stack socket send to a plain IPv4
