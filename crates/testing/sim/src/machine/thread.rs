@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
 
 use emulation::Clock;
-use relay::{BUSY_EVERY, Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo, WAKING};
+use relay::{BUSY_EVERY, Beat, Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo, WAKING};
 use scenario::Ration;
 use wire::embedded::{Batch, ToEdge};
 use wire::{Instant, Outbox, Purpose, RelayId, Span};
@@ -35,6 +35,10 @@ pub struct Thread {
     socket: Socket,
     messages: Vec<LaneMessage>,
     turn_began: Option<Instant>,
+    /// A real lane's beat, until when it lets input gather, and how many datagrams this turn has read.
+    beat: Option<Beat>,
+    sleeps_until: Instant,
+    received: usize,
     costs: Costs,
     /// What it has spent on the packets and takeovers that the relay counts.
     counted: Span,
@@ -71,6 +75,9 @@ impl Thread {
             socket: Socket::new(costs.buffer),
             messages: Vec::new(),
             turn_began: None,
+            beat: costs.is_starved.then(|| Beat::new(costs.buffer.room())),
+            sleeps_until: now,
+            received: 0,
             costs,
             cores,
             counted: Span::ZERO,
@@ -133,7 +140,10 @@ impl Thread {
         out: &mut Outbox,
         mut notice: impl FnMut(Notice),
     ) -> Instant {
-        if self.busy_until >= now + TICK || self.read(now) {
+        let began = self.turn_began.unwrap_or(now);
+        if self.sleeps_until >= now + TICK {
+            return self.sleeps_until;
+        } else if self.busy_until >= now + TICK || self.read(now) {
             return self.busy_until;
         }
         let reading = self.clock.read(now);
@@ -170,6 +180,13 @@ impl Thread {
                 }
             }
         }
+        let received = std::mem::take(&mut self.received);
+        if let Some(next) = self.beat.as_mut().and_then(|it| it.next(began, received))
+            && self.socket.is_empty()
+        {
+            self.sleeps_until = next.min(self.clock.when(self.relay.firm_deadline()));
+            return self.sleeps_until;
+        }
         let next_read =
             self.socket.arrivals().next().map(|at| self.busy_until.max(at.time() + self.cores.wait(now)));
         self.clock.when(self.relay.deadline()).min(next_read.unwrap_or(Instant::NEVER))
@@ -182,7 +199,9 @@ impl Thread {
         if now >= since + BUSY_EVERY {
             self.used = worked.0 as f64 / (now - since).0 as f64;
             let share = (self.used / self.cores.left()).min(1.0);
-            self.relay.note_busy(WAKING + (1.0 - WAKING) * share);
+            let busy = WAKING + (1.0 - WAKING) * share;
+            self.relay.note_busy(busy);
+            self.beat.iter_mut().for_each(|beat| beat.note_busy(busy));
             self.worked = (Span::ZERO, now);
         }
     }
@@ -203,7 +222,7 @@ impl Thread {
             .count();
         let mut socket = std::mem::take(&mut self.socket);
         socket.read(most, |envelope, datagram| self.take_in(now, envelope, datagram));
-        self.socket = socket;
+        (self.socket, self.received) = (socket, self.received + most);
         if !self.socket.is_empty() {
             if most == batch && now < *self.turn_began.get_or_insert(now) + MAX_READ_TIME {
                 return true;
