@@ -9,14 +9,14 @@ And a site of two refuses at 44%, though its survivor had settled at only 70 to 
 
 ## A large site
 
-The fifth is for a sixth of a site that fails at once. It could go if shedding covered that. `sim-full-site-loses-ten` has 60 relays lose their ten busiest. It was run with more calls offered, and with `most_busy = 1.04`, which is the same as a reserve of 5%. One run each:
+The fifth is for a sixth of a site that fails at once. It could go if shedding covered that. `sim-full-site-loses-ten` has 60 relays lose their ten busiest. It was run with more calls offered, and with `most_busy = 1.04`, which is the same as a reserve of 5%. One run each, with a beat of 4 ms:
 
 | callers | reserve | admitted | usable, of all calls | longest gap, ms |
 |---|---|---|---|---|
 | library | a fifth | 4,275 | 96.6% | 427 |
 | library | 5% | 5,068 | **84.6%** | 558 |
 | WebRTC | a fifth | 3,586 | **83.5%** | 3,624 |
-| WebRTC, before the longer beat | a fifth | 3,487 | **84.0%** | 6,006 |
+| WebRTC, with no beat in the model | a fifth | 3,487 | **84.0%** | 6,006 |
 
 With 5%, nearly all the calls that were hit are lost, so the site carries only 4% more usable ones through the fault. WebRTC parties can't bundle, and even the fifth does not save theirs. Those runs are from before [the site learnt to catch up](catching-up-after-a-takeover.md).
 
@@ -24,7 +24,7 @@ To count only whole relays, so that a site of eight keeps a seventh, was not bui
 
 ## A small site
 
-The factor of 1.2 on inherited work was tried at 0.85, with [the longer beat](../speed/a-longer-beat-under-load.md), on 32 EPYC cores with four rows at once. The host took cores in the first two runs of each.
+The factor of 1.2 on inherited work was tried at 0.85, with [a beat of 4 ms](../speed/a-longer-beat-under-load.md), on 32 EPYC cores with four rows at once. The host took cores in the first two runs of each.
 
 | row | factor | calls admitted | usable of those hit, % | the survivor's thread afterwards, % busy |
 |---|---|---|---|---|

@@ -19,13 +19,13 @@ With the longer beat and fewer heartbeats it gave 1.54, 1.40 for video and 1.46 
 ## How it was measured
 
 The two edges of one rig of `meshline bench relay` ran two builds, and swapped cores ten times a second, on four cores of a Xeon whose load was 60 to 170. A gain is the one's processor time over the other's, at 700 calls of WebRTC audio unless it says otherwise.
-Single readings are within about 2% of their mean. The builds change places between readings, since one place costs 1% more. `--against` does the same with six cores.
+Single readings are within about 2% of their mean. The builds change places between readings, since one place costs 1% more. `--against` does the same with six cores. The later steps and the profiles all had the beat of 4 ms.
 
 ## What each step gained by itself
 
 | step | readings | kept |
 |---|---|---|
-| [the longer beat](a-longer-beat-under-load.md) | 1.08, 1.11 | yes |
+| [a beat of 4 ms](a-longer-beat-under-load.md) | 1.08, 1.11 | only as far as 1.4 ms |
 | the record laid out by direction | 1.11, 1.07, 1.09, 1.07 | yes |
 | batches in stages | 1.05, 1.04; mixed calls 1.03, 1.01 | yes |
 | `sendto`, and output sorted once | 1.01, 1.02 | yes |
@@ -78,7 +78,7 @@ As times coturn its audio had fallen from 2.3 to 2.0. Timed against each other, 
 | | result |
 |---|---|
 | trunks that encrypt nothing | 1.01 for video |
-| padding bundles, for long runs of GSO | 1.01, for 3% more bytes. With the longer beat, a frame already leaves as one run |
+| padding bundles, for long runs of GSO | 1.01, for 3% more bytes. A frame that arrives within one beat already leaves as one run |
 | connected sockets; `sendmmsg` for last miles | 2,250 and 1,940 ns a datagram, against 2,040. And a thread can be held up between the messages of one call, until they are late |
 | trunk datagrams of 8,800 bytes | 1.16 more for video. Not built: it needs such a path, and repair and the search for the MTU assume 1,500 |
 | AF_XDP only for short datagrams | worse than AF_XDP alone |

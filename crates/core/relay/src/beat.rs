@@ -1,24 +1,21 @@
 //! Interrupt coalescing for a shell's thread: how long input accumulates between two turns of the event loop.
 //!
 //! A wake-up costs as much as several datagrams, and so does each half-empty bundle. A thread with input therefore polls
-//! at an interval, the beat, instead of waking for each datagram. The busier it is, the slower is its beat, because time
-//! is then worth more than latency. See journal/decisions/speed/a-longer-beat-under-load.md.
+//! at an interval, the beat, instead of waking for each datagram. See journal/decisions/speed/a-longer-beat-under-load.md.
 //!
 //! A thread that waits for its core shares the host with many others, and their wake-ups are most of that host's work.
 //! So its beat slows too. See journal/decisions/speed/a-slower-beat-on-a-crowded-host.md.
 
 use wire::{Instant, Span};
 
-/// The interval of a lightly loaded thread. It adds half of that to the mean latency.
-const LIGHT: Span = Span::from_micros(1_400);
-
-/// The interval of one that is at least so busy. In between, the two are in proportion.
-const LOADED: (Span, f64) = (Span::from_millis(4), 0.2);
+/// The usual interval, which adds half of itself to the mean latency. With 2.5 ms or more, audio is late in some takeovers
+/// that overload an edge.
+const USUAL: Span = Span::from_micros(1_400);
 
 /// The longest on a crowded host. A trunk's acknowledgements may wait as long anyway.
 const SLOWEST: Span = Span::from_millis(5);
 
-/// A timer is this late on a quiet host. Any more lateness adds `GIVE_WAY` times itself to the light interval.
+/// A timer is this late on a quiet host. Any more lateness adds `GIVE_WAY` times itself to the interval.
 const USUAL_LATENESS: Span = Span::from_micros(120);
 const GIVE_WAY: u64 = 16;
 
@@ -43,7 +40,6 @@ const USUAL_BUFFER: usize = 2 * 212_992;
 pub struct Beat {
     /// The most datagrams that may gather.
     room: u64,
-    busy: f64,
     last_turn: Instant,
     last_input: Instant,
     /// The mean lateness of its timers, times `SLEEPS`.
@@ -60,12 +56,7 @@ impl Beat {
     /// That of a thread whose input waits in a `buffer` of so many bytes, as Linux counts them.
     pub fn new(buffer: usize) -> Self {
         let (room, never) = ((buffer / TRUE_SIZE / BUFFER_SHARE) as u64, Instant(0));
-        Self { room, busy: 0.0, last_turn: never, last_input: never, lateness: Span::ZERO }
-    }
-
-    /// Notes the `share` of its time for which the thread has lately been busy.
-    pub fn note_busy(&mut self, share: f64) {
-        self.busy = share;
+        Self { room, last_turn: never, last_input: never, lateness: Span::ZERO }
     }
 
     /// Notes that a sleep has ended this `late`.
@@ -80,8 +71,7 @@ impl Beat {
         if received == 0 {
             return None;
         }
-        let for_crowd = SLOWEST.min(LIGHT + (self.lateness / SLEEPS - USUAL_LATENESS) * GIVE_WAY);
-        let interval = for_crowd.max(LOADED.0.scaled((self.busy / LOADED.1).min(1.0)));
+        let interval = SLOWEST.min(USUAL + (self.lateness / SLEEPS - USUAL_LATENESS) * GIVE_WAY);
         let is_sparse = began - std::mem::replace(&mut self.last_input, began) > interval * 2;
         let until_full = gathered * self.room / received as u64;
         (!is_sparse || received > 1).then(|| began + until_full.clamp(QUICKEST, interval))
@@ -104,23 +94,14 @@ mod tests {
     #[test]
     fn there_is_no_beat_while_input_is_sparse() {
         let turns = [(20_000, 1), (300, 1), (1_400, 0), (9_000, 1)];
-        assert_eq!(intervals(Beat::default(), turns), [None, Some(LIGHT), None, None]);
+        assert_eq!(intervals(Beat::default(), turns), [None, Some(USUAL), None, None]);
     }
 
     #[test]
-    fn the_beat_slows_as_the_thread_gets_busy() {
-        let at = |busy| intervals(Beat { busy, ..Beat::new(8 << 20) }, [(4_000, 400); 2])[1];
-        assert_eq!(
-            [0.0, 0.07, 0.1, 0.2, 1.0].map(at),
-            [1_400, 1_400, 2_000, 4_000, 4_000].map(|it| Some(Span(it)))
-        );
-    }
-
-    #[test]
-    fn it_quickens_so_that_input_fills_only_a_quarter_of_the_buffer() {
-        let (beat, turns) =
-            (Beat { busy: 1.0, ..Beat::default() }, [(0, 2), (4_000, 46), (1_200, 69), (800, 2_000)]);
-        assert_eq!(intervals(beat, turns)[1..], [LOADED.0, Span(800), QUICKEST].map(Some));
+    fn it_quickens_only_so_that_input_fills_no_more_than_a_quarter_of_the_buffer() {
+        let turns = [(0, 2), (1_400, 46), (1_200, 69), (800, 2_000)];
+        assert_eq!(intervals(Beat::default(), turns)[1..], [USUAL, Span(800), QUICKEST].map(Some));
+        assert_eq!(intervals(Beat::new(16 << 20), turns)[1..], [USUAL, USUAL, Span(728)].map(Some));
     }
 
     #[test]
@@ -128,12 +109,12 @@ mod tests {
         let (mut beat, mut now) = (Beat::default(), Instant(1_000_000));
         let mut after = |sleeps, late_us| {
             (0..sleeps).for_each(|_| beat.note_lateness(Span(late_us)));
-            now += LIGHT;
+            now += USUAL;
             beat.next(now, 2).map(|next| next - now)
         };
-        assert_eq!(after(100, 55), Some(LIGHT));
-        assert_eq!(after(1, 90_000), Some(LIGHT));
+        assert_eq!(after(100, 55), Some(USUAL));
+        assert_eq!(after(1, 90_000), Some(USUAL));
         assert_eq!(after(100, 500), Some(SLOWEST));
-        assert_eq!(after(100, 55), Some(LIGHT));
+        assert_eq!(after(100, 55), Some(USUAL));
     }
 }

@@ -83,7 +83,6 @@ impl Worker {
             let slept = if due > worked { woke - worked } else { Span::ZERO };
             busy.receiving = self.receiving.share();
             if let Some(share) = busy.note(woke, slept, thread_time) {
-                beat.note_busy(share);
                 self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(share));
             }
         }

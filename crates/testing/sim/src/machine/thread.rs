@@ -199,9 +199,7 @@ impl Thread {
         if now >= since + BUSY_EVERY {
             self.used = worked.0 as f64 / (now - since).0 as f64;
             let share = (self.used / self.cores.left()).min(1.0);
-            let busy = WAKING + (1.0 - WAKING) * share;
-            self.relay.note_busy(busy);
-            self.beat.iter_mut().for_each(|beat| beat.note_busy(busy));
+            self.relay.note_busy(WAKING + (1.0 - WAKING) * share);
             self.worked = (Span::ZERO, now);
         }
     }
