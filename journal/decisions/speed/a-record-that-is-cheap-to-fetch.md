@@ -1,6 +1,6 @@
 # A record that is cheap to fetch, and batches in stages
 
-Code: `party/record/mod.rs`, `ice/table.rs`, `relay/input.rs`, `wire/prefetch.rs`, `net/expiry.rs`. It follows [one record for a stock party](../clients/one-record-for-a-stock-party.md), and [the longer beat](a-longer-beat-under-load.md).
+Code: `party/record/mod.rs`, `ice/table.rs`, `relay/input.rs`, `wire/prefetch.rs`, `net/expiry.rs`. It follows [one record for a stock party](../clients/one-record-for-a-stock-party.md).
 
 ## The problem
 
@@ -14,7 +14,7 @@ A core admitted about 250 mixed WebRTC calls, and the aim was twice that. A test
 | video, AF_XDP | 1,500 | 830 | 360 | **3,080** | 5,770 |
 
 The tester's cache let one packet of a stream take the whole way, and trusted the result for 200 ms. It gained 1.19 for audio and 1.12 for video, but skipped the lease, the meters and the shaper.
-With the longer beat and fewer heartbeats it gave 1.54, 1.40 for video and 1.46 for mixed calls, and admitted 1.75 times the calls.
+With a beat of 4 ms and fewer heartbeats it gave 1.54, 1.40 for video and 1.46 for mixed calls, and admitted 1.75 times the calls.
 
 ## How it was measured
 
@@ -25,7 +25,7 @@ Single readings are within about 2% of their mean. The builds change places betw
 
 | step | readings | kept |
 |---|---|---|
-| [a beat of 4 ms](a-longer-beat-under-load.md) | 1.08, 1.11 | only as far as 1.4 ms |
+| [a beat of 4 ms](a-longer-beat-under-load.md) | 1.08, 1.11 | no: it costs usable calls in a takeover |
 | the record laid out by direction | 1.11, 1.07, 1.09, 1.07 | yes |
 | batches in stages | 1.05, 1.04; mixed calls 1.03, 1.01 | yes |
 | `sendto`, and output sorted once | 1.01, 1.02 | yes |

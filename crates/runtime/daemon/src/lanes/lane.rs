@@ -173,11 +173,6 @@ impl Lane {
         self.io.kernel.has_unsent()
     }
 
-    /// See [`net::LaneIo::buffer_bytes`].
-    pub(super) fn buffer_bytes(&self) -> usize {
-        self.io.kernel.buffer_bytes()
-    }
-
     /// Whether input may come that wakes nobody.
     pub(super) fn has_rig(&self) -> bool {
         self.io.has_rig()

@@ -4,6 +4,7 @@
 //! datagrams. Lanes send each other their [messages](relay::LaneMessage) in the same way. A lane's own events go into
 //! queues on which it never blocks.
 
+mod beat;
 mod busy;
 mod floating;
 mod io;

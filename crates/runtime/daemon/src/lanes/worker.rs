@@ -4,11 +4,12 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 
 use net::{Bell, Waiter};
-use relay::{Beat, Relay};
+use relay::Relay;
 use tokio::sync::mpsc;
 use wire::{Instant, Span};
 
 use super::Order;
+use super::beat::Beat;
 use super::busy::{Busy, thread_time};
 use super::io::LOOK_AT_RIG;
 use super::lane::{Buffers, Lane};
@@ -41,8 +42,7 @@ impl Worker {
     pub fn run(mut self) -> ! {
         let (bell, clock) = (self.bell.clone(), self.clock);
         let mut buffers = Buffers::default();
-        let mut beat = Beat::new(self.lanes.iter().map(|(lane, _)| lane.buffer_bytes()).min().unwrap_or(0));
-        let (mut stalls, mut busy) = (Stalls::default(), Busy::default());
+        let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
         self.receiving.claim();
         let has_rig = self.lanes.iter().any(|(lane, _)| lane.has_rig());
         let longest_sleep = if has_rig { LOOK_AT_RIG.into() } else { LONGEST_SLEEP };

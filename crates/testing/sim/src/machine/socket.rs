@@ -19,7 +19,7 @@ pub enum Buffer {
 }
 
 impl Buffer {
-    pub fn room(self) -> usize {
+    fn room(self) -> usize {
         match self {
             Self::Ample => BUFFER_BYTES,
             Self::Linux(share) => (BUFFER_BYTES as f64 * share) as usize,

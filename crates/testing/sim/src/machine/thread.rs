@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
 
 use emulation::Clock;
-use relay::{BUSY_EVERY, Beat, Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo, WAKING};
+use relay::{BUSY_EVERY, Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo, WAKING};
 use scenario::Ration;
 use wire::embedded::{Batch, ToEdge};
 use wire::{Instant, Outbox, Purpose, RelayId, Span};
@@ -35,10 +35,6 @@ pub struct Thread {
     socket: Socket,
     messages: Vec<LaneMessage>,
     turn_began: Option<Instant>,
-    /// A real lane's beat, until when it lets input gather, and how many datagrams this turn has read.
-    beat: Option<Beat>,
-    sleeps_until: Instant,
-    received: usize,
     costs: Costs,
     /// What it has spent on the packets and takeovers that the relay counts.
     counted: Span,
@@ -75,9 +71,6 @@ impl Thread {
             socket: Socket::new(costs.buffer),
             messages: Vec::new(),
             turn_began: None,
-            beat: costs.is_starved.then(|| Beat::new(costs.buffer.room())),
-            sleeps_until: now,
-            received: 0,
             costs,
             cores,
             counted: Span::ZERO,
@@ -140,10 +133,7 @@ impl Thread {
         out: &mut Outbox,
         mut notice: impl FnMut(Notice),
     ) -> Instant {
-        let began = self.turn_began.unwrap_or(now);
-        if self.sleeps_until >= now + TICK {
-            return self.sleeps_until;
-        } else if self.busy_until >= now + TICK || self.read(now) {
+        if self.busy_until >= now + TICK || self.read(now) {
             return self.busy_until;
         }
         let reading = self.clock.read(now);
@@ -180,13 +170,6 @@ impl Thread {
                 }
             }
         }
-        let received = std::mem::take(&mut self.received);
-        if let Some(next) = self.beat.as_mut().and_then(|it| it.next(began, received))
-            && self.socket.is_empty()
-        {
-            self.sleeps_until = next.min(self.clock.when(self.relay.firm_deadline()));
-            return self.sleeps_until;
-        }
         let next_read =
             self.socket.arrivals().next().map(|at| self.busy_until.max(at.time() + self.cores.wait(now)));
         self.clock.when(self.relay.deadline()).min(next_read.unwrap_or(Instant::NEVER))
@@ -220,7 +203,7 @@ impl Thread {
             .count();
         let mut socket = std::mem::take(&mut self.socket);
         socket.read(most, |envelope, datagram| self.take_in(now, envelope, datagram));
-        (self.socket, self.received) = (socket, self.received + most);
+        self.socket = socket;
         if !self.socket.is_empty() {
             if most == batch && now < *self.turn_began.get_or_insert(now) + MAX_READ_TIME {
                 return true;
