@@ -24,6 +24,7 @@
 - [Single file on a narrow link](admission/single-file-on-a-narrow-link.md)
 - [Relays with room for only a few calls](admission/small-relays.md)
 - [The first moments of an overload](admission/the-first-moments-of-an-overload.md)
+- [What a lane really inherits](admission/what-a-lane-really-inherits.md)
 - [When the only link overflows](admission/when-the-only-link-overflows.md)
 
 ## Call control
@@ -54,6 +55,7 @@
 - [A wait is forgiven only on evidence](clients/a-wait-is-forgiven-only-on-evidence.md)
 - [Admitting a TURN call when it is used](clients/admitting-a-turn-call-when-it-is-used.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
+- [Feedback in place of heartbeats](clients/feedback-in-place-of-heartbeats.md)
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
 - [Moving a browser between sites](clients/moving-a-browser-between-sites.md)
 - [One reader of RTP, for ICE and TURN](clients/one-reader-of-rtp.md)
@@ -165,6 +167,8 @@
 - [A flat profile: two small gains, and what gave none](speed/a-flat-profile.md)
 - [A flow table, and a fast path](speed/a-flow-table-and-a-fast-path.md)
 - [A lane count for each relay](speed/a-lane-count-for-each-relay.md)
+- [A longer beat under load](speed/a-longer-beat-under-load.md)
+- [A record that is cheap to fetch, and batches in stages](speed/a-record-that-is-cheap-to-fetch.md)
 - [A slower beat on a crowded host](speed/a-slower-beat-on-a-crowded-host.md)
 - [AF_XDP behind the same interface as sockets](speed/af-xdp.md)
 - [Huge pages and stalls](speed/huge-pages-and-stalls.md)
