@@ -11,6 +11,7 @@ import { fromBase64 } from "./seal.js";
  * @property {string} secret
  * @property {Edge[]} edges Best first.
  * @property {{ufrag: string, pwd: string, candidates: string[]}} ice
+ * @property {string[]} [floating_candidates] For a party without this package, in place of those in `ice`.
  * @property {RTCIceServer[]} [iceServers] The fleet's TURN servers, for a network that gives no other way to an edge.
  */
 
@@ -91,8 +92,37 @@ export function candidatesOf(credential, edges) {
 /** The most relays that a page remembers beside those of its credential: two credentials' worth. */
 const MOST_LEARNED = 16;
 
-/** The priority of a candidate that ranks below all those of a credential (RFC 8445, section 5.1.2.1). */
-const LOW_PRIORITY = 2_130_706_431 - (64 << 8);
+/** The priority of a credential's first candidate, and one that ranks below all of them (RFC 8445, section 5.1.2.1). */
+const TOP_PRIORITY = 2_130_706_431;
+const LOW_PRIORITY = TOP_PRIORITY - (64 << 8);
+
+/**
+ * An edge's candidates, without their foundation and component.
+ * @param {Edge} edge
+ * @param {number} priority That of UDP.
+ * @param {number} tcpPriority
+ */
+function linesOf({ address, ipv6, tcp_port }, priority, tcpPriority) {
+  const [host, port] = address.split(/:(?=\d+$)/);
+  const ips = [host.replace(/[[\]]/g, ""), ...(ipv6 ? [ipv6] : [])];
+  return ips.flatMap((ip) => [
+    `udp ${priority} ${ip} ${port} typ host`,
+    ...(tcp_port ? [`tcp ${tcpPriority} ${ip} ${tcp_port} typ host tcptype passive`] : []),
+  ]);
+}
+
+/**
+ * The candidates at the edges' own addresses, by which this package fails over. A credential that is not for pages may have
+ * floating addresses in their place.
+ * @param {Credential} credential
+ */
+function ownCandidates(credential) {
+  const { edges, ice } = credential;
+  if (candidatesOf(credential, edges).length === ice.candidates.length) return ice.candidates;
+  const priority = (/** @type {number} */ rank) => TOP_PRIORITY - (rank << 8);
+  const lines = edges.flatMap((edge, rank) => linesOf(edge, priority(rank), priority(edges.length + rank)));
+  return lines.map((line, n) => `candidate:${n + 1} 1 ${line}`);
+}
 
 /**
  * Adds the relays that an edge has `told` of to those that were `learned` before. Its word replaces that of an earlier edge.
@@ -110,20 +140,14 @@ export function learn(learned, told) {
  * @param {Credential} credential
  * @param {Edge[]} learned
  */
-export function withEdges({ edges, ice }, learned) {
+export function withEdges(credential, learned) {
+  const { edges, ice } = credential;
   const added = learned.filter((edge) => !edges.some(({ name }) => name === edge.name));
-  const lines = added.flatMap(({ address, ipv6, tcp_port }) => {
-    const [host, port] = address.split(/:(?=\d+$)/);
-    const ips = [host.replace(/[[\]]/g, ""), ...(ipv6 ? [ipv6] : [])];
-    return ips.flatMap((ip) => [
-      `udp ${LOW_PRIORITY} ${ip} ${port} typ host`,
-      ...(tcp_port ? [`tcp ${LOW_PRIORITY - 256} ${ip} ${tcp_port} typ host tcptype passive`] : []),
-    ]);
-  });
+  const lines = added.flatMap((edge) => linesOf(edge, LOW_PRIORITY, LOW_PRIORITY - 256));
   const all = [...edges, ...added];
   const rank = (/** @type {Edge} */ edge) => all.findIndex(({ id }) => id.site === edge.id.site);
   return {
     edges: added.length > 0 ? [...all].sort((a, b) => rank(a) - rank(b)) : all,
-    ice: { ...ice, candidates: [...ice.candidates, ...lines.map((line, n) => `candidate:n${n} 1 ${line}`)] },
+    ice: { ...ice, candidates: [...ownCandidates(credential), ...lines.map((line, n) => `candidate:n${n} 1 ${line}`)] },
   };
 }

@@ -1,7 +1,8 @@
 // The edits of a session description. See docs/use/webrtc.md.
 
 /** Firefox must nominate an edge, and then stays with it. Every other browser has libwebrtc. */
-export const IS_FIREFOX = /\bFirefox\//.test(globalThis.navigator?.userAgent ?? "");
+export const isFirefox = (userAgent = globalThis.navigator?.userAgent ?? "") => /\bFirefox\//.test(userAgent);
+export const IS_FIREFOX = isFirefox();
 
 const OWN_ICE = /^a=(candidate|end-of-candidates|ice-lite)/;
 
@@ -16,15 +17,16 @@ export const withoutCandidates = (/** @type {string} */ sdp) =>
  * Makes the edges the far end of the other party's description.
  * @param {string} sdp
  * @param {import("./credential.js").Credential["ice"]} ice
+ * @param {boolean} isForFirefox
  */
-export function throughEdges(sdp, { ufrag, pwd, candidates }) {
+export function throughEdges(sdp, { ufrag, pwd, candidates }, isForFirefox = IS_FIREFOX) {
   const lines = withoutCandidates(sdp)
     .split("\r\n")
     .flatMap((line) => {
       if (line.startsWith("a=ice-ufrag:")) return [`a=ice-ufrag:${ufrag}`];
       if (line.startsWith("a=ice-pwd:")) return [`a=ice-pwd:${pwd}`];
       // This makes it the controlling agent. It would take seconds to act on a role conflict.
-      if (line.startsWith("t=") && IS_FIREFOX) return [line, "a=ice-lite"];
+      if (line.startsWith("t=") && isForFirefox) return [line, "a=ice-lite"];
       // Firefox has its ICE parameters at the session's level, where candidates may not be.
       return line.startsWith("a=mid:") ? [line, ...candidates.map((it) => `a=${it}`)] : [line];
     });

@@ -1,6 +1,6 @@
 import { Call } from "./call.js";
 import { isForLibrary } from "./credential.js";
-import { throughEdges } from "./description.js";
+import { isFirefox, throughEdges } from "./description.js";
 import { SignalledCall } from "./signalled.js";
 
 export { lateFilter } from "./late.js";
@@ -72,8 +72,11 @@ export const joinServer = (credential, peerConnection, sendDescription) => new S
 /**
  * The other party's description, as a party without this package must set it. A backend can do this for an app that knows
  * nothing of Meshline.
- * @param {Pick<Credential, "ice">} credential That of the party which gets the description, or a sidecar's answer.
+ * @param {Pick<Credential, "ice" | "floating_candidates">} credential That of the party which gets the description, or a sidecar's answer.
  * @param {Description} description
+ * @param {string} [userAgent] That party's `User-Agent`, if it is a browser. Without it, Firefox can't answer a call.
  * @returns {Description}
  */
-export const descriptionFor = ({ ice }, { type, sdp }) => ({ type, sdp: throughEdges(sdp, ice) });
+export function descriptionFor({ ice, floating_candidates: candidates = ice.candidates }, { type, sdp }, userAgent) {
+  return { type, sdp: throughEdges(sdp, { ...ice, candidates }, isFirefox(userAgent)) };
+}

@@ -12,6 +12,7 @@ performance.now = () => now;
 
 const edges = [{ name: "london/0", id: { site: 0, index: 0 }, address: "192.0.2.1:7400", web: "wss://london-0.example.com" }];
 const ice = { ufrag: "u", pwd: "p", candidates: ["candidate:1 1 udp 1 192.0.2.1 7400 typ host"] };
+const FLOATING = ["candidate:1 1 udp 1 192.0.2.101 7400 typ host"];
 const TURN = [{ urls: ["turns:london-0.example.com:443?transport=tcp"], username: "1f:ada", credential: "secret" }];
 const OFFER = { type: "offer", sdp: "a=ice-ufrag:theirs\r\na=ice-pwd:theirs\r\na=mid:0\r\na=candidate:9 1 udp 1 10.0.0.1 1 typ host\r\n" };
 
@@ -37,7 +38,7 @@ class Connection extends EventTarget {
   }
 }
 
-function start(t, network, iceServers = TURN) {
+function start(t, network, iceServers = TURN, candidates = ice.candidates) {
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
   const [peer, errors] = [Object.assign(new Connection(), { network }), []];
   globalThis.WebSocket = class {
@@ -50,7 +51,7 @@ function start(t, network, iceServers = TURN) {
     }
     close() {}
   };
-  const call = join({ party: "b", token: "", edges, ice, iceServers }, peer, { sendDescription() {} });
+  const call = join({ party: "b", token: "", edges, ice: { ...ice, candidates }, iceServers }, peer, { sendDescription() {} });
   call.on("error", (error) => errors.push(error));
   t.after(() => call.hangUp());
   const run = async (ms) => {
@@ -126,4 +127,22 @@ test("a trickled candidate is ignored, and what is no description gives an error
 
 test("a description is edited for a party without the package", () => {
   assert.deepEqual(descriptionFor({ ice }, OFFER), { type: "offer", sdp: `a=ice-ufrag:u\r\na=ice-pwd:p\r\na=mid:0\r\na=${ice.candidates[0]}\r\n` });
+});
+
+test("a party with the package checks its edge's own address, though its credential has a floating one", async (t) => {
+  const { peer, call, run } = start(t, "open", TURN, FLOATING);
+  call.handle(OFFER);
+  await run(100);
+  assert.deepEqual(peer.remoteDescription.sdp.match(/udp \d+ \S+ \d+/g), ["udp 2130706431 192.0.2.1 7400"]);
+});
+
+test("a party without the package gets the floating address, though its credential is for pages", () => {
+  const { sdp } = descriptionFor({ ice, floating_candidates: FLOATING }, OFFER);
+  assert.deepEqual(sdp.match(/candidate:.*/g), FLOATING);
+});
+
+test("a backend has Firefox control ICE, and no other browser", () => {
+  const offer = { type: "offer", sdp: `t=0 0\r\n${OFFER.sdp}` };
+  const agents = ["Mozilla/5.0 Gecko/20100101 Firefox/140.0", "Mozilla/5.0 Chrome/140.0.0.0 Safari/537.36", undefined];
+  assert.deepEqual(agents.map((it) => descriptionFor({ ice }, offer, it).sdp.includes("a=ice-lite")), [true, false, false]);
 });

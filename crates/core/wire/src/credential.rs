@@ -32,6 +32,9 @@ pub struct Credential {
     /// The same edges and claims, for a stock WebRTC client.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ice: Option<IceCredential>,
+    /// For a party without `clients/js`, in place of the candidates in `ice`. Only a credential for pages has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub floating_candidates: Vec<String>,
     /// TURN servers, through which such a client reaches its edges if its network gives it no other way.
     #[serde(default, rename = "iceServers", skip_serializing_if = "Vec::is_empty")]
     pub ice_servers: Vec<IceServer>,
@@ -169,7 +172,8 @@ impl Issuer {
         claims.edges = edges.iter().map(|it| u16::from_be_bytes([it.id.site.0, it.id.index])).collect();
         let token = self.sign(&claims);
         let Claims { call, party, .. } = claims;
-        Credential { call, party, token, secret, edges, spares, ice: None, ice_servers: Vec::new() }
+        let (floating_candidates, ice_servers) = Default::default();
+        Credential { call, party, token, secret, edges, spares, ice: None, floating_candidates, ice_servers }
     }
 
     /// The signed TURN user name of `user`, on these `terms`.
@@ -206,6 +210,7 @@ mod tests {
             edges,
             spares: Vec::new(),
             ice: None,
+            floating_candidates: Vec::new(),
             ice_servers: Vec::new(),
         };
         let mut json = serde_json::to_value(&credential).unwrap();

@@ -90,7 +90,7 @@ impl TryFrom<String> for Floating {
 
 impl Credential {
     /// This credential with its ICE candidates for UDP at floating addresses. A site whose first edge has one, and `serves`
-    /// it, gets no other. Pages keep the edges' own addresses, by which `clients/js` fails over.
+    /// it, gets no other. Pages keep the edges' own addresses, by which `clients/js` fails over, and get the others beside.
     pub fn at_floating(mut self, directory: &Directory, serves: impl Fn(RelayId) -> bool) -> Self {
         if self.ice.is_none()
             || self.edges.iter().all(|it| directory.floating_for(it.id, CallId(0)).is_none())
@@ -104,8 +104,10 @@ impl Credential {
                 None => udp.extend(site.iter().map(|edge| (edge.address, edge.ipv6))),
             }
         }
-        if let Some(ice) = self.ice.as_mut().filter(|_| Claims::peek(&self.token).is_ok_and(|it| !it.pages)) {
-            ice.candidates = crate::ice::candidates(&udp, &self.edges);
+        let candidates = crate::ice::candidates(&udp, &self.edges);
+        match self.ice.as_mut().filter(|_| Claims::peek(&self.token).is_ok_and(|it| !it.pages)) {
+            Some(ice) => ice.candidates = candidates,
+            None => self.floating_candidates = candidates,
         }
         self
     }
@@ -281,6 +283,15 @@ mod tests {
         let (own, floating) = (places(true, true), places(false, true));
         assert_eq!((own.len(), &own), (4 + 2 + 4, &places(false, false)));
         assert_eq!((&floating[0], &floating[1..]), (&format!("udp {first}"), &own[4..]));
+
+        let [bare, page] = [false, true].map(|pages| {
+            let credential = issuer.first(credential.clone(), pages).with_ice(&IceKey(secret), &issuer);
+            credential.at_floating(&directory, |_| true)
+        });
+        assert_eq!(
+            (page.floating_candidates, bare.floating_candidates),
+            (bare.ice.unwrap().candidates, vec![])
+        );
     }
 
     #[test]
