@@ -79,6 +79,8 @@ test("one credential and one `join`", async (suite) => {
     const parties = await call(a(Phone, { way: "messages" }), a(Page, { way: "messages" }));
     await allHear(parties);
     await killEdge(t, parties, parties[0]);
+    // The first relay has the only mailbox, and nothing is acknowledged while that is down. Any other edge stays dead.
+    if (!fleet.relays[0].process) await fleet.recover();
     for (const [from, to] of [parties, parties.toReversed()]) {
       await from.ask("send", `from ${from.credential.party}`);
       assert.equal((await to.event("message")).body, `from ${from.credential.party}`);
