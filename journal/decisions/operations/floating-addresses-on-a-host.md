@@ -55,6 +55,25 @@ The same tester gave an heir a firewall that dropped its sibling's address. Noth
 
 A relay that is removed while it runs keeps its last directory. Its siblings stopped answering it, so as an heir it took a live address from its holder. It is now unfit as soon as it knows.
 
+## Another machine's address
+
+A tester mistyped an address, and the relay took a neighbour off the network. Now a relay that has no records of an address first asks the segment three times, as in RFC 5227. Relays know that question by a mark, and do not answer it.
+A router's answer does not count, since it may be proxy ARP. A takeover never asks: the 150 ms would be heard.
+The router's own address first made both relays of the site unfit, so that no sound address had an heir. Now only the bad address is barred.
+
+## At peak load
+
+These are three runs of `bench peak` in the lab on 32 quiet cores, with the first three rows side by side. ICE without floating addresses was run once, after them. **Every row missed its aim** of 99% usable, or 98% with video.
+
+| row, with `-floating` | calls admitted | by ICE, with none | usable of those hit, % | longest gap, ms | promise 4 |
+|---|---|---|---|---|---|
+| `two-crash-turn` | 464, 523, 521 | 658 | 96.4, 98, 83.2 | 185, 207, 200 | held |
+| `three-pause-turn` | 928, 929, 1,114 | 1,311 | 86.9, 99.2, 99.5 | 206, 163, 162 | broken twice |
+| `three-crash-turn-video` | 681, 683, 674 | 981 | 60, 37.8, 34.2 | 141, 160, 160 | broken in all |
+| `eight-crash-turn` | | | invalid: the machine waited 783 s for its host | | |
+
+Without floating addresses none of the calls hit would have gone on until its client restarted ICE. The causes of the misses were not traced. With video the gaps are short, so frames are lost to load and not to the move.
+
 ## Two parties at one address
 
 `turnutils_uclient` lost 1.38 s in some hand-overs and in no crash. The first guess was that it stalls on a stale nonce, but a trace showed that it kept sending.

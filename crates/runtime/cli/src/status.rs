@@ -51,7 +51,8 @@ impl Args {
             answers.iter().for_each(|(name, answer)| print_relay(name, answer, &all));
             println!("{ready} of {} relays are ready", answers.len());
         }
-        Ok(Exit::passed(is_whole && ready > 0 && ready == answers.len() && !is_a_cell_down(&all)))
+        let is_well = !is_a_cell_down(&all) && all.iter().all(|it| it.floating.problem.is_none());
+        Ok(Exit::passed(is_whole && ready > 0 && ready == answers.len() && is_well))
     }
 }
 

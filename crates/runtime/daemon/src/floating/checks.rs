@@ -60,8 +60,8 @@ pub(super) fn routers(settings: &Settings, link: &Link) -> Result<Vec<IpAddr>, P
     )
 }
 
-/// Checks the addresses that the directory gives this relay against its host, its `routers` and its configuration.
-pub(super) fn check_addresses(settings: &Settings, routers: &[IpAddr]) -> Result<(), Problem> {
+/// Checks that the relay's configuration can serve the addresses that the directory gives it, by these `routers`.
+pub(super) fn check_relay(settings: &Settings, routers: &[IpAddr]) -> Result<(), Problem> {
     let (config, addresses) = (&settings.config, floating_addresses(settings));
     let listeners = [("listen", config.listen)]
         .into_iter()
@@ -75,12 +75,6 @@ pub(super) fn check_addresses(settings: &Settings, routers: &[IpAddr]) -> Result
                 remedy,
             ));
         }
-        if crate::own_addresses().any(|it| it == address) || routers.contains(&address) {
-            return Err(Problem::new(
-                format!("{address} can't float, since this host or its router has it"),
-                "take it off the device, or give the relay a spare address",
-            ));
-        }
         if routers.iter().all(|it| it.is_ipv4() != address.is_ipv4()) {
             return Err(Problem::new(
                 format!("no router is known for the floating address {address}"),
@@ -90,4 +84,17 @@ pub(super) fn check_addresses(settings: &Settings, routers: &[IpAddr]) -> Result
     }
     let count = settings.listing.directory.floating_of(settings.id).len();
     config.turn.iter().try_for_each(|turn| crate::turn::check_floating(turn, count, settings.member().lanes))
+}
+
+/// Those addresses that are this host's or a router's, and what to say of them.
+pub(super) fn barred(settings: &Settings, routers: &[IpAddr]) -> (Vec<IpAddr>, Result<(), Problem>) {
+    let (mut barred, taken) = (floating_addresses(settings), Vec::from_iter(crate::own_addresses()));
+    barred.retain(|it| taken.contains(it) || routers.contains(it));
+    let outcome = barred.first().map_or(Ok(()), |address| {
+        Err(Problem::new(
+            format!("{address} can't float, since this host or its router has it"),
+            "take it off the device, or give the relay a spare address",
+        ))
+    });
+    (barred, outcome)
 }

@@ -6,11 +6,12 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use floating::{Addresses, Event, Lease, Role, Shard};
+use floating::{Addresses, Event, Lease, Role, Shard, Status};
 use net::{Bell, Heard, Macs, Waiter};
 use tracing::{info, warn};
 use wire::{Directory, Floating, Instant, RelayId, SiteId, Span};
 
+use super::conflicts::{Conflicts, Verdict};
 use super::feed::{News, ToLane};
 use super::hook::Hook;
 use super::link::Link;
@@ -75,6 +76,7 @@ pub(super) struct Driver {
     leases: BTreeMap<IpAddr, Lease>,
     listed: Arc<[Floating]>,
     wanted: Wanted,
+    pub conflicts: Conflicts,
     /// Why the kernel's tables are not as they should be.
     pub failure: Option<String>,
     pub failed_hooks: u64,
@@ -88,8 +90,8 @@ pub(super) fn siblings(directory: &Directory, site: SiteId) -> Vec<IpAddr> {
 
 impl Driver {
     pub fn new(addresses: Addresses, around: Surroundings, wanted: Wanted) -> Self {
-        let (macs, leases, listed, failure, failed_hooks) = Default::default();
-        Self { addresses, around, macs, leases, listed, wanted, failure, failed_hooks }
+        let (macs, leases, listed, conflicts, failure, failed_hooks) = Default::default();
+        Self { addresses, around, macs, leases, listed, wanted, conflicts, failure, failed_hooks }
     }
 
     pub fn run(mut self, orders: &Receiver<Order>) -> ! {
@@ -131,12 +133,17 @@ impl Driver {
             match heard {
                 Some(Heard::Datagram(datagram)) => self.addresses.handle_datagram(now, datagram),
                 Some(Heard::Question(question)) => {
-                    let sought = self.listed.iter().find(|it| it.ips().any(|ip| ip == question.target));
-                    if sought.is_some_and(|it| self.addresses.answers_arp(now, it.address)) {
+                    let sought =
+                        self.find(question.target).filter(|it| self.addresses.answers_arp(now, it.address));
+                    if sought.is_some_and(|it| self.verdict(now, it) == Verdict::Free) {
                         link.segment().inspect(|it| it.answer(&self.macs, &question));
                     }
                 }
-                Some(Heard::Nothing) => {}
+                // A router may answer for any address (proxy ARP).
+                Some(Heard::Owner(ip, mac)) if !self.macs.has_router(mac) => {
+                    self.find(ip).into_iter().for_each(|it| self.conflicts.note_answer(now, it, mac))
+                }
+                Some(_) => {}
                 None => return,
             }
         }
@@ -185,7 +192,38 @@ impl Driver {
         }
     }
 
+    fn find(&self, ip: IpAddr) -> Option<Floating> {
+        self.listed.iter().copied().find(|it| it.ips().any(|it| it == ip))
+    }
+
+    /// Whether an address may be claimed. The segment is not asked about one that a relay has served, or that a hook moves.
+    fn verdict(&self, now: Instant, floating: Floating) -> Verdict {
+        let is_ours = |it: &Status| it.floating == floating && matches!(it.role, Role::Holder | Role::Heir);
+        let is_on_segment = self.around.hook.is_none() && self.around.link.segment().is_some();
+        if self.conflicts.is_barred(floating) {
+            Verdict::Taken
+        } else if is_on_segment && !self.addresses.status(now).iter().any(is_ours) {
+            self.conflicts.verdict(now, floating)
+        } else {
+            Verdict::Free
+        }
+    }
+
+    /// Why it can't serve one of its addresses, or any.
+    pub fn problem(&self, now: Instant) -> Option<String> {
+        let failure = self.failure.as_ref().map(|it| format!("cannot serve floating addresses: {it}"));
+        failure.or_else(|| self.listed.iter().find_map(|&it| self.conflicts.problem(now, it)))
+    }
+
     fn claim(&mut self, now: Instant, floating: Floating) {
+        let verdict = self.verdict(now, floating);
+        if let (Verdict::Unknown, Some(segment)) = (verdict, self.around.link.segment()) {
+            self.conflicts.note_question(now, floating);
+            floating.ips().for_each(|ip| segment.inquire(&self.macs, ip));
+        }
+        if verdict != Verdict::Free {
+            return self.addresses.handle_claimed(now, floating.address);
+        }
         let Some(hook) = self.around.hook.clone() else {
             floating.ips().for_each(|ip| self.around.link.announce(&self.macs, ip));
             return self.addresses.handle_claimed(now, floating.address);
@@ -207,7 +245,8 @@ impl Driver {
     /// Tells the lanes and the kernel which addresses this relay may hold, and which it does.
     fn review(&mut self, now: Instant) {
         let all = self.addresses.status(now);
-        let listed: Arc<[_]> = all.iter().map(|it| it.floating).collect();
+        let listed: Arc<[_]> =
+            all.iter().map(|it| it.floating).filter(|&it| !self.conflicts.is_barred(it)).collect();
         if listed != self.listed {
             self.listed = listed;
             self.tell_all(&News::Listed(self.listed.clone()));

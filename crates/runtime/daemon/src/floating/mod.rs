@@ -3,12 +3,14 @@
 //! - `driver` is the thread that sends probes and claims, and `upkeep` the one that keeps the kernel's tables
 //! - `feed` joins the driver to the lanes, which serve the clients
 //! - `link` is its way to the routers
+//! - `conflicts` finds an address that is another machine's
 //! - `hook` runs the operator's program, where ARP does not move an address
 //!
 //! None of it runs until a directory gives the relay a floating address.
 
 mod checks;
 mod config;
+mod conflicts;
 mod driver;
 mod feed;
 mod hook;
@@ -59,6 +61,8 @@ pub(crate) struct Floats {
     running: OnceLock<Running>,
     /// Why the directory's addresses can't be served.
     problem: Mutex<Option<String>>,
+    /// That problem is the whole relay's, and not one address's.
+    is_unable: AtomicBool,
     /// Each of the relay's own addresses has lately had a holder.
     are_served: AtomicBool,
     /// The settings have changed.
@@ -76,17 +80,20 @@ impl Floats {
     /// Starts them if the directory gives this relay any, or has them follow a new directory.
     pub async fn apply(&self, node: &Node) -> Result<(), Problem> {
         let settings = node.settings();
+        if self.running.get().is_none() && !settings.member().floating.is_empty() {
+            self.running.set(start(node, &settings).await?).ok();
+        }
         let Some(Running { driver, routers, .. }) = self.running.get() else {
-            if !settings.member().floating.is_empty() {
-                self.running.set(start(node, &settings).await?).ok();
-            }
             return Ok(());
         };
-        let checked = checks::check_addresses(&settings, routers);
+        let (checked, (barred, bars)) =
+            (checks::check_relay(&settings, routers), checks::barred(&settings, routers));
+        self.is_unable.store(checked.is_err(), Relaxed);
+        driver.tell(|driver, _| driver.conflicts.barred = barred);
         let (me, listing) = (settings.id, settings.listing.clone());
         // The listing comes back, so that the driver never frees one.
         driver.ask(move |driver, now| (driver.follow(now, me, &listing.directory), listing)).await;
-        checked
+        checked.and(bars)
     }
 
     pub fn note_change(&self) {
@@ -128,19 +135,18 @@ impl Floats {
             (
                 it.addresses.status(now),
                 FloatingCounters::new(it.addresses.counters(), it.failed_hooks),
-                it.failure.clone(),
+                it.problem(now),
             )
         };
         let (all, counters, failure) = driver.ask(read).await?;
         let addresses =
             all.into_iter().map(|it| AddressReport::new(it, settings.id, &settings.listing.directory));
-        let failure = failure.map(|it| format!("cannot serve floating addresses: {it}"));
         Some(FloatingReport { addresses: addresses.collect(), problem: problem.or(failure), counters })
     }
 
     /// Whether clients can be sent to the relay's addresses.
     pub fn are_served(&self) -> bool {
-        self.are_served.load(Relaxed) && !self.has_problem()
+        self.are_served.load(Relaxed)
     }
 
     /// Whether the directory gives the relay addresses that it can't serve.
@@ -198,7 +204,7 @@ async fn follow_fitness(node: &Node, driver: &Remote) {
             && lanes[0].1
             && !node.is_stopping()
             && !is_removed(node)
-            && !node.floats.has_problem();
+            && !node.floats.is_unable.load(Relaxed);
         let review = move |driver: &mut Driver, now| {
             driver.addresses.set_fit(is_fit && driver.failure.is_none());
             driver.addresses.status(now)
@@ -218,13 +224,11 @@ async fn start(node: &Node, settings: &Settings) -> Result<Running, Problem> {
     let link = Arc::new(checks::open_link(settings)?);
     let segment = link.segment().cloned();
     let routers = checks::routers(settings, &link)?;
-    checks::check_addresses(settings, &routers)?;
+    checks::check_relay(settings, &routers)?;
     let hook = settings.config.floating.hook.as_ref();
     let hook = hook.map(|it| Hook::new(it, checks::own_addresses(settings))).transpose()?;
     let refused = |error| Problem::new(format!("cannot set up floating addresses: {error}"), RIGHTS);
-    let addresses = checks::floating_addresses(settings);
-    let wanted =
-        Wanted { addresses, held: Vec::new(), siblings: driver::siblings(directory, settings.id.site) };
+    let wanted = Wanted { siblings: driver::siblings(directory, settings.id.site), ..Wanted::default() };
     segment.iter().try_for_each(|it| wanted.apply(it)).map_err(refused)?;
 
     let ((remote, orders), mut lanes) = (Remote::new().map_err(Problem::exhausted)?, Vec::new());

@@ -14,12 +14,15 @@ const REPLY: u8 = 2;
 /// The protocol number of ICMPv6, two of its types, and an advertisement's flags.
 pub const ICMPV6: u8 = 58;
 pub const SOLICITATION: u8 = 135;
-const ADVERTISEMENT: u8 = 136;
+pub const ADVERTISEMENT: u8 = 136;
 const SOLICITED: u8 = 0x40;
 const OVERRIDE: u8 = 0x20;
 
 /// A packet with this hop limit has passed no router.
 const ON_LINK: u8 = 255;
+
+/// Marks an [`inquiry`], which no relay answers: as ARP's target MAC address, and as a solicitation's nonce (RFC 3971).
+const MARK: [u8; 6] = *b"meshln";
 
 const BROADCAST: Mac = [0xff; 6];
 const ALL_NODES: (Mac, Ipv6Addr) = ([0x33, 0x33, 0, 0, 0, 1], Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1));
@@ -33,11 +36,8 @@ pub struct Question {
 }
 
 impl Question {
-    /// The question in a frame. Another host's announcement is none.
+    /// The question in a frame. Another host's announcement is none, nor is a relay's [`inquiry`].
     pub(super) fn parse(frame: &[u8]) -> Option<Self> {
-        fn field<const N: usize>(bytes: &[u8], at: usize) -> Option<[u8; N]> {
-            bytes.get(at..)?.first_chunk().copied()
-        }
         let (ethertype, packet) = (u16::from_be_bytes(field(frame, 12)?), &frame[ETHERNET..]);
         let question = if ethertype == ARP && field(packet, 0)? == ARP_START && *packet.get(7)? == REQUEST {
             let asker = (field(packet, 8)?, field::<4>(packet, 14)?.into());
@@ -51,7 +51,8 @@ impl Question {
         } else {
             return None;
         };
-        (question.target != question.asker.1).then_some(question)
+        let is_marked = field(packet, if ethertype == ARP { 18 } else { 66 }) == Some(MARK);
+        (question.target != question.asker.1 && !is_marked).then_some(question)
     }
 
     /// The frame that says that the target is at this `mac`.
@@ -79,17 +80,68 @@ pub fn solicited_node(ip: Ipv6Addr) -> Ipv6Addr {
     Ipv6Addr::new(0xff02, 0, 0, 0, 0, 1, 0xff00, 0) | Ipv6Addr::from_bits(ip.to_bits() & 0xff_ffff)
 }
 
+/// Asks whether a machine other than a relay has an `address`. This host has this `mac`, and its `own` address in that family.
+pub fn inquiry(mac: Mac, own: IpAddr, address: IpAddr) -> Vec<u8> {
+    /// The options "source link-layer address" and "nonce", each with its length in units of 8 bytes.
+    const SOURCES_MAC: [u8; 2] = [1, 1];
+    const NONCE: [u8; 2] = [14, 1];
+    match (own, address) {
+        (IpAddr::V6(own), IpAddr::V6(ip)) => {
+            let message =
+                [&[SOLICITATION, 0, 0, 0, 0, 0, 0, 0][..], &ip.octets(), &NONCE, &MARK, &SOURCES_MAC, &mac];
+            let [.., a, b, c] = ip.octets();
+            icmpv6(message.concat(), (mac, own), ([0x33, 0x33, 0xff, a, b, c], solicited_node(ip)))
+        }
+        (_, IpAddr::V4(ip)) => {
+            let mut frame = arp(REQUEST, (mac, Ipv4Addr::UNSPECIFIED), (BROADCAST, ip));
+            frame[ETHERNET + 18..][..MARK.len()].copy_from_slice(&MARK);
+            frame
+        }
+        _ => unreachable!("its own address is of the same family"),
+    }
+}
+
+/// The address and the machine, if a `frame` may be the answer to an [`inquiry`].
+pub fn owner(frame: &[u8]) -> Option<(IpAddr, Mac)> {
+    let (ethertype, packet) = (u16::from_be_bytes(field(frame, 12)?), &frame[ETHERNET..]);
+    if ethertype == ARP
+        && field(packet, 0)? == ARP_START
+        && *packet.get(7)? == REPLY
+        && field(packet, 24)? == [0; 4]
+    {
+        Some((field::<4>(packet, 14)?.into(), field(packet, 8)?))
+    } else if ethertype == IPV6.ethertype
+        && field(packet, 6)? == [ICMPV6, ON_LINK]
+        && field(packet, 40)? == [ADVERTISEMENT, 0]
+        && packet.get(44)? & SOLICITED != 0
+    {
+        Some((field::<16>(packet, 48)?.into(), field(frame, 6)?))
+    } else {
+        None
+    }
+}
+
+fn field<const N: usize>(bytes: &[u8], at: usize) -> Option<[u8; N]> {
+    bytes.get(at..)?.first_chunk().copied()
+}
+
 fn arp(operation: u8, (mac, ip): (Mac, Ipv4Addr), (to_mac, to): (Mac, Ipv4Addr)) -> Vec<u8> {
     let target = if operation == REQUEST { [0; 6] } else { to_mac };
     let header = [&to_mac[..], &mac, &ARP.to_be_bytes(), &ARP_START, &[operation]].concat();
     [&header[..], &mac, &ip.octets(), &target, &to.octets()].concat()
 }
 
-fn advertisement(flags: u8, (mac, ip): (Mac, Ipv6Addr), (to_mac, to): (Mac, Ipv6Addr)) -> Vec<u8> {
-    /// The type of the option "target link-layer address", and its length in units of 8 bytes.
+fn advertisement(flags: u8, (mac, ip): (Mac, Ipv6Addr), to: (Mac, Ipv6Addr)) -> Vec<u8> {
+    /// The option "target link-layer address", with its length in units of 8 bytes.
     const TARGETS_MAC: [u8; 2] = [2, 1];
-    let mut message =
-        [&[ADVERTISEMENT, 0, 0, 0, flags, 0, 0, 0][..], &ip.octets(), &TARGETS_MAC, &mac].concat();
+    icmpv6(
+        [&[ADVERTISEMENT, 0, 0, 0, flags, 0, 0, 0][..], &ip.octets(), &TARGETS_MAC, &mac].concat(),
+        (mac, ip),
+        to,
+    )
+}
+
+fn icmpv6(mut message: Vec<u8>, (mac, ip): (Mac, Ipv6Addr), (to_mac, to): (Mac, Ipv6Addr)) -> Vec<u8> {
     let (ends, length) = ([ip.octets(), to.octets()].concat(), message.len() as u8);
     let checksum = !fold(sum(&ends) + sum(&[0, length, 0, ICMPV6]) + sum(&message));
     message[2..4].copy_from_slice(&checksum.to_ne_bytes());
@@ -118,6 +170,11 @@ mod tests {
                 [question.answer(mac), announcement(mac, sought)].map(|it| Question::parse(&it)),
                 [None; 2]
             );
+            assert_eq!(
+                (Question::parse(&inquiry(mac, question.asker.1, sought)), owner(&announcement(mac, sought))),
+                (None, None)
+            );
+            assert!((0..frame.len()).all(|length| owner(&question.answer(mac)[..length]).is_none()));
             for bit in 0..frame.len() * 8 {
                 frame[bit / 8] ^= 1 << (bit % 8);
                 assert!(Question::parse(&frame).is_none_or(|it| it.answer(mac)[6..12] == mac));

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use libc::{BPF_ABS, BPF_B, BPF_H, BPF_JA, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W};
 use socket2::SockFilter;
 
-use super::discovery::{ARP, ICMPV6, SOLICITATION};
+use super::discovery::{ADVERTISEMENT, ARP, ICMPV6, SOLICITATION};
 use crate::frame::{ETHERTYPE, IPV4, IPV6, UDP, Version};
 
 const DROP: SockFilter = SockFilter::new(BPF_RET as _, 0, 0, 0);
@@ -15,7 +15,7 @@ pub fn nothing() -> [SockFilter; 1] {
     [DROP]
 }
 
-/// Accepts ARP, neighbour solicitations, and UDP for this `port` from these `sources`.
+/// Accepts ARP, neighbour discovery, and UDP for this `port` from these `sources`.
 pub fn for_port(port: u16, sources: &[IpAddr]) -> Vec<SockFilter> {
     let ancillary = |field| load(BPF_W, (libc::SKF_AD_OFF + field) as usize);
     let mut code = vec![ancillary(libc::SKF_AD_PKTTYPE)];
@@ -30,7 +30,10 @@ pub fn for_port(port: u16, sources: &[IpAddr]) -> Vec<SockFilter> {
         of_version.extend(if_equal(UDP.into(), udp(version, port, sources)));
         if version == IPV6 {
             let mut icmp = vec![load(BPF_B, IPV6.udp)];
-            icmp.extend(if_equal(SOLICITATION.into(), vec![ACCEPT]).chain([DROP]));
+            icmp.extend(
+                [SOLICITATION, ADVERTISEMENT].into_iter().flat_map(|it| if_equal(it.into(), vec![ACCEPT])),
+            );
+            icmp.push(DROP);
             of_version.extend(if_equal(ICMPV6.into(), icmp));
         }
         of_version.push(DROP);

@@ -52,6 +52,11 @@ impl Macs {
     pub fn routers(&self) -> usize {
         self.routers.len()
     }
+
+    /// Whether one of them has this `mac`.
+    pub fn has_router(&self, mac: Mac) -> bool {
+        self.routers.values().any(|&it| it == mac)
+    }
 }
 
 /// What a frame has brought.
@@ -60,7 +65,9 @@ pub enum Heard<'a> {
     Datagram(&'a [u8]),
     /// A neighbour asks who has an address.
     Question(Question),
-    /// Neither.
+    /// The machine with this MAC address says that an address is its own.
+    Owner(IpAddr, Mac),
+    /// None of those.
     Nothing,
 }
 
@@ -145,6 +152,11 @@ impl Segment {
         self.write(&discovery::announcement(macs.own, address));
     }
 
+    /// Asks whether a machine other than a relay has an `address`.
+    pub fn inquire(&self, macs: &Macs, address: IpAddr) {
+        self.source_for(address).inspect(|&own| self.write(&discovery::inquiry(macs.own, own, address)));
+    }
+
     /// Tells one who has asked that the address is at this host.
     pub fn answer(&self, macs: &Macs, question: &Question) {
         self.write(&question.answer(macs.own));
@@ -158,7 +170,7 @@ impl Segment {
             Some(question) => Heard::Question(question),
             None if frame::is_udp(bytes) => frame::parse(bytes, self.device.index)
                 .map_or(Heard::Nothing, |(_, payload)| Heard::Datagram(&bytes[payload])),
-            None => Heard::Nothing,
+            None => discovery::owner(bytes).map_or(Heard::Nothing, |(ip, mac)| Heard::Owner(ip, mac)),
         })
     }
 
