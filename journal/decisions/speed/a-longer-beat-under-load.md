@@ -61,20 +61,20 @@ So the guess that a lane could simply hurry when it is in trouble was wrong. On 
 
 A steady 1.4 ms passed that test, but not these, each on its one seed:
 
-| test | limit | with 1.4 ms |
-|---|---|---|
-| `busy_neighbours_take_a_full_sites_parties_over_in_200_ms` | a median gap under 200 ms | 208 |
-| `they_are_heard_within_the_second_though_the_siblings_are_starved_just_then` | no gap of 1,000 ms | 1,082 |
-| `a_failure_that_the_survivors_have_just_enough_time_for_goes_unheard` | all 130 calls usable | 129 |
+| test | limit | with 1.4 ms | with today's beat, its 40 datagrams scaled to the host |
+|---|---|---|---|
+| `busy_neighbours_take_a_full_sites_parties_over_in_200_ms` | a median gap under 200 ms | **208** | passes |
+| `they_are_heard_within_the_second_though_the_siblings_are_starved_just_then` | no gap of 1,000 ms | **1,082** | **1,020** |
+| `a_failure_that_the_survivors_have_just_enough_time_for_goes_unheard` | all 130 calls usable | **129** | passes |
 
 ## The choice
 
 Calls that stay usable through a failure come before calls for each core, so the beat stays as it is. To change only the daemon would have passed every test, but only because the simulator has no beat.
 
-**That is itself a finding.** Real lanes do have one, of 0.5 to 1.4 ms, so these three tests are passed by a model that is a little quicker than the product. It was not tried whether they hold with today's beat.
+**That is itself a finding.** Real lanes do have one, of 0.5 to 1.4 ms, so the second test is passed only by a model that is a little quicker than the product.
 
 ## What is next
 
-1. Give the model today's beat, with its 40 datagrams scaled by `host_scale`. Judge those tests by their rates over many seeds, and mend what fails.
+1. Give the model today's beat. Judge those tests by their rates over many seeds, and mend what fails.
 2. Pay for a longer beat, perhaps by shedding video from a backlog of 80 ms and not 90, and by having no beat while bids are out.
 3. A failover's chores are done 16 in a turn, so their timer must not wait for a longer beat. "Do a failover's chores at their own pace, and not at the beat's" has that.
