@@ -44,6 +44,9 @@ export class Tap {
   /** @type {Map<string, import("node:dgram").Socket>} The outside socket for each of the party's. */
   #outers = new Map();
 
+  /** @type {number[]} By how many ms the way back from each candidate is longer. */
+  detours = [];
+
   /** @param {string} [profile] That of its last mile. */
   constructor(profile) {
     this.#lastMile = new LastMile(profile);
@@ -70,7 +73,8 @@ export class Tap {
     const inner = createSocket("udp4");
     inner.on("message", (packet, party) => {
       const source = `${party.address}:${party.port}`;
-      const answer = (packet) => this.#lastMile.carry("down", () => (this.#noteDown(packet), inner.send(packet, party.port, party.address)));
+      const deliver = (packet) => this.#lastMile.carry("down", () => (this.#noteDown(packet), inner.send(packet, party.port, party.address)));
+      const answer = (packet) => (this.detours[index] ? setTimeout(deliver, this.detours[index], packet) : deliver(packet));
       this.#noteUp(packet, index, source);
       this.#lastMile.carry("up", () => {
         const key = `${index} ${source}`;

@@ -21,6 +21,7 @@ const DEFAULTS = {
   "video-kbps": "1500", // the tokens' limit
   "last-miles": "", // A's and B's, as in "lte,wifi"
   "loss-percent": "10", // of a lossy edge
+  "detour-ms": "0", // by which the site that the backend has guessed is farther from party A than it should be
   "age-s": "60",
   trials: "20",
   "down-s": "3",
@@ -58,9 +59,11 @@ async function place(stack, number) {
   await lab("call", "--from", given.from, "--to", given.to, ...(video ? ["--video-kbps", given["video-kbps"]] : []), ...files);
   const credentials = files.map((file) => JSON.parse(readFileSync(file)));
   const taps = [0, 1].map((party) => new Tap(given["last-miles"].split(",")[party]));
+  taps[0].detours = credentials[0].edges.map(({ name }) => (name.startsWith(given.from) ? Number(given["detour-ms"]) : 0));
+  const began = performance.now();
   const ice = await Promise.all(taps.map((tap, party) => tap.front(credentials[party].ice)));
   const read = await stack.connect({ ice, offerer: number % 2, video, isGuided: given["last-miles"] !== "" });
-  return { taps, read, role: number % 2 ? "answerer" : "offerer", edge: () => credentials[0].edges[taps[0].edge]?.name };
+  return { taps, read, began, role: number % 2 ? "answerer" : "offerer", edge: () => credentials[0].edges[taps[0].edge]?.name };
 }
 
 /** One of the ICE agents' counters, summed over the relays that answer. */
@@ -150,6 +153,23 @@ const TRIALS = {
     for (const { name } of cluster().relays) {
       const felt = await observe(calls, () => fault("drain", name).then(() => sleep(downS * 1000 + 1000)).then(() => recovery(calls)));
       report({ kind: "restart", target: name, ...felt });
+    }
+  },
+  /** Where each party A has got to since its call began, and what that has cost. */
+  async placement(calls) {
+    for (const { taps, read, began, edge } of calls) {
+      const [{ checks, moves }, parties] = [taps[0], await read()];
+      const since = (at) => Math.round(at - checks[0].at);
+      report({
+        kind: "placement",
+        edge: edge(),
+        moves,
+        first_checks_ms: Array.from({ length: taps[0].candidates }, (_, at) => since(checks.find(({ index }) => index === at)?.at)),
+        first_audio_ms: taps.map(({ audio }) => Math.round(audio[0] - began)),
+        gap_ms: taps.map(({ audio }) => longestGap(audio, audio[0], performance.now())),
+        audio_lost: parties.map((party) => party.audio?.packetsLost),
+        repeats: taps.map((tap) => tap.repeats),
+      });
     }
   },
   /** How often the stack checks, for comparison with the simulator's model of it. */
