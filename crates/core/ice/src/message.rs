@@ -24,8 +24,11 @@ pub enum Message {
         #[serde(default)]
         ports: Vec<u16>,
         /// Its RTT to that address.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[serde(default)]
         round_trip: Option<Span>,
+        /// The author is nearly full, and so has little time for a dark site's parties.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_busy: bool,
     },
     /// Who the party's edge is.
     Lead {

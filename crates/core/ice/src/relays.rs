@@ -24,7 +24,10 @@ impl Agent {
     /// Takes a message from another relay's agent.
     pub fn handle_message(&mut self, now: Instant, from: RelayId, message: Message) {
         match message {
-            Message::Offer { leg, is_able, heard_at, ports, round_trip } => {
+            Message::Offer { leg, is_able, heard_at, ports, round_trip, is_busy } => {
+                if is_busy {
+                    self.shared.busy.note(now, from);
+                }
                 self.with(self.sessions.of(leg), |it, _| it.media.floor.repeat_to(from));
                 self.with(self.sessions.of(leg), |it, shared| {
                     it.on_offer(now, shared, from, is_able, (heard_at, &ports, round_trip))

@@ -51,6 +51,8 @@ impl Session {
             (self.election.lead.as_ref().map(|lead| lead.edge), self.election.unanswered_offers);
         if self.is_unanswered(shared) {
             if edge.is_none() && shared.me.site == self.claims.homes[0] {
+                // One whose answer reached the party first may have become its edge since, and know of no other candidate.
+                self.send_offer(now, shared, self.election.offers.iter().map(|it| it.from).collect());
                 // The call is new. If the bid fails, the party's next check starts the next round.
                 self.election.unanswered_offers = 0;
                 return self.bid(now, shared);
@@ -80,8 +82,14 @@ impl Session {
         let ports = heard_at.into_iter().flat_map(|address| self.paths.usable_ports(now, address)).collect();
         let round_trip =
             self.paths.peek_best(now).filter(|it| Some(it.ip()) == heard_at).map(Path::round_trip);
-        let offer =
-            Message::Offer { leg: self.leg(), is_able: self.is_able(now), heard_at, ports, round_trip };
+        let offer = Message::Offer {
+            leg: self.leg(),
+            is_able: self.is_able(now),
+            heard_at,
+            ports,
+            round_trip,
+            is_busy: shared.busy.is_own,
+        };
         addressees.into_iter().filter(|&to| to != me).for_each(|to| shared.tell(to, offer.clone()));
     }
 

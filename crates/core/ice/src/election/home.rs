@@ -54,9 +54,11 @@ impl Session {
     }
 
     /// The RTT in an `offer`, if it is to the address that the party uses. Another network of the party's, or an observer,
-    /// would have another.
+    /// would have another. Some NATs show each relay another address, so any will do if the party has never changed its own.
     fn measured_by(&self, offer: &Offer) -> Option<Span> {
-        offer.round_trip.filter(|_| offer.heard_at == self.paths.source_ip() && !self.would_keep_from(offer))
+        let is_same = |it: &Offer| it.heard_at == self.paths.source_ip();
+        let varies = || self.paths.has_kept_its_address() && !self.election.offers.iter().any(is_same);
+        offer.round_trip.filter(|_| (is_same(offer) || varies()) && !self.would_keep_from(offer))
     }
 
     /// Tells the relay if the party's home has changed.

@@ -292,6 +292,11 @@ impl Paths {
         self.source.map(|(address, _)| address.ip().to_canonical())
     }
 
+    /// Whether the party has sent media, and all of it from one IP address.
+    pub fn has_kept_its_address(&self) -> bool {
+        self.source_ip().is_some_and(|ip| self.all.iter().all(|it| it.is_unused() || it.ip() == ip))
+    }
+
     /// When the party's media last came, or else zero.
     pub fn last_media(&self) -> Instant {
         self.source.map_or(Instant(0), |(_, at)| at)

@@ -41,7 +41,10 @@ impl Session {
         datagram: Vec<u8>,
     ) {
         if matches!(self.first_answer, FirstAnswer::Unasked) && self.follows_media && !self.is_sidecar {
-            let answer = Answer { to, datagram, due: arrived + self.first_wait(shared), is_repeat: false };
+            // After a role conflict Chromium checks all the others before it comes back, and so needs no wait.
+            let wait = self.first_wait(shared);
+            let answer =
+                Answer { to, datagram, due: (arrived + wait).min(self.wanted + wait * 2), is_repeat: false };
             self.first_answer = FirstAnswer::Held(answer.into());
             self.release_answer(now, shared);
         } else {

@@ -64,6 +64,7 @@ pub struct Shared {
     /// How long its input waits, while it is short of CPU time. Echoes are then late by its own fault, and challenges
     /// would add to its work.
     pub backlog: Option<Span>,
+    pub busy: crate::election::Busy,
     /// The RTT to each site at which a party has candidates.
     pub round_trips: BTreeMap<SiteId, Span>,
     pub actions: VecDeque<Action>,

@@ -138,3 +138,46 @@ fn a_call_whose_site_goes_dark_as_it_connects_goes_on() {
     let gap = longest_gap(&mut world, &[parties]);
     assert!(gap < Span::from_secs(1), "{gap:?}");
 }
+
+#[test]
+fn a_dark_sites_parties_go_to_the_neighbour_that_has_time() {
+    for (busy, site) in [([0.1, 0.1], 1), ([0.6, 0.1], 2), ([0.6, 0.6], 1)] {
+        let mut directory = directory(&[3, 3, 3, 3], 100.0);
+        // From site 1, the first is 10 ms away and the second 25.
+        directory.sites.get_mut(&SiteId(1)).unwrap().neighbours = vec![SiteId(2), SiteId(3)];
+        let mut world = World::new(directory);
+        let calls = [(); 3].map(|()| world.mint_ice(VideoRate::NONE, [1, 1]).map(|it| world.browse(&it)));
+        for _ in 0..60 {
+            for (site, share) in [2, 3].into_iter().zip(busy) {
+                relays_at(&world, site).into_iter().for_each(|it| world.relay(it).note_busy(share));
+            }
+            world.run(ms(250));
+        }
+        relays_at(&world, 1).into_iter().for_each(|it| world.kill(address(it)));
+        world.run(Span::from_secs(1));
+        assert!(
+            calls.as_flattened().iter().all(|&it| edge_of(&mut world, it).site.0 == 1 + site),
+            "{busy:?}"
+        );
+    }
+}
+
+/// The first candidate's answers are lost, or the second is of an earlier version and answers at once. The first used to take
+/// the party from the second with no ticket.
+#[test]
+fn a_call_connects_if_the_second_candidates_answer_comes_first() {
+    for delay in (0..40).step_by(4).map(ms) {
+        let mut world = World::new(directory(&[2, 2], 100.0));
+        let credentials = world.mint_ice(VideoRate::NONE, [0, 1]);
+        let parties = credentials.each_ref().map(|it| world.browse(it));
+        for relay in credentials[1].edges.iter().map(|it| it.address) {
+            world.slow_paths.extend([[relay, parties[1]], [parties[1], relay]].map(|way| (way, delay)));
+        }
+        // A challenge gets through, and an answer does not.
+        world.narrow_paths.insert([credentials[1].edges[0].address, parties[1]], 40);
+        world.run(ms(400));
+        world.narrow_paths.clear();
+        world.run(Span::from_secs(4));
+        assert!(parties.iter().all(|&it| world.browser(it).heard[0] > 0), "{delay:?}");
+    }
+}
