@@ -19,7 +19,11 @@ That is 208 ms after its first check with four candidates at home, and 64 ms wit
 The answer is sent again 48 ms later. In one pinned world a standby's was lost, and the party could not follow that standby until its next check, 2.2 s later.
 
 **Cost.** The simulator's browser now connects sooner, since it no longer waits 480 ms for a successor: the median set-up in `dark-hub.toml` fell from 611 to 314 ms.
-A browser that goes on checking quickly after its first answer gains less, and can lose up to 0.1 s.
+Real Chromium goes on checking every 60 ms after its first answer, and so never had this bug. The first version of the fix cost it 0.3 s: its first audio came after 1,270 ms, against 970 (medians of 12 calls, on a busy machine).
+An offerer's first check meets a role conflict, and it comes back only after all the other candidates, when the wait had still to begin. The wait now ends at twice its length after the first check of any kind. Six calls then took 810 ms, against 945.
+
+**A relay of an earlier version answers at once.** In a lab with both versions, 5 calls of 50 stuck in their handshake. The second candidate had become the edge, and the first then took the party from it with no ticket.
+A lost answer could always do that. The first now asks the candidates that have offered themselves once more, before it bids. Why an edge that wins so is never admitted was not traced.
 
 **What it uncovered.** A party that had waited for the other could now begin its media a few milliseconds after its admission. Its first frame was dated by its last echo, 480 ms before, and was dropped as late
 (two seeds of 300 in the WebRTC sweep). The edge now challenges it as it is admitted.

@@ -42,6 +42,8 @@ Each scenario depends on only one of the two changes. Lyon was not among the sit
 
 The edge first compared an offer with the least RTT of the party's present path. A party whose NAT had changed its port has a new path, whose first echoes may be slow, and it was moved to another site for that. The edge now takes the least of all paths to that IP address.
 
+Offers counted only if they had heard the party at the edge's own IP address. The first trial with Chromium then moved nobody, since the lab shows each relay another address, as some NATs do. Such offers now count, if the party has never changed its address.
+
 ## What is left
 
 - A party at the third site of its credential has one candidate there, and so no standby.
