@@ -106,3 +106,9 @@ So the failures were not halved. With the margin as it is, that would take mendi
 ## At `6112b41e`
 
 Of 600 fresh seeds from 98,400,000, 8 failed in the first sweep, 5 in the second, and 61 with WebRTC. `cc437d93` failed 8, 8 and 48 of 600 others. So the aim of half as many is missed. These were not traced.
+
+## With browsers that move between sites
+
+Of 300 fresh WebRTC seeds from 99,200,000, 39 failed before [those changes](../decisions/clients/moving-a-browser-between-sites.md), and 39 with an early version of them. None delivered a packet late or twice.
+
+The two largest causes are as above, and neither is mended. Seeds 112, 166, 221, 237, 268 and 280 were traced to the margins on a path of 280 ms or more. The second is a congested link with no way round.

@@ -11,7 +11,9 @@ A later successor allows for the time that the first one's news takes.
 
 **Cost.** Two lost pings in a row now cause a challenge to each party that is watched. None is moved sooner than before from an edge that is near.
 
-**What is left.** The failover takes 300 ms and two round trips to that site. So it takes over a second if that is 350 ms away and back, or somewhat less with a slow or lossy last mile.
+[One watcher for each site](../../decisions/failover/one-watcher-for-each-site.md) has since replaced those pings, which gains most where the next site is near.
+
+**What is left.** The failover still takes several round trips to that site. So it takes over a second if that is about 350 ms away and back, or somewhat less with a slow or lossy last mile.
 Only a standby that already gets the party's media would be quicker, and a stock client sends to one candidate. Give each site two relays.
 Two distant sites can also take a party at once. If the call is late from the one that wins, that hands it on only when its relay advises so, a second later
 (seed 73003020; `known_issue_a_browser_whose_only_relay_fails_is_taken_to_a_site_that_is_too_far` in `crates/testing/sim/tests/recovery`).

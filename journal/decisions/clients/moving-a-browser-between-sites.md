@@ -38,14 +38,25 @@ Going home, a drain, SIGTERM and an overfull edge now all use that one question.
 
 Each scenario depends on only one of the two changes. Lyon was not among the sites that those credentials name, so the parties went to Barcelona or Paris, and their media crosses two links where it crossed one.
 
+On five fresh seeds each, every call of both scenarios stayed usable. In three of the drain's, all 870 calls fitted, so those did not show a full site.
+Both also pass on real processes, with 70 and 93 calls, on a busy machine. In 300 seeds of the WebRTC sweep, an early version admitted 9,805 calls where 9,712 were before.
+
+With Chromium, three of four misplaced calls moved from London to Paris. No packet was lost or came twice, and the longest gap was 34 ms.
+
 ## What we got wrong
 
 The edge first compared an offer with the least RTT of the party's present path. A party whose NAT had changed its port has a new path, whose first echoes may be slow, and it was moved to another site for that. The edge now takes the least of all paths to that IP address.
 
 Offers counted only if they had heard the party at the edge's own IP address. The first trial with Chromium then moved nobody, since the lab shows each relay another address, as some NATs do. Such offers now count, if the party has never changed its address.
 
+Two more faults showed only outside the simulator:
+
+- The first answer to a check is held for the first candidate. Chromium may begin with a conflict of roles, and then checks again. That check was held too, and first audio took 1,270 ms. It now takes 810, and took 945 at `6a4c57e6`.
+- Beside relays of `6a4c57e6`, 5 calls of 50 never connected. The party had chosen the second candidate, which bid for it before it had offered again. It now offers first.
+
 ## What is left
 
+- One answering Chromium of those four did not move. That was not traced.
 - A party at the third site of its credential has one candidate there, and so no standby.
 - A site that the credential does not name can't be measured.
 - Until its candidates have measured it, which takes one to three seconds, no link knows of a misplaced party.

@@ -24,10 +24,10 @@ Candidates work each other out from the directory. If that has changed since the
 |---|---|
 | a call begins | the candidate that gets the first DTLS packet; or the first in the list, after 150 ms without word of an edge, or up to 450 if one of the call's sites is far away |
 | the edge is killed, paused, cut off or loses packets | the standby, which probes its trunk to the edge every 20 ms; 150 ms later, the next sibling. A relay that has lost two siblings at once waits 450 ms |
-| its whole site is lost | a candidate at the next site, or the one that the relay advises, once four pings 75 ms apart go unanswered while the party does answer. The party goes home a second after a relay there has heard it again, if it [has a place there](../../../docs/design/routing.md#what-is-surely-free); at once if its call is late |
+| its whole site is lost | a candidate at the next site, or the one that the relay advises, once [its site's watcher](../failover/one-watcher-for-each-site.md) has found it dark and the party answers. The party goes home a second after a relay there has heard it again, if it [has a place there](../../../docs/design/routing.md#what-is-surely-free); at once if its call is late |
 | only the path to the edge fails | a sibling, which the edge asks when its challenges to a silent party are 250 ms overdue, or three in a row to one that still sends; 200 ms later, a candidate at each other site |
 | the edge restarts before it is missed | the standby, as soon as its trunk shows the restart |
-| the edge drains, or has more than its share | the successor that it asks. The old edge carries the party's media until it has moved, so nothing is lost. After 0.3 s that is best effort, as it is at once after any other move. It ends after 8 s, or a pause of 0.9 s |
+| the edge drains, or has more than its share | a successor that [has room](moving-a-browser-between-sites.md), at the next site if need be. The old edge carries the party's media until it has moved, so nothing is lost. After 0.3 s that is best effort, as it is at once after any other move. It ends after 8 s, or a pause of 0.9 s |
 | a relay that loses packets takes its healthy sibling for dead | that relay; and 150 ms later the sibling, which takes the party back |
 | a relay [has lost the others](../../../docs/design/last-mile.md#an-edge-that-has-lost-the-other-relays), and takes them for dead | that relay, until it knows. Then it bids no more, and asks a candidate every 100 ms to take each party that still sends to it |
 | the party moves by itself | the candidate that it sends to, once the edge has lost it; if the party has never stayed there, only once in 8 s after three times |
