@@ -61,14 +61,4 @@ The 47.9% was not traced. It is about half, so one of the two fallback relays ma
 | copy first, and attach later | needless moves 13 → 0 | no shorter gap |
 | the far gateway replays to the fallback | 20 to 40 ms, between two sites | repeated packets in 1 run of 14 |
 
-**The neighbour's time.** Two parties that had fled to one relay [searched for each other](../../decisions/failover/one-watcher-for-each-site.md#the-detector-was-half-of-it), which was much of a takeover's work. And a guest whose video did not fit was turned away, audio and all.
-It now needs room only for the minimum, and gets the rest when there is time. In the simulator at a scale of 0.25, with one seed and as many calls admitted:
-
-| | usable of those hit, % | longest gap, ms |
-|---|---|---|
-| `neighbour-dark` | 86 → 100 | 227 → 187 |
-| `neighbour-dark-video` | 44 → 65 | 6,022 → 1,249 |
-
-The first row has no video, so its gain is the search's alone. The neighbour's own calls all stay usable.
-
 **Test.** `the_callers_of_a_full_site_do_not_hear_its_outage` (simulator).
