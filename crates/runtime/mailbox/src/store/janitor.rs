@@ -96,9 +96,10 @@ async fn compact(own: &Client, quota: u64) {
     }
 }
 
-/// Returns once the database has grown by a quarter, or takes half of the `quota`.
+/// Returns once the database has grown by a quarter, or has used half of what was left of the `quota`.
 async fn needs_space(own: &Client, quota: u64) -> Result<(), Status> {
-    let enough = (own.status().await?.used_bytes / 4 * 5).min(quota / 2);
+    let used = own.status().await?.used_bytes;
+    let enough = (used / 4 * 5).min(used.midpoint(quota));
     while own.status().await?.used_bytes < enough {
         sleep(LOOK).await;
     }
