@@ -96,10 +96,9 @@ async fn compact(own: &Client, quota: u64) {
     }
 }
 
-/// Returns once the database has grown by a quarter, or has used half of what was left of the `quota`.
+/// Returns once the database has grown by a quarter, or takes half of the `quota`.
 async fn needs_space(own: &Client, quota: u64) -> Result<(), Status> {
-    let used = own.status().await?.used_bytes;
-    let enough = (used / 4 * 5).min(used.midpoint(quota));
+    let enough = (own.status().await?.used_bytes / 4 * 5).min(quota / 2);
     while own.status().await?.used_bytes < enough {
         sleep(LOOK).await;
     }

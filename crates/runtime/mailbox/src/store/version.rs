@@ -24,8 +24,8 @@ const TESTED: [Version; 2] = [
         flags: &[
             // Without this, each election starts every lease afresh. Mail that `84367a9` stored has leases.
             "--feature-gates=LeaseCheckpoint=true,LeaseCheckpointPersist=true",
-            // A compaction visits every live key, with a sync and a 10 ms pause after each batch of them.
-            "--compaction-batch-limit=5000",
+            // A compaction visits every live key, in batches with 10 ms between them. No write is applied during one.
+            "--compaction-batch-limit=500",
             // The cell's authority decides who is a peer. Behind a NAT, a peer's address is not in its certificate.
             "--peer-skip-client-san-verification=true",
         ],
