@@ -54,3 +54,22 @@ Media reached the new edge after 130 ms, and left it after 210. We suspected the
 - **Two parties that had fled to one relay searched for each other** at three rendezvous points and seven edges, with about 30 signals for each call. The edge now first tells itself.
 
 **The library's video calls got worse,** from 100% usable to three in four. They used to have the neighbours to themselves for the first 400 ms, and now replay their video into the same burst.
+[Changes that mend most of this](../../bugs/failover/bug-a-full-sites-outage-is-heard.md) were built, but are not in.
+
+On five fresh seeds, 86 to 92% of the WebRTC calls were usable, and the median gap was about 165 ms. With 50 calls on real processes, on a busy machine, it was 153 ms, and the longest 192.
+
+## What it costs
+
+These include [the moves between sites](../clients/moving-a-browser-between-sites.md).
+
+| | before | after |
+|---|---|---|
+| the dark hub: calls admitted | 607 | 603 |
+| twenty sites with WebRTC and no fault: bytes between sites, for each byte of payload | 1.796 | 1.802 |
+| usable on radio links, 8 paired seeds: `one-way-cut`, `cut`, `site-outage`, `half-deep-queue`, % | 78.1, 98.3, 6.1, 97.9 | 79.0, 98.8, 5.9, 98.4 |
+
+The last row's differences are within chance. Those worlds admitted as many calls, and sent 0.3 to 1.1% more bytes. So a dark site is still heard on a radio link.
+
+## What is left
+
+The watcher decides only that another site has failed. A sibling, a caller and a link still have detectors of their own.
