@@ -46,6 +46,35 @@ Without one, two pages that both lose their storage could have an acknowledged m
 
 We had also meant to drop the package's own offer from missed calls. It was never stored: the 4 kB in the table above were a message of the app's.
 
+## The result
+
+`meshline bench store --rate 170 --held 51` fills a cell with all that two days of such calls leave, and plays more. Four calls in five are between pages, one in five is missed, and each begins with 200 bytes.
+The stores shared four cores of a quiet EPYC, and one virtual disk. A fill takes over three minutes, so each row is one run. No answer was wrong, and 12,000 callees of the filled missed calls got their mail in each.
+
+| run | calls a second | a put's p99 | database | heap of a store |
+|---|---|---|---|---|
+| steady, 100 s | 170 | 251 ms. It was under 135 in 17 stretches of 5 s, and 313 to 631 in three | 4.9 to 5.0 GB | 5.8 GB after the fill, and 1.05 GB from 80 s on |
+| the same, beside a second cell on that disk | 170, with 47 turned away | 500 ms | 5.1 GB | 1.1 GB |
+| that second cell: 510 for a minute, and a leader's crash | 4,054 of 42,670 turned away | up to 3.4 s; 1.1 s at the crash | 5.2 GB | 1.8 GB |
+| the same alone, with fewer compactions | 490 to 520 for 35 s, and then 63; 2,076 of 61,370 turned away | up to 0.2 s, and then 2.6 s | 5.6 GB | 2.9 GB |
+
+After the crash all three stores served again within 25 s. An empty disk was not tried at this size, nor was a comparison of the databases.
+The fill's ended calls are unknown to the stores' guards, which by arithmetic would take 0.6 GB more.
+
+**So a cell holds 170 calls a second within its quota and heap. It misses the p99 of 150 ms, and the minute at three times its rate.** The aim of 400 would need 12 GB.
+With first messages of 4 kB, the day's missed calls alone would be 18 GB at 170 a second, in any engine.
+
+## Compaction
+
+Every long wait came with a compaction. etcd applies no write during one of its batches, which had 5,000 keys, and shelves of 19 kB make those slow.
+
+| tried | result |
+|---|---|
+| Fewer compactions, in the commit "Compact a cell that is over half full less often" | Worse. For 85 s the p99 was 43 to 99 ms, and then one compaction halved the rate for 15 s, with a p99 of 1.7 s. We had guessed that their number mattered, and not their size |
+| Batches of 500 keys | Kept. In a cell of 1.8 GB on a busy machine, a batch took 3.7 ms and not 27. A put's p99 stayed under 110 ms through a compaction. Those took about four times as long |
+
+The small batches have not been measured in a full cell. That run is next, and decides whether [the other engine](openraft-and-fjall.md) is needed.
+
 ## Earlier programs
 
 A proxy of `6a4c57e6` would answer that a packed fragment has expired. So a ledger with packed mail has its checksum inverted. That proxy takes it for damaged and gives no answer, and an earlier store carries it along unread.
@@ -62,3 +91,9 @@ Our first plan packed every idle ledger. With the stores upgraded first, no prox
 
 `a_missed_call_has_no_key_while_its_mail_waits_and_no_mail_once_its_callee_has_come` and `packed_mail_expires_and_its_receiver_is_told` (mailbox), `traffic.test.mjs`, and the cases of `restores/packing.mjs`.
 The stores in both clients' random histories now drop collected mail at once.
+
+| on real processes, in a cell that shelves at once | result |
+|---|---|
+| upgraded from `6a4c57e6` under calls, with both versions' pages | 432 calls, of which 254 were missed. None went wrong |
+| eight kills and pauses of stores, four with an empty disk | 293 calls, and none went wrong |
+| a tester's storm of faults, with every kind of client | no message was lost. One page's run of 201 ended as `lost`, for a reason that is not traced |
