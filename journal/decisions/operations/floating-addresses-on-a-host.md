@@ -9,7 +9,7 @@ A trial showed that they go on if a sibling takes over their address: under 165 
 | option | |
 |---|---|
 | List each address's relays in the directory | `fleet`, `join`, `leave` and every merge of two operators' changes would have to mend the lists |
-| Rendezvous hashing | with two addresses each, some relay of 60 would inherit from five or six |
+| Rendezvous hashing | with two addresses each, by chance some relay of 60 would be first heir to far more than two |
 | **A ring by number: a relay's nth address goes to the nth sibling after it** | nothing is stored, and each relay is the first heir of exactly as many as it holds. The operator picks racks by the order of the lines |
 
 The word is on the relay's own line, and the address is its own identity, so it can move to another line under calls. A directory without the word is written as before.
@@ -53,13 +53,56 @@ A relay counts as fit from when it is first ready. `/readyz` itself would not do
 A probe shows less than it seems to, since it passes beside the IP stack. A tester deleted the holder's default route, and it kept its addresses for good while its calls were silent. A lost default route now makes a relay unfit.
 The same tester gave an heir a firewall that dropped its sibling's address. Nothing finds that, and the manual says so.
 
-A relay that is removed while it runs keeps its last directory. Its siblings stopped answering it, so as an heir it took a live address from its holder. It is now unfit as soon as it knows.
+A relay that is removed while it runs keeps its last directory. Its siblings stopped answering it, so as an heir it took a live address from its holder. It is now unfit as soon as it knows, and its siblings go on answering it until its directory has lapsed.
 
 ## Another machine's address
 
 A tester mistyped an address, and the relay took a neighbour off the network. Now a relay that has no records of an address first asks the segment three times, as in RFC 5227. Relays know that question by a mark, and do not answer it.
 A router's answer does not count, since it may be proxy ARP. A takeover never asks: the 150 ms would be heard.
 The router's own address first made both relays of the site unfit, so that no sound address had an heir. Now only the bad address is barred.
+
+## Real stacks
+
+This is one run of `tests/stacks/floating`, on four cores of **a shared and loaded machine.** Each call met 16 kills, power losses, pauses and cuts, 4 upgrades and 12 returns. Longest gaps are in ms, as median / worst.
+
+| client | faults outlived | from it | to it | upgrade | return | twice | late |
+|---|---|---|---|---|---|---|---|
+| chromium by turn | 16 of 16 | 60 / 110 | 116 / 149 | 32 / 45 | 42 / 132 | 0 | 0 |
+| firefox by turn | 16 of 16 | 59 / 164 | 124 / 156 | 42 / 51 | 42 / 128 | 0 | 0 |
+| pion by turn | 16 of 16 | 60 / 101 | 114 / 164 | 32 / 44 | 35 / 126 | 0 | 0 |
+| aiortc by turn | 16 of 16 | 64 / 163 | 120 / 139 | 42 / 71 | 46 / 166 | 0 | 0 |
+| libdatachannel by turn | 16 of 16 | 62 / 211 | 120 / 146 | 34 / 39 | 33 / 129 | 0 | 0 |
+| werift by turn | 16 of 16 | 59 / 102 | 114 / 143 | 30 / 39 | 34 / 146 | 0 | 0 |
+| chromium by ice | 16 of 16 | 61 / 153 | 134 / 161 | 51 / 62 | 61 / 132 | 0 | 0 |
+| firefox by ice | 16 of 16 | 60 / 119 | 133 / 166 | 52 / 61 | 58 / 223 | 0 | 0 |
+| pion by ice | 16 of 16 | 62 / 164 | 119 / 144 | 42 / 43 | 34 / 206 | 0 | 0 |
+| aiortc by ice | 16 of 16 | 62 / 142 | 137 / 144 | 53 / 84 | 53 / 188 | 0 | 0 |
+| libdatachannel by ice | 16 of 16 | 60 / 159 | 140 / 158 | 41 / 60 | 61 / 158 | 0 | 0 |
+| werift by ice | 16 of 16 | 60 / 106 | 119 / 154 | 42 / 47 | 42 / 257 | 0 | 0 |
+| uclient by turn | 16 of 16 |  | 100 / 139 | 60 / 63 | 65 / 128 | 0 | 0 |
+
+**The run failed its limits:** one gap after a pause was 211 ms, and returns took up to 257 where 100 is allowed. All of those were in the first two of its four rounds, while builds and a second rig ran beside it.
+There the period with no fault had gaps of 193 ms too. In the last two rounds the worst gap was 143 ms after a fault, and 65 for a hand-over. It has not been run on a quiet machine.
+
+| after one SIGKILL, in the same rig | calls that went on |
+|---|---|
+| coturn, with its address routed at once to a second coturn | 0 of 7 by TURN |
+| `6a4c57e6` | 0 of 7 by TURN, and by ICE only Chromium, of 6 |
+
+| also, with pion or `turnutils_uclient`, once each | longest gap, ms |
+|---|---|
+| IPv6; AF_XDP; a peer outside the fleet | 139; 138; 80 |
+| the example hook on two routers: a kill, and a return | 120, 59 |
+| a hook that takes 3 s: an upgrade, and a kill | 23, 3,160 |
+| the holder pauses, and one of two routers ignores the heir for 2.5 s | 2,659. Nobody sent meanwhile, and no packet came twice |
+| the holder loses its default route | 240 |
+
+A hand-over by ICE first cost 79 to 107 ms, since packets that still named the old edge were dropped there. They are now passed on.
+
+## Not built: forwarding by a dead relay's kernel
+
+Where an address moves slowly, a living host could forward it to the heir. The trial had 140 ms that way, with the heir changing routes on the other host.
+Here a relay reads its probes before the kernel routes them. One that wakes from a pause would see them come back while its kernel forwards the same frames, so two relays could have the lease. That needs a design of its own.
 
 ## At peak load
 
