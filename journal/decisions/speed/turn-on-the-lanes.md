@@ -15,3 +15,20 @@ So the checks and allocations of calls that came and were refused counted for no
 The threads were there so that no client could delay a lane. Now the listener is read for at most 512 datagrams in a turn if most are not of a call, and that time counts as sleep, as a handshake's does. So a flood sheds and refuses no call.
 
 The kernel chose a client's worker by a hash with a secret of the host's. A filter of 16 instructions now does, by the address and port alone, so that the heir of a floating address gives a client the same worker.
+
+## What it gained
+
+**A true measure of load and a millisecond of delay, and no calls for each core.** These are `bench relay turn --io sockets` on 32 EPYC cores, with all else that has changed since `6a4c57e6`. The move was not timed by itself.
+
+| times coturn at the limit | `6a4c57e6`, on another day | three runs now | aim |
+|---|---|---|---|
+| audio | 1.93 | 1.72, 2.31, 1.87 | **2.5** |
+| mixed | 1.75 | 1.85, 2.02, 1.63 | **2** |
+| video | 2.00 | 1.85, 2.12, 1.73 | 1.8 |
+
+Both programs at once, with 300 mixed calls, gave 0.94, 0.99 and 1.01 times the old one's calls for each core. The median delay fell from 4.3 to 3.1 ms, and p99 from 7.3 to 5.5.
+
+The guess had been a fifth more calls, from one thread's wake-ups in place of two. Either those cost less than was thought, or the work that TURN has gained since then costs as much. That was not separated. The aim also counted on a beat of 4 ms, which was taken back.
+
+A profile of 300 audio calls on a busy machine was flat: 36% in the kernel, 13% in `core/turn`, 5% in dating and copies, 7% in batches and prefetching, 4% in reading the clock, and the rest in the switch and the trunks.
+No function of TURN's had 2%. So even a record that made TURN's own quarter free would give only 1.33. The next things to try are a pair laid out by direction, as ICE's record is, and fetching a call's `usage` and `tenure` ahead, which every packet reads.

@@ -81,12 +81,12 @@ def hold_still(thread, for_s):
 
 
 async def stuck_threads(testbed):
-    """One relay's lane stops turning, and then another's TURN worker."""
+    """One relay's lane stops turning, and then that of another, which serves TURN too."""
     async with testbed.fleet("--turn", "--unsigned-names") as (fleet, loadgen):
         await fleet.start_all()
         for _ in range(4):
             await loadgen.place("stuck", "london", "paris", about="P127")
-        for relay, name in (("london/0", "lane-0"), ("paris/0", "turn")):
+        for relay, name in (("london/0", "lane-0"), ("paris/0", "lane-0")):
             process = fleet.running[relay]
             thread = next(int(task.name) for task in Path(f"/proc/{process.pid}/task").iterdir() if (task / "comm").read_text().strip() == name)
             testbed.verdicts.expect("P127: a sound relay passes `/healthz`", await fleet.admin(relay, "/healthz") is not None, relay)
