@@ -48,6 +48,7 @@
 - [How much of the sweep's failures comes from ledgers and grants](what-the-sweep-blames-on-ledgers.md)
 - [What the sweep found](what-the-sweep-found.md)
 - [What the sweeps still find](what-the-sweeps-still-find.md)
+- [What the sweep with TURN callers still finds](what-the-turn-sweep-still-finds.md)
 - [Who held the late packets](who-held-the-late-packets.md)
 - [Whole calls beside coturn, over veth](whole-calls-beside-coturn-over-veth.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
