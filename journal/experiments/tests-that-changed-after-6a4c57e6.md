@@ -53,3 +53,27 @@ And `late-on-a-long-backup` can't name its calls: two failed in 26 nudges, but a
 | Such a copy under 0.2.0 | stands. It is a case of the last |
 | A second founding | stands only if the directory goes back too. Otherwise the first epoch could be written there, and `publish` already learns that the cell has served. That is not built |
 | A proxy's thief | stands while that proxy is listed. Once it is removed, the stores could refuse its certificate. That is not built. The sentence had also lost two cases in which nobody is told, and has them again |
+
+## From `a9bb70db` on: floating addresses, moves between sites and packed mail
+
+Another tester, who wrote none of these changes, read each change to an existing test, model, scenario or judge. They were read, and no bug was put back.
+**No test that passed is now expected to fail,** and no judge or pinned world was changed. Two expected failures became plain tests.
+
+| test | the change | verdict |
+|---|---|---|
+| `an_audit_that_fails_does_not_evict_a_sound_copy` | also passes if the damaged store gives way first, and the other then finds all three alike | As strict: it still waits for the sound store's own comparison, and fails if that store is replaced. Some runs no longer reach the verdict `this copy stays` |
+| the dashboard's record of a killed edge | takes either "It has hung up" or the record, and asks the API for the stage `hung-up` | **A little looser:** no test now needs the panel's words for a call that has hung up. A page's record comes too soon for them. The record's checks are the same |
+| `counted`, in the relay's `records.rs` | leaves out provisional stretches | As strict. Edges count by the same rule, and a leg that is counted twice still shows |
+| `the_record_shows_the_gap_of_a_party_whose_site_went_dark` | the other sites are 50 ms farther from the parties | As strict. It needs a gap that is heard, and its assertions are the same. `a_dark_sites_parties_are_heard_again_in_under_200_ms` has the near case |
+| the watchdog's test, and the story `stuck_threads` | no longer stop the thread `turn` | As strict, since the lanes now do that thread's work. The story had been overlooked, and crashed until it was changed |
+| `a_young_browser_leaves_a_dark_site_within_a_second`, and `young-in-an-outage` | no longer expected to fail | Stricter |
+| `turn_calls_with_a_server_at_another_site_seldom_overbook_a_ledger` | was an expected failure that asked for no overbooked run in 12. Now it allows 3 | It guards more than before, when 10 of 12 failed. But one run still fails, and no test now asks for none |
+| `known_issue_whole_frames_cross_a_link_with_a_policer` | tries 200 seeds, and not 24 | The same bug, which needs more seeds to show. It guards nothing either way |
+| the stores in both clients' histories | drop collected mail at once | Stricter. The library's model does not drop while it is in doubt, though a cell's sweep does. It never dropped in the histories before |
+| `a_denied_user_may_replace_…` | expects `Void`, and not `Barred` | As strict: both refuse the write. A new story shows what the party is told |
+| the benchmark's `an_answer_that_lacks_an_acknowledged_write_is_wrong` | a new shape of call | Stricter: the same assertions, for 20 calls |
+| the model of a TURN client | its checks have their candidate's priority | Nearer to a real client. No limit changed with it |
+| `big-relay.toml` | its cell is in one site | **An easier world for messages,** which had crossed a link of 900 ms. Their figures can't be compared with earlier ones. Media's paths are the same |
+| `backends.rs` | the example minters must also give floating addresses | Stricter |
+| `pairs.mjs`, which is new | starts the only mailbox again before it waits for an acknowledgement | The manual promises none while that is down. Its short form holds gaps only to 10 s, and its one `todo` has never passed |
+| `chores.rs`, `queues.rs`, `frame.rs`, `addresses.rs`, `xdp.rs`, `party_state.rs`, `confirming.rs`, `mixed.rs`, `calling.mjs`, `tests/stacks` | follow new types, move, or gain steps | As strict |
