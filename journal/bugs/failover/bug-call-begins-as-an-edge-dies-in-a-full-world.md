@@ -14,4 +14,8 @@ or they waited behind the other calls' replays, which fill a link for 100 ms. If
 **Seed 1 holds only narrowly.** Its call 248 is [admitted as a link is cut](../admission/bug-admitted-as-a-fault-begins.md). That broke promise 4 at `5a0c875b`, and does again, so its test is expected to fail. Of 84 seeds, six broke it there and six at `2cf4a198`.
 A test of twelve seeds that excused such calls was tried in place of that seed's. A second reader found it less strict, so it was taken back.
 
+**Seed 1 flipped again** when ringing parties began to poll less often. Its call 262 is admitted 34 ms before the crash, and 5 of its 250 packets take 300 ms.
+Of 64 nudges of that seed, 2 broke promise 4 at `a9bb70db` and 5 after. Each time it was one call that had begun just before the crash. That difference is within noise, so the single run tested luck.
+Its test now plays 12 nudges, and holds each to the share admitted and to promise 1. One such call may be spoilt in at most three of them, and no other call in any. It is stricter for every other cause, and looser for this one.
+
 **Test.** `known_issue_a_call_that_begins_as_an_edge_dies_is_not_slowed` in `sim/tests/bound`.

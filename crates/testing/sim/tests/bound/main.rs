@@ -34,13 +34,12 @@ fn load(name: &str) -> Scenario {
 }
 
 fn admits(name: &str, least_share: f64) {
-    let report = admits_and_recovers(name, least_share);
+    let report = admits_and_recovers(name, &load(name), least_share);
     assert_eq!(report.promises.admission, Verdict::Held, "admitted calls are not degraded: {report}");
 }
 
-fn admits_and_recovers(name: &str, least_share: f64) -> check::Report {
-    let scenario = load(name);
-    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+fn admits_and_recovers(name: &str, scenario: &Scenario, least_share: f64) -> check::Report {
+    let (run, recordings) = meshline_sim::run(scenario, Policy::default(), 1, &mut ());
     let report = check::judge(&run, &recordings);
     let (mut offered, mut admitted) = (0.0, 0.0);
     for group in &scenario.groups {
@@ -48,7 +47,7 @@ fn admits_and_recovers(name: &str, least_share: f64) -> check::Report {
         admitted += calls.as_f64().unwrap() * call_rate(group);
         offered += f64::from(group.count) * call_rate(group);
     }
-    let (ceiling, usable) = (ceiling(&scenario), report.get("calls.usable_share").unwrap());
+    let (ceiling, usable) = (ceiling(scenario), report.get("calls.usable_share").unwrap());
     println!(
         "| {name} | {offered:.0} | {ceiling:.1} | {admitted:.1} | {:.0}% | {usable} |",
         100.0 * admitted / ceiling
@@ -83,13 +82,34 @@ worlds!(audio_only: 0.75, many_small_relays: 0.75, weak_ends: 0.75, weak_hub: 0.
 /// This one falls short on most seeds, for reasons that the journal gives. It must at least get no worse.
 #[test]
 fn far_apart() {
-    admits_and_recovers("far-apart", 0.7);
+    admits_and_recovers("far-apart", &load("far-apart"), 0.7);
 }
 
-/// The bug that this seed once showed is still open, and the next test shows it.
+/// About one nudge in twenty shows the next test's bug, and any change of timing picks others. So that may spoil a few
+/// runs, and nothing else may spoil any.
 #[test]
-fn far_apart_degrades_no_call_on_its_own_seed() {
-    admits("far-apart", 0.7);
+fn far_apart_degrades_no_call_on_its_own_seed_but_seldom_one_that_began_at_the_crash() {
+    let is_spoilt = |nudge| {
+        let scenario = meshline_sim::nudged(&load("far-apart"), nudge);
+        let report = admits_and_recovers("far-apart", &scenario, 0.7);
+        if report.promises.admission == Verdict::Held {
+            return false;
+        }
+        let crash_ms = scenario.faults[1].at.as_millis_f64();
+        let young = report.verdicts.iter().filter(|it| (crash_ms - 200.0..=crash_ms).contains(&it.from_ms));
+        let excuses = Vec::from_iter(young.map(|it| format!("admission: call {} (", it.call)));
+        let is_known = |why: &String| excuses.iter().any(|it| why.starts_with(it));
+        assert!(
+            matches!(&report.broken[..], [why] if is_known(why)),
+            "admitted calls are degraded: {report}"
+        );
+        true
+    };
+    let spoilt: usize = std::thread::scope(|scope| {
+        let quarter = |first| scope.spawn(move || (first..12).step_by(4).filter(|&it| is_spoilt(it)).count());
+        [0, 1, 2, 3].map(quarter).into_iter().map(|it| it.join().unwrap()).sum()
+    });
+    assert!(spoilt <= 3, "calls that began at the crash were slowed in {spoilt} runs of 12");
 }
 
 /// About one seed in twenty-five shows it.
