@@ -153,7 +153,7 @@ impl Page {
         count("floating_held", "Floating addresses that the relay holds.", AddressReport::is_held);
         count(
             "floating_without_heir",
-            "Those of them that no sibling could take over.",
+            "Floating addresses that it holds, and that no sibling could take over.",
             AddressReport::lacks_heir,
         );
         count(
