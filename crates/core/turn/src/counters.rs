@@ -64,7 +64,7 @@ pub struct Counters {
     /// Allocations carried on from a former holder of their floating address.
     #[serde(default)]
     pub inherited: u64,
-    /// Of those, the ones whose relayed port another program had. They reach only the fleet's own allocations.
+    /// Inherited allocations whose relayed port another program had. They reach only the fleet's own.
     #[serde(default)]
     pub ports_lost: u64,
     /// Packets not sent from a floating address, for want of its lease or because a former holder may have sent them.
