@@ -45,6 +45,14 @@ Control had no prefetching at all: an echo now fetches its whole session, and th
 **The stages.** Each WebRTC datagram was read and switched before the next, and first made the trunks' waiting payloads be switched. So those came in runs of about eight, too short for their pipeline.
 Now the records pass a whole batch, then the switch takes those packets, and then the payloads. Only the order between different senders within 32 datagrams changes, as a network may change it. `stories/batches.rs` tests it.
 
+## What it came to
+
+The three steps that were kept multiply to 1.14 on that Xeon. On 32 EPYC cores, with the old beat, `46cde0e6` against `6a4c57e6` gave only 1.08 for WebRTC audio, 1.07 for mixed calls, 1.05 for video and 0.98 for the library.
+That build also has floating addresses and the fixes since `6a4c57e6`, which were not timed apart. **The aim of 1.8 times the calls admitted was missed by far.** [Three noisy runs](../../../docs/test/performance.md#failures-at-peak-load) show no gain at all,
+since counting the kernel's receiving had taken a tenth. `two-crash-webrtc` admitted 0.77 times the calls by the medians, where 0.97 was expected, and that was not traced.
+
+On 24 paired seeds of the sweep with WebRTC, and 8 of the fault table's `edge-crash`, every figure was the same before and after those three steps.
+
 ## Why there is no cache of decisions
 
 A usual packet is one lookup, its record and its flow, and then the switch, but every rule still runs: about 6,000 instructions for a packet that enters and leaves at one relay, by Callgrind. No function has more than 6% of those.
@@ -94,5 +102,6 @@ As times coturn its audio had fallen from 2.3 to 2.0. Timed against each other, 
 ## What is next
 
 1. Fewer relays for each packet: between large sites it crosses four.
-2. A challenge that leaves in one run of GSO with a packet of media would save its system call, by estimate 3%.
-3. AF_XDP, where our code is the larger part, and zero copy on a real card.
+2. [A longer beat](a-longer-beat-under-load.md#what-is-next), once takeovers can afford it.
+3. A challenge that leaves in one run of GSO with a packet of media would save its system call, by estimate 3%.
+4. AF_XDP, where our code is the larger part, and zero copy on a real card.
