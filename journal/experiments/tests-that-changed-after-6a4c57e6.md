@@ -57,10 +57,11 @@ And `late-on-a-long-backup` can't name its calls: two failed in 26 nudges, but a
 ## From `a9bb70db` on: floating addresses, moves between sites and packed mail
 
 Another tester, who wrote none of these changes, read each change to an existing test, model, scenario or judge. They were read, and no bug was put back.
-**No test that passed is now expected to fail,** and no judge or pinned world was changed. Two expected failures became plain tests.
+**One run that passed now fails, and its test excuses it:** the first row. No other test that passed is expected to fail, and no judge or pinned world was changed. Two expected failures became plain tests.
 
 | test | the change | verdict |
 |---|---|---|
+| `far_apart_degrades_no_call_on_its_own_seed` | its one run broke promise 4 after a change of timing. It now plays 12 nudges, and in 3 of them a call that began at the crash may be slowed | **Looser for that bug,** and stricter for any other. If the bug spoils 3, 8 or 16% of all runs, one run fails that often, and this test 0.03, 1.2 or 11% of the time. A limit of 1 in 12 would be as strict. The bug showed in 2 of 64 nudges before and in 5 after, which neither shows a regression nor rules one out |
 | `an_audit_that_fails_does_not_evict_a_sound_copy` | also passes if the damaged store gives way first, and the other then finds all three alike | As strict: it still waits for the sound store's own comparison, and fails if that store is replaced. Some runs no longer reach the verdict `this copy stays` |
 | the dashboard's record of a killed edge | takes either "It has hung up" or the record, and asks the API for the stage `hung-up` | **A little looser:** no test now needs the panel's words for a call that has hung up. A page's record comes too soon for them. The record's checks are the same |
 | `counted`, in the relay's `records.rs` | leaves out provisional stretches | As strict. Edges count by the same rule, and a leg that is counted twice still shows |
