@@ -52,6 +52,7 @@ Media reached the new edge after 130 ms, and left it after 210. We suspected the
 
 - **A new lease covers nothing,** so each packet went to the standby and back, through two backlogs. A site's failure now counts as a sibling's does for [catching up](../admission/catching-up-after-a-takeover.md): waivers are asked for at once, and leads wait.
 - **Two parties that had fled to one relay searched for each other** at three rendezvous points and seven edges, with about 30 signals for each call. The edge now first tells itself.
+- **A late echo delays the takeover,** to give the edge time to answer. The echo's wait in the successor's own backlog counted too, and cost up to 45 ms more. It is now dated by its arrival. In the pinned hub, the longest gap of six seeds fell from 411 to 383 ms.
 
 **The library's video calls got worse,** from 100% usable to three in four. They used to have the neighbours to themselves for the first 400 ms, and now replay their video into the same burst.
 [Changes that mend most of this](../../bugs/failover/bug-a-full-sites-outage-is-heard.md) were built, but are not in.

@@ -94,7 +94,7 @@ impl Agent {
 
     /// Handles an echo, and only now binds its address. Otherwise a forged check could divert another party's media, or
     /// a relay's trunk.
-    pub(crate) fn handle_echo(&mut self, now: Instant, from: SocketAddr, echo: &Echo) {
+    pub(crate) fn handle_echo(&mut self, (now, arrived): (Instant, Instant), from: SocketAddr, echo: &Echo) {
         let id = echo.id();
         let slot = session::slot_of_challenge(id);
         let path = self.sessions.get_mut(slot).and_then(|it| it.paths.at_mut(from));
@@ -109,7 +109,9 @@ impl Agent {
         if is_taken && self.sessions.get_mut(slot).is_some_and(|it| it.paths.is_unproved(now, from)) {
             return;
         }
-        if self.with(Some(slot), |session, shared| session.on_echo(now, shared, from, id)) == Some(true) {
+        if self.with(Some(slot), |session, shared| session.on_echo((now, arrived), shared, from, id))
+            == Some(true)
+        {
             self.sessions.bind(slot, from);
             if is_signed {
                 self.review_newcomer(slot, from);

@@ -131,7 +131,7 @@ impl Agent {
             Some(Incoming::Check(check)) => self.handle_check((now, arrived), from, &check, datagram.len()),
             // An echo that was queued here would give a false RTT, and is no proof that the party is still there.
             Some(Incoming::Echo(_)) if now - arrived > wire::STALL => {}
-            Some(Incoming::Echo(echo)) => self.handle_echo(now, from, &echo),
+            Some(Incoming::Echo(echo)) => self.handle_echo((now, arrived), from, &echo),
             Some(Incoming::Keepalive) => self.handle_keepalive(now, from),
             None => self.shared.counters.malformed += 1,
         }

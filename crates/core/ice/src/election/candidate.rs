@@ -270,9 +270,11 @@ impl Session {
 
     /// Confirms a suspicion once the party answers. The later its answer, the longer the edge is given for its own,
     /// since the path may only just have recovered.
-    pub(super) fn confirm_suspicion(&mut self, now: Instant, shared: &mut Shared) {
+    pub(super) fn confirm_suspicion(&mut self, (now, arrived): (Instant, Instant), shared: &mut Shared) {
         if let Some(Suspicion { since, confirmed: confirmed @ None }) = &mut self.election.suspicion {
-            let lateness = now - *since - self.paths.round_trip(now).unwrap_or_default() - JITTER;
+            // Its wait in a backlog says nothing about the path. After a pause, though, the edge's answer may be unread.
+            let answered = if shared.backlog.is_some() { arrived } else { now };
+            let lateness = answered - *since - self.paths.round_trip(now).unwrap_or_default() - JITTER;
             *confirmed = Some(now + (lateness * 2).min(BID_LIFETIME));
             self.investigate(now, shared);
         }

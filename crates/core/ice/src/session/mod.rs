@@ -340,7 +340,7 @@ impl Session {
     /// Says whether the echo validates the address.
     pub fn on_echo(
         &mut self,
-        now: Instant,
+        (now, arrived): (Instant, Instant),
         shared: &mut Shared,
         from: SocketAddr,
         id: TransactionId,
@@ -361,7 +361,7 @@ impl Session {
             self.offer(now, shared);
         }
         self.carrier(shared).release_withheld(now, shared);
-        self.on_party_answers(now, shared);
+        self.on_party_answers((now, arrived), shared);
         true
     }
 
