@@ -97,6 +97,7 @@ fn far_apart_degrades_no_call_on_its_own_seed_but_seldom_one_that_began_at_the_c
         }
         let crash_ms = scenario.faults[1].at.as_millis_f64();
         let young = report.verdicts.iter().filter(|it| (crash_ms - 200.0..=crash_ms).contains(&it.from_ms));
+        let young = young.filter(|it| it.lost == 0 && it.gap_ms < 200.0);
         let excuses = Vec::from_iter(young.map(|it| format!("admission: call {} (", it.call)));
         let is_known = |why: &String| excuses.iter().any(|it| why.starts_with(it));
         assert!(
@@ -112,11 +113,11 @@ fn far_apart_degrades_no_call_on_its_own_seed_but_seldom_one_that_began_at_the_c
     assert!(spoilt <= 3, "calls that began at the crash were slowed in {spoilt} runs of 12");
 }
 
-/// About one seed in twenty-five shows it.
+/// About one seed in forty shows it. The search begins at one that does, to save time.
 #[test]
 #[should_panic(expected = "admitted calls are not degraded")]
 fn known_issue_a_call_that_begins_as_an_edge_dies_is_not_slowed() {
-    for seed in 25..200 {
+    for seed in 64..240 {
         let scenario = Scenario { seed, ..load("far-apart") };
         let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 4, &mut ());
         let report = check::judge(&run, &recordings);
