@@ -96,4 +96,4 @@ The stores in both clients' random histories now drop collected mail at once.
 |---|---|
 | upgraded from `6a4c57e6` under calls, with both versions' pages | 432 calls, of which 254 were missed. None went wrong |
 | eight kills and pauses of stores, four with an empty disk | 293 calls, and none went wrong |
-| a tester's storm of faults, with every kind of client | no message was lost. One page's run of 201 ended as `lost`, for a reason that is not traced |
+| a tester's storm of faults, with every kind of client | no message was lost. Its checker failed one page's run, which ended as `lost`, and again in a repeat. There the cell was in doubt, the page was reloaded with unacknowledged messages, and the other had a new storage: [the documented ending](../../../docs/use/pages.md#call-control) |
