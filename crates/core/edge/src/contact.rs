@@ -259,6 +259,17 @@ impl CallLeg {
             let others = cx.view.directory.edges_for(home, self.pass.leg.call);
             relays.extend(others.filter(|relay| !relays.contains(relay)).collect::<Vec<_>>());
         }
+        // A party that had just moved with its floating address has no standby in the ticket, and may be moving again. Its old
+        // edge would answer for a moment, so the next must be told now.
+        let is_news = self.contact.is_hearsay() && self.contact.tries == 1 && self.route_state.is_some();
+        if let Some(Location { edge, standby: None }) = location
+            && is_news
+            && (self.is_turn(cx) || self.is_webrtc(cx))
+        {
+            for relay in cx.view.directory.floating_of(edge).into_iter().flat_map(|it| it.relays) {
+                relays.extend(Some(relay).filter(|it| !relays.contains(it)));
+            }
+        }
         // Both parties may be at one floating address, and have come here together. Their old edge would answer for a moment.
         let floats = cx.view.directory.member(cx.view.me).is_some_and(|it| !it.floating.is_empty());
         if floats && !relays.contains(&cx.view.me) && cx.flows.get(&self.pass.leg.other()).is_some() {
@@ -395,15 +406,19 @@ impl CallLeg {
         Span::from_millis(own.0.saturating_add(far.1).max(back).into())
     }
 
-    /// Whether packets from the other party are overdue. Embedded parties and suspended calls send none to keep in touch.
+    /// Whether packets from the other party are overdue. Suspended calls send none to keep in touch.
     fn is_starved(&self, cx: &Context) -> bool {
         let expects_packets = self.route_state.is_some() || self.phase == Phase::HungUp;
+        // A client of TURN moves only with a floating address.
+        let floats = |peer: LegState| {
+            cx.view.directory.member(peer.location.edge).is_some_and(|it| !it.floating.is_empty())
+        };
         expects_packets
             && !cx.load.cpu_overload.suspension.has_call(self.pass.leg.call)
-            && cx
-                .flows
-                .get(&self.pass.leg)
-                .is_some_and(|flow| flow.access != Access::Turn && cx.now >= flow.last_packet + STARVED)
+            && cx.flows.get(&self.pass.leg).is_some_and(|flow| {
+                cx.now >= flow.last_packet + STARVED
+                    && (flow.access != Access::Turn || self.contact.peer.is_some_and(floats))
+            })
     }
 
     pub fn is_present(&self, cx: &Context) -> bool {

@@ -50,7 +50,7 @@ pub struct Address {
     probes: Probes,
     role: Role,
     /// The latest term that this relay has held, and the latest that it has heard of.
-    held: u64,
+    pub held: u64,
     known: u64,
     /// It wants the address, and can reach a router.
     is_claiming: bool,
@@ -69,14 +69,14 @@ pub struct Address {
 }
 
 impl Address {
-    pub fn new(now: Instant, floating: Floating) -> Self {
+    pub fn new(now: Instant, floating: Floating, held: u64) -> Self {
         Self {
             floating,
             siblings: Siblings::default(),
             probes: Probes::default(),
             role: Role::Spare,
-            held: 0,
-            known: 0,
+            held,
+            known: held,
             is_claiming: false,
             claims: Claims::default(),
             unserved: Span::ZERO,
@@ -284,6 +284,7 @@ impl Address {
         cx.events.push_back(Event::Began(Term {
             floating: self.floating,
             number,
+            is_failover: origin.is_some_and(|it| !it.has_asked),
             records: inherited.collect(),
         }));
         self.role = Role::Holder(Holder::new(now, number, origin, records));

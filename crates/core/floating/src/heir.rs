@@ -32,6 +32,8 @@ pub struct Origin {
     pub run: u64,
     pub term: u64,
     pub stream: u64,
+    /// It had asked this relay to take over.
+    pub has_asked: bool,
     /// Until then the former holder surely answered no client without this relay.
     pub whole_until: Instant,
     /// Until then it surely sent no packet under a lower floor than the records have.
@@ -83,7 +85,15 @@ impl Heir {
         let Self { holder, run, term, whole_until, .. } = *self;
         let floors_until =
             if self.appointment.vouches_for_floors { self.confirmed + NOTICE } else { Instant(0) };
-        Origin { holder, run, term, stream: self.appointment.stream, whole_until, floors_until }
+        Origin {
+            holder,
+            run,
+            term,
+            stream: self.appointment.stream,
+            has_asked: self.appointment.is_asked,
+            whole_until,
+            floors_until,
+        }
     }
 
     pub fn standing(&self, now: Instant) -> Standing {

@@ -29,6 +29,8 @@ pub struct Term {
     pub floating: Floating,
     /// It is higher than that of any term whose records this one has.
     pub number: u64,
+    /// The former holder has failed, and did not ask to be relieved.
+    pub is_failover: bool,
     /// What the former holder's shards had written.
     pub records: Arc<[Record]>,
 }
@@ -84,6 +86,7 @@ pub struct Write {
 /// One shard's part in a term.
 pub struct Holding {
     floating: Floating,
+    is_failover: bool,
     shard: Shard,
     lease: Lease,
     /// The marks of its last write, and of the last that is saved.
@@ -96,12 +99,25 @@ impl Holding {
     /// It has no lease yet.
     pub fn new(term: &Term, shard: Shard) -> Self {
         let lease = Lease { term: term.number, from: Instant::NEVER, ..Lease::default() };
-        Self { floating: term.floating, shard, lease, written: 0, saved: 0, writes: VecDeque::new() }
+        Self {
+            floating: term.floating,
+            is_failover: term.is_failover,
+            shard,
+            lease,
+            written: 0,
+            saved: 0,
+            writes: VecDeque::new(),
+        }
     }
 
     /// The address.
     pub fn floating(&self) -> Floating {
         self.floating
+    }
+
+    /// See [`Term::is_failover`].
+    pub fn is_failover(&self) -> bool {
+        self.is_failover
     }
 
     /// The latest lease.

@@ -177,6 +177,8 @@ impl Context {
 pub struct Addresses {
     routers: Vec<IpAddr>,
     addresses: BTreeMap<IpAddr, Address>,
+    /// The last term in which it held each address that it has since dropped. A former holder must still learn of that term.
+    held: BTreeMap<IpAddr, u64>,
     cx: Context,
 }
 
@@ -196,7 +198,7 @@ impl Addresses {
             events: VecDeque::new(),
             counters: Counters::default(),
         };
-        let mut this = Self { routers, addresses: BTreeMap::new(), cx };
+        let mut this = Self { routers, addresses: BTreeMap::new(), held: BTreeMap::new(), cx };
         this.follow(now, directory);
         this
     }
@@ -211,13 +213,18 @@ impl Addresses {
             let floating = succession.floating;
             let mut address = match former.remove(&floating.address) {
                 Some(address) => address,
-                None if succession.relays.contains(&cx.me) => Address::new(now, floating),
+                None if succession.relays.contains(&cx.me) => {
+                    Address::new(now, floating, self.held.remove(&floating.address).unwrap_or(0))
+                }
                 None => continue,
             };
             address.follow(succession, &self.routers, cx);
             self.addresses.insert(floating.address, address);
         }
-        former.into_values().for_each(|mut address| address.step_down(cx));
+        for (ip, mut address) in former {
+            address.step_down(cx);
+            self.held.insert(ip, address.held);
+        }
     }
 
     /// Sets whether this relay can take clients. One that can't is no heir, and hands over what it holds if it has an heir.
@@ -257,7 +264,8 @@ impl Addresses {
     pub fn advance(&mut self, now: Instant) {
         self.addresses.values_mut().for_each(|address| address.advance(now, &mut self.cx));
         self.cx.seals.forget_removed(now);
-        self.addresses.retain(|_, address| address.is_needed(self.cx.me));
+        let dropped = self.addresses.extract_if(.., |_, address| !address.is_needed(self.cx.me));
+        self.held.extend(dropped.map(|(ip, address)| (ip, address.held)));
     }
 
     /// When [`Self::advance`] is next needed.

@@ -55,6 +55,8 @@ pub struct Afloat {
     floor: Floor,
     /// The holder that it was inherited from.
     former: Option<RelayId>,
+    /// That one has failed, and the edge has yet to be told so.
+    pub is_failover: bool,
     /// The heir that its edge has been told of.
     pub heir: Option<RelayId>,
     /// What its record was made from, if it has one, and the clock of its audio there.
@@ -118,7 +120,7 @@ impl Outbox {
 
 impl Afloat {
     fn new(address: IpAddr, floor: Floor, former: Option<RelayId>) -> Box<Self> {
-        Box::new(Self { address, floor, former, heir: None, recorded: None, clock: None })
+        Box::new(Self { address, floor, former, is_failover: false, heir: None, recorded: None, clock: None })
     }
 }
 
@@ -321,6 +323,8 @@ impl Agent {
         self.sessions[slot].afloat =
             Some(Afloat::new(address, Floor::inherit(carried.least_age), Some(party.edge)));
         let evicted = self.with(Some(slot), |session, shared| {
+            let is_failover = shared.floating.holdings[&address].is_failover();
+            session.afloat.iter_mut().for_each(|it| it.is_failover = is_failover);
             session.shown.replace(session.claims, claims);
             session.shown.hear_of(&proof.users, &shared.directory.denied);
             session.set_claims(claims);

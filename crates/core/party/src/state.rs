@@ -102,6 +102,8 @@ pub struct Pairing {
     pub was_admitted: bool,
     /// The client has used its present call, and so that counts against its user.
     pub is_used: bool,
+    /// For how long that call has carried nothing, if it has fallen silent.
+    pub idle: Option<Span>,
     /// How the client can be timed on it.
     pub habits: Habits,
     /// The RTT that this has shown, with no queue.

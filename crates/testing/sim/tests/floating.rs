@@ -81,3 +81,17 @@ fn both_parties_of_a_call_can_move_at_once() {
         );
     }
 }
+
+/// With 0.4 s between the drains, one TURN call loses just over 1% of its video.
+#[test]
+#[should_panic(expected = "B's video")]
+fn known_issue_four_drains_in_half_a_second_spoil_a_calls_video() {
+    for (client, second_s) in CLIENTS.into_iter().flat_map(|it| [(it, 4.1), (it, 4.2), (it, 4.4)]) {
+        let faults = |site| {
+            format!(
+                "{{ at_s = 4, kind = 'drain', target = '{site}/0' }}, {{ at_s = {second_s}, kind = 'drain', target = '{site}/1' }}"
+            )
+        };
+        assert_carried(&run(client, "paris", THREE, 20, &["london", "paris"].map(faults).join(",")), 300.0);
+    }
+}

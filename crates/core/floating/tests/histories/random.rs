@@ -113,6 +113,13 @@ fn no_history_has_two_holders_or_a_repeat_or_brings_back_a_denied_call() {
     assert!(inherited > 0, "no address moved");
 }
 
+#[test]
+fn a_holder_that_was_cut_off_gives_way_though_its_address_has_left_the_directory_and_come_back() {
+    for seed in [9_878, 9_999] {
+        assert_eq!(history(seed, None).0, []);
+    }
+}
+
 #[track_caller]
 fn assert_caught(without: Without, promises: &[Broken]) {
     for promise in promises {

@@ -1,5 +1,6 @@
 //! A party of ICE on a floating address, at its holder's agent and at its heir's. Whole calls are in the simulator's tests.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -35,7 +36,12 @@ impl Holder {
             Agent::new(START, relay(0, index).into(), directory, &[FLEET_SECRET], clock, Secret([index; 32]));
         let inherited = agent.begin_term(
             now,
-            &Term { floating: ADDRESS.into(), number: 1, records: record.iter().cloned().collect() },
+            &Term {
+                floating: ADDRESS.into(),
+                number: 1,
+                is_failover: true,
+                records: record.iter().cloned().collect(),
+            },
         );
         let mut holder = Self { agent, now, inherited, record };
         holder.lease(now + LEASE, Instant::NEVER);
@@ -230,5 +236,8 @@ fn a_socket_that_has_used_a_floating_address_is_later_served_at_the_hosts_own() 
         agent.source(PARTY),
         &Signer::new(ada.ice.as_ref().unwrap(), 1).check(1, false),
     );
-    assert_eq!(Vec::from_iter(agent.outbox().with_expiry().map(|it| it.3)), [Instant::NEVER; 2]);
+    // A party's first answer is held for a while.
+    agent.advance(now + ms(100));
+    let sent = BTreeSet::from_iter(agent.outbox().with_expiry().map(|it| (it.2[0], it.3)));
+    assert_eq!(sent, [(0, Instant::NEVER), (1, Instant::NEVER)].into(), "a challenge and an answer");
 }

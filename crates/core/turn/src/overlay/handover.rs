@@ -4,7 +4,7 @@ use floating::{Holding, Key, Record};
 use party::{Carried, Pairing};
 use wire::Instant;
 
-use super::{Context, Far, MOST_PAIRS, Near, Overlay, Pair, SharedState};
+use super::{Context, Far, MOST_PAIRS, Near, Overlay, SharedState};
 use crate::Counters;
 use crate::users::CallQuotas;
 
@@ -58,7 +58,7 @@ impl Overlay {
     /// The pairs of the allocation at `port`, and those of their calls that are admitted.
     pub fn state(&self, now: Instant, port: u16) -> (Vec<Pairing>, Vec<Carried>) {
         let pairs = self.pairs.get(port).into_iter().flatten().filter(|it| !it.is_released());
-        (pairs.clone().map(|it| it.pairing(now)).collect(), pairs.filter_map(Pair::carried).collect())
+        (pairs.clone().map(|it| it.pairing(now)).collect(), pairs.filter_map(|it| it.carried(now)).collect())
     }
 
     pub fn write(&mut self, port: u16, record: Option<Vec<u8>>) {

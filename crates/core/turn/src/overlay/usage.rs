@@ -50,8 +50,19 @@ impl Usage {
         Self { began: now, used: now, data, streams, is_new_connection, is_established, is_closing }
     }
 
-    /// Notes that it continues a call with these `streams`, from a former holder of its address.
-    pub fn resume(&mut self, streams: &[u32]) {
+    /// For how long it has carried nothing, if that is more than a pause.
+    pub fn idle(&self, now: Instant) -> Option<Span> {
+        Some(now - self.used).filter(|&it| it >= CONSENT / 2)
+    }
+
+    /// Whether a client of ICE would have checked it since it was last used.
+    pub fn has_missed_consent(&self, now: Instant) -> bool {
+        now >= self.used + CONSENT
+    }
+
+    /// Notes that it continues a call with these `streams`, from a former holder of its address. One that was idle has been so `since` then.
+    pub fn resume(&mut self, streams: &[u32], since: Option<Instant>) {
+        self.used = since.unwrap_or(self.used);
         (self.streams, self.is_established) = (streams.into(), true);
         self.began = self.began - SETTLING;
     }

@@ -294,6 +294,11 @@ impl Pair {
     }
 
     pub(super) fn attach(&self, cx: &mut Context, hung_up: bool) {
+        self.attach_after(cx, hung_up, false);
+    }
+
+    /// The same, and says whether its last edge has failed.
+    pub(super) fn attach_after(&self, cx: &mut Context, hung_up: bool, is_failover: bool) {
         let Some(call) = &self.call else { return };
         let attach = Up::Attach {
             epoch: call.epoch,
@@ -304,7 +309,7 @@ impl Pair {
             last_mile: None,
             video: call.video.request(),
             reception: None,
-            is_failover: false,
+            is_failover,
         };
         self.tell_edge(cx, ToEdge::Signal(attach));
     }

@@ -26,8 +26,8 @@ pub struct Succession {
     pub standby: Option<RelayId>,
     attached: Instant,
     floor: Floor,
-    /// What its record says of its client, and of the clock of its audio.
-    recorded: (Habits, Option<ClockReading>),
+    /// What its record says of its client and of its [disuse](Pair::disuse), and of the clock of its audio.
+    recorded: ((Habits, (bool, bool)), Option<ClockReading>),
 }
 
 impl Succession {
@@ -64,14 +64,23 @@ impl Pair {
             session: self.session,
             was_admitted: self.verdict == Verdict::Admitted,
             is_used: self.permit.is_some(),
+            idle: self.call.as_ref().and_then(|it| it.usage.idle(now)),
             habits: self.last_mile.habits(),
             least_round_trip: self.last_mile.least(),
             audio_clock: self.last_mile.audio_clock(now),
         }
     }
 
-    pub fn carried(&self) -> Option<Carried> {
-        let call = self.call.as_ref()?;
+    /// Whether its call is idle, and whether its client of ICE has left it. An heir would only prolong the record of such a call.
+    fn disuse(&self, now: Instant) -> (bool, bool) {
+        let usage = self.call.as_ref().map(|it| &it.usage);
+        usage.map_or((false, false), |it| {
+            (it.idle(now).is_some(), it.has_missed_consent(now) && self.last_mile.is_ice())
+        })
+    }
+
+    pub fn carried(&self, now: Instant) -> Option<Carried> {
+        let call = self.call.as_ref().filter(|_| !self.disuse(now).1)?;
         let succession = call.succession.as_ref()?;
         Some(Carried {
             leg: self.leg,
@@ -119,7 +128,7 @@ impl Pair {
         let moves = carried.epoch.moves.saturating_add(record.moves.try_into().unwrap_or(u32::MAX));
         let call = self.open(cx, Epoch { moves, ..carried.epoch }, None, permit);
         call.is_admitted = true;
-        call.usage.resume(&carried.streams);
+        call.usage.resume(&carried.streams, pairing.idle.map(|idle| record.written - idle));
         call.video.resume(cx.now, carried.video, quotas.video);
         if pairing.is_used {
             call.tenure = Tenure::settled();
@@ -129,7 +138,8 @@ impl Pair {
                 (Some(carried.ticket.clone()), Floor::inherit(carried.least_age));
         }
         self.permit = pairing.is_used.then(|| quotas.audio.take_anyway());
-        self.attach(cx, false);
+        let is_failover = cx.shared.holding.as_ref().is_some_and(|it| it.is_failover());
+        self.attach_after(cx, false, is_failover);
     }
 
     /// Tells its edge that the call has moved, which keeps its reservation.
@@ -150,11 +160,11 @@ impl Pair {
 
     /// Keeps the record of an admitted call current, and says whether it must attach again, for a ticket or with a new heir.
     pub(super) fn review_succession(&mut self, cx: &mut Context) -> bool {
-        let heir = cx.shared.holding.as_ref().and_then(|it| it.lease().heir);
+        let (heir, disuse) = (cx.shared.holding.as_ref().and_then(|it| it.lease().heir), self.disuse(cx.now));
         let Some(succession) = self.call.as_mut().and_then(|it| it.succession.as_deref_mut()) else {
             return false;
         };
-        let (habits, clock) = (self.last_mile.habits(), self.last_mile.audio_clock(cx.now));
+        let (habits, clock) = ((self.last_mile.habits(), disuse), self.last_mile.audio_clock(cx.now));
         let has_drifted = |clock| {
             succession.recorded.1.is_none_or(|it| it.error(cx.now, clock).is_none_or(|it| it > MOST_DRIFT))
         };

@@ -57,7 +57,7 @@ fn begin_term(world: &mut World, relay: RelayId, records: BTreeMap<Key, Record>)
     host.server = Server::new(now, UNIX_START, settings, commons.into(), [number as u8; 32]);
     host.server.begin_term(
         now,
-        &Term { floating, number, records: records.values().cloned().collect() },
+        &Term { floating, number, is_failover: true, records: records.values().cloned().collect() },
         (0, 1),
     );
     let heir = Some(RelayId { index: 1 - relay.index, ..relay });
@@ -121,6 +121,23 @@ fn a_call_outlives_its_server_long_after_its_first_ticket_and_goes_on_being_refr
         (near.refresh(&mut world, 600), near.bind(&mut world, CHANNEL, far.relayed)),
         (Ok(600), Ok(()))
     );
+}
+
+#[test]
+fn a_move_does_not_put_off_the_end_of_an_idle_call_and_is_recorded_as_a_failure() {
+    let mut world = floating_world(Rules::default());
+    let mut call = Conversation::open(&mut world, [LONDON, LONDON], 1).unwrap();
+    call.talk(&mut world, &[AUDIO], 1);
+    world.run(ms(40_000));
+    let records = records(&mut world, LONDON);
+    world.host(LONDON).tenure.as_mut().unwrap().lease.from = Instant::NEVER;
+    begin_term(&mut world, HEIR, records);
+    let ends = [19_000, 2_000].map(|millis| {
+        world.run(ms(millis));
+        world.host(HEIR).server.population().calls
+    });
+    assert_eq!(ends, [2, 0]);
+    assert!(world.stretches.last().unwrap().cause == relay::Cause::EdgeFailed);
 }
 
 #[test]
