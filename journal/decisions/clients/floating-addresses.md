@@ -94,7 +94,12 @@ A story of just that fight fails at its 146th seed without the rule, and passes 
 
 The second long run had 10,000 histories and 70,094 inherited terms, and a new fault: a relay leaves its siblings' directory and comes back, without knowing. **It broke a promise in 26.**
 In 25 a holder served with old records. In the two that were traced it had been cut off, its heir had served, and the heir had then dropped the address with its directory. That made it forget its term, and say that it had never served.
-In seed 5944 there were two holders, and a repeat. Both are open.
+A relay now remembers that term, which mends all 25.
+
+**Seed 5944 has two holders and a repeat, and is open.** A removed relay goes on holding an address. Its sibling restarts with a directory that lacks it, and each is then cut off from a different router.
+A silent router is left out if all the address's relays say that they have nothing, and nobody asks a relay that it has never heard of.
+To wait for every router at a start would mend this seed, but not a stranger that takes the address later, and a site could not start with a router down. So stop a relay before you remove it.
+Test: `known_issue_a_removed_relay_that_still_runs_can_hold_an_address_through_a_silent_router`.
 
 A third of the histories have a filter. In those, a term that follows a slow move is excused from the checks for lost and denied clients, [as above](#whether-the-heir-is-whole). It is never excused from those for two holders and for repeats.
 
@@ -103,9 +108,9 @@ A third of the histories have a filter. In those, a term that follows a slow mov
 | found | mended by |
 |---|---|
 | A relay that had been removed from the directory could not hand its addresses over, since its key had gone | Its key is kept for 30 s |
-| Each move began a TURN call's idle timers again, so a dead call's record was too long | Open |
-| A call's record said "changed edge" where its edge had been killed | Open |
-| A TURN call stayed silent after two moves within 0.2 s | Open |
+| Each move began a TURN call's idle timers again, so a dead call's record was too long | The record says how long it has been idle. By ICE it is still open |
+| A call's record said "changed edge" where its edge had been killed | A term knows whether the old holder asked for it |
+| A TURN call stayed silent after two moves within 0.2 s | By its records each end reached its new edge. The likely cause is that the old edge answered for the other end, and a TURN leg never looked again. It now tells all the heirs if the ticket names none, and searches after 3 s with no packets. The simulator does not show the fault |
 | A kill, or a pause of 2 s, 50 ms after a move ended every TURN call there. At 200 ms all survived | Nothing. A new holder has no heir until it has its lease, and has copied its records |
 
 ## TURN and ICE
@@ -145,6 +150,8 @@ The library's callers still spread over the whole site, so each lane weighs the 
 The short gaps in the last row suggest that the heirs shed video, and so that too much was admitted. The run with eight relays was invalid.
 With `--sim 0.3` the same rows kept 100, 100 and 98.6% of the calls that were hit, which is a narrow miss for the last, and broke no promise. So look first at what a takeover costs real processors.
 In the simulator's sweep with floating addresses only 15 seeds finished. None had a repeat. Seed 182, which has one relay in each site, overfilled a link with them and not without, and is not traced either.
+
+Four drains within 0.4 s, two in each site, cost one TURN call of twelve just over 1% of its video: `known_issue_four_drains_in_half_a_second_spoil_a_calls_video`.
 
 ## Left out
 
