@@ -94,7 +94,7 @@ A story of just that fight fails at its 146th seed without the rule, and passes 
 
 The second long run had 10,000 histories and 70,094 inherited terms, and a new fault: a relay leaves its siblings' directory and comes back, without knowing. **It broke a promise in 26.**
 In 25 a holder served with old records. In the two that were traced it had been cut off, its heir had served, and the heir had then dropped the address with its directory. That made it forget its term, and say that it had never served.
-A relay now remembers that term, which mends all 25.
+A relay now remembers that term, which mends all 25. The same 10,000 were then run again, with 70,090 inherited terms, and only one broke a promise.
 
 **Seed 5944 has two holders and a repeat, and is open.** A removed relay goes on holding an address. Its sibling restarts with a directory that lacks it, and each is then cut off from a different router.
 A silent router is left out if all the address's relays say that they have nothing, and nobody asks a relay that it has never heard of.

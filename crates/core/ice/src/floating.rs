@@ -129,6 +129,12 @@ impl Floating {
         self.holdings.get(&afloat.address).map(|it| *it.lease()).unwrap_or_default()
     }
 
+    fn inherit(&self, address: IpAddr, least_age: Option<Span>, former: RelayId) -> Box<Afloat> {
+        let mut afloat = Afloat::new(address, Floor::inherit(least_age), Some(former));
+        afloat.is_failover = self.holdings[&address].is_failover();
+        afloat
+    }
+
     fn address_of(&self, now: Instant, source: SocketAddr) -> Option<IpAddr> {
         let &(address, noted) = self.sources.iter().find_map(|it| it.get(&source))?;
         (now < noted + LONGEST_PUT_OFF).then_some(address)
@@ -321,10 +327,8 @@ impl Agent {
         });
         let is_expired = self.wall_clock.unix_time(now) >= claims.expires;
         self.sessions[slot].afloat =
-            Some(Afloat::new(address, Floor::inherit(carried.least_age), Some(party.edge)));
+            Some(self.shared.floating.inherit(address, carried.least_age, party.edge));
         let evicted = self.with(Some(slot), |session, shared| {
-            let is_failover = shared.floating.holdings[&address].is_failover();
-            session.afloat.iter_mut().for_each(|it| it.is_failover = is_failover);
             session.shown.replace(session.claims, claims);
             session.shown.hear_of(&proof.users, &shared.directory.denied);
             session.set_claims(claims);
