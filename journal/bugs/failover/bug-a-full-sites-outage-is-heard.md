@@ -74,7 +74,7 @@ In the simulator at a scale of 0.25, with one seed and as many calls admitted:
 | `neighbour-dark` | 86 → 100 | 227 → 187 |
 | `neighbour-dark-video` | 44 → 65 | 6,022 → 1,249 |
 
-The neighbour's own calls all stayed usable. In the dark hub, 91 to 94% of the library's calls were usable on each of six seeds. Without these changes three seeds had 86 to 89%.
+The neighbour's own calls all stayed usable. The dark hub gained little: 91 to 94% of the library's calls were usable over six seeds, against 90 to 95% today.
 
 But `relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest` then admitted 63 calls on its third seed, where it needs 65, and two callers moved needlessly.
 Over 14 seeds it admitted 63 to 82, with a mean of 73.9, against 68 to 78 and 72.7. That was not traced. The second change is the suspect, since only it acts before the fault. Try the other two alone.

@@ -57,7 +57,7 @@ Media reached the new edge after 130 ms, and left it after 210. We suspected the
 **The library's video calls got worse,** from 100% usable to three in four. They used to have the neighbours to themselves for the first 400 ms, and now replay their video into the same burst.
 [Changes that mend most of this](../../bugs/failover/bug-a-full-sites-outage-is-heard.md) were built, but are not in.
 
-On five fresh seeds, 86 to 92% of the WebRTC calls were usable, and the median gap was about 165 ms. With 50 calls on real processes, on a busy machine, it was 153 ms, and the longest 192.
+With busy neighbours spared and echoes dated by their arrival, its own seed and five fresh ones kept 92 to 95% of the WebRTC calls usable, and 90 to 95% of the library's. The median gap was about 162 ms. Before those two changes, three fresh seeds kept only 86 to 89% of the library's. With 50 calls on real processes, on a busy machine, it was 153 ms, and the longest 192.
 
 ## What it costs
 
