@@ -16,7 +16,7 @@ A test of twelve seeds that excused such calls was tried in place of that seed's
 
 **Seed 1 flipped again** when ringing parties began to poll less often. Its call 262 is admitted 34 ms before the crash, and 5 of its 250 packets take 300 ms.
 Of 64 nudges of that seed, 2 broke promise 4 at `a9bb70db` and 5 after. Each time it was one call that had begun just before the crash. That difference is within noise, so the single run tested luck.
-Its test now plays 12 nudges, and holds each to the share admitted and to promise 1. One such call may be slowed, with no loss, in at most three of them, and no other call may be spoilt in any.
+Its test now plays 12 nudges, and holds each to the share admitted and to promise 1. One such call may be unusable, by slow packets alone, in at most three of them, and no other call may be spoilt in any.
 **A second reader found that stricter for every other cause, and looser for this one.** At a true rate of 8% the single run failed 8 times in 100, and this test once. Only a limit of one run in twelve would be as strict, and three fail. So the bug must be mended, and the single run brought back.
 
 **Test.** `known_issue_a_call_that_begins_as_an_edge_dies_is_not_slowed` in `sim/tests/bound`.

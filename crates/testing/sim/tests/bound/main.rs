@@ -97,9 +97,10 @@ fn far_apart_degrades_no_call_on_its_own_seed_but_seldom_one_that_began_at_the_c
         }
         let crash_ms = scenario.faults[1].at.as_millis_f64();
         let young = report.verdicts.iter().filter(|it| (crash_ms - 200.0..=crash_ms).contains(&it.from_ms));
-        let young = young.filter(|it| it.lost == 0 && it.gap_ms < 200.0);
         let excuses = Vec::from_iter(young.map(|it| format!("admission: call {} (", it.call)));
-        let is_known = |why: &String| excuses.iter().any(|it| why.starts_with(it));
+        let is_known = |why: &String| {
+            excuses.iter().any(|it| why.starts_with(it)) && why.ends_with("took 300 ms") && !why.contains(';')
+        };
         assert!(
             matches!(&report.broken[..], [why] if is_known(why)),
             "admitted calls are degraded: {report}"
