@@ -62,6 +62,25 @@ The price is that a dead holder's address waits while a router is down too. Its 
 
 The heir waits a whole lease before it sends. That costs nothing, since the floor would drop those packets anyway. It forwards what clients send at once, because each of those reaches only one relay.
 
+## A router that is silent
+
+At first a relay could leave a silent router out if all the address's other relays said that they had no lease. In seed 5944 a relay restarted with a directory that lacked the holder, and each of the two then reached only one router.
+Nobody asks a relay that it has never heard of, so both had the lease. The fault is wider than a removal: a holder with an old directory does not ask a new sibling either. **Any rule that asks "all the others" needs the relays to agree on who those are.**
+
+| option | result |
+|---|---|
+| Wait for every router, but only at a start | It mends the seed, and not a stranger that takes the address later |
+| Always wait for every router | Safe, and the simplest. But while a router is down no relay could be upgraded, and a stall of 40 ms would stop an address |
+| Put a hash of the list of relays in each report | A holder that is on nobody's list still keeps its lease |
+| Rely on the directory's lease: leave a router out only after 30 s with the same list, and let a relay with an old directory keep its lease only by every router | Not built. It seems safe, and a site could start with a router down. But a router's failure would stop each address for up to 30 s after any start or change, and for good while the voters are away |
+| **A title, which the last holder has and can pass on** | Chosen. It uses no directory |
+
+A stranger needs every router for 40 ms. So a relay can show that there has been none: its own probes have come back with no such gap, or have come back again with no claim, since a router that had turned away would not have turned back.
+A holder passes the title if its heir's probes began before its own lease ended. The poll of the siblings is deleted.
+
+An heir now claims nothing while a router is silent, unless it is asked to. It could not have got the lease, and its claim would cost a paused holder the title. So with a router down a holder now outlives a pause even if its heir is dead.
+The price: with a router down, an address whose holder has died, or a site that starts, waits for that router or for the operator to take it out of `routers`. Before, it began empty once all its relays answered. The minter gives out the hosts' own addresses meanwhile.
+
 ## Whether the heir is whole
 
 "Answer only when the heir has it" and "serve alone when there is no heir" conflict: a holder that has given its heir up knows things that the heir does not, and the heir must find that out.
@@ -96,10 +115,7 @@ The second long run had 10,000 histories and 70,094 inherited terms, and a new f
 In 25 a holder served with old records. In the two that were traced it had been cut off, its heir had served, and the heir had then dropped the address with its directory. That made it forget its term, and say that it had never served.
 A relay now remembers that term, which mends all 25. The same 10,000 were then run again, with 70,090 inherited terms, and only one broke a promise.
 
-**Seed 5944 has two holders and a repeat, and is open.** A removed relay goes on holding an address. Its sibling restarts with a directory that lacks it, and each is then cut off from a different router.
-A silent router is left out if all the address's relays say that they have nothing, and nobody asks a relay that it has never heard of.
-To wait for every router at a start would mend this seed, but not a stranger that takes the address later, and a site could not start with a router down. So stop a relay before you remove it.
-Test: `known_issue_a_removed_relay_that_still_runs_can_hold_an_address_through_a_silent_router`.
+That was seed 5944, with two holders and a repeat. [The title](#a-router-that-is-silent) mends it.
 
 A third of the histories have a filter. In those, a term that follows a slow move is excused from the checks for lost and denied clients, [as above](#whether-the-heir-is-whole). It is never excused from those for two holders and for repeats.
 

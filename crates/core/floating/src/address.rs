@@ -63,6 +63,8 @@ pub struct Address {
     sure_until: Instant,
     /// The stream of the last heir that it has given way to.
     yielded_to: Option<u64>,
+    /// The tenure to which it last passed the title.
+    passed_to: Option<Stamp>,
     next_probe: Instant,
     /// The holder or the heir must be told something at once.
     has_news: bool,
@@ -83,6 +85,7 @@ impl Address {
             defeats: 0,
             sure_until: now,
             yielded_to: None,
+            passed_to: None,
             next_probe: now,
             has_news: false,
         }
@@ -104,7 +107,9 @@ impl Address {
     }
 
     fn note_lapse(&mut self, now: Instant, cx: &mut Context) {
-        if self.probes.lapse(now) {
+        // While it lacks the address it answers ARP, which is a claim too.
+        let claiming_until = self.claims.lacking_since.map_or(self.claims.over, |_| Instant::NEVER);
+        if self.probes.lapse(now, claiming_until) {
             self.sure_until = self.probes.until() - LEASE;
             cx.counters.lapses += u64::from(matches!(&self.role, Role::Holder(it) if !it.is_superseded));
         }
@@ -135,6 +140,7 @@ impl Address {
         self.note_lapse(now, cx);
         let Some(heard) = self.siblings.on_report(now, cx.run, from, stamp, report) else { return };
         self.known = self.known.max(report.held);
+        report.passed_to.iter().filter(|it| it.0 == cx.run).for_each(|it| self.probes.take_title(it.1));
         if let Role::Holder(holder) = &mut self.role {
             self.yielded_to = holder.on_report(now, from, &heard).or(self.yielded_to);
         }
@@ -192,6 +198,7 @@ impl Address {
             self.next_probe = now + INTERVAL;
             self.count_unserved(now, cx.me);
         }
+        self.pass_title(now);
         self.begin_or_end(now, cx);
         self.hold(now, cx);
         self.claim(now, cx);
@@ -239,6 +246,21 @@ impl Address {
         self.is_fit(cx) && self.unserved >= if self.is_surely_vacant(now, cx.me) { LEASE } else { patience }
     }
 
+    /// As a holder whose lease has ended: gives way to an heir that had the address before then, and may lack a router.
+    fn pass_title(&mut self, now: Instant) {
+        if let Role::Holder(holder) = &mut self.role
+            && let Some(heard) = holder.ready_heir().and_then(|it| self.siblings.heard(it))
+            && let Some(since) =
+                heard.report.tenure.filter(|_| heard.is_recent(now) && heard.report.is_claiming)
+            && self.probes.pass_title(now, heard.at_latest(since))
+        {
+            holder.is_superseded = true;
+            self.yielded_to = holder.heir.as_ref().map(|it| it.stream.id);
+            self.passed_to = Some((heard.run, since));
+            self.siblings.all.values_mut().for_each(|it| it.last_told = None);
+        }
+    }
+
     fn begin_or_end(&mut self, now: Instant, cx: &mut Context) {
         let here_since = self.probes.here_since(now);
         match &self.role {
@@ -251,7 +273,7 @@ impl Address {
                 }
             }
             Role::Heir(heir) if heir.is_ready(now) && self.is_fit(cx) => {
-                if self.is_undisputed(now)
+                if self.probes.is_undisputed(now)
                     && let Role::Heir(heir) = std::mem::replace(&mut self.role, Role::Spare)
                 {
                     cx.counters.inherited += 1;
@@ -300,13 +322,9 @@ impl Address {
         }
     }
 
-    fn is_undisputed(&self, now: Instant) -> bool {
-        self.probes.is_undisputed(now, |since| self.siblings.have_nothing(since))
-    }
-
     /// As the holder: gets the lease, keeps an heir, and tells the shards what is saved.
     fn hold(&mut self, now: Instant, cx: &mut Context) {
-        let is_undisputed = self.is_undisputed(now);
+        let is_undisputed = self.probes.is_undisputed(now);
         let Role::Holder(holder) = &mut self.role else { return };
         // An address that comes back with no claim has never left. Otherwise the heir must say that it has not served.
         let may_go_on =
@@ -354,6 +372,16 @@ impl Address {
         if !self.is_claiming || !self.probes.is_elsewhere(now) || self.yields_to_heir(now, cx) {
             return;
         }
+        // It could not get the lease, and would only end the tenure of a holder that may come back.
+        let may_have_title = match &self.role {
+            Role::Holder(_) => self.probes.leased_from().is_some(),
+            Role::Heir(heir) => heir.appointment.is_asked,
+            Role::Spare => false,
+        };
+        if !may_have_title && self.probes.fully_connected_at(now).is_none() {
+            self.claims.lacking_since = None;
+            return;
+        }
         let since = *self.claims.lacking_since.get_or_insert(now);
         if now >= self.claims.over + ((now - since) / 4).clamp(INTERVAL, SLOWEST_REPEAT) {
             self.claims.over = Instant::NEVER;
@@ -368,8 +396,14 @@ impl Address {
         let Role::Holder(holder) = &self.role else { return false };
         let heard =
             holder.bound_heir().and_then(|it| self.siblings.heard(it.relay)).filter(|it| it.is_recent(now));
-        heard.is_some_and(|it| {
-            it.report.is_claiming || holder.wants_to_leave(now, cx.me, self.is_fit(cx), &self.siblings)
+        heard.is_some_and(|it| it.report.is_claiming || self.wants_to_leave(now, holder, cx))
+    }
+
+    /// Whether the heir should take the address. While a router is silent a move may lose the title, so none is made only to go back.
+    fn wants_to_leave(&self, now: Instant, holder: &Holder, cx: &Context) -> bool {
+        let may_go_back = self.probes.fully_connected_at(now).is_some();
+        holder.ready_heir().is_some_and(|heir| {
+            !self.is_fit(cx) || (may_go_back && holder.is_outranked(now, cx.me, heir, &self.siblings))
         })
     }
 
@@ -414,6 +448,8 @@ impl Address {
                 left: self.probes.until() - now,
                 held: self.held,
                 yielded_to: self.yielded_to,
+                tenure: self.probes.tenure(),
+                passed_to: self.passed_to,
                 standing: self.standing(now, relay, cx),
             };
             let message = Message { address: self.floating.address, sent: now, body: Body::Report(report) };
@@ -430,7 +466,7 @@ impl Address {
             Role::Spare => Standing::Spare,
             Role::Heir(heir) => heir.standing(now),
             Role::Holder(holder) => {
-                let is_asked = holder.wants_to_leave(now, cx.me, self.is_fit(cx), &self.siblings);
+                let is_asked = self.wants_to_leave(now, holder, cx);
                 let is_leased = self.probes.leased_from().is_some() && !holder.is_superseded;
                 Standing::Holder { is_leased, appointment: holder.appointment(now, to, is_asked) }
             }

@@ -196,13 +196,11 @@ impl Holder {
         }
     }
 
-    /// Whether the heir should take the address, since this relay is not fit or the heir comes before it.
-    pub fn wants_to_leave(&self, now: Instant, me: RelayId, is_fit: bool, siblings: &Siblings) -> bool {
+    /// Whether the `heir` comes before this relay, and is settled enough to get the address back.
+    pub fn is_outranked(&self, now: Instant, me: RelayId, heir: RelayId, siblings: &Siblings) -> bool {
         let is_known = self.heir.as_ref().is_some_and(|it| now >= it.appointed + ANNOUNCED);
         let is_settled = |it: &Heard| is_known && now >= it.steady_since.max(self.began) + SETTLED;
-        let is_better =
-            |heir| siblings.rank(heir) < siblings.rank(me) && siblings.heard(heir).is_some_and(is_settled);
-        self.ready_heir().is_some_and(|heir| !is_fit || is_better(heir))
+        siblings.rank(heir) < siblings.rank(me) && siblings.heard(heir).is_some_and(is_settled)
     }
 
     /// What to tell a sibling, if it is the heir.

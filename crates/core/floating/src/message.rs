@@ -44,6 +44,10 @@ pub struct Report {
     pub standing: Standing,
     /// The stream of the last heir that took over from it. It answered no client after that.
     pub yielded_to: Option<u64>,
+    /// When its [tenure](crate::probes) began, if it has one.
+    pub tenure: Option<Instant>,
+    /// The tenure to which it last passed the title: the run of that relay, and when it began.
+    pub passed_to: Option<Stamp>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

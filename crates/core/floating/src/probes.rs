@@ -9,6 +9,9 @@
 //! While one relay gets the lease, no probe of another comes back, so that one's lease has ended. This holds however the
 //! routers disagree, and however late a claim takes effect. For a router to go away and come back unseen, this relay would
 //! need a claim that takes effect after it was reported to be over.
+//!
+//! A router that is silent here may be serving a relay that this one has never heard of. So only the relay with the *title* may
+//! leave it out. That is the last one to have had the lease, while it can show that no other has had every router since.
 
 use std::net::IpAddr;
 
@@ -69,9 +72,18 @@ impl Router {
     }
 }
 
+/// A time in which no other relay can have had the address from every router for a [`LEASE`]. It lasts while probes come back,
+/// and through a gap in which this relay claims nothing: a router that sends the address here afterwards has never turned away.
+#[derive(Clone, Copy)]
+struct Tenure {
+    since: Instant,
+    has_title: bool,
+}
+
 #[derive(Default)]
 pub struct Probes {
     routers: Vec<Router>,
+    tenure: Option<Tenure>,
     /// When the latest probe that has come back stops being good.
     until: Instant,
     /// Since when it has had the lease, with no lapse.
@@ -106,7 +118,9 @@ impl Probes {
     }
 
     /// Ends the lease if it has run out, and says whether it just has. Call this before all else that happens `now`.
-    pub fn lapse(&mut self, now: Instant) -> bool {
+    /// A claim of this relay may take effect until `claiming_until`.
+    pub fn lapse(&mut self, now: Instant, claiming_until: Instant) -> bool {
+        self.tenure.take_if(|_| now.min(claiming_until) >= self.until);
         now >= self.until && self.leased_from.take().is_some()
     }
 
@@ -119,6 +133,7 @@ impl Probes {
                 extend(&mut router.probes, now, sent);
             }
             self.until = self.until.max(sent + LEASE);
+            self.tenure.get_or_insert(Tenure { since: now, has_title: false });
         }
     }
 
@@ -146,7 +161,7 @@ impl Probes {
 
     /// Forgets the lease and the probes, so that a later term must get its own.
     pub fn forget(&mut self, now: Instant) {
-        (self.leased_from, self.until) = (None, self.until.min(now));
+        (self.leased_from, self.tenure, self.until) = (None, None, self.until.min(now));
         self.routers
             .iter_mut()
             .for_each(|it| (it.probes, it.counted_from) = (None, it.counted_from.max(now)));
@@ -166,11 +181,28 @@ impl Probes {
         self.agreement(now).map(|it| it.began)
     }
 
-    /// Whether no router can have sent the address to another relay since it came here.
-    /// A router that is silent here may be sending the address to another relay. So it is left out only if all the others
-    /// `have_nothing` at some time after the one that is given.
-    pub fn is_undisputed(&self, now: Instant, have_nothing: impl FnOnce(Instant) -> bool) -> bool {
-        self.here_since(now).is_some_and(|since| self.is_unanimous(now) || have_nothing(since))
+    /// Whether the address is here, and no silent router can be keeping another relay's lease alive.
+    pub fn is_undisputed(&self, now: Instant) -> bool {
+        self.here_since(now).is_some() && (self.is_unanimous(now) || self.has_title())
+    }
+
+    fn has_title(&self) -> bool {
+        self.tenure.is_some_and(|it| it.has_title)
+    }
+
+    /// When its tenure began.
+    pub fn tenure(&self) -> Option<Instant> {
+        self.tenure.map(|it| it.since)
+    }
+
+    /// Gives the title up, if the lease has ended and another relay's tenure had begun `by` a time before that.
+    pub fn pass_title(&mut self, now: Instant, by: Instant) -> bool {
+        self.tenure.take_if(|it| it.has_title && by < self.until && self.until <= now).is_some()
+    }
+
+    /// Takes the title that was passed to the tenure which began `since`, if that still lasts.
+    pub fn take_title(&mut self, since: Instant) {
+        self.tenure.iter_mut().for_each(|it| it.has_title |= it.since == since);
     }
 
     fn is_unanimous(&self, now: Instant) -> bool {
@@ -183,6 +215,7 @@ impl Probes {
         // A silent router may have kept another relay's lease alive until just now.
         let from = agreed.map(|it| if self.is_unanimous(now) { it.began + LEASE } else { now });
         self.leased_from = self.leased_from.or(from);
+        self.tenure.iter_mut().for_each(|it| it.has_title |= from.is_some());
     }
 
     pub fn leased_from(&self) -> Option<Instant> {
@@ -240,7 +273,7 @@ mod tests {
             if ms == 50 {
                 probes.on_claim(now);
             }
-            if probes.is_undisputed(now, |_| false) {
+            if probes.is_undisputed(now) {
                 probes.try_lease(now);
             }
         }

@@ -32,6 +32,11 @@ impl Heard {
     pub fn is_recent(&self, now: Instant) -> bool {
         now < self.at + SILENCE
     }
+
+    /// A time by this relay's clock that is no earlier than `theirs`, by the sibling's.
+    pub fn at_latest(&self, theirs: Instant) -> Instant {
+        self.at - (self.sent - theirs)
+    }
 }
 
 #[derive(Default)]
@@ -113,12 +118,5 @@ impl Siblings {
     pub fn fit(&self, now: Instant) -> impl Iterator<Item = (RelayId, &Heard)> {
         let heard = self.order.iter().filter_map(|&relay| Some((relay, self.heard(relay)?)));
         heard.filter(move |(_, it)| it.is_recent(now) && it.report.is_fit)
-    }
-
-    /// Whether none had a probe that was good, at some time after `since`.
-    pub fn have_nothing(&self, since: Instant) -> bool {
-        self.all
-            .values()
-            .all(|it| it.heard.is_some_and(|it| it.after >= since && it.report.left == Span::ZERO))
     }
 }

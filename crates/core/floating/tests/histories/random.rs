@@ -122,8 +122,7 @@ fn a_holder_that_was_cut_off_gives_way_though_its_address_has_left_the_directory
 
 /// A relay has restarted with a directory that lacks the holder, and each of the two then reaches only one router.
 #[test]
-#[should_panic(expected = "TwoHolders")]
-fn known_issue_a_removed_relay_that_still_runs_can_hold_an_address_through_a_silent_router() {
+fn a_removed_relay_that_still_runs_is_no_second_holder_through_a_silent_router() {
     assert_eq!(history(5_944, None).0, []);
 }
 

@@ -201,6 +201,49 @@ fn a_router_that_is_down_stops_neither_the_holder_nor_a_drain() {
 }
 
 #[test]
+fn with_a_router_down_a_holder_goes_on_after_a_pause_or_a_cut_whether_or_not_its_heir_lives() {
+    for faults in [&[Fault::Paused(0)][..], &[Fault::CutIn(0, 1)], &[Fault::Paused(0), Fault::Dead(1)]] {
+        let mut world = running(Plan { routers: 2, ..Plan::default() });
+        world.begin(Fault::RouterDown(0));
+        world.run(ms(500));
+        let gap = gap_of(&mut world, |world| {
+            world.suffer(faults, ms(1_000));
+            world.run(ms(500));
+        });
+        assert!(gap <= ms(1_120) && world.holder(address()) == Some(0), "{faults:?} cost {gap:?}");
+    }
+}
+
+#[test]
+fn with_a_router_down_a_drained_address_stays_with_the_heir_until_the_router_is_back() {
+    let mut world = running(Plan { routers: 2, ..Plan::default() });
+    world.begin(Fault::RouterDown(0));
+    world.suffer(&[Fault::Unfit(0)], ms(500));
+    world.run(ms(13_000));
+    assert_eq!(world.holder(address()), Some(1));
+    world.end(Fault::RouterDown(0));
+    gap_of(&mut world, |it| assert!(it.settle(ms(13_000))));
+}
+
+/// The sibling restarts with a directory that lacks the holder, and each of the two reaches only one router.
+#[test]
+fn a_relay_takes_no_address_from_a_holder_that_it_has_never_heard_of() {
+    let mut world = running(Plan { relays: 3, routers: 2, ..Plan::default() });
+    // The address is moved to another relay's line, so it stays in the directory when its holder leaves.
+    world.publish(|it| {
+        let relays = &mut it.sites.get_mut(&SITE).unwrap().relays;
+        let first = relays[&0].floating.clone();
+        let second = std::mem::replace(&mut relays.get_mut(&1).unwrap().floating, first);
+        relays.get_mut(&0).unwrap().floating = second;
+    });
+    let apart = [(0, 0), (1, 1), (2, 1)].map(|(a, b)| [Fault::CutIn(a, b), Fault::CutOut(a, b)]);
+    apart.into_iter().flatten().chain([Fault::Removed(0)]).for_each(|it| world.begin(it));
+    world.suffer(&[Fault::Dead(1), Fault::Dead(2)], ms(10));
+    assert!(gap_of(&mut world, |it| it.run(ms(10_000))) <= ms(21));
+    assert_eq!(world.holder(address()), Some(0));
+}
+
+#[test]
 fn clients_outlive_the_restart_of_the_only_router() {
     let mut world = running(Plan::default());
     let gap = gap_of(&mut world, |world| {
