@@ -213,7 +213,8 @@ pub enum ControlError {
     /// This party resumed from old state, so the messages after [`crate::Checkpoint::sent`] may have left after all. It
     /// sends no more, since they may be repeats, and none is acknowledged. It still receives.
     ///
-    /// The same holds for [a checkpoint of the former version](crate::Checkpoint::decode_former), which should be kept until this event.
+    /// The same holds if nothing can show that its messages are later than another run's: see [`crate::Options::uptime`].
+    /// And it holds for [a checkpoint of the former version](crate::Checkpoint::decode_former), which should be kept until this event.
     #[error("the saved state is out of date, so this party's messages can't be sent; join without it")]
     StaleState,
 }

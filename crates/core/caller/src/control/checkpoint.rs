@@ -9,6 +9,7 @@ use super::fragment::{Cursor, MessageFragment, MessageId, MessageStreamId};
 use super::receiver::incoming::Progress;
 use super::slot::{self, Slot};
 use super::store_client::continuity::Versions;
+use super::uptime::Uptime;
 use crate::attachment::Hearsay;
 
 /// All that a party needs to resume. It holds the text of unacknowledged messages, but no key.
@@ -68,6 +69,9 @@ pub struct Checkpoint {
     /// See [`super::closing::Goodbyes::unheard_hang_up`].
     #[serde(default)]
     pub(crate) unheard_hang_up: Option<u64>,
+    /// Its unacknowledged messages were all written after this.
+    #[serde(default)]
+    pub(crate) written_since: Option<Uptime>,
 }
 
 /// A checkpoint of another format does not decode.
@@ -131,6 +135,7 @@ impl Checkpoint {
             has_hung_up_outside: false,
             answered: MessageId::default(),
             unheard_hang_up: None,
+            written_since: None,
         }
     }
 

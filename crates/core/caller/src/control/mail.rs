@@ -296,6 +296,9 @@ impl Control {
         {
             self.give_up_messages(now, events);
         } else if own.is_none() {
+            if self.succession.precedes_messages(&record) {
+                self.follow(record.stream, events);
+            }
             self.judge_lineage(now, events);
         }
         self.receiver.incoming.adopt(&record.received, events);
@@ -308,6 +311,11 @@ impl Control {
         if let Some(goodbye) = record.goodbye {
             self.goodbyes.is_late |=
                 goodbye.is_late || !record.is_reading || !self.store.findings.is_replicated();
+            let is_anothers = own.is_none() && !self.succession.lineage.contains(&record.mark);
+            if is_anothers && self.sender.outgoing.carried_marks() > 0 {
+                // Its writer never had these messages, so they would follow it.
+                self.restart_outgoing(now, |_| false, events);
+            }
             self.adopt_goodbye(now, goodbye.farewell(), events);
         }
     }

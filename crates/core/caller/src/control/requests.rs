@@ -7,7 +7,7 @@ use super::fragment::{Cursor, MessageId};
 use super::sender::outgoing::Outgoing;
 use super::sender::storing;
 use super::slot::{self, Slot};
-use super::store_client::record::{Goodbye, Record, Writer};
+use super::store_client::record::{Goodbye, Record};
 use super::{Control, Mailbox, Post};
 
 /// How long the next write of the record waits for the app to deal with the message that the last one let through.
@@ -133,10 +133,10 @@ impl Control {
                 return until;
             }
             let stream = self.sender.outgoing.stream.filter(|_| self.is_live());
-            let stream = stream.unwrap_or_else(|| self.succession.bid(self.store.recorder.has_predecessor()));
+            let stream =
+                stream.unwrap_or_else(|| self.succession.bid(now, self.store.recorder.has_predecessor()));
             let origin = self.succession.lineage[0];
             let earlier = self.store.recorder.stored.as_ref().map_or(0, |it| it.writer.extra_window);
-            let extra_window = earlier.max(self.receiver.window - 1);
             self.store.recorder.write(Record {
                 stream,
                 mark: self.sender.outgoing.mark,
@@ -144,11 +144,7 @@ impl Control {
                 replaced: self.store.recorder.stored.as_ref().map_or(Vec::new(), |it| it.replaced_by(origin)),
                 is_stale: self.sender.outgoing.stale,
                 is_reading: self.is_reading(),
-                writer: Writer {
-                    started_ms: self.succession.started_ms(),
-                    generation: self.succession.generation,
-                    extra_window,
-                },
+                writer: self.succession.writer(earlier.max(self.receiver.window - 1)),
                 goodbye: self.own_goodbye(stream),
                 delivered: self.sender.outgoing.receipt,
                 passed: self

@@ -59,10 +59,16 @@ impl Control {
 
     /// Saves which stream a new state is to follow, so that a kill before it has taken over does not make it look old.
     pub(super) fn note_predecessor(&mut self, events: &mut Events) {
-        let Succession { inherited, rival, predecessor, .. } = self.succession;
-        let is_new = self.durable && inherited == 0 && self.sender.outgoing.stream.is_none();
-        if is_new && rival > predecessor && self.sender.outgoing.carried_marks() == 0 {
-            self.succession.predecessor = rival;
+        if self.sender.outgoing.stream.is_none() && self.sender.outgoing.carried_marks() == 0 {
+            self.follow(self.succession.rival, events);
+        }
+    }
+
+    /// Saves that `stream` comes before all the messages of this state, if that is new.
+    pub(super) fn follow(&mut self, stream: Slot, events: &mut Events) {
+        let Succession { inherited, predecessor, .. } = self.succession;
+        if self.durable && inherited == 0 && stream > predecessor {
+            self.succession.predecessor = stream;
             events.push_back(Event::Save);
         }
     }

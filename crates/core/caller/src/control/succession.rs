@@ -4,7 +4,7 @@
 //! writing its party's record. Only a fresh start may replace whichever incarnation it finds there: see [`Standing`].
 
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use wire::sightings::{Rival, Sightings};
 use wire::{Instant, Span};
@@ -12,7 +12,8 @@ use wire::{Instant, Span};
 use super::fragment::MessageStreamId;
 use super::sender::check::LEASE;
 use super::slot::{self, Slot};
-use super::store_client::record::Record;
+use super::store_client::record::{Record, Writer};
+use super::uptime::Uptime;
 use super::{AWAY, former};
 use crate::event::EndReason;
 use crate::{Checkpoint, Options};
@@ -51,18 +52,24 @@ pub struct Succession {
     pub rival: Slot,
     /// The latest stream that this incarnation has asked for, or 0.
     asked: Slot,
+    /// When it first did so.
+    asked_at: Instant,
     /// The last slot that the lineage is known to have written, or 0.
     pub inherited: Slot,
-    /// While it has written none: the latest stream that it knew of when it held no earlier incarnation's message.
+    /// While it has written none: the latest stream that is known to have begun before its carried messages were written.
     pub predecessor: Slot,
+    /// See [`Checkpoint::written_since`].
+    pub written_since: Option<Uptime>,
+    /// The device's uptime when this incarnation started.
+    uptime: Option<Uptime>,
     /// The latest [`Checkpoint::generation`] that is on disk.
     pub generation: u64,
     /// When this incarnation started, by its own clock and since 1970.
     started: Option<(Instant, Span)>,
     /// The other incarnations that its relays have seen.
     pub sightings: Sightings,
-    /// Those of them that are sure to have started before it.
-    earlier: BTreeSet<MessageStreamId>,
+    /// Those of them that are sure to have started before it, and by how many milliseconds at least.
+    earlier: BTreeMap<MessageStreamId, i64>,
     /// The writer of a record that it may replace, and until when it waits for the relays to say which of them is the later.
     undated: Option<(MessageStreamId, Instant)>,
     /// A checkpoint names this incarnation, or none is kept. Were it to take over before that, its checkpoints would
@@ -87,12 +94,19 @@ impl Succession {
             mark,
             rival,
             asked: 0,
+            asked_at: now,
             inherited,
             predecessor,
+            written_since: if checkpoint.sent.fragments.is_empty() {
+                options.uptime
+            } else {
+                checkpoint.written_since
+            },
+            uptime: options.uptime,
             generation,
             started: options.unix_time.map(|time| (now, time)),
             sightings: Sightings::default(),
-            earlier: BTreeSet::new(),
+            earlier: BTreeMap::new(),
             undated: None,
             is_saved: !options.durable,
             is_accepted: false,
@@ -106,6 +120,24 @@ impl Succession {
         self.started.map_or(0, |(_, time)| time.0 / 1_000)
     }
 
+    /// What its record says of this incarnation.
+    pub fn writer(&self, extra_window: u16) -> Writer {
+        let bid_after_ms = self.started.and_then(|(at, _)| millis(self.asked_at - at).try_into().ok());
+        let (started_ms, generation) = (self.started_ms(), self.generation);
+        Writer { started_ms, generation, extra_window, bid_after_ms, uptime: self.uptime }
+    }
+
+    /// Whether the writer of `record` is sure to have asked for its stream before any message that this state carries was
+    /// written. The device's uptime shows that, with a relay's word if the writer ran elsewhere. No wall clock counts.
+    pub fn precedes_messages(&self, record: &Record) -> bool {
+        let Some((since, bid_after_ms)) = self.written_since.zip(record.writer.bid_after_ms) else {
+            return false;
+        };
+        let by_relay = || self.earlier.get(&record.mark)?.checked_sub(self.uptime?.ms_after(since)?);
+        let lead_ms = record.writer.uptime.and_then(|it| since.ms_after(it)).or_else(by_relay);
+        lead_ms > Some(bid_after_ms.into())
+    }
+
     /// How the start of the incarnation `mark` compares with this one's, if a relay has seen both.
     fn order_by_relays(&self, mark: MessageStreamId) -> Option<Ordering> {
         Some(self.sightings.get(mark)?.started_ms?.cmp(&0))
@@ -115,10 +147,14 @@ impl Succession {
     pub fn handle_rivals(&mut self, now: Instant, age: Span, rivals: Vec<Rival>) {
         // The relay may have dated this one's start too late, by at most the round trip.
         let error_ms = self.started.map_or(i64::MAX, |(at, _)| millis(now - (at + age)) + 1);
-        let surely_earlier = rivals.iter().filter(|it| it.started_ms.is_some_and(|at| at < -error_ms));
-        self.earlier.extend(surely_earlier.map(|it| it.incarnation));
+        for (mark, at) in rivals.iter().filter_map(|it| Some((it.incarnation, it.started_ms?))) {
+            if at < -error_ms {
+                let by = self.earlier.entry(mark).or_default();
+                *by = (-error_ms).saturating_sub(at).max(*by);
+            }
+        }
         rivals.into_iter().for_each(|it| self.sightings.merge(it));
-        self.earlier.retain(|&mark| self.sightings.get(mark).is_some());
+        self.earlier.retain(|&mark, _| self.sightings.get(mark).is_some());
         let is_later = self.undated.and_then(|it| self.order_by_relays(it.0)) == Some(Ordering::Greater);
         if is_later && !self.was_recorded() && self.yielded().is_none() {
             self.give_way(EndReason::Superseded);
@@ -234,7 +270,7 @@ impl Succession {
             }
             // If the order is wrong, no message must come out of order, and no call be hung up.
             let may_go_on = if holds_messages {
-                self.earlier.contains(&record.mark)
+                self.earlier.contains_key(&record.mark)
             } else {
                 shown.is_some() || !has_hung_up
             };
@@ -259,9 +295,12 @@ impl Succession {
     /// or has left mail without a record.
     ///
     /// It never goes back: the other party may have read an earlier bid, in a record that the store has lost since.
-    pub fn bid(&mut self, was_recorded: bool) -> Slot {
+    pub fn bid(&mut self, now: Instant, was_recorded: bool) -> Slot {
         let turn = (slot::turn(self.rival) + 1).max(slot::FOUND_FIRST + u64::from(was_recorded));
-        self.asked = self.asked.max(slot::stream(turn, self.mark));
+        let stream = slot::stream(turn, self.mark);
+        if stream > self.asked {
+            (self.asked, self.asked_at) = (stream, now);
+        }
         self.asked
     }
 

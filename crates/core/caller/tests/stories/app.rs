@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use meshline_caller::{Caller, Checkpoint, EndReason, Event, Options, Placement, Stream, Summary};
+use meshline_caller::{Caller, Checkpoint, EndReason, Event, Options, Placement, Stream, Summary, Uptime};
 use wire::{Credential, Instant, Span};
 
 const PACKET_TIME: Span = Span::from_millis(20);
@@ -20,6 +20,8 @@ pub struct App {
     pub talks: bool,
     /// What its wall clock read when the world began.
     pub clock: Span,
+    /// Which device it runs on, and in which boot of that.
+    pub boot: u32,
     pub durable: bool,
     /// If present, events queue for the app, which takes this long over each message.
     pub pace: Option<Span>,
@@ -52,6 +54,7 @@ impl App {
             lacks_peer: false,
             talks: true,
             clock: Span::from_secs(1_800_000_000),
+            boot: 0,
             durable: false,
             pace: None,
             queue: VecDeque::new(),
@@ -76,6 +79,7 @@ impl App {
             confirms: self.pace.is_some(),
             resume: self.disk.clone(),
             unix_time: Some(self.clock + Span(now.0)),
+            uptime: Some(Uptime { boot: self.boot, ms: now.0 / 1_000 + u64::from(self.boot) * 60_000 }),
             ..options
         };
         self.caller = Some(Caller::new(now, &self.credential, options, seed));

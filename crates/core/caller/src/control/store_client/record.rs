@@ -17,6 +17,7 @@ use crate::control::fragment::{Cursor, MessageId};
 use crate::control::receiver::incoming::{MARKS_KEPT, Progress};
 use crate::control::sender::storing::AFTER_REJECTION;
 use crate::control::slot::{self, Slot};
+use crate::control::uptime::Uptime;
 
 /// What sealing adds to a record: its first byte, and the tag.
 const SEAL_BYTES: usize = 17;
@@ -64,6 +65,12 @@ pub struct Writer {
     pub generation: u64,
     /// By how much the largest receive window, of it and of those before it, exceeds one message.
     pub extra_window: u16,
+    /// How many milliseconds after its start it first asked for this record's stream. `6a4c57e6` wrote neither this nor the next.
+    #[serde(default)]
+    pub bid_after_ms: Option<u32>,
+    /// Its device's uptime when it started.
+    #[serde(default)]
+    pub uptime: Option<Uptime>,
 }
 
 #[derive(Serialize)]
