@@ -139,8 +139,8 @@ impl CallLeg {
         }
         let before = std::mem::replace(&mut signs.far_edge, far_edge);
         signs.has_far_edge_changed |= before.is_some() && before != far_edge;
-        let last_sent = self.last_sent(cx);
-        self.recorder.signs.heard = if cx.now >= last_sent + PAUSE { self.last_heard(cx) } else { last_sent };
+        let last_media = self.last_media(cx).filter(|&it| cx.now < it + PAUSE);
+        self.recorder.signs.heard = last_media.unwrap_or_else(|| self.last_heard(cx));
         self.recorder.signs.far_silence = self.explain_far_silence(cx);
         self.recorder.signs.unanswered = self.unanswered(cx);
         // A relay that is short of time sends no challenges.
@@ -213,12 +213,18 @@ impl CallLeg {
         });
     }
 
-    /// When the party's last media came, or else when this edge took it.
+    /// When the party's last media came.
+    fn last_media(&self, cx: &Context) -> Option<Instant> {
+        Some(cx.now - self.uplink(cx.flows)?.meter.idle(cx.now)?)
+    }
+
+    /// The same, or else when this edge took it.
     fn last_sent(&self, cx: &Context) -> Instant {
-        self.uplink(cx.flows).and_then(|it| it.meter.idle(cx.now)).map_or(self.started, |idle| cx.now - idle)
+        self.last_media(cx).unwrap_or(self.started)
     }
 
     /// When the party was last there. A TURN server keeps a call for a minute after its clients' last packet.
+    /// A party of ICE that came with its floating address may have left before this edge took it.
     fn last_heard(&self, cx: &Context) -> Instant {
         let silence = match cx.flows.get(&self.pass.leg) {
             Some(flow) if flow.access == Access::Ice => cx.webrtc.agent.silence(cx.now, self.pass.leg),
@@ -227,7 +233,10 @@ impl CallLeg {
             }
             _ => cx.neighbours.endpoint.quality(trunk::Peer::Access(self.id)).map(|_| self.silence(cx)),
         };
-        silence.map_or(self.recorder.signs.heard, |it| cx.now - it).max(self.last_sent(cx))
+        let heard =
+            silence.map(|it| cx.now - it).or(Some(self.recorder.signs.heard).filter(|&it| it > Instant(0)));
+        let media = if self.is_webrtc(cx) { self.last_media(cx) } else { Some(self.last_sent(cx)) };
+        heard.max(media).unwrap_or(self.started)
     }
 
     fn explain_far_silence(&self, cx: &mut Context) -> FarSilence {
@@ -331,7 +340,7 @@ impl CallLeg {
             edge: directory.relay_name(cx.view.me),
             began: cx.unix_time().saturating_sub(u64::from(as_ms(cx.now - self.started) / 1_000)),
             timing: Some(Timing {
-                after_ms: recorder.taken.1.0 / 1_000,
+                after_ms: (recorder.taken.1 - (recorder.taken.0 - left)).0 / 1_000,
                 lasted_ms: (left - recorder.taken.0).0 / 1_000,
             }),
             cause: recorder.cause,
@@ -377,6 +386,12 @@ impl CallLeg {
             (Ending::Vanished, _) if was_interrupted => (Ending::Interrupted, heard),
             (Ending::Vanished, _) if is_stranded => (Ending::Stranded, self.started),
             (Ending::Vanished | Ending::Interrupted, _) => (ending, heard),
+            // The agent has given it up with its floating address, whether or not it was still there.
+            (Ending::Moved, _)
+                if self.is_webrtc(cx) && cx.webrtc.agent.silence(cx.now, self.pass.leg).is_none() =>
+            {
+                (ending, heard)
+            }
             _ => (ending, if is_turn { heard } else { cx.now }),
         }
     }

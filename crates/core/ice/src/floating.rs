@@ -32,6 +32,9 @@ const WRITTEN_AT_ONCE: usize = 64;
 /// How often the timers of a party look for the lease, while there is none.
 pub const LOOK_EVERY: Span = Span::from_millis(10);
 
+/// A party's record says since when it has been silent, once that is this long. An heir takes any other to be there.
+const SILENT: Span = Span::from_secs(1);
+
 /// The other parties' edges have heard of a move within this long.
 const HANDING_ON: Span = Span::from_secs(1);
 
@@ -71,6 +74,7 @@ struct Summary {
     claims: IceClaims,
     path: (SocketAddr, Origin, bool),
     streams: u32,
+    silent_since: Option<Instant>,
 }
 
 /// A party's record.
@@ -88,6 +92,9 @@ struct Party {
     successors: Vec<RelayId>,
     audio_clock: Option<[u32; 3]>,
     home: Option<wire::SiteId>,
+    /// For how long it had been [`SILENT`], at the writing.
+    #[serde(default)]
+    silence: Option<Span>,
 }
 
 /// The datagrams for parties.
@@ -174,7 +181,12 @@ impl Session {
             claims: self.claims,
             path: (path.address, path.origin, path.signer.is_some()),
             streams: self.media.classifier.digest(),
+            silent_since: self.silent_since(now),
         })
+    }
+
+    fn silent_since(&self, now: Instant) -> Option<Instant> {
+        self.paths.last_heard().filter(|&heard| now >= heard + SILENT)
     }
 
     /// Follows a change of heir, and has its record written again if that is out of date.
@@ -322,8 +334,10 @@ impl Agent {
             return None;
         }
         let key = stun::key(proof.password);
+        // A move is no sign of the party. It must put off neither the end of its session, nor that of its call's record.
+        let heard = party.silence.map_or(now, |it| record.written - it);
         let slot = known.unwrap_or_else(|| {
-            self.sessions.insert(now, |slot| Session::new(now, slot, claims, key.clone()))
+            self.sessions.insert(now, |slot| Session::new(heard, slot, claims, key.clone()))
         });
         let is_expired = self.wall_clock.unix_time(now) >= claims.expires;
         self.sessions[slot].afloat =
@@ -339,7 +353,7 @@ impl Agent {
             (session.key, session.signer, session.is_expired) = (key, proof.issuer, is_expired);
             (session.follows_media, session.is_sidecar) = (proof.follows_media, proof.is_sidecar);
             let origin = Origin { generation: proof.generation, priority: proof.priority };
-            let (path, evicted) = session.paths.note_check(now, from, origin, 0, claims.user);
+            let (path, evicted) = session.paths.note_check(heard, from, origin, 0, claims.user);
             path.set_signer(signer);
             path.vouch(now, least_round_trip, &proof.users);
             if !proof.follows_media {
@@ -452,6 +466,7 @@ impl Agent {
             successors: lead.successors.clone(),
             audio_clock,
             home: lead.home,
+            silence: session.silent_since(now).map(|since| now - since),
         })
     }
 }

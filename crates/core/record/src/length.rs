@@ -13,7 +13,7 @@ const ROUNDING_MS: u64 = 3_000;
 /// A stretch's place in its leg.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timing {
-    /// How long after the leg's admission this edge took it.
+    /// How long after the leg's admission this edge took it, or its party had left if that was earlier.
     pub after_ms: u64,
     /// From then until the party was last there.
     pub lasted_ms: u64,

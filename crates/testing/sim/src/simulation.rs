@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use check::{Mode, Recording, Run};
 use emulation::{Action, CENSUS, COLLECTION, Faults, Script, Workload};
-use relay::{Notice, Policy};
+use relay::{Notice, Policy, Stretch};
 use scenario::Scenario;
 use wire::{Instant, RelayId, Span, mix};
 
@@ -66,6 +66,9 @@ pub trait Watcher {
 
     /// Something happened so long after time 0, or else while the world was starting.
     fn happened(&mut self, _since_zero: Option<Span>, _what: Happening<'_>) {}
+
+    /// A relay has logged a line of a call's record.
+    fn logged(&mut self, _stretch: Stretch) {}
 }
 
 /// Nobody.
@@ -241,6 +244,7 @@ impl<'a> Simulation<'a> {
 }
 
 fn tell_notices(world: &mut World, zero: Instant, watcher: &mut dyn Watcher) {
+    world.sites().flat_map(|site| site.stretches.drain(..)).for_each(|it| watcher.logged(it));
     let mut notices: Vec<_> = world.sites().flat_map(|site| site.notices.drain(..)).collect();
     notices.sort_by_key(|notice| notice.0);
     for (at, relay, notice) in notices {

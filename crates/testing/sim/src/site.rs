@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use emulation::{Fleet, Host, SiteNet};
 use rayon::prelude::*;
-use relay::{Notice, Policy};
+use relay::{Event, Notice, Policy, Stretch};
 use scenario::{Scenario, Stalled};
 use wire::{Instant, Outbox, RelayId, SiteId};
 
@@ -33,6 +33,7 @@ struct Turn {
     /// One for each lane.
     outboxes: Vec<Outbox>,
     notices: Vec<Notice>,
+    stretches: Vec<Stretch>,
     deadline: Instant,
 }
 
@@ -44,6 +45,8 @@ pub struct Site {
     pub machines: Vec<Machine>,
     /// What its relays have noticed since this was last emptied.
     pub notices: Vec<(Instant, RelayId, Notice)>,
+    /// The same for what they have logged of their calls.
+    pub stretches: Vec<Stretch>,
     /// Its calls that are not in the sample, unless all are.
     pub fluid_model: Option<FluidModel>,
     id: SiteId,
@@ -81,12 +84,13 @@ impl Site {
         };
         let machines: Vec<_> = fleet.directory.relays_at(id).map(machine).collect();
         let (net, turns) = (SiteNet::new(scenario, id), machines.iter().map(|_| Turn::default()).collect());
-        let (notices, due, copy) = Default::default();
+        let (notices, stretches, due, copy) = Default::default();
         let stalls = Stalls::new(scenario, Stalled::Network, id.0.into());
         Self {
             net,
             machines,
             notices,
+            stretches,
             fluid_model,
             id,
             layout,
@@ -180,8 +184,11 @@ impl Site {
         let is_busy = std::mem::take(&mut self.landed) >= BUSY_TICK;
         let run = |machine: &mut Machine, turn: &mut Turn| {
             turn.outboxes.resize_with(machine.lanes.into(), Outbox::default);
-            turn.deadline =
-                machine.advance(now.time(), &mut turn.outboxes, |notice| turn.notices.push(notice));
+            turn.deadline = machine.advance(now.time(), &mut turn.outboxes, |event| match event {
+                Event::Notice(notice) => turn.notices.push(notice),
+                Event::Stretch(stretch) => turn.stretches.push(*stretch),
+                _ => {}
+            });
         };
         if is_busy && self.shares_work {
             let all = self.machines.par_iter_mut().zip(&mut self.turns).enumerate();
@@ -222,6 +229,7 @@ impl Site {
             fluid_model.obey(ground, index);
         });
         self.notices.extend(turn.notices.drain(..).map(|notice| (now.time(), relay, notice)));
+        self.stretches.append(&mut turn.stretches);
         (self.turns[index], self.copy) = (turn, copy);
     }
 

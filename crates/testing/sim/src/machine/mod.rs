@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use directory::Signed;
 use emulation::{Act, Clock, Dice, Fleet, Use};
-use relay::{Notice, Policy, Relay, Setup};
+use relay::{Event, Policy, Relay, Setup};
 use scenario::{Ration, Scenario, Stalled};
 use wire::embedded::{self, ToEdge};
 use wire::{Directory, Identity, Instant, Lane, Leg, Outbox, Rate, RelayId, SourcePort, Span};
@@ -260,8 +260,8 @@ impl Machine {
     }
 
     /// Lets the relay do what is due, and says when it next needs to. Each lane has its own outbox.
-    pub fn advance(&mut self, now: Instant, out: &mut [Outbox], notice: impl FnMut(Notice)) -> Instant {
-        let next = self.advance_process(now, out, notice);
+    pub fn advance(&mut self, now: Instant, out: &mut [Outbox], log: impl FnMut(Event)) -> Instant {
+        let next = self.advance_process(now, out, log);
         self.turn().map_or(next, |turn| next.min(turn.advance_connections(now)))
     }
 
@@ -269,7 +269,7 @@ impl Machine {
         self.process.as_mut()?.turn.as_deref_mut()
     }
 
-    fn advance_process(&mut self, now: Instant, out: &mut [Outbox], notice: impl FnMut(Notice)) -> Instant {
+    fn advance_process(&mut self, now: Instant, out: &mut [Outbox], log: impl FnMut(Event)) -> Instant {
         if let Some(plain) = &mut self.plain {
             let free = self.stalls.delay(now);
             if free >= now + TICK {
@@ -289,7 +289,7 @@ impl Machine {
         if free >= now + TICK {
             return free;
         }
-        let next = process.advance(now, out, notice);
+        let next = process.advance(now, out, log);
         if let Some((disk, spread)) = self.disk.as_mut().zip(process.spread.as_ref()) {
             disk.version = spread.disk.version;
         }

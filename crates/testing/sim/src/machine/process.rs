@@ -1,7 +1,7 @@
 //! A relay's process: its lanes, and the clock that they share.
 
 use emulation::Clock;
-use relay::Notice;
+use relay::Event;
 use wire::{Instant, Outbox};
 
 use super::floating::Floating;
@@ -27,7 +27,7 @@ pub struct Process {
 
 impl Process {
     /// Runs the lanes, each into its own outbox, and says when one next needs to run.
-    pub fn advance(&mut self, now: Instant, out: &mut [Outbox], mut notice: impl FnMut(Notice)) -> Instant {
+    pub fn advance(&mut self, now: Instant, out: &mut [Outbox], mut log: impl FnMut(Event)) -> Instant {
         self.spread.iter_mut().for_each(|it| it.advance(self.clock.read(now), &mut self.threads));
         if let Some((turn, spread)) = self.turn.as_mut().zip(self.spread.as_ref()) {
             let directory = &spread.disk.catalogue.versions[spread.disk.version].1;
@@ -47,7 +47,7 @@ impl Process {
         let is_due = |lane: usize, it: &Thread| lane == 0 || now >= it.wakes || must_drain != it.draining;
         for (lane, (thread, out)) in self.threads.iter_mut().zip(out).enumerate() {
             if is_due(lane, thread) {
-                thread.wakes = thread.advance(now, must_drain, out, &mut notice);
+                thread.wakes = thread.advance(now, must_drain, out, &mut log);
             }
         }
         for lane in 0..self.threads.len() {

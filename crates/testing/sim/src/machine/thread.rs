@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
 
 use emulation::Clock;
-use relay::{BUSY_EVERY, Event, LaneMessage, MAX_READ_TIME, Notice, Relay, ReplyTo, WAKING};
+use relay::{BUSY_EVERY, Event, LaneMessage, MAX_READ_TIME, Relay, ReplyTo, WAKING};
 use scenario::Ration;
 use wire::embedded::{Batch, ToEdge};
 use wire::{Instant, Outbox, Purpose, RelayId, Span};
@@ -131,7 +131,7 @@ impl Thread {
         now: Instant,
         must_drain: bool,
         out: &mut Outbox,
-        mut notice: impl FnMut(Notice),
+        mut log: impl FnMut(Event),
     ) -> Instant {
         if self.busy_until >= now + TICK || self.read(now) {
             return self.busy_until;
@@ -159,12 +159,8 @@ impl Thread {
                     let cell = SocketAddrV4::from(Address::Cell(job.cell.0.into()));
                     out.push(cell.into(), &wire::encode(&question));
                 }
-                Event::Notice(what) => notice(what),
-                Event::Stretch(_)
-                | Event::Admission(..)
-                | Event::Refusal(..)
-                | Event::SetUp(_)
-                | Event::Page(..) => {}
+                Event::Notice(_) | Event::Stretch(_) => log(event),
+                Event::Admission(..) | Event::Refusal(..) | Event::SetUp(_) | Event::Page(..) => {}
                 Event::Directory(from, channel, message) => {
                     self.directory_messages.push((from, channel, message))
                 }
