@@ -32,4 +32,4 @@ Messages that the goodbye's writer never had are now given up, and count as `una
 **What is left** is [two runs with no witness](../../decisions/testing/twelve-limits.md#two-runs-with-no-witness): the earlier run was in another boot, and either no relay remembers it or the device has rebooted since the messages. The same holds off Linux and Android, and if `6a4c57e6` wrote the record.
 
 **Tests.** In `crates/core/caller/tests/stories/promise.rs`: `an_old_state_that_never_took_over_…`, `a_new_state_that_had_heard_nothing_goes_on_…` and the three after it. The histories have an uptime too, and `judge_carried` checks their order: history 1393 failed before the first fix.
-`unheard_state` in [the check from outside](../../../tests/outside/README.md) holds.
+`unheard_state` in [the check from outside](../../../tests/outside/README.md) has both orders on real processes.

@@ -58,11 +58,15 @@ async def unheard_state(testbed):
     """A saves a message while it is offline, and is killed before it has a record. It talks on without that state, and then goes back to it.
 
     In the second call nothing comes between, so the state is the latest, and its message must get through.
+    So it must in the third, where A had talked before with another state.
     """
     async with testbed.fleet(stores=3) as (fleet, loadgen):
         await fleet.start_all()
         await background(loadgen, 2)
-        old, latest = both = [await Conversation.book(testbed, loadgen, f"unheard-{age}", "P7 P57") for age in ("old", "latest")]
+        old, latest, second = both = [await Conversation.book(testbed, loadgen, f"unheard-{age}", "P7 P57") for age in ("old", "latest", "second")]
+        await second.talk(a := await second.join(A, True), 2)
+        await a.kill()
+        second.restore(A)
         nats = [Nat(it.call.a) for it in both]
         for it, nat in zip(both, nats):
             passing, nat.uplink = nat.uplink, lose
@@ -78,9 +82,10 @@ async def unheard_state(testbed):
         old.restore(A, backup)
         await old.talk(await old.join(A, True), 1, due=False)
         await old.collect(b)
-        a, b = await latest.join_both((True, True))
-        await latest.talk(a, 1)
-        await latest.collect(b)
+        for it in (latest, second):
+            a, b = await it.join_both((True, True))
+            await it.talk(a, 1)
+            await it.collect(b)
         for nat in nats:
             nat.close()
 
