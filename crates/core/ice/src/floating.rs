@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
 use ::floating::{Floor, Holding, Key, Lease, Record, Shard, Term, Write};
-use party::{ClockReading, Proof, State};
+use party::{ClockReading, IceProof, Proof, State};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use wire::access::{Epoch, Up};
@@ -300,19 +300,23 @@ impl Agent {
         adopted
     }
 
+    /// Whether a party with these `claims` and this `proof` may no longer be served.
+    fn bars(&self, now: Instant, claims: IceClaims, proof: &IceProof) -> bool {
+        let directory = &self.shared.directory;
+        directory.denied.lists(claims.leg.call, claims.user)
+            || proof.users.iter().any(|&it| directory.denied.users.contains(&UserId(it)))
+            || directory.denies_issuer(proof.issuer)
+            || (directory.signed_ufrags && proof.issuer.is_none())
+            || self.barred.lists(claims)
+            || self.wall_clock.has_outlived_any_call(now, claims.expires)
+    }
+
     fn adopt(&mut self, now: Instant, address: IpAddr, record: &Record, party: Party) -> Option<SocketAddr> {
         let State { address: from, proof: Proof::Ice(proof), least_round_trip, calls, .. } = party.state
         else {
             return None;
         };
         let (claims, carried) = (IceClaims::parse(&proof.ufrag)?, calls.into_iter().next()?);
-        let directory = &self.shared.directory;
-        let is_barred = directory.denied.lists(claims.leg.call, claims.user)
-            || proof.users.iter().any(|&it| directory.denied.users.contains(&UserId(it)))
-            || directory.denies_issuer(proof.issuer)
-            || (directory.signed_ufrags && proof.issuer.is_none())
-            || self.barred.lists(claims)
-            || self.wall_clock.has_outlived_any_call(now, claims.expires);
         let lead = Lead {
             edge: party.edge,
             epoch: carried.epoch,
@@ -326,7 +330,7 @@ impl Agent {
         // This relay may know the party already, by TCP, and have heard that it has gone elsewhere.
         let known = self.sessions.of(claims.leg);
         let has_left = known.is_some_and(|slot| self.sessions[slot].election.knows_better_than(&lead));
-        if is_barred
+        if self.bars(now, claims, &proof)
             || has_left
             || Key::Party(claims.leg) != record.key
             || self.sessions.at(from).is_some_and(|it| Some(it) != known)
