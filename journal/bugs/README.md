@@ -13,7 +13,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Mailbox](mailbox/README.md) | 0 | 2 | 4 | 121 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 3 | 4 | 6 | 129 |
-| [Records](records/README.md) | 0 | 2 | 1 | 68 |
+| [Records](records/README.md) | 0 | 2 | 1 | 69 |
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
 | [TURN](turn/README.md) | 1 | 5 | 4 | 37 |
