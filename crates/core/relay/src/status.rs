@@ -17,6 +17,18 @@ const WARM_UP: Span = Span::from_millis(2_800);
 /// After this long it no longer waits to hear from every site.
 pub(super) const LONGEST_WARM_UP: Span = Span::from_secs(15);
 
+/// How far a lane has got with a takeover. The counts are those of its [`Status`].
+pub struct Pulse {
+    /// The legs that it has resumed.
+    pub resumed: u64,
+    /// The WebRTC parties that it has taken over.
+    pub webrtc_takeovers: u64,
+    /// The packets that it has passed to other relays.
+    pub forwarded: u64,
+    /// How short of time it is.
+    pub load: crate::LaneLoad,
+}
+
 impl Relay {
     /// Whether calls can be placed through this relay. The first lane answers for what they all share.
     pub fn is_ready(&self) -> bool {
@@ -85,6 +97,17 @@ impl Relay {
                 .collect(),
             ledgers: self.leader.ledgers(view),
             lane_loads: vec![self.parts.load.cpu_overload.report(now)],
+        }
+    }
+
+    /// A few of those figures, which cost nothing to read.
+    pub fn pulse(&self, now: Instant) -> Pulse {
+        let Parts { out, webrtc, load, .. } = &self.parts;
+        Pulse {
+            resumed: out.counters.resumed,
+            webrtc_takeovers: webrtc.agent.counters().takeovers,
+            forwarded: out.counters.forwarded,
+            load: load.cpu_overload.report(now),
         }
     }
 

@@ -9,7 +9,7 @@ use caller::Event;
 use emulation::WebRtcClient;
 use wire::{Credential, Instant, Outbox, Party};
 
-use crate::parties::{Phone, State};
+use crate::parties::{Moves, Phone, State};
 use crate::srtp::{self, Srtp};
 use crate::talk::Said;
 use crate::{now, seed};
@@ -21,6 +21,7 @@ pub struct Browser {
     pub edge: Option<SocketAddr>,
     deadline: Instant,
     state: State,
+    pub moves: Box<Moves>,
 }
 
 impl Browser {
@@ -30,7 +31,7 @@ impl Browser {
 
     pub fn of(client: WebRtcClient) -> Self {
         let (client, srtp) = (client.into(), Srtp::new(seed()));
-        Self { client, srtp, edge: None, deadline: Instant(0), state: State::Joining }
+        Self { client, srtp, edge: None, deadline: Instant(0), state: State::Joining, moves: Box::default() }
     }
 }
 
@@ -68,6 +69,7 @@ impl Phone for Browser {
                 }
             }
             (self.edge, self.deadline) = (self.client.edge(), self.client.deadline());
+            self.moves.note(now, self.edge.map(|it| it.ip()));
         }
         self.deadline
     }

@@ -12,7 +12,7 @@ use wire::{Credential, Instant, Outbox, SiteId};
 use crate::browser::Browser;
 use crate::fleet::Fleet;
 use crate::network::Network;
-use crate::parties::{Phone, State};
+use crate::parties::{Moves, Phone, State};
 use crate::phones::{Exchange, Phones};
 use crate::talk::{Said, Track};
 use crate::{now, two_of};
@@ -25,6 +25,7 @@ pub struct Library {
     pub edge: String,
     /// The control messages that it has been handed, for its owner to take.
     pub messages: Vec<Vec<u8>>,
+    pub moves: Moves,
 }
 
 /// A caller's trunk to its standby, and nothing else of the caller.
@@ -80,7 +81,13 @@ impl Phone for Standby {
 impl Library {
     pub fn join(credential: &Credential) -> Self {
         let caller = Caller::new(now(), credential, Options::default(), secrets::random().0);
-        Self { caller, state: State::Joining, edge: String::new(), messages: Vec::new() }
+        Self {
+            caller,
+            state: State::Joining,
+            edge: String::new(),
+            messages: Vec::new(),
+            moves: Moves::default(),
+        }
     }
 }
 
@@ -118,6 +125,7 @@ impl Phone for Library {
 
     fn advance(&mut self, now: Instant, out: &mut Outbox) -> Instant {
         self.caller.advance(now, out);
+        self.moves.note(now, self.caller.edge().map(|it| it.address.ip()));
         self.caller.deadline()
     }
 }

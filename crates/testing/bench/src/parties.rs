@@ -1,6 +1,6 @@
 //! The parties of one thread and their timers, whichever protocol they use and however they reach their servers.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use lab::Wheel;
 use wire::prefetch::{Pass, Way};
@@ -22,6 +22,21 @@ pub enum State {
     Up,
     /// It was refused, or has ended.
     Over,
+}
+
+/// A party's changes of edge.
+#[derive(Default)]
+pub struct Moves {
+    pub edge: Option<IpAddr>,
+    pub times: Vec<Instant>,
+}
+
+impl Moves {
+    pub fn note(&mut self, now: Instant, edge: Option<IpAddr>) {
+        if edge.is_some() && self.edge != edge {
+            self.times.extend(std::mem::replace(&mut self.edge, edge).map(|_| now));
+        }
+    }
 }
 
 /// One party's end of a protocol.

@@ -59,6 +59,10 @@ impl Attachment {
         self.candidates.iter().min_by_key(|edge| edge.priority).map(|edge| edge.hint.name.as_str())
     }
 
+    pub fn edge(&self) -> Option<&wire::EdgeHint> {
+        Some(&self.candidates[self.active?].hint)
+    }
+
     /// The best relay that answers, other than the edge. Nearness comes before loss, since a short hop repairs
     /// its losses in less time than it takes to reach another site.
     pub(super) fn runner_up(&self, now: Instant) -> Option<usize> {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use net::{Inbox, Incoming, LaneIo, Outgoing, Received, Sender, Sent};
+use relay::Pulse;
 
 /// A test rig's stand-in for the last miles of one lane, which spares both ends the kernel.
 ///
@@ -22,6 +23,30 @@ pub trait LastMiles: Send {
 
     /// How many datagrams have been dropped because the lane did not read them in time.
     fn overflows(&self) -> u64;
+
+    /// Ends a turn of the lane, on its thread.
+    fn end_turn(&mut self, spent: &Spent, pulse: &dyn Fn() -> Pulse);
+}
+
+/// The time that a lane with a rig has spent so far on all but computing.
+#[derive(Default)]
+pub struct Spent {
+    /// Reading from the kernel.
+    pub receiving: Duration,
+    /// Writing to it.
+    pub sending: Duration,
+    /// Doing either with the rig.
+    pub in_rig: Duration,
+    /// Waiting for input or a timer.
+    pub sleeping: Duration,
+}
+
+/// Does some `work`, and adds its time to a `total`.
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let began = net::since_boot();
+    let result = work();
+    *total += net::since_boot() - began;
+    result
 }
 
 /// Makes the [`LastMiles`] of each lane.
@@ -34,6 +59,7 @@ pub(super) struct Io {
     pub kernel: LaneIo,
     rig: Option<Box<dyn LastMiles>>,
     from_rig: Copied,
+    spent: Spent,
 }
 
 /// One batch from a rig.
@@ -65,7 +91,7 @@ impl Input<'_> {
 
 impl Io {
     pub fn new(kernel: LaneIo, rig: Option<Box<dyn LastMiles>>) -> Self {
-        Self { kernel, rig, from_rig: Copied::default() }
+        Self { kernel, rig, from_rig: Copied::default(), spent: Spent::default() }
     }
 
     pub fn has_rig(&self) -> bool {
@@ -73,24 +99,34 @@ impl Io {
     }
 
     pub fn receive<'a>(&'a mut self, inbox: &'a mut Inbox) -> Input<'a> {
-        if let Some(rig) = &mut self.rig {
-            let Copied { bytes, datagrams, has_more } = &mut self.from_rig;
-            bytes.clear();
-            datagrams.clear();
-            *has_more = rig.receive(&mut |arrived, from, datagram| {
+        let Self { kernel, rig, from_rig, spent } = self;
+        let Some(rig) = rig else { return Input { kernel: kernel.receive(inbox), from_rig } };
+        let Copied { bytes, datagrams, has_more } = from_rig;
+        bytes.clear();
+        datagrams.clear();
+        *has_more = timed(&mut spent.in_rig, || {
+            rig.receive(&mut |arrived, from, datagram| {
                 bytes.extend_from_slice(datagram);
                 datagrams.push((arrived, from, datagram.len()));
-            });
-        }
-        Input { kernel: self.kernel.receive(inbox), from_rig: &mut self.from_rig }
+            })
+        });
+        Input { kernel: timed(&mut spent.receiving, || kernel.receive(inbox)), from_rig }
     }
 
     pub fn send<'a>(&mut self, sender: &mut Sender, datagrams: impl Iterator<Item = Outgoing<'a>>) -> Sent {
         let Some(rig) = &mut self.rig else { return self.kernel.send(sender, datagrams) };
         let (own, others): (Vec<_>, Vec<_>) = datagrams.partition(|it| rig.reaches(it.to));
-        let refused = rig.send(&mut own.into_iter());
-        let sent = self.kernel.send(sender, others.into_iter());
+        let refused = timed(&mut self.spent.in_rig, || rig.send(&mut own.into_iter()));
+        let sent = timed(&mut self.spent.sending, || self.kernel.send(sender, others.into_iter()));
         Sent { refused: sent.refused + refused, ..sent }
+    }
+
+    /// Tells a rig that a turn has ended, with the time that was `slept` after it.
+    pub fn end_turn(&mut self, slept: Duration, pulse: &dyn Fn() -> Pulse) {
+        if let Some(rig) = &mut self.rig {
+            self.spent.sleeping += slept;
+            rig.end_turn(&self.spent, pulse);
+        }
     }
 
     pub fn overflows(&self) -> u64 {

@@ -23,7 +23,7 @@ use std::thread;
 pub(crate) use busy::Busy;
 use futures_util::future::{join_all, select_all};
 use io::Io;
-pub use io::{LastMiles, Rig};
+pub use io::{LastMiles, Rig, Spent};
 pub(crate) use lane::Lane;
 use mailbox::Mailbox;
 use net::{BUFFER_BYTES, Bell, LaneIo, Socket};

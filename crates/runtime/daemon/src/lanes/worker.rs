@@ -81,6 +81,9 @@ impl Worker {
                 beat.note_lateness(woke - due);
             }
             let slept = if due > worked { woke - worked } else { Span::ZERO };
+            for (Lane { io, relay, .. }, _) in &mut self.lanes {
+                io.end_turn(slept.into(), &|| relay.pulse(woke));
+            }
             busy.receiving = self.receiving.share();
             if let Some(share) = busy.note(woke, slept, thread_time) {
                 self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(share));

@@ -1,14 +1,15 @@
 //! The calls of one thread: it places them, keeps them talking, and says how each fared.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 
-use wire::{Instant, LIFETIME, Lane, Span};
+use wire::{CallId, Instant, LIFETIME, Lane, Span};
 
 use super::party::Party;
+use super::phases::Recovery;
 use super::{Progress, Setting};
 use crate::parties::{Parties, Phone, State};
-use crate::talk::{Fate, Talk, Tracks};
+use crate::talk::{Delays, Fate, Talk, Tracks};
 use crate::{Tally, now, seed, sleep_until};
 
 const TURN: Span = Span::from_millis(1);
@@ -25,6 +26,9 @@ const JOINING_LIMIT: Span = Span::from_secs(5);
 /// Each refusal holds the next call back by so many turns to join. A full relay would otherwise have a storm of them.
 const BACK_OFF: u64 = 8;
 
+/// A packet that takes this much longer than its path has waited in a backlog.
+const WAIT: Span = Span::from_millis(30);
+
 /// Each of the library's callers sends a control message this often.
 const MESSAGE_EVERY: Span = Span::from_secs(2);
 
@@ -37,16 +41,33 @@ pub struct CallKind {
     pub has_video: bool,
 }
 
+impl CallKind {
+    const ALL: [Self; 4] = [
+        Self { is_library: false, has_video: false },
+        Self { is_library: false, has_video: true },
+        Self { is_library: true, has_video: false },
+        Self { is_library: true, has_video: true },
+    ];
+
+    /// Its place in [`Self::ALL`].
+    fn group(self) -> u8 {
+        u8::from(self.is_library) * 2 + u8::from(self.has_video)
+    }
+}
+
 /// What is between a thread's parties and the victim.
 pub trait Ground {
-    /// Adds a call to the `parties`, and returns its number.
-    fn place(&mut self, parties: &mut Parties<Party>, kind: CallKind) -> usize;
+    /// Adds a call to the `parties`, and returns its number and its id.
+    fn place(&mut self, parties: &mut Parties<Party>, kind: CallKind) -> (usize, CallId);
 
     /// Delivers what has come, runs the timers, and sends what `talk` has to say if the parties `are_talking`.
     fn turn(&mut self, parties: &mut Parties<Party>, talk: &mut Talk, are_talking: bool);
 
     /// Whether the victim carries this party's media.
     fn is_hit(&self, party: &Party) -> bool;
+
+    /// When the `fault` was first noticed for a party of this `call`, and which of the siblings' lanes has it now.
+    fn failover(&self, party: &Party, call: CallId, fault: Instant) -> (Option<Instant>, Option<usize>);
 
     /// How many datagrams the rig itself has lost.
     fn losses(&self) -> u64;
@@ -65,6 +86,9 @@ pub struct Outcome {
 #[derive(Default)]
 pub struct Harvest {
     pub calls: Vec<Outcome>,
+    /// The parties that the fault hit, and the delays after it.
+    pub recoveries: Vec<Recovery>,
+    pub delays: BTreeMap<CallKind, Delays>,
     pub refused: usize,
     pub tally: Tally,
     /// The control messages that were sent, and the parties that were not handed exactly those, in order.
@@ -79,8 +103,12 @@ pub struct Harvest {
 impl Harvest {
     pub fn merge(mut self, other: Self) -> Self {
         self.calls.extend(other.calls);
+        self.recoveries.extend(other.recoveries);
+        other.delays.iter().for_each(|(&kind, it)| self.delays.entry(kind).or_default().add(it));
         Self {
             calls: self.calls,
+            recoveries: self.recoveries,
+            delays: self.delays,
             refused: self.refused + other.refused,
             tally: self.tally.merge(other.tally),
             messages: self.messages + other.messages,
@@ -96,6 +124,8 @@ pub struct Crowd<'a> {
     progress: &'a Progress,
     parties: Parties<Party>,
     talk: Talk,
+    /// Of each call that was placed.
+    ids: Vec<CallId>,
     /// The calls that are yet to be placed, the time between two, and when the next is due.
     waiting: VecDeque<CallKind>,
     spacing: Span,
@@ -112,10 +142,14 @@ pub struct Crowd<'a> {
 impl<'a> Crowd<'a> {
     pub fn new(setting: &Setting, thread: Lane, progress: &'a Progress) -> Self {
         let waiting = mix_of(setting, thread);
+        let mut talk = Talk::new(now(), seed());
+        (talk.waited_from, talk.delays) =
+            (setting.victim.path() + WAIT, CallKind::ALL.map(|_| Delays::default()).into());
         Self {
             progress,
             parties: Parties::new(),
-            talk: Talk::new(now(), seed()),
+            talk,
+            ids: Vec::new(),
             spacing: setting.spans[0] / waiting.len().max(1) as u64,
             waiting,
             next_call: Instant(0),
@@ -151,6 +185,7 @@ impl<'a> Crowd<'a> {
             sleep_until(began + TURN);
         }
         self.harvest.own_losses = ground.losses();
+        self.harvest.recoveries = self.recoveries(&ground, end);
         self.reap(end)
     }
 
@@ -161,7 +196,10 @@ impl<'a> Crowd<'a> {
             && now() < began + PLACING
             && let Some(kind) = self.waiting.pop_front()
         {
-            self.joining.push((ground.place(&mut self.parties, kind), kind, began));
+            let (call, id) = ground.place(&mut self.parties, kind);
+            self.joining.push((call, kind, began));
+            self.ids.push(id);
+            self.talk.groups.push(kind.group());
             self.next_call += self.spacing;
         }
     }
@@ -214,6 +252,16 @@ impl<'a> Crowd<'a> {
         since >= MESSAGES_LIMIT || since > LIFETIME && has_all_mail()
     }
 
+    fn recoveries(&self, ground: &impl Ground, end: Instant) -> Vec<Recovery> {
+        let (fault, hit) = (self.talk.fault, self.admitted.iter().filter(|it| it.2));
+        let recovery = |call: usize, kind, side: usize| {
+            let (detected, lane) = ground.failover(self.parties.of_call(call)[side], self.ids[call], fault);
+            let [heard, caught_up] = self.talk.recovery(call * 2 + side, end);
+            Recovery { kind, lane, detected: detected.map(|it| it - fault), heard, caught_up }
+        };
+        hit.flat_map(|&(call, kind, _)| [0, 1].map(|side| recovery(call, kind, side))).collect()
+    }
+
     fn reap(mut self, end: Instant) -> Harvest {
         let outcome = |&(call, kind, is_hit): &(usize, _, _)| Outcome {
             kind,
@@ -229,6 +277,7 @@ impl<'a> Crowd<'a> {
             messages: self.mail().map(|(_, sent, _)| sent).sum(),
             misinformed: self.mail().filter(is_wrong).count(),
             tally: self.talk.take_tally(),
+            delays: CallKind::ALL.into_iter().zip(self.talk.delays).collect(),
             ..self.harvest
         }
     }

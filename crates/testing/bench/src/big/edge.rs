@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use wire::Lane;
 use wire::prefetch::Way;
+use wire::{CallId, Instant, Lane};
 
 use super::crowd::{CallKind, Ground};
 use super::party::Party;
@@ -53,12 +53,13 @@ impl Uplink for Up {
 }
 
 impl Ground for AtEdge<'_> {
-    fn place(&mut self, parties: &mut Parties<Party>, kind: CallKind) -> usize {
+    fn place(&mut self, parties: &mut Parties<Party>, kind: CallKind) -> (usize, CallId) {
         let join = |credential| match kind.is_library {
             true => Party::Library(Library::join(&credential).into()),
             false => Party::Browser(Browser::join(&credential)),
         };
-        parties.add(self.world.mint(self.up.thread, [VICTIM.site; 2], kind.has_video).map(join), &mut self.up)
+        let (id, credentials) = self.world.mint(self.up.thread, [VICTIM.site; 2], kind.has_video);
+        (parties.add(credentials.map(join), &mut self.up), id)
     }
 
     fn turn(&mut self, parties: &mut Parties<Party>, talk: &mut Talk, are_talking: bool) {
@@ -93,6 +94,19 @@ impl Ground for AtEdge<'_> {
             Party::Browser(it) => it.edge.is_some_and(|edge| edge.ip() == fleet.address(VICTIM).ip()),
             Party::Embedded(_) | Party::Gone => false,
         }
+    }
+
+    fn failover(&self, party: &Party, call: CallId, fault: Instant) -> (Option<Instant>, Option<usize>) {
+        let moves = match party {
+            Party::Library(it) => &it.moves,
+            Party::Browser(it) => &it.moves,
+            Party::Embedded(_) | Party::Gone => return (None, None),
+        };
+        let edge = self.world.site().find(|&it| Some(self.world.fleet.address(it).ip()) == moves.edge);
+        (
+            moves.times.iter().copied().find(|&at| at >= fault),
+            edge.and_then(|it| self.world.lane_of(it, call)),
+        )
     }
 
     fn losses(&self) -> u64 {

@@ -7,6 +7,7 @@ use wire::Span;
 
 use super::crowd::{CallKind, Harvest, LATE_TURN, Outcome};
 use super::machine::Interference;
+use super::phases::Phases;
 use super::{Fault, Measures, Setting, Victim};
 use crate::talk::AUDIBLE_GAP;
 
@@ -247,6 +248,17 @@ impl fmt::Display for Findings {
             f,
             "{sent} packets: {wrong} wrong or repeated, {late} late. {messages} messages: {misinformed} parties lack or misread any"
         )?;
+        if self.setting.fault != Fault::None {
+            let phases = Phases {
+                fault: self.measures.fault,
+                limit: self.setting.victim.limit(),
+                parties: &self.harvest.recoveries,
+                delays: &self.harvest.delays,
+                lanes: &self.measures.lanes,
+                name: &|kind| self.name(kind),
+            };
+            write!(f, "{phases}")?;
+        }
         self.write_machine(f)?;
         match self.verdict() {
             Verdict::Met => write!(f, "valid, met"),
@@ -282,7 +294,13 @@ mod tests {
         let call = Outcome { kind, is_hit: true, is_dropped: false, fate: Fate::default() };
         let harvest = Harvest { calls: vec![call; 200], turns: 1_000, ..Harvest::default() };
         let idle = Usage { idle: 4.0, ..Usage::default() };
-        let measures = Measures { before: idle, burst: vec![idle; 10], victims_share: 0.0 };
+        let measures = Measures {
+            before: idle,
+            burst: vec![idle; 10],
+            victims_share: 0.0,
+            fault: wire::Instant(0),
+            lanes: Vec::new(),
+        };
         let mut findings = Findings {
             cores: 32,
             ..Findings::new(&setting, harvest, measures, Interference::default(), Vec::new())

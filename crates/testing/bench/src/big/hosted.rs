@@ -9,8 +9,8 @@ use std::time::SystemTime;
 use anyhow::{Context, Result};
 use daemon::secrets;
 use net::{Inbox, Sender, Socket};
-use relay::{Policy, Relay, Setup};
-use wire::{Lane, Outbox, RelayId, Span};
+use relay::{Event, Notice, Policy, Relay, Setup};
+use wire::{Instant, Lane, Outbox, RelayId, Span};
 
 use super::delay::Delay;
 use crate::fleet::Fleet;
@@ -26,6 +26,8 @@ pub struct Buffers {
 
 pub struct Hosted {
     pub relay: Relay,
+    /// When it has found a trunk silent, and whose.
+    pub silences: Vec<(Instant, String)>,
     socket: Socket,
     distance: Span,
     coming: Delay<SocketAddr>,
@@ -47,7 +49,7 @@ impl Hosted {
         };
         let address = fleet.directory.member(id).context("no such relay")?.lane_address(lane.index());
         let (socket, (coming, going)) = (Socket::bind(address)?, Default::default());
-        Ok(Self { relay: Relay::new(now(), setup), socket, distance, coming, going })
+        Ok(Self { relay: Relay::new(now(), setup), silences: Vec::new(), socket, distance, coming, going })
     }
 
     /// Hands the relay what has come from other relays, and says whether there was any.
@@ -72,7 +74,13 @@ impl Hosted {
             self.going.push(due, to, datagram);
         }
         buffers.outbox.clear();
-        while self.relay.poll_event().is_some() {}
+        while let Some(event) = self.relay.poll_event() {
+            if let Event::Notice(Notice::Trunk { peer, health }) = event
+                && health == "silent"
+            {
+                self.silences.push((now(), peer));
+            }
+        }
     }
 
     /// How many datagrams the kernel has dropped because they were not read in time.

@@ -14,7 +14,7 @@
 //! - `rings`: last miles in shared memory
 //! - `hosted`: a relay inside this process, and `far_sites`, which runs most of those
 //! - `machine`: whether the machine kept up
-//! - `findings`: the figures and the verdict
+//! - `findings`: the figures and the verdict, and `phases`: where the time went, from the lanes' `timesheet`s
 //!
 //! `docs/test/performance.md` says what it leaves out.
 
@@ -26,7 +26,9 @@ mod findings;
 mod hosted;
 mod machine;
 mod party;
+mod phases;
 mod rings;
+mod timesheet;
 mod transit;
 mod world;
 
@@ -59,6 +61,26 @@ pub enum Victim {
     Edge(u8),
     /// It forwards them between two other sites, and has one sibling.
     Transit,
+}
+
+impl Victim {
+    /// The delay of the longest path between two parties.
+    fn path(self) -> Span {
+        Span::from(rings::LAST_MILE) * 2 + if self == Self::Transit { transit::LINK * 2 } else { Span::ZERO }
+    }
+
+    /// The least time in which every party could be heard again, if relays took no time and nothing were sent twice.
+    ///
+    /// The death shows when the next packet, 20 ms later at most, is not answered. An edge's sibling sees that at once,
+    /// and its bid goes down the last mile. The party's next packet then comes up it, and goes down the other's.
+    /// In transit the news crosses one link, and a packet that is replayed then crosses both, and a last mile.
+    fn limit(self) -> Span {
+        let (packet, last_mile) = (Span::from_millis(20), Span::from(rings::LAST_MILE));
+        match self {
+            Self::Edge(_) => packet * 2 + last_mile * 3,
+            Self::Transit => transit::LINK * 3 + last_mile,
+        }
+    }
 }
 
 /// What happens once the calls are up.
@@ -145,6 +167,9 @@ struct Measures {
     burst: Vec<Usage>,
     /// The victim's share of the packets that its site forwarded in those two seconds.
     victims_share: f64,
+    /// When the fault came, and what each lane of the siblings did from then on.
+    fault: Instant,
+    lanes: Vec<Vec<timesheet::Entry>>,
 }
 
 /// Makes one run.
@@ -173,13 +198,14 @@ pub fn run(setting: &Setting) -> Result<Findings> {
         }
         let mut relays = world.start()?;
         let watch = spawn(scope, "watch", || machine::watch(&world.cores, progress))?;
-        let measures = direct(world, &mut relays, progress)?;
+        let mut measures = direct(world, &mut relays, progress)?;
         let harvest = crowds
             .into_iter()
             .map(join)
             .try_fold(Harvest::default(), |all, it| it.map(|it| all.merge(it)))?;
         let host = join(watch)??;
         relays.check_survivors()?;
+        measures.lanes = world.timesheets(measures.fault)?;
         Ok(Findings::new(setting, harvest, measures, host, world.longest_stalls()))
     })
 }
@@ -219,7 +245,7 @@ fn direct(world: &World, relays: &mut world::Relays, progress: &Progress) -> Res
         readings.push(machine::read(world, relays)?);
     }
     let burst = readings.windows(2).map(|it| it[1].since(&it[0])).collect();
-    Ok(Measures { before: readings[0].since(&first), burst, victims_share })
+    Ok(Measures { before: readings[0].since(&first), burst, victims_share, fault, lanes: Vec::new() })
 }
 
 fn spawn<'scope, T: Send + 'scope>(

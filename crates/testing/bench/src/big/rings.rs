@@ -18,6 +18,8 @@ use net::Outgoing;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use wire::Lane;
 
+use super::timesheet::Clerk;
+
 /// Its delay, each way.
 pub const LAST_MILE: Duration = Duration::from_millis(10);
 
@@ -55,11 +57,15 @@ pub fn run_relay(config: &Path, path: &Path, threads: u8) -> Result<()> {
     let rings = Rings::map(file, threads)?;
     let end = |lane: Lane| -> Box<dyn daemon::LastMiles> {
         let own = rings.pairs(lane.count()).filter(|it| it.lane == lane);
-        Box::new(LaneEnd(
-            own.map(|it| (it.thread.index(), Reader::new(it.up), Writer::new(it.down))).collect(),
-        ))
+        let ends = own.map(|it| (it.thread.index(), Reader::new(it.up), Writer::new(it.down)));
+        Box::new(LaneEnd(ends.collect(), Clerk::of_lane(lane.index())))
     };
     Ok(daemon::run_in(config, Some(&end))?)
+}
+
+/// A path by which another process of this user can open a `file`.
+pub fn path_of(file: &File) -> PathBuf {
+    format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()).into()
 }
 
 /// All the rings of one relay.
@@ -91,9 +97,8 @@ impl Rings {
         Ok(Self { file, map: map.into(), threads })
     }
 
-    /// A path by which another process of this user can open them.
     pub fn path(&self) -> PathBuf {
-        format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd()).into()
+        path_of(&self.file)
     }
 
     /// All of them, for a relay of so many `lanes`. Each ring must be given one reader and one writer.
@@ -247,8 +252,8 @@ impl Reader {
     }
 }
 
-/// A lane's ends of its rings, each with its thread's number.
-struct LaneEnd(Vec<(u8, Reader, Writer)>);
+/// A lane's ends of its rings, each with its thread's number, and of its timesheet.
+struct LaneEnd(Vec<(u8, Reader, Writer)>, Option<Clerk>);
 
 impl daemon::LastMiles for LaneEnd {
     fn receive(&mut self, take: &mut dyn FnMut(Duration, SocketAddr, &[u8])) -> bool {
@@ -280,6 +285,10 @@ impl daemon::LastMiles for LaneEnd {
 
     fn overflows(&self) -> u64 {
         self.0.iter().map(|(_, up, _)| up.dropped()).sum()
+    }
+
+    fn end_turn(&mut self, spent: &daemon::Spent, pulse: &dyn Fn() -> relay::Pulse) {
+        self.1.as_mut().and_then(|clerk| clerk.note(spent, pulse));
     }
 }
 

@@ -17,7 +17,7 @@ use super::delay::Delay;
 use super::hosted::{Buffers, Hosted};
 use super::party::Party;
 use super::rings::{self, LAST_MILE};
-use super::world::{ENDS, World};
+use super::world::{ENDS, VICTIM, World};
 use crate::callers::Library;
 use crate::fleet::video_rate;
 use crate::now;
@@ -25,7 +25,7 @@ use crate::parties::{Parties, State, Uplink};
 use crate::talk::{Talk, Track};
 
 /// The delay of each of the two links, one way.
-const LINK: Span = Span::from_millis(35);
+pub const LINK: Span = Span::from_millis(35);
 
 /// Stands for what a caller's seal adds to a packet.
 const SEAL: [u8; 24] = [0; _];
@@ -135,15 +135,15 @@ impl<'a> BehindEdges<'a> {
 }
 
 impl Ground for BehindEdges<'_> {
-    fn place(&mut self, parties: &mut Parties<Party>, kind: CallKind) -> usize {
+    fn place(&mut self, parties: &mut Parties<Party>, kind: CallKind) -> (usize, CallId) {
         if kind.is_library {
-            let credentials = self.world.mint(self.lane, ENDS, kind.has_video);
-            return parties
-                .add(credentials.map(|it| Party::Library(Library::join(&it).into())), &mut self.up);
+            let (id, credentials) = self.world.mint(self.lane, ENDS, kind.has_video);
+            let callers = credentials.map(|it| Party::Library(Library::join(&it).into()));
+            return (parties.add(callers, &mut self.up), id);
         }
         let call = parties.add([(); 2].map(|()| Party::Embedded(State::Joining)), &mut self.up);
         (0..2).for_each(|side| self.embed(call * 2 + side, kind.has_video));
-        call
+        (call, leg_of(self.lane, call * 2).call)
     }
 
     fn turn(&mut self, parties: &mut Parties<Party>, talk: &mut Talk, are_talking: bool) {
@@ -176,6 +176,15 @@ impl Ground for BehindEdges<'_> {
     /// The run checks that the victim forwarded nearly all packets.
     fn is_hit(&self, _: &Party) -> bool {
         true
+    }
+
+    /// It counts as noticed when both edges have.
+    fn failover(&self, _: &Party, call: CallId, fault: Instant) -> (Option<Instant>, Option<usize>) {
+        let victim = self.world.fleet.directory.relay_name(VICTIM);
+        let [west, east] = self.edges.each_ref().map(|edge| {
+            edge.silences.iter().find(|(at, peer)| *at >= fault && *peer == victim).map(|it| it.0)
+        });
+        (west.max(east), self.world.lane_of(RelayId { index: 1, ..VICTIM }, call))
     }
 
     fn losses(&self) -> u64 {

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use wire::{CallId, Cell, CellId, Credential, Directory, Lane, Rate, RelayId, SiteId};
+use wire::{CallId, Cell, CellId, Credential, Directory, Instant, Lane, Rate, RelayId, SiteId};
 
 use super::rings::Rings;
+use super::timesheet::{self, Entry, Timesheets};
 use super::{Setting, Victim};
 use crate::fleet::{CAPACITY, Fleet};
 use crate::network::{Host, Network, Wiring};
@@ -27,8 +28,10 @@ pub struct World<'a> {
     pub fleet: Fleet,
     /// Every thread and process may run on any of them.
     pub cores: Vec<usize>,
-    /// The last miles of each relay at the victim's site, if that is an edge.
+    /// The last miles of each relay at the victim's site. In transit they stay empty.
     pub rings: Vec<Rings>,
+    /// Of each sibling.
+    timesheets: Vec<Timesheets>,
 }
 
 /// They are killed when this is dropped.
@@ -60,10 +63,10 @@ impl<'a> World<'a> {
         let network = Network::new(Wiring::Loopback, &cores, 0, 1)?;
         let mut fleet = Fleet::amended(&lanes, |number| network.server_ip(number), amend, Some(POST_OFFICE))?;
         fleet.refuses_calls = setting.refuses_calls;
-        let edges = lanes[0].iter().filter(|_| ends.is_empty());
-        let rings = edges.map(|&lanes| Rings::create(lanes, setting.threads)).collect::<Result<_>>()?;
+        let rings = lanes[0].iter().map(|&it| Rings::create(it, setting.threads)).collect::<Result<_>>()?;
+        let timesheets = lanes[0][1..].iter().map(|&it| Timesheets::create(it)).collect::<Result<_>>()?;
         setting.logs.iter().try_for_each(std::fs::create_dir_all)?;
-        Ok(Self { setting, fleet, cores, rings })
+        Ok(Self { setting, fleet, cores, rings, timesheets })
     }
 
     /// Starts the relays that run from the beginning, and waits until calls can be placed.
@@ -90,14 +93,14 @@ impl<'a> World<'a> {
         self.fleet.directory.relays_at(VICTIM.site)
     }
 
-    /// The credentials for a call between two `homes`. It belongs to this `thread`, and prefers the victim to its siblings.
-    pub fn mint(&self, thread: Lane, homes: [SiteId; 2], has_video: bool) -> [Credential; 2] {
+    /// The id and the credentials of a call between two `homes`. It belongs to this `thread`, and prefers the victim to its siblings.
+    pub fn mint(&self, thread: Lane, homes: [SiteId; 2], has_video: bool) -> (CallId, [Credential; 2]) {
         let is_wanted = |call| {
             thread.carries(call) && self.fleet.directory.ranked(VICTIM.site, call).next() == Some(VICTIM)
         };
         let mut names = (seed() / 2..).map(|number| format!("{number:x}"));
         let name = names.find(|name| is_wanted(CallId::named(name))).expect("the names don't end");
-        self.fleet.backend.mint(name, homes, has_video)
+        (CallId::named(&name), self.fleet.backend.mint(name, homes, has_video))
     }
 
     /// How many packets each relay at the victim's site has passed to other relays.
@@ -124,9 +127,26 @@ impl<'a> World<'a> {
         self.site().filter_map(longest).collect()
     }
 
+    /// What each lane of the siblings has done since this time.
+    pub fn timesheets(&self, from: Instant) -> Result<Vec<Vec<Entry>>> {
+        Ok(self.timesheets.iter().map(|it| it.read(from)).collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    /// The place among those of a `sibling`'s lane for a `call`.
+    pub fn lane_of(&self, sibling: RelayId, call: CallId) -> Option<usize> {
+        let (lanes, nth) = (self.setting.sibling_lanes(), sibling.index.checked_sub(1)?);
+        (sibling.site == VICTIM.site)
+            .then(|| usize::from(nth) * usize::from(lanes) + usize::from(call.lane(lanes)))
+    }
+
     fn start_relay(&self, id: RelayId) -> Result<Process> {
         let mut command = Command::new(&self.setting.program);
-        match self.rings.get(usize::from(id.index)).filter(|_| id.site == VICTIM.site) {
+        let sheets = id.index.checked_sub(1).and_then(|nth| self.timesheets.get(usize::from(nth)));
+        command.envs(sheets.map(Timesheets::paths).transpose()?.map(|it| (timesheet::VARIABLE, it)));
+        // In transit a rig is only for the timesheets, and another program may be too old to have one.
+        let is_timed = sheets.is_some() && self.setting.program == std::env::current_exe()?;
+        let has_rig = id.site == VICTIM.site && (self.setting.victim != Victim::Transit || is_timed);
+        match self.rings.get(usize::from(id.index)).filter(|_| has_rig) {
             Some(rings) => command
                 .args(["bench", "big-edge", "--threads", &self.setting.threads.to_string(), "--rings"])
                 .arg(rings.path()),

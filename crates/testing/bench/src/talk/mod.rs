@@ -3,6 +3,7 @@
 //! Parties `2n` and `2n + 1` are those of call `n`. Each has its own phase and its own rate. A frame is cut into packets
 //! of equal size, which leave together, as Chromium's do.
 
+mod delays;
 mod media;
 mod packet;
 mod tally;
@@ -15,6 +16,7 @@ use std::ops::Range;
 use wire::prefetch::{Pass, Way};
 use wire::{Instant, LIFETIME, Span, mix};
 
+pub use self::delays::Delays;
 pub use self::media::{Media, Track, Tracks};
 use self::packet::Head;
 pub use self::tally::Tally;
@@ -54,6 +56,11 @@ pub struct Talk {
     pub window: Range<Instant>,
     /// Gaps that end before this time are kept apart from later ones.
     pub fault: Instant,
+    /// After it, a packet that takes this long has waited on its way.
+    pub waited_from: Span,
+    /// The delays after it, for each group of calls, and the group of each call that has one.
+    pub delays: Vec<Delays>,
+    pub groups: Vec<u8>,
     tally: Tally,
     seed: u64,
     /// What each call's parties send.
@@ -69,6 +76,9 @@ impl Talk {
         Self {
             window: now..now,
             fault: Instant::NEVER,
+            waited_from: LIFETIME,
+            delays: Vec::new(),
+            groups: Vec::new(),
             tally: Tally::default(),
             seed,
             calls: Vec::new(),
@@ -109,6 +119,13 @@ impl Talk {
         let media = voices_of(call, self.calls[call]).filter(|(track, _)| !track.is_rtcp());
         let fates = media.map(|(track, party)| self.choirs[track as usize].voices[party].fate(end));
         fates.fold(Fate::default(), Fate::worst)
+    }
+
+    /// How long after the fault a `listener` heard all its media again, and how long until none of that waited.
+    pub fn recovery(&self, listener: usize, end: Instant) -> [Span; 2] {
+        let media = self.calls[listener / 2].iter().filter(|track| !track.is_rtcp());
+        let all = media.map(|it| self.choirs[it as usize].voices[listener ^ 1].recovery(self.fault, end));
+        all.fold([Span::ZERO; 2], |most, it| [most[0].max(it[0]), most[1].max(it[1])])
     }
 
     /// Hands `send` each packet that is due, with its party. It makes up for no more than one frame's time.
@@ -183,7 +200,15 @@ impl Talk {
         self.tally.wrong += faults * u64::from(is_new == Some(false));
         self.tally.late += faults * u64::from(is_late);
         if is_new == Some(true) && !is_late {
-            voice.deliver(now, head, now >= self.fault);
+            voice.deliver(now, head, self.fault);
+        }
+        if is_new == Some(true) && head.sent >= self.fault && !head.track.is_rtcp() {
+            if now - head.sent >= self.waited_from {
+                voice.caught_up = voice::micros(now - self.fault);
+            }
+            if let Some(&group) = self.groups.get(listener / 2) {
+                self.delays[usize::from(group)].note(head.sent - self.fault, now - head.sent);
+            }
         }
         if is_new == Some(true) && self.window.contains(&head.sent) {
             self.tally.heard += 1;

@@ -29,6 +29,9 @@ pub struct Voice {
     pub last_frame: Instant,
     /// The longest gap in µs that ended before the fault, and after.
     gaps: [u32; 2],
+    /// The µs from the fault to the end of that gap, and to the last packet that had waited on its way.
+    resumed: u32,
+    pub caught_up: u32,
 }
 
 /// How a stream fared, or the worst of several.
@@ -57,6 +60,10 @@ impl Fate {
     }
 }
 
+pub fn micros(span: Span) -> u32 {
+    span.0.try_into().unwrap_or(u32::MAX)
+}
+
 impl Voice {
     /// Says whether packet `number` is new, if it is recent enough to tell.
     pub fn hear(&mut self, number: u32) -> Option<bool> {
@@ -69,16 +76,25 @@ impl Voice {
     }
 
     /// Counts a packet that was [heard](Self::hear) for the first time, and in time.
-    pub fn deliver(&mut self, now: Instant, head: Head, is_after_fault: bool) {
+    pub fn deliver(&mut self, now: Instant, head: Head, fault: Instant) {
         self.delivered += 1;
         self.slow += u32::from(now - head.sent >= SLOW);
         let last = head.number + u32::from(head.of - head.place) - 1;
         let since_last = self.newest.checked_sub(last).map_or(0, |newer| self.window.unbounded_shr(newer));
         if since_last.trailing_ones() >= head.of.into() {
-            let longest = &mut self.gaps[usize::from(is_after_fault)];
-            *longest = (*longest).max((now - self.last_frame).0.try_into().unwrap_or(u32::MAX));
+            let (longest, gap) = (&mut self.gaps[usize::from(now >= fault)], micros(now - self.last_frame));
+            if gap > *longest {
+                (*longest, self.resumed) = (gap, micros(now - fault));
+            }
             self.last_frame = self.last_frame.max(now);
         }
+    }
+
+    /// How long after the `fault` it was heard again, and had caught up, if it stopped sending at `end`.
+    pub fn recovery(&self, fault: Instant, end: Instant) -> [Span; 2] {
+        let is_still_silent = micros(end - self.last_frame) > self.gaps[1];
+        let resumed = if is_still_silent { end - fault } else { Span(self.resumed.into()) };
+        [resumed, resumed.max(Span(self.caught_up.into()))]
     }
 
     /// How it has fared, if it stopped sending at `end`.
