@@ -51,6 +51,7 @@
 - [What the sweep found](what-the-sweep-found.md)
 - [What the sweeps still find](what-the-sweeps-still-find.md)
 - [What the sweep with TURN callers still finds](what-the-turn-sweep-still-finds.md)
+- [Where a big relay's recovery goes](where-a-big-relays-recovery-goes.md)
 - [Who held the late packets](who-held-the-late-packets.md)
 - [Whole calls beside coturn, over veth](whole-calls-beside-coturn-over-veth.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
