@@ -8,7 +8,7 @@ use wire::{Floating, Instant, RelayId, Span, Succession};
 use crate::heir::{Heir, Origin};
 use crate::holder::Holder;
 use crate::message::{Body, Message, Report, Segment, Stamp, Standing};
-use crate::probes::{INTERVAL, LEASE, Probes};
+use crate::probes::{HORIZON, INTERVAL, LEASE, Probes};
 use crate::siblings::{Heard, Siblings};
 use crate::stream::Records;
 use crate::{Context, Event, Lease, Record, Status, Term, To, Write};
@@ -210,25 +210,32 @@ impl Address {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.next_probe
+        match &self.role {
+            Role::Holder(it) if it.is_superseded => self.next_probe.min(self.lease().horizon()),
+            _ => self.next_probe,
+        }
     }
 
     /// Time is counted in probes, so that a pause or a cut of this relay does not count.
     fn count_unserved(&mut self, now: Instant, me: RelayId) {
-        let is_rival = |(relay, it): (RelayId, &Heard)| match it.report.standing {
-            Standing::Holder { .. } | Standing::Heir { is_ready: true, .. } => it.report.is_claiming,
-            _ => it.report.is_claiming && self.siblings.rank(relay) < self.siblings.rank(me),
-        };
         let has_records = match &self.role {
             Role::Holder(_) => true,
             Role::Heir(heir) => heir.is_ready(now),
             Role::Spare => false,
         };
-        if (has_records && self.is_claiming) || self.siblings.recent(now).any(is_rival) {
+        if (has_records && self.is_claiming) || self.has_rival(now, me) {
             self.unserved = Span::ZERO;
         } else if self.probes.connected_at(now).is_some() {
             self.unserved += INTERVAL;
         }
+    }
+
+    /// Whether a sibling with a better right serves the address, or tries to.
+    fn has_rival(&self, now: Instant, me: RelayId) -> bool {
+        self.siblings.recent(now).any(|(relay, it)| match it.report.standing {
+            Standing::Holder { .. } | Standing::Heir { is_ready: true, .. } => it.report.is_claiming,
+            _ => it.report.is_claiming && self.siblings.rank(relay) < self.siblings.rank(me),
+        })
     }
 
     /// Whether this relay is the usual holder, and hears from every sibling that it has no records. So a site starts at once.
@@ -243,7 +250,8 @@ impl Address {
     /// Whether this relay should serve the address with no records.
     fn is_vacant(&self, now: Instant, cx: &Context) -> bool {
         let patience = (PATIENCE + PATIENCE_BY_RANK * self.siblings.rank(cx.me) as u64) * (1 << self.defeats);
-        self.is_fit(cx) && self.unserved >= if self.is_surely_vacant(now, cx.me) { LEASE } else { patience }
+        let patience = if self.is_surely_vacant(now, cx.me) { LEASE } else { patience };
+        self.is_fit(cx) && self.unserved >= patience && !self.has_rival(now, cx.me)
     }
 
     /// As a holder whose lease has ended: gives way to an heir that had the address before then, and may lack a router.
@@ -262,12 +270,12 @@ impl Address {
     }
 
     fn begin_or_end(&mut self, now: Instant, cx: &mut Context) {
-        let here_since = self.probes.here_since(now);
+        let (here_since, horizon) = (self.probes.here_since(now), self.lease().horizon());
         match &self.role {
             Role::Holder(holder) => {
                 // Its heir may have served and failed while this relay could not see, and then its records are old.
-                let has_no_hope = holder.is_superseded || self.unserved >= PATIENCE;
-                if has_no_hope && self.probes.leased_from().is_none() {
+                let has_no_hope = self.unserved >= PATIENCE && self.probes.leased_from().is_none();
+                if has_no_hope || (holder.is_superseded && now >= horizon) {
                     self.step_down(cx);
                     self.probes.forget(now);
                 }
@@ -486,7 +494,7 @@ impl Address {
         let Role::Holder(holder) = &self.role else { return Lease::default() };
         Lease {
             term: holder.term,
-            from: holder.from.unwrap_or(Instant::NEVER),
+            from: holder.leased_from() - (LEASE - HORIZON),
             until: self.probes.leased_from().map_or(Instant(0), |_| self.probes.until()),
             heir: holder.heir.as_ref().map(|it| it.relay),
             trusts_floors: holder.trusts_floors(),

@@ -2,9 +2,9 @@
 //!
 //! Gateways replay what a failed relay has not acknowledged, so its heir gets packets that it may have sent. To drop all that
 //! were sent before the old lease ended would lengthen the gap by the whole path. So each call has a *floor*, which is about the
-//! least age of its packets, and which the heir has in its record. A packet belongs to the lease in which it reaches that age.
+//! least age of its packets, and which the heir has in its record. A packet belongs to the lease before whose horizon it reaches that age.
 
-use wire::{Instant, Span, Timestamp};
+use wire::{Instant, LIFETIME, Span, Timestamp};
 
 use crate::{Holding, Lease};
 
@@ -13,6 +13,17 @@ const SLACK: Span = Span::from_millis(5);
 
 /// A call's first floor is the least age over this long. Its first packets have waited for admission.
 const OBSERVED: Span = Span::from_millis(500);
+
+/// What a holder may do with a packet for a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Right {
+    /// Send it, before the lease ends.
+    Send,
+    /// Keep it, and ask again with the next lease.
+    Wait,
+    /// Drop it: a former holder may have sent it, or the lease has long run out.
+    Drop,
+}
 
 /// The floor of one call, in the direction of this relay's client.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,15 +46,23 @@ impl Floor {
         Self { inherited: floor, named, mark: Some(0), highest: floor, observed: None }
     }
 
-    /// Whether a packet that was `sent` then is this holder's to send. It must leave before the lease ends.
+    /// What may be done with a packet that was `sent`, and first `arrived` here, at these times.
     #[inline]
-    pub fn admits(&mut self, now: Instant, sent: Timestamp, holding: &Holding) -> bool {
-        let (lease, latest) = (holding.lease(), sent.latest(now));
-        self.observe(now, now - latest);
+    pub fn right(&mut self, (now, arrived): (Instant, Instant), sent: Timestamp, holding: &Holding) -> Right {
+        let (lease, latest) = (holding.lease(), sent.latest(arrived));
+        self.observe(now, arrived - latest);
         if self.mark.is_some_and(|mark| holding.is_saved(mark)) {
             self.highest = self.named.unwrap_or_default();
         }
-        self.is_too_new_for_others(sent, lease) && (latest + self.highest).max(now) < lease.until
+        if !self.is_too_new_for_others(sent, lease) {
+            Right::Drop
+        } else if (latest + self.highest).max(arrived) < lease.horizon() && now < lease.until {
+            Right::Send
+        } else if now < lease.until.max(lease.from) + LIFETIME {
+            Right::Wait
+        } else {
+            Right::Drop
+        }
     }
 
     /// Whether no holder before this `lease` can have sent a packet that was `sent` then.

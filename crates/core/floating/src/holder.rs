@@ -8,7 +8,7 @@ use crate::heir::Origin;
 use crate::message::{Appointment, Standing};
 use crate::siblings::{Heard, SILENCE, Siblings};
 use crate::stream::{Records, Sender, Stored};
-use crate::{Context, NOTICE, Shard, Write};
+use crate::{Context, LEASE, NOTICE, Shard, Write};
 
 /// A better relay becomes the heir, and gets the address back, once it has been fit for this long.
 const SETTLED: Span = Span::from_secs(10);
@@ -34,7 +34,7 @@ pub struct Holder {
     next_appointment: Instant,
     /// The writes that are not saved yet, oldest first.
     unsaved: VecDeque<Unsaved>,
-    /// Another relay has a later term. This one ends with its lease.
+    /// Another relay has a later term. This one ends at its lease's horizon.
     pub is_superseded: bool,
 }
 
@@ -84,8 +84,13 @@ impl Holder {
         }
     }
 
+    /// When its lease began, or the earliest that it can.
+    pub fn leased_from(&self) -> Instant {
+        self.from.unwrap_or(self.began + LEASE)
+    }
+
     pub fn trusts_floors(&self) -> bool {
-        self.from.is_some_and(|from| self.origin.is_some_and(|it| from <= it.floors_until))
+        self.origin.is_some_and(|it| self.leased_from() <= it.floors_until)
     }
 
     /// Whether it is taking over from the term that a sibling reports, whose lease has yet to run out.

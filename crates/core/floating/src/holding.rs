@@ -7,12 +7,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wire::{Floating, Instant, Leg, RelayId};
 
+use crate::probes::{HORIZON, LEASE};
+
 /// A relay's right to send from an address. The default one allows nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Lease {
     /// The term that it is for.
     pub term: u64,
-    /// Every former holder's lease had ended by then.
+    /// No former holder's [horizon](Self::horizon) was later than this. It may move on before there is a lease, or after a lapse.
     pub from: Instant,
     /// No datagram may leave after this.
     pub until: Instant,
@@ -20,6 +22,14 @@ pub struct Lease {
     pub heir: Option<RelayId>,
     /// The former holder kept to the [floors](crate::Floor) in its records. After a slow move that is not known.
     pub trusts_floors: bool,
+}
+
+impl Lease {
+    /// A packet that comes after this must wait for a later lease.
+    #[inline]
+    pub fn horizon(&self) -> Instant {
+        self.until - (LEASE - HORIZON)
+    }
 }
 
 /// One relay's time as the holder of an address.
@@ -126,11 +136,9 @@ impl Holding {
         &self.lease
     }
 
-    /// Takes the relay's latest `lease` on the address. One for another term is ignored.
-    pub fn set_lease(&mut self, lease: Lease) {
-        if lease.term == self.lease.term {
-            self.lease = lease;
-        }
+    /// Takes the relay's latest `lease` on the address, and says whether that is new. One for another term is ignored.
+    pub fn set_lease(&mut self, lease: Lease) -> bool {
+        lease.term == self.lease.term && std::mem::replace(&mut self.lease, lease) != lease
     }
 
     /// Whether it may send from the address.

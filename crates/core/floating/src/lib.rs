@@ -27,7 +27,7 @@ use std::net::IpAddr;
 use wire::{Directory, Floating, Identity, Instant, RelayId, Secret, Span};
 
 use crate::address::Address;
-pub use crate::floor::Floor;
+pub use crate::floor::{Floor, Right};
 pub use crate::holding::{Holding, Key, Lease, Record, Shard, Term, Write};
 use crate::message::{Body, Message};
 pub use crate::probes::{INTERVAL, LEASE};

@@ -23,6 +23,10 @@ pub const INTERVAL: Span = Span::from_millis(10);
 /// How long a probe is good for. Two in a row may be lost.
 pub const LEASE: Span = Span::from_millis(40);
 
+/// A probe vouches for the packets that come until this long after it left, by when the next is usually back. Later ones wait.
+/// So an heir need drop only what came this long after its claim, and not a whole [`LEASE`].
+pub const HORIZON: Span = Span::from_millis(15);
+
 /// A router has shown something once it has done so for this long: four messages.
 const SHOWN: Span = Span(3 * INTERVAL.0);
 

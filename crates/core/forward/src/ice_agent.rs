@@ -8,13 +8,15 @@ use crate::Counters;
 /// The agent of the parties whose access is [ICE](crate::flow::Access::Ice).
 pub struct WebRtc {
     pub agent: ice::Agent,
-    /// The packets that wait for the renewal of a lease, and an empty batch to take its place.
-    pub(crate) waiting: [wire::Batch<(wire::Header, wire::Timestamp)>; 2],
+    /// The packets that wait for the renewal of a lease, each with when it arrived, and an empty batch to take its place.
+    pub(crate) waiting: [wire::Batch<(wire::Header, wire::Timestamp, Instant)>; 2],
+    /// When the packet arrived that is being forwarded again.
+    pub(crate) waited_since: Option<Instant>,
 }
 
 impl WebRtc {
     pub fn new(agent: ice::Agent) -> Self {
-        Self { agent, waiting: Default::default() }
+        Self { agent, waiting: Default::default(), waited_since: None }
     }
 
     /// Writes out the agent's datagrams, except those that have expired because the relay was paused in this turn.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
-use ::floating::{Floor, Holding, Key, Lease, Record, Shard, Term, Write};
+use ::floating::{Floor, Holding, Key, Lease, Record, Right, Shard, Term, Write};
 use party::{ClockReading, IceProof, Proof, State};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::message::OwnPassword;
 use crate::path::Origin;
 use crate::session::{Session, Shared};
 use crate::stun::{self, ChallengeSigner};
-use crate::{Action, Admission, Agent, Lead, Title};
+use crate::{Action, Admission, Agent, Delivery, Lead, Title};
 
 /// The addresses that so many sources of STUN have sent to are remembered, and at most twice as many. A check may be put off.
 const MOST_SOURCES: usize = 16_384;
@@ -240,27 +240,32 @@ impl Agent {
         }
     }
 
-    /// The `title` under which a packet that was `sent` then may go on to the party in `slot`, unless it is another holder's.
+    /// The `title` under which a packet that was `sent` then may go on to the party in `slot` now, or else its fate.
     #[inline]
     pub(crate) fn divide(
         &mut self,
-        now: Instant,
+        (now, arrived): (Instant, Instant),
         slot: usize,
         title: Title,
         sent: Timestamp,
-    ) -> Option<Title> {
+    ) -> Result<Title, Delivery> {
         let (floating, session) = (&mut self.shared.floating, &self.sessions[slot]);
         if floating.holdings.is_empty() || !session.is_afloat(now) || !session.election.is_edge() {
-            return Some(title);
+            return Ok(title);
         }
-        let (leg, afloat) = (session.leg(), self.sessions.afloat(slot)?);
-        let has_right = afloat.floor.admits(now, sent, floating.holdings.get(&afloat.address)?);
+        let (leg, afloat) = (session.leg(), self.sessions.afloat(slot).ok_or(Delivery::Repeat)?);
+        let holding = floating.holdings.get(&afloat.address).ok_or(Delivery::Repeat)?;
+        let right = afloat.floor.right((now, arrived), sent, holding);
         if afloat.floor.has_changed() && afloat.recorded.is_some() {
             floating.touched.insert((afloat.address, leg));
         }
-        self.shared.counters.unleased += u64::from(!has_right);
-        // The lease takes the place of its custody.
-        has_right.then_some(if title == Title::Handed { title } else { Title::Named(None) })
+        self.shared.counters.unleased += u64::from(right == Right::Drop);
+        match right {
+            // The lease takes the place of its custody.
+            Right::Send => Ok(if title == Title::Handed { title } else { Title::Named(None) }),
+            Right::Wait => Err(Delivery::Later),
+            Right::Drop => Err(Delivery::Repeat),
+        }
     }
 
     /// Whether this relay has inherited the party in `slot` from an `edge` that can't have sent it a packet that was `sent` then.
@@ -407,9 +412,9 @@ impl Agent {
         self.shared.outbox.limit = Instant::NEVER;
     }
 
-    /// Takes the relay's latest lease on an `address`.
-    pub fn set_lease(&mut self, address: IpAddr, lease: Lease) {
-        self.shared.floating.holdings.get_mut(&address).into_iter().for_each(|it| it.set_lease(lease));
+    /// Takes the relay's latest lease on an `address`, and says whether that is new.
+    pub fn set_lease(&mut self, address: IpAddr, lease: Lease) -> bool {
+        self.shared.floating.holdings.get_mut(&address).is_some_and(|it| it.set_lease(lease))
     }
 
     /// The heir of an `address` has this lane's writes up to this `mark`.

@@ -71,7 +71,7 @@ pub enum Delivery {
     },
     /// Hand it to this relay, which is the party's edge or may have become it.
     Through(RelayId),
-    /// Keep it, and ask again after the next [reading of a trunk](crate::Agent::handle_trunk).
+    /// Keep it, and ask again after the next [reading of a trunk](crate::Agent::handle_trunk), or the next [lease](crate::Agent::set_lease).
     Later,
     /// Drop it: it is a duplicate.
     Repeat,

@@ -157,12 +157,28 @@ impl Agent {
         sent: Timestamp,
         packet: &[u8],
     ) -> Delivery {
+        self.route_waited((now, now), party, title, sent, packet)
+    }
+
+    /// The same for one that may have been kept for [later](Delivery::Later) since it `arrived`.
+    #[inline]
+    pub fn route_waited(
+        &mut self,
+        (now, arrived): (Instant, Instant),
+        party: Handle,
+        title: Title,
+        sent: Timestamp,
+        packet: &[u8],
+    ) -> Delivery {
         // This relay may have passed it on before it restarted.
         if sent.earliest() < self.started {
             return Delivery::Repeat;
         }
         let Some(slot) = self.sessions.find(party) else { return Delivery::Unreachable };
-        let Some(title) = self.divide(now, slot, title, sent) else { return Delivery::Repeat };
+        let title = match self.divide((now, arrived), slot, title, sent) {
+            Ok(title) => title,
+            Err(fate) => return fate,
+        };
         let usual = self.sessions.carry(slot, |carrier| {
             (!carrier.media.would_resume(now)).then(|| {
                 carrier.media.last_delivery = now;

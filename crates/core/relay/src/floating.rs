@@ -33,11 +33,12 @@ impl Relay {
     pub fn end_term(&mut self, now: Instant, address: IpAddr) {
         self.parts.webrtc.agent.end_term(now, address);
         self.handle_signals(now);
+        self.parts.switch().forward_waiting(now);
     }
 
-    /// Takes the relay's latest lease on an `address`.
-    pub fn set_lease(&mut self, address: IpAddr, lease: Lease) {
-        self.parts.webrtc.agent.set_lease(address, lease);
+    /// Takes the relay's latest lease on an `address`. Says whether packets had waited for it, so that [`Self::advance`] is due.
+    pub fn set_lease(&mut self, now: Instant, address: IpAddr, lease: Lease) -> bool {
+        self.parts.webrtc.agent.set_lease(address, lease) && self.parts.switch().forward_waiting(now)
     }
 
     /// The heir of an `address` has this lane's writes up to this `mark`.

@@ -40,6 +40,8 @@ pub struct Handover {
     unopened: Vec<u16>,
     /// When it last found that it had no lease.
     unleased_at: Option<Instant>,
+    /// A lease has come for which packets were waiting.
+    has_news: bool,
 }
 
 impl Server {
@@ -138,7 +140,17 @@ impl Server {
 
     /// Takes the relay's latest lease on its address.
     pub fn set_lease(&mut self, lease: Lease) {
-        self.overlay.holding_mut().into_iter().for_each(|it| it.set_lease(lease));
+        let is_new = self.overlay.holding_mut().is_some_and(|it| it.set_lease(lease));
+        self.handover.has_news |= is_new && self.overlay.has_unleased();
+    }
+
+    /// Sends what has waited for the latest lease.
+    pub(crate) fn release_unleased(&mut self, now: Instant, sockets: &mut dyn Sockets) {
+        if std::mem::take(&mut self.handover.has_news)
+            && let Some(waiting) = self.overlay.take_unleased()
+        {
+            waiting.iter().for_each(|(packet, body)| self.handle_overlay(now, packet, body, sockets));
+        }
     }
 
     /// The heir has its writes up to this `mark`. [`Self::advance`] must follow.
@@ -197,6 +209,7 @@ impl Server {
     ///
     /// With no lease they may not. The clients may be another relay's by now, and a timeout here would end their calls.
     pub(crate) fn attend_term(&mut self, now: Instant, sockets: &mut dyn Sockets) -> bool {
+        self.release_unleased(now, sockets);
         let Some(holding) = self.overlay.holding() else { return true };
         let is_leased = holding.is_leased(now);
         self.handover.unleased_at = (!is_leased).then_some(now);
@@ -217,7 +230,7 @@ impl Server {
     /// The deadline of a server whose timers are due `then`.
     pub(crate) fn deadline_in_term(&self, then: Instant) -> Instant {
         match self.handover.unleased_at {
-            _ if !self.handover.unopened.is_empty() => Instant(0),
+            _ if self.handover.has_news || !self.handover.unopened.is_empty() => Instant(0),
             Some(at) => at + LOOK_EVERY,
             None => then,
         }

@@ -238,13 +238,14 @@ impl Server {
 
     /// Takes all of a `batch` from the edge.
     pub fn handle_edge(&mut self, now: Instant, batch: &mut Batch<Down>, sockets: &mut dyn Sockets) {
+        self.release_unleased(now, sockets);
         let find = |server: &Self, item: &Item<_>| server.overlay.port_of(item.leg());
         batch.drain_with(|items| {
             TO_CLIENTS.run(self, items, find, Self::prefetch, |server, item| match item {
                 Item::Message(it) => {
                     server.overlay.handle_signal(now, it.leg, it.message, &mut server.counters)
                 }
-                Item::Packet(packet, body) => server.handle_overlay(now, packet, body, sockets),
+                Item::Packet(packet, body) => server.handle_overlay(now, (now, packet), body, sockets),
             })
         });
     }

@@ -139,11 +139,11 @@ impl Server {
         }
     }
 
-    /// Takes a packet that the overlay has brought.
+    /// Takes a packet that the overlay has brought, and when that was.
     pub(crate) fn handle_overlay(
         &mut self,
         now: Instant,
-        packet: embedded::Packet,
+        (arrived, packet): (Instant, embedded::Packet),
         body: &[u8],
         sockets: &mut dyn Sockets,
     ) {
@@ -151,7 +151,7 @@ impl Server {
             Kind::Signal => {
                 self.handle_post(now, body).map(|(port, peer, it)| (port, peer, (now, it.into())))
             }
-            _ => self.overlay.handle_packet(now, packet, body, &mut self.counters),
+            _ => self.overlay.handle_packet(now, (arrived, packet), body, &mut self.counters),
         };
         if let Some((port, peer, (sent_at, payload))) = brought
             // A check is counted as owed an answer, and asks whether the client is back.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::net::IpAddr;
 
-use meshline_floating::{Floor, Holding, Key, Lease, Term};
+use meshline_floating::{Floor, Holding, Key, Lease, Right, Term};
 use wire::{Instant, Span, Timestamp};
 
 use crate::judge::{Judge, Lineage};
@@ -26,6 +26,8 @@ pub struct Shard {
     pub clients: BTreeSet<u16>,
     floor: Floor,
     sent: BTreeSet<u64>,
+    /// The packets that wait for a later lease, each with when it arrived.
+    waiting: Vec<(Instant, u64, Timestamp)>,
     /// Each with the mark that it waits for, and when it was asked for.
     answers: VecDeque<(u64, Instant, (u16, bool))>,
     /// When the lease ends by which it was last judged to serve.
@@ -49,6 +51,7 @@ impl Shard {
             clients: term.records.iter().filter_map(port).collect(),
             floor: Floor::inherit(floor),
             sent: BTreeSet::new(),
+            waiting: Vec::new(),
             answers: VecDeque::new(),
             served_until: Instant(0),
             is_inherited: call.is_some(),
@@ -74,7 +77,11 @@ impl Shard {
         if self.without == Some(Without::Lease) {
             (lease.from, lease.until) = (Instant(0), now + meshline_floating::LEASE);
         }
-        self.holding.set_lease(lease);
+        if self.holding.set_lease(lease) {
+            for (arrived, number, sent) in std::mem::take(&mut self.waiting) {
+                self.on_packet((real, now, arrived), number, sent, judge);
+            }
+        }
         if !self.holding.is_leased(now) {
             return;
         }
@@ -107,7 +114,7 @@ impl Shard {
 
     pub fn on_packet(
         &mut self,
-        (real, now): (Instant, Instant),
+        (real, now, arrived): (Instant, Instant, Instant),
         number: u64,
         sent: Timestamp,
         judge: &mut Judge,
@@ -117,7 +124,11 @@ impl Shard {
         }
         let may_send = match self.without {
             Some(Without::Floor) => self.holding.is_leased(now),
-            _ => self.floor.admits(now, sent, &self.holding),
+            _ => {
+                let right = self.floor.right((now, arrived), sent, &self.holding);
+                self.waiting.extend((right == Right::Wait).then_some((arrived, number, sent)));
+                right == Right::Send
+            }
         };
         if may_send && self.sent.insert(number) {
             judge.on_packet(real, self.address, number);

@@ -434,7 +434,7 @@ impl World {
                 if let Some(shard) = relay.shards.get_mut(&address) {
                     let error = Span(self.random.random_range(0..2_000));
                     let at = sent + relay.offset - error + Span(self.random.random_range(0..=2 * error.0));
-                    shard.on_packet((self.now, now), number, Timestamp { at, error }, &mut self.judge);
+                    shard.on_packet((self.now, now, now), number, Timestamp { at, error }, &mut self.judge);
                 }
             }
             Input::Nothing => {}

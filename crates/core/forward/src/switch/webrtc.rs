@@ -12,13 +12,20 @@ impl Switch<'_> {
     pub fn read_trunk_for_agent(&mut self, now: Instant, sibling: RelayId) {
         let Some(trunk) = self.neighbours.quality(sibling) else { return };
         self.webrtc.agent.handle_trunk(now, sibling, trunk.heard, trunk.confirmed);
+        self.forward_waiting(now);
+    }
+
+    /// Forwards again the packets for parties that have waited, and says whether there were any.
+    pub fn forward_waiting(&mut self, now: Instant) -> bool {
         self.webrtc.waiting.swap(0, 1);
         let mut due = std::mem::take(&mut self.webrtc.waiting[1]);
-        for ((header, sent_at), body) in due.iter() {
+        for ((header, sent_at, arrived), body) in due.iter() {
+            self.webrtc.waited_since = Some(arrived);
             self.forward(now, Packet { header, sent_at, body, via: self.view.me });
         }
         due.clear();
         self.webrtc.waiting[1] = due;
+        self.webrtc.waited_since.take().is_some()
     }
 
     /// The `payload` is what a party with a trunk would be sent.
@@ -35,7 +42,8 @@ impl Switch<'_> {
             }
             _ => Title::Handed,
         };
-        match self.webrtc.agent.route(now, party, title, packet.sent_at, packet.body) {
+        let arrived = self.webrtc.waited_since.unwrap_or(now);
+        match self.webrtc.agent.route_waited((now, arrived), party, title, packet.sent_at, packet.body) {
             Delivery::Here { home } => {
                 self.out.census.saw(&packet.header, true, None);
                 let is_shaped = self.links.get_mut(home).is_some_and(|link| link.bandwidth().is_some());
@@ -52,7 +60,7 @@ impl Switch<'_> {
                 self.redirect(now, Packet { header, ..packet }, party.leg, Location { edge, standby: None })
             }
             Delivery::Later => {
-                self.webrtc.waiting[0].push((packet.header, packet.sent_at), packet.body);
+                self.webrtc.waiting[0].push((packet.header, packet.sent_at, arrived), packet.body);
                 Fate::Sent
             }
             Delivery::Repeat => {

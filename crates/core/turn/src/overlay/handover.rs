@@ -2,7 +2,7 @@
 
 use floating::{Holding, Key, Record};
 use party::{Carried, Pairing};
-use wire::Instant;
+use wire::{Instant, embedded};
 
 use super::{Context, Far, MOST_PAIRS, Near, Overlay, SharedState};
 use crate::Counters;
@@ -28,7 +28,8 @@ impl Overlay {
             let cx = &mut Context { now, shared: &mut self.shared, counters };
             self.pairs.take(port).iter().for_each(|pair| pair.abandon(cx));
         }
-        (self.pairs, self.alarms) = Default::default();
+        counters.unleased += self.shared.unleased.len() as u64;
+        (self.pairs, self.alarms, self.shared.unleased) = Default::default();
         (self.shared.calls, self.shared.calls_by_owner, self.shared.news, self.shared.touched) =
             Default::default();
     }
@@ -45,6 +46,15 @@ impl Overlay {
     #[inline]
     pub fn lease_end(&self) -> Instant {
         self.holding().map_or(Instant::NEVER, |it| it.lease().until)
+    }
+
+    /// The packets that have waited for a later lease, if there are any.
+    pub fn take_unleased(&mut self) -> Option<wire::Batch<(Instant, embedded::Packet)>> {
+        self.has_unleased().then(|| std::mem::take(&mut self.shared.unleased))
+    }
+
+    pub fn has_unleased(&self) -> bool {
+        !self.shared.unleased.is_empty()
     }
 
     pub fn touch(&mut self, port: u16) {

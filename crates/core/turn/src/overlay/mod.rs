@@ -158,6 +158,8 @@ struct SharedState {
     /// Its part in a term, if it is on a floating address, and the ports whose records have changed.
     holding: Option<Holding>,
     touched: BTreeSet<u16>,
+    /// The packets for clients that wait for a later lease, each with when it arrived.
+    unleased: wire::Batch<(Instant, embedded::Packet)>,
     random: ChaCha20Rng,
 }
 
@@ -202,6 +204,7 @@ impl Overlay {
             refusals: Refusals::default(),
             holding: None,
             touched: BTreeSet::new(),
+            unleased: Default::default(),
             random: ChaCha20Rng::from_seed(seed),
         };
         let mut overlay = Self { pairs: ByPort::default(), alarms: PortTimers::default(), shared };
@@ -379,12 +382,16 @@ impl Overlay {
     pub fn handle_packet<'a>(
         &mut self,
         now: Instant,
-        packet: embedded::Packet,
+        (arrived, packet): (Instant, embedded::Packet),
         body: &'a [u8],
         counters: &mut Counters,
     ) -> Option<(u16, SocketAddr, Dated<'a>)> {
         let id @ (port, peer) = *self.shared.calls.get(&packet.leg)?;
-        Some((port, peer, self.with(now, id, counters, |pair, cx| pair.on_packet(cx, packet, body))??))
+        Some((
+            port,
+            peer,
+            self.with(now, id, counters, |pair, cx| pair.on_packet(cx, (arrived, packet), body))??,
+        ))
     }
 
     pub fn port_of(&self, leg: Leg) -> Option<u16> {

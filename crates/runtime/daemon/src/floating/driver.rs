@@ -161,8 +161,11 @@ impl Driver {
             if lease.until < told.until {
                 self.around.upkeep.iter().for_each(|it| _ = it.send(self.wanted.clone()));
             }
-            if std::mem::replace(told, lease) != lease {
-                self.around.lanes.iter().for_each(|lane| lane.tell(News::Lease(address, lease)));
+            let before = std::mem::replace(told, lease);
+            if before != lease {
+                // Packets may be waiting for it. Otherwise a lane sends nothing before its next turn.
+                let tell = if now >= before.horizon() { ToLane::tell } else { ToLane::leave };
+                self.around.lanes.iter().for_each(|lane| tell(lane, News::Lease(address, lease)));
             }
         }
         while let Some(transmit) = self.addresses.poll_transmit() {

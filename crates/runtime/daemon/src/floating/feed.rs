@@ -58,11 +58,13 @@ impl Feed {
 }
 
 impl ToLane {
-    /// A lease can wait for the lane's next turn, since it sends nothing before that.
     pub fn tell(&self, news: News) {
-        let can_wait = matches!(news, News::Lease(..));
-        if self.news.send(news).is_ok() && !can_wait {
-            self.bell.ring();
-        }
+        self.leave(news);
+        self.bell.ring();
+    }
+
+    /// The same for `news` that can wait for the lane's next turn.
+    pub fn leave(&self, news: News) {
+        self.news.send(news).ok();
     }
 }

@@ -55,10 +55,12 @@ impl Lane {
                         let source = term.floating.ips().find(|it| it.is_ipv4() == party.is_ipv4());
                         source.into_iter().for_each(|it| self.io.kernel.socket().answer_from(party, it));
                     }
-                    self.relay.set_lease(term.floating.address, lease);
+                    self.relay.set_lease(self.services.clock.now(), term.floating.address, lease);
                     terms.push((term.floating.address, term.number));
                 }
-                News::Lease(address, lease) => self.relay.set_lease(address, lease),
+                News::Lease(address, lease) => {
+                    _ = self.relay.set_lease(self.services.clock.now(), address, lease)
+                }
                 News::Saved { address, term, shard: Shard::Lane(_), mark }
                     if terms.contains(&(address, term)) =>
                 {

@@ -109,7 +109,11 @@ impl Floating {
         }
         for &address in &self.held {
             let lease = self.addresses.lease(address);
-            lanes.iter_mut().for_each(|it| it.relay.set_lease(address, lease));
+            for lane in lanes.iter_mut() {
+                if lane.relay.set_lease(now, address, lease) {
+                    lane.wakes = Instant(0);
+                }
+            }
             turn.iter_mut().for_each(|it| it.set_lease(address, lease));
         }
         self.sent

@@ -1,6 +1,6 @@
 //! A pair on a floating address: what its heir is told of it, and how that carries its call on.
 
-use floating::{Floor, Record};
+use floating::{Floor, Record, Right};
 use party::{Carried, ClockReading, FarEnd, Habits, Pairing};
 use wire::access::{Epoch, Ticket, Up};
 use wire::embedded::{self, ToEdge};
@@ -179,19 +179,29 @@ impl Pair {
         is_due
     }
 
-    /// Whether a `packet` for the client is this relay's to send, and not a former or a later holder's.
+    /// Whether a `packet` for the client is this relay's to send now. One that may yet be is kept, with when it `arrived`.
     #[inline]
-    pub(super) fn has_right_to(&mut self, cx: &mut Context, packet: embedded::Packet) -> bool {
+    pub(super) fn has_right_to(
+        &mut self,
+        cx: &mut Context,
+        arrived: Instant,
+        packet: embedded::Packet,
+        body: &[u8],
+    ) -> bool {
         let Some((holding, succession)) =
             cx.shared.holding.as_ref().and_then(|it| Some((it, self.succession()?)))
         else {
             return true;
         };
-        let has_right = succession.floor.admits(cx.now, packet.sent(), holding);
+        let right = succession.floor.right((cx.now, arrived), packet.sent(), holding);
         if succession.floor.has_changed() {
             cx.shared.touch(self.near.port);
         }
-        cx.counters.unleased += u64::from(!has_right);
-        has_right
+        match right {
+            Right::Send => {}
+            Right::Wait => cx.shared.unleased.push((arrived, packet), body),
+            Right::Drop => cx.counters.unleased += 1,
+        }
+        right == Right::Send
     }
 }

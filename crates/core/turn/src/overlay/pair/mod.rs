@@ -327,7 +327,7 @@ impl Pair {
     pub fn on_packet<'a>(
         &mut self,
         cx: &mut Context,
-        packet: embedded::Packet,
+        (arrived, packet): (Instant, embedded::Packet),
         body: &'a [u8],
     ) -> Option<Dated<'a>> {
         let is_late = cx.now - packet.sent_at > self.max_age();
@@ -337,9 +337,11 @@ impl Pair {
             return None;
         }
         call.heard = cx.now;
+        if packet.kind.is_media() && !self.has_right_to(cx, arrived, packet, body) {
+            return None;
+        }
         match self.deframer.deframe(packet.kind, body) {
             Deframed::Payload(payload) if packet.kind.is_media() => {
-                self.has_right_to(cx, packet).then_some(())?;
                 return Some((self.hand_over(cx, packet.sent_at, &payload)?, payload));
             }
             Deframed::Payload(note) => self.on_note(cx, &note),
