@@ -159,8 +159,10 @@ impl Address {
             (Role::Heir(heir), Some(it)) if heir.appointment.stream == it.stream => {
                 heir.on_confirmed(&heard, it)
             }
-            (_, Some(it)) if is_leased => {
-                (self.role, self.has_news) = (Role::Heir(Heir::new(from, &heard, it)), true)
+            (role, Some(it)) if is_leased || (matches!(role, Role::Spare) && it.whole_for.is_some()) => {
+                (self.role, self.has_news) = (Role::Heir(Heir::new(from, &heard, it)), true);
+                // The address may have been here until a moment ago, and that is no takeover.
+                self.probes.forget(now);
             }
             (Role::Heir(heir), _) if is_leased || (heir.holder, heir.run) == (from, heard.run) => {
                 (self.role, self.has_news) = (Role::Spare, true);
@@ -344,10 +346,12 @@ impl Address {
                 holder.on_leased(from, self.claims.over >= self.sure_until);
             }
         }
-        if let Some(leased_from) = self.probes.leased_from().filter(|_| !holder.is_superseded) {
+        let leased_from = self.probes.leased_from();
+        if !holder.is_superseded && (leased_from.is_some() || holder.is_new(now)) {
             let stage = |it: &Holder| (it.heir.as_ref().map(|it| it.stream.id), it.bound_heir().is_some());
             let before = stage(holder);
-            holder.review_heir(now, leased_from, &self.siblings, cx);
+            leased_from.into_iter().for_each(|from| holder.review_heir(now, from, &self.siblings, cx));
+            holder.fill_heir(now, &self.siblings, cx);
             self.has_news |= stage(holder) != before;
         }
         let (address, term) = (self.floating.address, holder.term);

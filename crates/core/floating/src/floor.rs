@@ -4,7 +4,7 @@
 //! were sent before the old lease ended would lengthen the gap by the whole path. So each call has a *floor*, which is about the
 //! least age of its packets, and which the heir has in its record. A packet belongs to the lease before whose horizon it reaches that age.
 
-use wire::{Instant, LIFETIME, Span, Timestamp};
+use wire::{Instant, Span, Timestamp};
 
 use crate::{Holding, Lease};
 
@@ -58,7 +58,7 @@ impl Floor {
             Right::Drop
         } else if (latest + self.highest).max(arrived) < lease.horizon() && now < lease.until {
             Right::Send
-        } else if now < lease.until.max(lease.from) + LIFETIME {
+        } else if now < holding.waits_until {
             Right::Wait
         } else {
             Right::Drop

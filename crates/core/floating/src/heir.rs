@@ -59,7 +59,7 @@ impl Heir {
 
     pub fn on_confirmed(&mut self, heard: &Heard, appointment: Appointment) {
         (self.appointment, self.confirmed) = (appointment, heard.after);
-        self.whole_until = self.whole_until.max(heard.after + NOTICE);
+        self.whole_until = self.whole_until.max(heard.after + appointment.whole_for.unwrap_or(NOTICE));
         if heard.report.left > Span::ZERO {
             self.holder_until = heard.at + heard.report.left;
         }
@@ -67,7 +67,7 @@ impl Heir {
 
     /// This relay could hear its siblings `at` that time.
     pub fn on_connected(&mut self, now: Instant, at: Instant) {
-        if now < self.whole_until {
+        if now < self.whole_until && self.appointment.whole_for.is_none() {
             self.whole_until = self.whole_until.max(at + STALL);
         }
     }

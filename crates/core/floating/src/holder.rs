@@ -106,7 +106,7 @@ impl Holder {
             }
             None => self.records.remove(&key),
         };
-        let offset = self.heir.as_mut().map_or(0, |heir| {
+        let offset = self.heir.as_mut().filter(|it| it.stream.has_begun()).map_or(0, |heir| {
             heir.stream.push(now, key, self.records.get(&key));
             heir.stream.end()
         });
@@ -153,7 +153,7 @@ impl Holder {
             && (self.from.is_some() || self.origin.is_none_or(|it| now < it.whole_until))
     }
 
-    /// Appoints, dismisses or releases an heir. This relay has had the lease since `leased_from`, so none has served meanwhile.
+    /// Dismisses or releases its heir. This relay has had the lease since `leased_from`, so none has served meanwhile.
     pub fn review_heir(&mut self, now: Instant, leased_from: Instant, siblings: &Siblings, cx: &mut Context) {
         let is_slow = self.unsaved.front().is_some_and(|it| now >= it.at.max(leased_from) + SLOWEST);
         if let Some(heir) = &mut self.heir {
@@ -171,10 +171,23 @@ impl Holder {
                 self.unsaved.iter_mut().for_each(|it| it.offset = 0);
             }
         }
+    }
+
+    /// Whether it has inherited whole records, and has yet to get its lease. It fills its own heir meanwhile.
+    pub fn is_new(&self, now: Instant) -> bool {
+        self.from.is_none() && self.origin.is_some_and(|it| now < it.whole_until)
+    }
+
+    /// Appoints an heir if it has none, and copies more records to it.
+    pub fn fill_heir(&mut self, now: Instant, siblings: &Siblings, cx: &mut Context) {
+        // A holder that has asked to be relieved is free in a moment, and would then displace any heir that comes after it.
+        let is_leaving =
+            |relay| self.from.is_none() && self.origin.is_some_and(|it| it.has_asked && it.holder == relay);
         let is_free = |it: &(RelayId, &Heard)| !matches!(it.1.report.standing, Standing::Holder { .. });
         if self.heir.is_none()
             && now >= self.next_appointment
-            && let Some((relay, heard)) = siblings.fit(now).find(is_free)
+            && let Some((relay, heard)) =
+                siblings.fit(now).find(|it| is_free(it) || is_leaving(it.0)).filter(is_free)
         {
             self.next_appointment = now + BETWEEN_HEIRS;
             cx.streams += 1;
@@ -191,11 +204,12 @@ impl Holder {
                 dismissed: None,
             });
         }
-        if let Some(heir) = self.heir.as_mut().filter(|it| it.dismissed.is_none()) {
+        // An heir that has not answered would drop the records, and can't hold up clients.
+        let has_answered =
+            |heir: &Appointee| siblings.heard(heir.relay).is_some_and(|it| heir.progress(it).is_some());
+        if let Some(heir) = self.heir.as_mut().filter(|it| it.dismissed.is_none() && has_answered(it)) {
             heir.stream.fill(now, &self.records);
-            // An heir that has never answered can't hold up clients.
-            let has_answered = siblings.heard(heir.relay).is_some_and(|it| heir.progress(it).is_some());
-            if heir.filled_at.is_none() && has_answered && heir.stream.is_filled() {
+            if heir.filled_at.is_none() && heir.stream.is_filled() {
                 heir.filled_at = Some(heir.stream.end());
             }
         }
@@ -216,7 +230,13 @@ impl Holder {
             run: heir.run,
             stream: heir.stream.id,
             needs: heir.filled_at.map(|it| it.max(heir.stream.acknowledged())),
-            vouches_for_floors: self.origin.is_none() || self.trusts_floors() || is_old,
+            vouches_for_floors: self.origin.is_none()
+                || (self.from.is_some() && self.trusts_floors())
+                || is_old,
+            whole_for: self
+                .origin
+                .filter(|_| self.from.is_none())
+                .map(|it| (it.whole_until - now).min(NOTICE)),
             is_asked,
         })
     }

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wire::{Floating, Instant, Leg, RelayId};
+use wire::{Floating, Instant, LIFETIME, Leg, RelayId};
 
 use crate::probes::{HORIZON, LEASE};
 
@@ -99,6 +99,8 @@ pub struct Holding {
     is_failover: bool,
     shard: Shard,
     lease: Lease,
+    /// Packets wait for a lease until then. Later ones would only fill the memory.
+    pub(crate) waits_until: Instant,
     /// The marks of its last write, and of the last that is saved.
     written: u64,
     saved: u64,
@@ -114,6 +116,7 @@ impl Holding {
             is_failover: term.is_failover,
             shard,
             lease,
+            waits_until: Instant(0),
             written: 0,
             saved: 0,
             writes: VecDeque::new(),
@@ -138,7 +141,12 @@ impl Holding {
 
     /// Takes the relay's latest `lease` on the address, and says whether that is new. One for another term is ignored.
     pub fn set_lease(&mut self, lease: Lease) -> bool {
-        lease.term == self.lease.term && std::mem::replace(&mut self.lease, lease) != lease
+        let is_new = lease.term == self.lease.term && lease != self.lease;
+        if is_new {
+            (self.lease, self.waits_until) =
+                (lease, self.waits_until.max(lease.until.max(lease.from) + LIFETIME));
+        }
+        is_new
     }
 
     /// Whether it may send from the address.

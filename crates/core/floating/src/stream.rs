@@ -73,6 +73,11 @@ impl Sender {
         self.acknowledged + self.bytes.len() as u64
     }
 
+    /// Whether the first copy has begun. Until then it will have any change.
+    pub fn has_begun(&self) -> bool {
+        self.unfilled != Some(Bound::Unbounded)
+    }
+
     /// Whether every record has been written, and the heir is at most a window behind.
     pub fn is_filled(&self) -> bool {
         self.unfilled.is_none() && self.bytes.len() <= WINDOW

@@ -157,7 +157,6 @@ impl Allocation {
 }
 
 /// Every allocation, found by its port or by its client.
-#[derive(Default)]
 pub struct Allocations {
     by_port: ByPort<Option<Box<Allocation>>>,
     ports: FxHashMap<Client, u16>,
@@ -165,6 +164,11 @@ pub struct Allocations {
 }
 
 impl Allocations {
+    /// For a range of ports that ends with the `last`.
+    pub fn new(last: u16) -> Self {
+        Self { by_port: ByPort::new(last), ports: FxHashMap::default(), alarms: PortTimers::new(last) }
+    }
+
     pub fn len(&self) -> usize {
         self.ports.len()
     }

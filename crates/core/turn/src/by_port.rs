@@ -2,30 +2,32 @@
 
 use wire::{Instant, Timers};
 
-/// It grows to the highest port in use, counted down from 65,535, where the usual range ends.
-pub struct ByPort<T>(Vec<T>);
-
-impl<T> Default for ByPort<T> {
-    fn default() -> Self {
-        Self(Vec::new())
-    }
+/// It grows to the lowest port in use, counted down from the last of the range. An heir builds these as it takes over, so
+/// they must be no larger than the range.
+pub struct ByPort<T> {
+    last: u16,
+    places: Vec<T>,
 }
 
 impl<T: Default> ByPort<T> {
+    pub fn new(last: u16) -> Self {
+        Self { last, places: Vec::new() }
+    }
+
     pub fn get(&self, port: u16) -> Option<&T> {
-        self.0.get(usize::from(!port))
+        self.places.get(usize::from(self.last.wrapping_sub(port)))
     }
 
     pub fn get_mut(&mut self, port: u16) -> Option<&mut T> {
-        self.0.get_mut(usize::from(!port))
+        self.places.get_mut(usize::from(self.last.wrapping_sub(port)))
     }
 
     pub fn entry(&mut self, port: u16) -> &mut T {
-        let index = usize::from(!port);
-        if index >= self.0.len() {
-            self.0.resize_with(index + 1, T::default);
+        let index = usize::from(self.last.wrapping_sub(port));
+        if index >= self.places.len() {
+            self.places.resize_with(index + 1, T::default);
         }
-        &mut self.0[index]
+        &mut self.places[index]
     }
 
     pub fn take(&mut self, port: u16) -> T {
@@ -34,20 +36,26 @@ impl<T: Default> ByPort<T> {
 }
 
 /// One timer for each port.
-#[derive(Default)]
-pub struct PortTimers(Timers);
+pub struct PortTimers {
+    last: u16,
+    timers: Timers,
+}
 
 impl PortTimers {
+    pub fn new(last: u16) -> Self {
+        Self { last, timers: Timers::default() }
+    }
+
     pub fn set(&mut self, port: u16, at: Instant) {
-        self.0.set((!port).into(), at);
+        self.timers.set(self.last.wrapping_sub(port).into(), at);
     }
 
     /// A port whose timer is due. It is returned again until that is set anew.
     pub fn due(&self, now: Instant) -> Option<u16> {
-        self.0.due(now).map(|slot| !(slot as u16))
+        self.timers.due(now).map(|slot| self.last.wrapping_sub(slot as u16))
     }
 
     pub fn deadline(&self) -> Instant {
-        self.0.deadline()
+        self.timers.deadline()
     }
 }

@@ -13,6 +13,7 @@ use crate::users::{Quota, Usage, Users};
 /// The state that is common to the [`Server`](crate::Server)s of one relay.
 pub struct Commons {
     pub(crate) ports: Lock<Ports>,
+    pub(crate) last_port: u16,
     pub(crate) users: Arc<Lock<Users>>,
     pub(crate) direct: Arc<Lock<DirectLimit>>,
     pub(crate) replies: Arc<Lock<ReplyLimit>>,
@@ -25,6 +26,7 @@ impl Commons {
     pub fn new(rules: &Rules, salt: u64) -> Self {
         Self {
             ports: Lock(Ports::new(rules.ports).into()),
+            last_port: rules.ports.1,
             users: Arc::default(),
             direct: Arc::default(),
             replies: Lock(ReplyLimit::new(salt).into()).into(),
@@ -37,6 +39,7 @@ impl Commons {
     pub fn beside(&self, ports: (u16, u16)) -> Self {
         Self {
             ports: Lock(Ports::new(ports).into()),
+            last_port: ports.1,
             users: self.users.clone(),
             direct: self.direct.clone(),
             replies: self.replies.clone(),

@@ -141,7 +141,7 @@ impl Server {
         let peers = Peers::new(&settings);
         Self {
             authenticator: Authenticator::new(&settings, random.random()),
-            allocations: Allocations::default(),
+            allocations: Allocations::new(commons.last_port),
             overlay: Overlay::new(&settings, peers.own, commons.clone(), random.random()),
             peers,
             rules: settings.rules,

@@ -72,6 +72,11 @@ impl Judge {
         self.check(now, address, Broken::Repeat, is_new);
     }
 
+    /// How many packets the clients of an address have had.
+    pub fn packets(&mut self, address: IpAddr) -> usize {
+        self.of(address).packets.len()
+    }
+
     pub fn on_asked_to_end(&mut self, address: IpAddr, client: u16) {
         self.of(address).confirmed.values_mut().for_each(|it| _ = it.remove(&client));
     }

@@ -81,6 +81,44 @@ fn the_second_heir_takes_over_from_the_first() {
 }
 
 #[test]
+fn the_second_heir_takes_over_from_one_that_fails_before_it_has_its_lease() {
+    for (first, second) in [Fault::Dead(0), Fault::Unfit(0)]
+        .into_iter()
+        .flat_map(|it| [(it, Fault::Dead(1)), (it, Fault::Paused(1))])
+    {
+        for after in (5..60).step_by(10) {
+            let mut world = running(Plan::default());
+            let gap = gap_of(&mut world, |world| {
+                world.begin(first);
+                while world.counters(1).inherited == 0 {
+                    world.run(ms(1));
+                }
+                world.run(ms(after));
+                world.suffer(&[second], ms(500));
+            });
+            assert!(gap <= ms(250) && world.holder(address()) == Some(2), "{first:?}, {after} ms: {gap:?}");
+        }
+    }
+}
+
+#[test]
+fn a_takeover_loses_only_what_came_until_just_after_the_claim_and_a_short_pause_nothing() {
+    let lost = |faults: &[Fault], span, phase| {
+        let mut world = running(Plan::default());
+        world.run(ms(phase));
+        let before = world.judge.packets(address());
+        gap_of(&mut world, |world| {
+            world.suffer(faults, span);
+            world.run(ms(1_000) - span);
+        });
+        50_usize.saturating_sub(world.judge.packets(address()) - before)
+    };
+    let by_crashes: usize = (0..20).map(|phase| lost(&[Fault::Dead(0)], ms(1_000), phase)).sum();
+    assert!(by_crashes <= 60, "{by_crashes} packets of 20 ms in 20 crashes");
+    assert_eq!(lost(&[Fault::Loss(100)], ms(60), 1), 0, "the lease ran out, and came back");
+}
+
+#[test]
 fn a_relays_two_addresses_go_to_different_siblings_in_both_families() {
     let mut world = running(Plan { addresses_each: 2, routers: 2, has_ipv6: true, ..Plan::default() });
     gap_of(&mut world, |it| it.suffer(&[Fault::Dead(0)], ms(200)));

@@ -6,6 +6,7 @@ use wire::{Instant, embedded};
 
 use super::{Context, Far, MOST_PAIRS, Near, Overlay, SharedState};
 use crate::Counters;
+use crate::by_port::{ByPort, PortTimers};
 use crate::users::CallQuotas;
 
 impl SharedState {
@@ -29,7 +30,9 @@ impl Overlay {
             self.pairs.take(port).iter().for_each(|pair| pair.abandon(cx));
         }
         counters.unleased += self.shared.unleased.len() as u64;
-        (self.pairs, self.alarms, self.shared.unleased) = Default::default();
+        let last = self.shared.commons.last_port;
+        (self.pairs, self.alarms, self.shared.unleased) =
+            (ByPort::new(last), PortTimers::new(last), Default::default());
         (self.shared.calls, self.shared.calls_by_owner, self.shared.news, self.shared.touched) =
             Default::default();
     }

@@ -207,7 +207,8 @@ impl Overlay {
             unleased: Default::default(),
             random: ChaCha20Rng::from_seed(seed),
         };
-        let mut overlay = Self { pairs: ByPort::default(), alarms: PortTimers::default(), shared };
+        let last = shared.commons.last_port;
+        let mut overlay = Self { pairs: ByPort::new(last), alarms: PortTimers::new(last), shared };
         overlay.set_place(0, 1);
         overlay
     }
