@@ -40,11 +40,11 @@ Three came from the meeting of the two features, which each author had tested al
 | A holder that lost its default route kept its addresses, and its calls stayed silent | Probes go by MAC, and siblings are on the segment | It hands them over: 0.16 s |
 | A mistyped address took another machine off the network | Nobody asked the segment | A relay asks first |
 | An heir whose firewall lacked a sibling's address looked sound, and its calls died | Probes bypass the firewall | The manual says so. Nothing detects it |
-| A kill or a pause 50 ms after an address has come home ends its TURN calls. At 200 ms it does not | The new heir has no whole copy yet | Open |
+| A kill or a pause 50 ms after an address has come home ends its TURN calls. At 200 ms it does not | The new heir has no whole copy yet | [Mended](../decisions/clients/floating-addresses-at-the-peak.md#the-next-heir) |
 | SIGTERM within 0.2 s of that return silenced TURN calls between two clients of the site | The two edges lost each other | A fix is in. It did not come again in 13 faults, but nor did it in 3 without the fix |
 | A TURN call between the two addresses of one relay lost 0.4 s in four faults of that relay, and 1.5 s in a fifth, on a quiet machine. Other calls lost 0.12 | Its two ends go to different heirs | With the same fix, at most 0.12 s in 8 faults. Without it, 5 of 8 cost 0.4 s |
 | The record of a call whose clients had vanished grew with each move: 33 s read as 123. A kill was recorded as no hit | The heir begins such a call again | Mended for TURN, and for the hit. An ICE call of 17 s still read 96, [until later](../bugs/records/bug-a-move-lengthened-a-record.md) |
-| In the last run, one deletion of an allocation got 437 at its first sending, as a relay was killed | Not traced | Open |
+| In the last run, one deletion of an allocation got 437 at its first sending, as a relay was killed | Most likely the heir had the deletion, and the holder died before it answered. The repeat then gets the heir's nonce, so the next request is a new one | A story shows that sequence. RFC 8656 has a client take this answer for success, so nothing was changed |
 
 The mends were then tried with the same scenarios, on a quiet machine. Firefox answered, it and pion outlived their edge, `joinServer` took UDP, and the other machine kept its address.
 The faults of the first promise were run again in a site of three: no call ended, and no packet came twice or late.

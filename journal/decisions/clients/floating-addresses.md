@@ -60,7 +60,7 @@ The trial had one router, and let a relay send as soon as one probe came back. W
 
 The price is that a dead holder's address waits while a router is down too. Its heir can't tell that from a holder which serves through the router that it can't see.
 
-The heir waits a whole lease before it sends. That costs nothing, since the floor would drop those packets anyway. It forwards what clients send at once, because each of those reaches only one relay.
+The heir waits a whole lease before it sends, and [keeps the packets meanwhile](floating-addresses-at-the-peak.md#a-horizon). It forwards what clients send at once, because each of those reaches only one relay.
 
 ## A router that is silent
 
@@ -127,7 +127,7 @@ A third of the histories have a filter. In those, a term that follows a slow mov
 | Each move began a TURN call's idle timers again, so a dead call's record was too long | The record says how long it has been idle. By ICE it is still open |
 | A call's record said "changed edge" where its edge had been killed | A term knows whether the old holder asked for it |
 | A TURN call stayed silent after two moves within 0.2 s | By its records each end reached its new edge. The likely cause is that the old edge answered for the other end, and a TURN leg never looked again. It now tells all the heirs if the ticket names none, and searches after 3 s with no packets. The simulator does not show the fault |
-| A kill, or a pause of 2 s, 50 ms after a move ended every TURN call there. At 200 ms all survived | Nothing. A new holder has no heir until it has its lease, and has copied its records |
+| A kill, or a pause of 2 s, 50 ms after a move ended every TURN call there. At 200 ms all survived | A new holder [fills its heir at once](floating-addresses-at-the-peak.md#the-next-heir) |
 
 ## TURN and ICE
 
@@ -155,7 +155,7 @@ The library's callers still spread over the whole site, so each lane weighs the 
 
 ## At the peak: a miss
 
-`bench peak` kills or pauses a relay while the site is as full as admission allows. These are three runs each on a quiet machine, with clients of TURN. **No row meets the bar, and the cause has not been traced.**
+`bench peak` kills or pauses a relay while the site is as full as admission allows. These are three runs each on a quiet machine, with clients of TURN. **No row met the bar.**
 
 | row | calls that it hit and that stayed usable, % | calls admitted | by ICE, with no floating addresses | also |
 |---|---|---|---|---|
@@ -167,7 +167,7 @@ The short gaps in the last row suggest that the heirs shed video, and so that to
 With `--sim 0.3` the same rows kept 100, 100 and 98.6% of the calls that were hit, which is a narrow miss for the last, and broke no promise. So look first at what a takeover costs real processors.
 In the simulator's sweep with floating addresses only 15 seeds finished. None had a repeat. Seed 182, which has one relay in each site, overfilled a link with them and not without, and is not traced either.
 
-Four drains within 0.4 s, two in each site, cost one TURN call of twelve just over 1% of its video: `known_issue_four_drains_in_half_a_second_spoil_a_calls_video`.
+Four drains within 0.4 s, two in each site, cost one TURN call of twelve just over 1% of its video. [The next entry](floating-addresses-at-the-peak.md) traces and mends these.
 
 ## Left out
 

@@ -82,10 +82,8 @@ fn both_parties_of_a_call_can_move_at_once() {
     }
 }
 
-/// With 0.4 s between the drains, one TURN call loses just over 1% of its video.
 #[test]
-#[should_panic(expected = "B's video")]
-fn known_issue_four_drains_in_half_a_second_spoil_a_calls_video() {
+fn four_drains_in_half_a_second_spoil_no_call() {
     for (client, second_s) in CLIENTS.into_iter().flat_map(|it| [(it, 4.1), (it, 4.2), (it, 4.4)]) {
         let faults = |site| {
             format!(

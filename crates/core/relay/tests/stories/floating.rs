@@ -153,6 +153,18 @@ fn the_heir_attaches_with_the_ticket_and_sends_only_what_the_former_holder_canno
 }
 
 #[test]
+fn a_packet_that_comes_after_the_horizon_waits_for_the_next_lease() {
+    let [ada] = credentials([None]);
+    let (mut holder, _) = Holder::admitting(&[&ada]);
+    let (now, party) = (holder.now, Handle { leg: leg(&ada), slot: 0 });
+    let fates = [ms(20), ms(30)].map(|left| {
+        holder.lease(START, now + left);
+        holder.agent.route(now, party, Title::Handed, now.into(), &[0x80; 40])
+    });
+    assert_eq!(fates, [Delivery::Later, Delivery::Here { home: relay(0, 0).site }]);
+}
+
+#[test]
 fn all_that_a_party_is_sent_expires_with_the_lease_and_with_none_it_gets_no_answer() {
     let [ada] = credentials([None]);
     let (mut holder, _) = Holder::admitting(&[&ada]);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use floating::{Key, Lease, Record, Term};
 use meshline_turn::{Commons, Rules, Server};
 use stun_types::message::MessageClass;
+use turn_types::attribute::Lifetime;
 use turn_types::message::REFRESH;
 use wire::{Instant, RelayId, Span, UserId};
 
@@ -27,6 +28,8 @@ pub struct Tenure {
     /// The last write, and whether the heir acknowledges it.
     pub mark: u64,
     pub is_saving: bool,
+    /// It has no lease until then, though the address has not left.
+    pub lapsed_until: Instant,
 }
 
 impl Tenure {
@@ -43,7 +46,8 @@ impl Tenure {
         if self.is_saving {
             server.handle_saved(self.mark);
         }
-        let until = if now >= self.lease.from { now + floating::LEASE } else { Instant(0) };
+        let until =
+            if now >= self.lease.from.max(self.lapsed_until) { now + floating::LEASE } else { Instant(0) };
         server.set_lease(Lease { until, ..self.lease });
     }
 }
@@ -62,7 +66,7 @@ fn begin_term(world: &mut World, relay: RelayId, records: BTreeMap<Key, Record>)
     );
     let heir = Some(RelayId { index: 1 - relay.index, ..relay });
     let lease = Lease { term: number, from: now + floating::LEASE, until: now, heir, trusts_floors: true };
-    host.tenure = Some(Tenure { lease, records, mark: 0, is_saving: true });
+    host.tenure = Some(Tenure { lease, records, mark: 0, is_saving: true, lapsed_until: Instant(0) });
 }
 
 fn floating_world(rules: Rules) -> World {
@@ -176,6 +180,34 @@ fn a_request_is_answered_only_once_the_heir_has_it_and_never_without_the_lease()
     let lease =
         |it: &mut Tenure, is_mended| it.lease.from = if is_mended { Instant(0) } else { Instant::NEVER };
     assert_eq!(is_answered_until(&mut world, &lease), [false, true]);
+}
+
+#[test]
+fn packets_that_come_while_the_lease_has_run_out_are_sent_when_it_is_back() {
+    let mut world = floating_world(Rules::default());
+    let mut call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
+    call.talk(&mut world, &[AUDIO, VIDEO], 2);
+    world.host(LONDON).tenure.as_mut().unwrap().lapsed_until = world.now + ms(120);
+    call.talk(&mut world, &[AUDIO, VIDEO], 1);
+    let [audio, video] = call.fates(&mut world, [AUDIO, VIDEO]);
+    assert!((audio.lost, video.lost) == (0, 0) && audio.longest_gap_ms >= 100);
+}
+
+/// The client repeats its request, is given the heir's nonce, and asks anew. RFC 8656 has it take this answer for success.
+#[test]
+fn a_deletion_whose_answer_dies_with_the_holder_is_answered_with_437_by_the_heir() {
+    let mut world = floating_world(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    world.host(LONDON).tenure.as_mut().unwrap().is_saving = false;
+    let request = user.write(MessageClass::Request, REFRESH, &[&Lifetime::new(0)], &[]);
+    world.client_sends(user.client, LONDON, &request);
+    assert_eq!(user.collect(&mut world), []);
+    let records = records(&mut world, LONDON);
+    world.hosts.remove(&LONDON);
+    begin_term(&mut world, HEIR, records);
+    world.run(ms(50));
+    user.server = HEIR;
+    assert_eq!((user.exchange(&mut world, &request), user.refresh(&mut world, 0)), (Err(438), Err(437)));
 }
 
 #[test]
