@@ -32,14 +32,30 @@ export function createBackend(minter) {
     stream.write(`data: ${JSON.stringify(board.view(device))}\n\n`);
   }
 
-  /** All that this backend does with Meshline. @param {string} from @param {string} to */
-  async function mint(from, to) {
-    const either = positions.get(from) ?? positions.get(to);
-    const [a, b] = [from, to].map((user) => ({ user, position: positions.get(user) ?? either, video_kbps: 2500 }));
-    const response = await fetch(`${minter.url}/v1/calls`, {
+  /** One whose position is unknown is taken to be near another. @param {string[]} users */
+  function parties(users) {
+    const any = users.map((user) => positions.get(user)).find(Boolean);
+    return users.map((user) => ({ user, position: positions.get(user) ?? any, video_kbps: 2500 }));
+  }
+
+  /** @param {Device} caller @param {string} callee */
+  async function ring(caller, callee) {
+    const [a, b] = parties([caller.user, callee]);
+    return board.ring(caller, callee, await mint("calls", { a, b, pages: true }));
+  }
+
+  /** A third or fourth person gets a call with each of the others. @type {import("./ringing.mjs").MintRoom} */
+  async function mintRoom(user, others) {
+    const [newcomer, ...members] = parties([user, ...others]);
+    return (await mint("rooms", { members, newcomer })).entries;
+  }
+
+  /** All that this backend does with Meshline. @param {string} what @param {object} order */
+  async function mint(what, order) {
+    const response = await fetch(`${minter.url}/v1/${what}`, {
       method: "POST",
       headers: { authorization: `Bearer ${minter.token}` },
-      body: JSON.stringify({ a, b, pages: true }),
+      body: JSON.stringify(order),
       signal: AbortSignal.timeout(10_000),
     }).catch(() => Promise.reject(new Error("the minting service does not answer")));
     const answer = await response.json();
@@ -67,8 +83,9 @@ export function createBackend(minter) {
   /** Returns false if it is too late for that. @param {string} path @param {Device} device @param {URLSearchParams} query */
   async function act(path, device, query) {
     const [to, call] = [tidy(query.get("to")), query.get("call") ?? ""];
-    if (path === "/api/ring") return board.ring(device, to, await mint(device.user, to));
-    if (path === "/api/answer") return board.answer(device, call);
+    if (path === "/api/ring") return ring(device, to);
+    if (path === "/api/invite") return board.invite(device, to);
+    if (path === "/api/answer") return board.answer(device, call) && board.introduce(device, mintRoom);
     if (path === "/api/decline") return board.decline(device, call);
     if (path === "/api/hang-up") return board.hangUp(device, call);
     throw new Error("there is no such action");

@@ -13,21 +13,28 @@ const WAKE_MS = 5000;
 /** @typedef {import("../../clients/js/src/index.js").Credential} Credential */
 /** @typedef {{call: string, a: Credential, b: Credential}} Minted */
 /** @typedef {"declined" | "cancelled" | "unanswered" | "unavailable" | "busy" | "hung-up"} Ending */
-/** @typedef {{minted: Minted, caller: Device, callee: string, winner?: Device, ending?: Ending}} Call */
+/** @typedef {import("../../clients/js/src/index.js").RoomEntry} Entry */
+/** @typedef {(newcomer: string, members: string[]) => Promise<(Entry & {user: string})[]>} MintRoom */
+
+/** @typedef {{name: string, room: Seat[], caller: Device, callee: string, minted?: Minted, winner?: Device, ending?: Ending}} Call Only a room's first is `minted` before it rings. */
+/** @typedef {{device: Device, call: Call, entries: Entry[], isIntroduced: boolean}} Seat A device's place in a room, and the call that brought it there. */
 
 /**
  * All that one device is told. It is a state, and no event, so a device that connects late or again needs nothing else.
  * @typedef {object} View
  * @property {"idle" | "calling" | "ringing" | "talking" | "answered-elsewhere" | "missed" | Ending} state
  * @property {string} [call]
- * @property {string} [peer] The other user.
- * @property {Credential} [credential]
+ * @property {string} [peer] The user that it has called, or that has called it.
+ * @property {Entry[]} [entries] A credential for each other person. Only a device that is in a room has them.
+ * @property {{peer: string, state: "calling" | Ending}} [invitation] The last that it has made, unless that was accepted.
  */
 
-/** Nothing here awaits, so each change is atomic. With several backends, make each one a conditional write to a database. */
+/** No change awaits, so each is atomic. With several backends, make each one a conditional write to a database. */
 export class Switchboard {
   /** @type {Map<string, Call>} Oldest first. */
   #calls = new Map();
+  /** @type {Map<string, Seat>} By the device. */
+  #seats = new Map();
   #onChange;
   #devicesOf;
 
@@ -42,26 +49,53 @@ export class Switchboard {
 
   /** Returns false if the `caller` is in a call already. @param {Device} caller @param {string} callee @param {Minted} minted */
   ring(caller, callee, minted) {
-    const { state, call: incoming = "", peer, credential } = this.view(caller);
-    if (credential) return false;
+    const { state, call: incoming = "", peer, entries } = this.view(caller);
+    if (entries) return false;
     // Two users who call each other at once get one call.
-    if (state === "ringing" && peer === callee) return this.answer(caller, incoming);
+    if (state === "ringing" && peer === callee && this.#calls.get(incoming)?.minted) return this.answer(caller, incoming);
     /** @type {Call} */
-    const call = { minted, caller, callee };
-    this.#calls.set(minted.call, call);
-    const giveUp = (/** @type {Ending} */ ending) => call.winner || call.ending || this.#change(call, { ending });
-    setTimeout(() => giveUp("unanswered"), RING_MS).unref();
-    const devices = this.#devicesOf?.(callee);
-    if (devices?.length === 0) setTimeout(() => this.#devicesOf?.(callee).length || giveUp("unavailable"), WAKE_MS).unref();
-    const isBusy = devices?.length && devices.every((device) => this.view(device).credential);
-    return this.#change(call, isBusy ? { ending: "busy" } : {});
+    const call = { name: minted.call, room: [], caller, callee, minted };
+    this.#seat(caller, call, [{ peer: callee, credential: minted.a }]);
+    return this.#start(call);
+  }
+
+  /** Rings one more person for the room that the `caller` is talking in. @param {Device} caller @param {string} callee */
+  invite(caller, callee) {
+    const room = this.#seats.get(caller.id)?.call.room ?? [];
+    const isAsked = [...this.#calls.values()].some((it) => it.room === room && it.callee === callee && isOpen(it));
+    if (room.length < 2 || isAsked || room.some((it) => it.device.user === callee)) return false;
+    return this.#start({ name: crypto.randomUUID(), room, caller, callee });
   }
 
   /** Returns whether this `device` has won. @param {Device} device @param {string} name */
   answer(device, name) {
     const call = this.#calls.get(name);
-    if (call && ringsAt(call, device) && !this.view(device).credential) this.#change(call, { winner: device });
-    return call?.winner?.id === device.id && !call.ending;
+    if (call && ringsAt(call, device) && !this.#seats.has(device.id)) {
+      this.#seat(device, call, call.minted && [{ peer: call.caller.user, credential: call.minted.b }]);
+      this.#change(call, { winner: device });
+    }
+    return call?.winner?.id === device.id && this.#seats.get(device.id)?.call === call;
+  }
+
+  /**
+   * Gives a `device` that has accepted an invitation a call with each one who was seated before it. It has its seat already,
+   * so one who answers meanwhile gets a call with it too.
+   * @param {Device} device
+   * @param {MintRoom} mint It fails if the room is full.
+   */
+  async introduce(device, mint) {
+    const seat = this.#seats.get(device.id);
+    if (!seat || seat.isIntroduced) return true;
+    seat.isIntroduced = true;
+    const { room, name } = seat.call;
+    const members = room.slice(0, room.indexOf(seat));
+    const entries = await mint(device.user, members.map((it) => it.device.user)).catch((error) => {
+      this.hangUp(device, name);
+      throw error;
+    });
+    const seatOf = (/** @type {string} */ user) => [seat, ...members].find((it) => it.device.user === user && room.includes(it));
+    for (const { user, peer, credential } of entries) if (seatOf(peer)) seatOf(user)?.entries.push({ peer, credential });
+    return this.#change(seat.call, {});
   }
 
   /** Stops all devices, unless one has answered. @param {Device} device @param {string} name */
@@ -70,43 +104,86 @@ export class Switchboard {
     return !!call && ringsAt(call, device) && this.#change(call, { ending: "declined" });
   }
 
-  /** @param {Device} device @param {string} name */
+  /** The others go on, if two are left. @param {Device} device @param {string} name */
   hangUp(device, name) {
-    const call = this.#calls.get(name);
-    return !!call && isIn(call, device) && this.#change(call, { ending: call.winner ? "hung-up" : "cancelled" });
+    const seat = this.#seats.get(device.id);
+    if (seat?.call.name !== name) return false;
+    const { room } = seat.call;
+    room.splice(room.indexOf(seat), 1);
+    this.#seats.delete(device.id);
+    room.forEach((it) => (it.entries = it.entries.filter(({ peer }) => peer !== device.user)));
+    if (room.length < 2) this.#close(room);
+    return this.#change(seat.call, {});
   }
 
   /** @param {Device} device @returns {View} */
   view(device) {
-    const own = [...this.#calls.values()].filter((it) => it.caller.id === device.id || it.callee === device.user);
-    const call = own.find((it) => isIn(it, device)) ?? own.find((it) => ringsAt(it, device)) ?? own.at(-1);
+    const [seat, calls] = [this.#seats.get(device.id), [...this.#calls.values()]];
+    if (seat) return viewFrom(seat, calls);
+    const own = calls.filter((it) => (it.minted && it.caller.id === device.id) || it.callee === device.user);
+    const call = own.find((it) => ringsAt(it, device)) ?? own.at(-1);
     if (!call) return { state: "idle" };
-    const { minted, caller, callee, winner, ending } = call;
-    if (caller.id === device.id) {
-      const state = ending ?? (winner ? "talking" : "calling");
-      return { state, call: minted.call, peer: callee, credential: ending ? undefined : minted.a };
-    }
-    const about = { call: minted.call, peer: caller.user };
-    if (winner?.id === device.id) return { ...about, state: ending ?? "talking", credential: ending ? undefined : minted.b };
-    if (winner) return { ...about, state: "answered-elsewhere" };
+    const { name, caller, callee, winner, ending } = call;
+    if (caller.id === device.id) return { state: ending ?? "hung-up", call: name, peer: callee };
+    const about = { call: name, peer: caller.user };
+    if (winner) return { ...about, state: winner.id === device.id ? "hung-up" : "answered-elsewhere" };
     return { ...about, state: !ending ? "ringing" : ending === "declined" ? ending : "missed" };
+  }
+
+  /** @param {Call} call */
+  #start(call) {
+    this.#calls.set(call.name, call);
+    const giveUp = (/** @type {Ending} */ ending) => isOpen(call) && this.#change(call, { ending });
+    setTimeout(() => giveUp("unanswered"), RING_MS).unref();
+    const devices = this.#devicesOf?.(call.callee);
+    if (devices?.length === 0) setTimeout(() => this.#devicesOf?.(call.callee).length || giveUp("unavailable"), WAKE_MS).unref();
+    const isBusy = devices?.length && devices.every((device) => this.#seats.has(device.id));
+    return this.#change(call, isBusy ? { ending: "busy" } : {});
+  }
+
+  /** @param {Device} device @param {Call} call @param {Entry[]} [entries] */
+  #seat(device, call, entries) {
+    const seat = { device, call, entries: entries ?? [], isIntroduced: entries !== undefined };
+    call.room.push(seat);
+    this.#seats.set(device.id, seat);
+  }
+
+  /** @param {Seat[]} room */
+  #close(room) {
+    room.splice(0).forEach(({ device }) => this.#seats.delete(device.id));
+    for (const call of this.#calls.values()) {
+      if (call.room === room && !call.ending) this.#change(call, { ending: call.winner ? "hung-up" : "cancelled" });
+    }
   }
 
   /** @param {Call} call @param {Partial<Call>} change */
   #change(call, change) {
     Object.assign(call, change);
-    if (change.ending) setTimeout(() => this.#calls.delete(call.minted.call), REMEMBER_MS).unref();
-    new Set([call.caller.user, call.callee]).forEach((user) => this.#onChange(user));
+    if (change.ending) setTimeout(() => this.#calls.delete(call.name), REMEMBER_MS).unref();
+    if (change.ending && call.minted) this.#close(call.room);
+    new Set([call.caller.user, call.callee, ...call.room.map((it) => it.device.user)]).forEach((user) => this.#onChange(user));
     return true;
   }
 }
 
-/** @param {Call} call @param {Device} device */
-function ringsAt({ caller, callee, winner, ending }, device) {
-  return !ending && !winner && callee === device.user && caller.id !== device.id;
+/** @param {Seat} seat @param {Call[]} calls @returns {View} */
+function viewFrom({ device, call, entries }, calls) {
+  const last = calls.findLast((it) => it.room === call.room && !it.minted && it.caller.id === device.id);
+  return {
+    state: call.winner ? "talking" : "calling",
+    call: call.name,
+    peer: call.caller.id === device.id ? call.callee : call.caller.user,
+    entries,
+    invitation: last && !last.winner ? { peer: last.callee, state: last.ending ?? "calling" } : undefined,
+  };
+}
+
+/** @param {Call} call */
+function isOpen({ winner, ending }) {
+  return !winner && !ending;
 }
 
 /** @param {Call} call @param {Device} device */
-function isIn({ caller, winner, ending }, device) {
-  return !ending && (caller.id === device.id || winner?.id === device.id);
+function ringsAt(call, device) {
+  return isOpen(call) && call.callee === device.user && call.caller.id !== device.id;
 }

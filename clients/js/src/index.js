@@ -1,6 +1,7 @@
 import { Call } from "./call.js";
 import { isForLibrary } from "./credential.js";
 import { isFirefox, throughEdges } from "./description.js";
+import { Room } from "./room.js";
 import { SignalledCall } from "./signalled.js";
 
 export { lateFilter } from "./late.js";
@@ -10,6 +11,8 @@ export { failOverTurn } from "./turn.js";
 /** @typedef {import("./call.js").Call} MeshlineCall */
 /** @typedef {import("./signalled.js").SignalledCall} MeshlineSignalledCall */
 /** @typedef {import("./signalled.js").Description} Description */
+/** @typedef {import("./room.js").Room} MeshlineRoom */
+/** @typedef {import("./room.js").Entry} RoomEntry */
 /** @typedef {import("./call.js").Events} Events */
 /** @typedef {import("./call.js").Route} Route */
 /** @typedef {import("./call.js").Refusal} Refusal */
@@ -59,6 +62,25 @@ export function join(credential, peerConnection, { sendDescription, ...options }
   if (!globalThis.crypto?.subtle) throw new TypeError("messages need WebCrypto, which a page has only by HTTPS; provide it, or give `sendDescription`");
   if (isForLibrary(credential)) throw new TypeError("this token is for the library; mint one with the claim `pages`, or give `sendDescription`");
   return new Call(credential, peerConnection, options);
+}
+
+/**
+ * Joins a room of up to four, all of whom do the same. Listen to it, and then give this user's entries to its `update`,
+ * at first and whenever they change. After a reload, do the same with the same entries.
+ * @param {Omit<Options, "newConnection"> & {newConnection: (peer: string) => RTCPeerConnection}} options
+ *   Those of `join`, but `newConnection` makes every connection, and is told for whom.
+ */
+export function joinRoom({ newConnection, storage, window }) {
+  if (typeof newConnection !== "function") throw new TypeError("a room needs the option `newConnection`");
+  return new Room(({ peer, credential }) => {
+    const connection = newConnection(peer);
+    try {
+      return join(credential, connection, { newConnection: () => newConnection(peer), storage, window });
+    } catch (error) {
+      connection?.close();
+      throw error;
+    }
+  });
 }
 
 /**

@@ -10,7 +10,7 @@ const minted = (call) => ({ call, a: `${call}/a`, b: `${call}/b` });
 function ringing() {
   const board = new Switchboard(() => {});
   assert(board.ring(ada, "bob", minted("1")));
-  const shown = (device) => [board.view(device).state, board.view(device).credential].join(" ").trim();
+  const shown = (device) => [board.view(device).state, board.view(device).entries?.map((it) => it.credential)].join(" ").trim();
   return { board, views: () => [ada, phone, tablet].map(shown) };
 }
 
@@ -42,4 +42,50 @@ test("two users who call each other get one call, and a third rings only the idl
   assert(board.ring(phone, "ada", minted("2")) && !board.ring(ada, "eve", minted("3")));
   assert(board.ring(eve, "bob", minted("4")) && !board.answer(phone, "4"));
   assert.deepEqual(views(), ["talking 1/a", "talking 1/b", "ringing"]);
+});
+
+const [cy, dan] = ["cy", "dan"].map((user) => ({ user, id: user }));
+
+/** Ada and Bob talk. Each request to the minting service waits in `mints` until it is called. */
+function talking() {
+  const [{ board }, mints] = [ringing(), []];
+  board.answer(phone, "1");
+  const pair = (user, peer) => ({ user, peer, credential: [user, peer].sort().join("+") });
+  const mint = (newcomer, members) =>
+    new Promise((resolve, reject) => {
+      const entries = members.flatMap((it) => [pair(it, newcomer), pair(newcomer, it)]);
+      mints.push(() => (members.length < 4 ? resolve(entries) : reject(new Error("full"))));
+    });
+  const enter = (device) => {
+    assert(board.invite(ada, device.user) && board.answer(device, board.view(device).call));
+    return Promise.all([board.introduce(device, mint), board.introduce(device, mint)]);
+  };
+  const peers = (...devices) => devices.map((it) => board.view(it).entries?.map(({ peer }) => peer).sort().join(" ") ?? board.view(it).state);
+  return { board, enter, peers, finish: () => mints.splice(0).reverse().forEach((it) => it()) };
+}
+
+test("three who answer at once: two get a call with everyone, and the fifth is turned away", async () => {
+  const { enter, peers, finish } = talking();
+  const entries = [cy, dan, eve].map(enter);
+  finish();
+  assert.deepEqual((await Promise.allSettled(entries)).map((it) => it.status), ["fulfilled", "fulfilled", "rejected"]);
+  assert.deepEqual(peers(ada, phone, cy, dan, eve), ["bob cy dan", "ada cy dan", "ada bob dan", "ada bob cy", "hung-up"]);
+});
+
+test("a room outlives its first caller, even in the middle of an entrance, and ends with its last two", async () => {
+  const { board, enter, peers, finish } = talking();
+  const entry = enter(cy);
+  assert(board.hangUp(ada, "1"));
+  finish();
+  await entry;
+  assert.deepEqual(peers(ada, phone, cy), ["hung-up", "cy", "bob"]);
+  assert(board.invite(cy, "dan") && !board.invite(phone, "dan") && !board.invite(cy, "bob") && !board.invite(ada, "eve"));
+  assert(board.hangUp(phone, "1"));
+  assert.deepEqual(peers(phone, cy, dan), ["hung-up", "hung-up", "missed"]);
+});
+
+test("an invitation that is declined leaves the room as it was", () => {
+  const { board, peers } = talking();
+  assert(board.invite(phone, "cy") && board.decline(cy, board.view(cy).call));
+  assert.deepEqual([peers(ada, phone, cy), board.view(phone).invitation], [["bob", "ada", "declined"], { peer: "cy", state: "declined" }]);
 });

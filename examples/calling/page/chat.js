@@ -1,36 +1,39 @@
-// One call's chat. Meshline hands each message over once, so the page keeps them for its own reload.
+// One room's chat. Meshline hands each message over once, so the page keeps them for its own reload.
 
-/** @typedef {{id: string, text: string, seq?: number}} Entry Only this device's own have a `seq`. */
+/** @typedef {Record<string, number>} Numbers A message's number in each call, by the call's name. */
+/** @typedef {{text: string, id?: string, from?: string, seqs?: Numbers}} Entry Only this device's own have `seqs`. */
 
 export class Chat {
-  /** @type {{call: string, entries: Entry[], acked: number}} */
+  /** @type {{room: string, entries: Entry[], acked: Numbers}} */
   #saved;
   #onChange;
 
-  /** @param {string} call @param {() => void} onChange */
-  constructor(call, onChange) {
+  /** @param {string} room @param {() => void} onChange */
+  constructor(room, onChange) {
     const saved = JSON.parse(sessionStorage.getItem("chat") ?? "{}");
-    this.#saved = saved.call === call ? saved : { call, entries: [], acked: 0 };
+    this.#saved = saved.room === room ? saved : { room, entries: [], acked: {} };
     this.#onChange = onChange;
   }
 
-  /** @param {import("../../../clients/js/src/index.js").MeshlineCall} call */
-  follow(call) {
+  /** @param {import("../../../clients/js/src/index.js").MeshlineCall} call @param {string} name Its own. @param {string} from The other person's. */
+  follow(call, name, from) {
     // With a window of messages, a page that has lost its storage may be given one again.
-    call.on("message", ({ id, body }) => this.#saved.entries.some((it) => it.id === id) || this.#add({ id, text: body }));
-    call.on("acked", ({ seq }) => this.#save({ acked: seq }));
+    call.on("message", ({ id, body }) => this.#saved.entries.some((it) => it.id === id) || this.#add({ id, from, text: body }));
+    call.on("acked", ({ seq }) => this.#save({ acked: { ...this.#saved.acked, [name]: seq } }));
   }
 
-  /** Throws if the call can't take it. @param {import("../../../clients/js/src/index.js").MeshlineCall} call @param {string} text */
-  send(call, text) {
-    const seq = call.send(text);
-    this.#add({ id: `own/${seq}`, text, seq });
+  /** Sends a copy in each person's call. Throws if one can't take it. @param {import("./person.js").Person[]} people @param {string} text */
+  send(people, text) {
+    const slow = people.find(({ call }) => call?.isFull);
+    if (slow) throw new Error(`too many messages wait for ${slow.name}`);
+    this.#add({ text, seqs: Object.fromEntries(people.map(({ call, callName }) => [callName, call?.send(text) ?? 0])) });
   }
 
-  /** @returns {{text: string, state: "theirs" | "sending" | "sent"}[]} */
+  /** @returns {{text: string, from?: string, state: "theirs" | "sending" | "sent"}[]} */
   get lines() {
     const { entries, acked } = this.#saved;
-    return entries.map(({ text, seq }) => ({ text, state: seq === undefined ? "theirs" : seq > acked ? "sending" : "sent" }));
+    const isSafe = (/** @type {Numbers} */ seqs) => Object.entries(seqs).every(([name, seq]) => acked[name] >= (seq ?? Infinity));
+    return entries.map(({ text, from, seqs }) => ({ text, from, state: !seqs ? "theirs" : isSafe(seqs) ? "sent" : "sending" }));
   }
 
   /** @param {Entry} entry */
@@ -38,7 +41,7 @@ export class Chat {
     this.#save({ entries: [...this.#saved.entries, entry] });
   }
 
-  /** @param {{entries?: Entry[], acked?: number}} changes */
+  /** @param {{entries?: Entry[], acked?: Numbers}} changes */
   #save(changes) {
     Object.assign(this.#saved, changes);
     this.#onChange();

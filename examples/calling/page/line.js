@@ -1,39 +1,61 @@
-// This device's end of one call: its microphone and camera, and all that the page does with Meshline.
+// This device's end of a call with up to three others: its microphone and camera, and its room.
 
-import { join } from "../../../clients/js/src/index.js"; // In your app: from "meshline"
+import { joinRoom } from "../../../clients/js/src/index.js"; // In your app: from "meshline"
 import { Chat } from "./chat.js";
+import { Person } from "./person.js";
 
 export class Line {
-  /** @type {import("../../../clients/js/src/index.js").MeshlineCall | undefined} */
-  call;
+  /** @type {Map<string, Person>} The others, by name. */
+  people = new Map();
   chat;
-  /** The other party's audio has stopped. */
-  isInterrupted = false;
-  /** What this device sends, and what it is sent. */
+  /** What this device sends. */
   near = new MediaStream();
-  far = new MediaStream();
-  /** @type {RTCPeerConnection | undefined} */
-  #peer;
-  /** @type {RTCRtpTransceiver | undefined} The camera's. Each new one would make every later offer longer. */
-  #video;
+  #room;
+  /** @type {import("../../../clients/js/src/index.js").RoomEntry[]} */
+  #entries = [];
   #isClosed = false;
   #wantsCamera = false;
-  #credential;
+  #name;
   #on;
 
   /**
-   * @param {import("../../../clients/js/src/index.js").Credential} credential
+   * @param {string} name The backend's, which stays the same through a reload.
    * @param {{change: () => void, end: (reason: string) => void, problem: (text: string) => void}} on
    */
-  constructor(credential, on) {
-    this.#credential = credential;
+  constructor(name, on) {
+    this.#name = name;
     this.#on = on;
-    this.chat = new Chat(credential.call, on.change);
+    this.chat = new Chat(name, on.change);
+    const end = (/** @type {string} */ reason) => this.#isClosed || on.end(reason);
+    const room = (this.#room = joinRoom({ newConnection: (peer) => this.#person(peer).connect(this.near), window: 256 }));
+    room.on("call", ({ peer, call }) => {
+      const callName = this.#entries.find((it) => it.peer === peer)?.credential.call ?? "";
+      this.#person(peer).follow(call, callName);
+      this.chat.follow(call, callName, peer);
+      call.on("error", ({ code }) => code === "unreachable" && on.problem("This network does not let the call through. Still trying."));
+      on.change();
+    });
+    room.on("left", ({ peer, reason, refusal }) => {
+      this.people.delete(peer);
+      if (refusal) on.problem(`The call with ${peer} was refused: ${refusal.reason}.`);
+      if (this.people.size === 0 && reason !== "removed") end(reason);
+      else on.change();
+    });
+    room.on("refused", ({ reason }) => on.problem(`The call was refused: ${reason}.`));
+    room.on("error", ({ peer, message }) => (this.people.delete(peer), on.problem(`The call with ${peer} failed: ${message}`)));
+    room.on("ending", ({ reason }) => end(reason));
     this.#open();
   }
 
-  get isConnected() {
-    return this.#peer?.connectionState === "connected";
+  /** The room joins the calls that are new, and leaves those that are gone. @param {import("../../../clients/js/src/index.js").RoomEntry[]} entries */
+  update(entries) {
+    this.#entries = entries;
+    if (this.near.getAudioTracks().length > 0) this.#room.update(entries);
+  }
+
+  /** Throws if a call can't take it. @param {string} text */
+  say(text) {
+    this.chat.send([...this.people.values()], text);
   }
 
   async #open() {
@@ -41,69 +63,41 @@ export class Line {
     if (this.#isClosed) return microphone?.stop();
     // The other page judges the call by its audio, so silence is sent in place of none.
     this.near.addTrack(microphone ?? silence());
-    const newConnection = () => this.#newConnection();
-    this.call = join(this.#credential, newConnection(), { newConnection, window: 256 });
-    this.chat.follow(this.call);
+    this.update(this.#entries);
     // A reload leaves the camera as it was.
-    if (sessionStorage.getItem("camera") === this.#credential.call && !this.#wantsCamera) this.toggleCamera();
-    this.call.on("interrupted", () => ((this.isInterrupted = true), this.#on.change()));
-    this.call.on("restored", () => ((this.isInterrupted = false), this.#on.change()));
-    this.call.on("error", ({ code }) => code === "unreachable" && this.#on.problem("This network does not let the call through. Still trying."));
-    this.call.on("admitted", this.#on.change);
-    this.call.on("route", this.#on.change);
-    this.call.on("refused", ({ reason }) => this.#on.problem(`The call was refused: ${reason}.`));
-    for (const event of /** @type {const} */ (["ending", "ended"])) {
-      this.call.on(event, ({ reason }) => this.#isClosed || this.#on.end(reason));
-    }
+    if (sessionStorage.getItem("camera") === this.#name && !this.#wantsCamera) this.toggleCamera();
   }
 
-  /** The package makes the new offer and answer. */
+  /** The package makes the new offers and answers. */
   async toggleCamera() {
     this.#wantsCamera = !this.#wantsCamera;
     const camera = this.#wantsCamera ? await this.#capture("camera", { video: { width: 640, height: 360 } }) : undefined;
     if (this.#isClosed || (camera && !this.#wantsCamera)) return camera?.stop();
     for (const track of this.near.getVideoTracks()) {
-      this.#peer?.getSenders().forEach((sender) => sender.track === track && this.#peer?.removeTrack(sender));
+      this.people.forEach((person) => person.stopSending(track));
       this.near.removeTrack(track);
       track.stop();
     }
     this.#wantsCamera = !!camera;
-    sessionStorage.setItem("camera", camera ? this.#credential.call : "");
+    sessionStorage.setItem("camera", camera ? this.#name : "");
     if (camera) {
       this.near.addTrack(camera);
-      this.#send(camera);
+      this.people.forEach((person) => person.send(camera, this.near));
     }
     this.#on.change();
   }
 
   close() {
     this.#isClosed = true;
-    this.call?.hangUp();
+    this.#room.hangUp();
     this.near.getTracks().forEach((track) => track.stop());
   }
 
-  #newConnection() {
-    const peer = (this.#peer = new RTCPeerConnection({ bundlePolicy: "max-bundle" }));
-    this.#video = undefined;
-    this.near.getTracks().forEach((track) => this.#send(track));
-    peer.onconnectionstatechange = this.#on.change;
-    peer.ontrack = ({ streams }) => {
-      [this.far] = streams;
-      this.far.onremovetrack = this.#on.change;
-      this.#on.change();
-    };
-    return peer;
-  }
-
-  /** @param {MediaStreamTrack} track */
-  #send(track) {
-    if (track.kind === "video" && this.#video) {
-      this.#video.sender.replaceTrack(track);
-      this.#video.direction = "sendrecv";
-      return;
-    }
-    const sender = this.#peer?.addTrack(track, this.near);
-    if (track.kind === "video") this.#video = this.#peer?.getTransceivers().find((it) => it.sender === sender);
+  /** @param {string} name */
+  #person(name) {
+    const person = this.people.get(name) ?? new Person(name, this.#on.change);
+    this.people.set(name, person);
+    return person;
   }
 
   /** @param {string} what @param {MediaStreamConstraints} constraints */

@@ -20,6 +20,9 @@ const WORDS = {
   "hung-up": "Call ended",
 };
 
+/** A room holds four. */
+const MOST_OTHERS = 3;
+
 const element = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
 const address = new URLSearchParams(location.search);
 const user = address.get("user")?.trim() ?? "";
@@ -35,6 +38,8 @@ let line;
 let chat;
 /** @type {string | undefined} The call that this device has left, which the backend may not know yet. */
 let left;
+/** @type {Map<string, Element>} One for each other person. */
+const tiles = new Map();
 
 /** It outlives a reload, so that a call does. A duplicated tab has a copy of the storage, but can't get the lock. */
 async function deviceId() {
@@ -68,33 +73,37 @@ function leave(reason) {
   show(latest.state === "ringing" ? latest : { state: "hung-up", peer: view.peer });
 }
 
-/** A device is in a call exactly while its view has a credential. @param {View} next */
+/** A device is in a call exactly while its view has entries. @param {View} next */
 function show(next) {
-  if (next.credential?.call !== view.credential?.call) {
+  if (!next.entries || !view.entries || next.call !== view.call) {
     line?.close();
-    line = next.credential && new Line(next.credential, { change: render, end: leave, problem: complain });
+    line = next.entries && new Line(next.call ?? "", { change: render, end: leave, problem: complain });
     chat = line?.chat ?? chat;
   }
   view = next;
+  line?.update(view.entries ?? []);
   sessionStorage.setItem("talking", JSON.stringify(view.state === "talking" ? { user, device, view } : {}));
   render();
 }
 
 function render() {
-  const { state, peer = "", call = "" } = view;
-  const [isRinging, route] = [state === "ringing", line?.call?.route];
+  const { state, peer = "", invitation } = view;
+  const people = [...(line?.people.values() ?? [])];
+  const names = people.length > 0 ? people.map((it) => it.name) : [peer];
+  const [isRinging, route] = [state === "ringing", people[0]?.call?.route];
   document.body.dataset.state = state;
   document.title = isRinging ? `${peer} is calling` : user || "Calls";
   const texts = {
     me: user,
-    peer,
-    avatar: [...new Intl.Segmenter().segment(peer)][0]?.segment ?? "",
-    status: line?.isInterrupted ? "Reconnecting…" : line?.isConnected ? "Connected" : WORDS[state],
+    peer: names.join(", "),
+    status: ["Connected", "Reconnecting…"].find((words) => people.some((it) => it.status === words)) ?? WORDS[state],
+    invited: invitation?.peer ?? "",
+    reply: WORDS[invitation?.state ?? "idle"],
     "last-peer": peer,
     outcome: WORDS[state],
     edge: route?.edge ?? "",
     standby: route?.standby ?? "",
-    name: call,
+    name: people[0]?.callName ?? "",
   };
   for (const [id, text] of Object.entries(texts)) element(id).textContent = text;
   const shown = {
@@ -107,16 +116,37 @@ function render() {
     camera: line,
     "hang-up": line,
     route,
-    chat: line?.call,
+    invite: state === "talking" && people.length > 0 && people.length < MOST_OTHERS,
+    invitation,
+    chat: people.length,
     messages: !isRinging && chat?.lines.length,
   };
   for (const [id, isShown] of Object.entries(shown)) element(id).hidden = !isShown;
   renderChat();
   element("camera").ariaPressed = String(!!line?.near.getVideoTracks().length);
-  for (const side of /** @type {const} */ (["near", "far"])) {
-    const [video, stream] = [/** @type {HTMLVideoElement} */ (element(side)), line?.[side] ?? null];
-    if (video.srcObject !== stream) video.srcObject = stream;
-    video.hidden = !stream?.getVideoTracks().length;
+  play(/** @type {HTMLVideoElement} */ (element("near")), line?.near);
+  renderTiles(names);
+}
+
+/** @param {HTMLVideoElement} video @param {MediaStream} [stream] */
+function play(video, stream) {
+  if (video.srcObject !== (stream ?? null)) video.srcObject = stream ?? null;
+  video.hidden = !stream?.getVideoTracks().length;
+}
+
+/** A tile stays with its person, since a video that is moved stops for a moment. @param {string[]} names */
+function renderTiles(names) {
+  for (const [name, tile] of tiles) if (!names.includes(name)) tiles.delete(name), tile.remove();
+  for (const name of names) {
+    const template = /** @type {HTMLTemplateElement} */ (element("tile")).content.children[0];
+    const tile = tiles.get(name) ?? element("far").appendChild(/** @type {Element} */ (document.importNode(template, true)));
+    tiles.set(name, tile);
+    const [avatar, video, who, how] = tile.querySelectorAll(".avatar, video, bdi, span");
+    const person = line?.people.get(name);
+    avatar.textContent = [...new Intl.Segmenter().segment(name)][0]?.segment ?? "";
+    who.textContent = name;
+    how.textContent = person?.status === "Connected" ? "" : ` · ${person?.status ?? WORDS.talking}`;
+    play(/** @type {HTMLVideoElement} */ (video), person?.far);
   }
 }
 
@@ -124,10 +154,11 @@ function renderChat() {
   const [list, lines] = [element("messages"), chat?.lines ?? []];
   const isLonger = lines.length > list.children.length;
   while (list.children.length > lines.length) list.lastChild?.remove();
-  for (const [place, { text, state }] of lines.entries()) {
+  for (const [place, { text, state, from }] of lines.entries()) {
     const item = list.children[place] ?? list.appendChild(document.createElement("li"));
     if (item.textContent !== text) item.textContent = text;
     item.className = state;
+    item.setAttribute("data-from", from ?? "");
   }
   if (isLonger) list.scrollTop = list.scrollHeight;
 }
@@ -141,13 +172,19 @@ function follow() {
     latest = JSON.parse(data);
     // A call that has been answered needs no backend, so it outlives one that restarts and forgets it.
     const isForgotten = view.state === "talking" && latest.call !== view.call;
-    if (!isForgotten && !(latest.credential && latest.call === left)) show(latest);
+    if (!isForgotten && !(latest.entries && latest.call === left)) show(latest);
   };
 }
 
 element("dial").onsubmit = (event) => {
   event.preventDefault();
   ask("ring", { to: /** @type {HTMLInputElement} */ (element("to")).value });
+};
+element("invite").onsubmit = (event) => {
+  event.preventDefault();
+  const field = /** @type {HTMLInputElement} */ (element("guest"));
+  ask("invite", { to: field.value });
+  field.value = "";
 };
 element("answer").onclick = () => ask("answer");
 element("decline").onclick = () => ask("decline");
@@ -157,7 +194,7 @@ element("chat").onsubmit = (event) => {
   event.preventDefault();
   const field = /** @type {HTMLInputElement} */ (element("text"));
   try {
-    if (line?.call) line.chat.send(line.call, field.value);
+    line?.say(field.value);
     field.value = "";
   } catch (error) {
     complain(`That was not sent: ${/** @type {Error} */ (error).message}.`);

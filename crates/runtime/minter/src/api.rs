@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use wire::{Claims, Credential, UserId};
 
 use crate::follower::Snapshot;
-use crate::request::{self, NewCall, Renewal, TurnClient};
+use crate::request::{self, Entrance, MOST_IN_A_ROOM, NewCall, Renewal, TurnClient};
 use crate::{Mint, names, unix_time};
 
 /// The longest body: several times the longest credential.
@@ -37,6 +37,7 @@ pub fn router(latest: Latest) -> Router {
     let unknown = |status, what| Refusal(status, format!("there is no such {what} here; see /openapi.json"));
     Router::new()
         .route("/v1/calls", post(call))
+        .route("/v1/rooms", post(room))
         .route("/v1/renewals", post(renewal))
         .route("/v1/turn", post(turn))
         // These two need no token: they tell no secret, and load balancers send none.
@@ -65,6 +66,22 @@ async fn call(Authorized(snapshot, request): Authorized<NewCall>) -> Result<impl
     let mut body = Vec::with_capacity(ANSWER_BYTES);
     serde_json::to_writer(&mut body, &minted).expect("it is plain data");
     Ok((IS_JSON, body))
+}
+
+async fn room(Authorized(snapshot, request): Authorized<Entrance>) -> Answer<Value> {
+    let (mint, now) = (ready(&snapshot)?, unix_time());
+    if request.is_room_full() {
+        return Err(Refusal(StatusCode::CONFLICT, format!("the room is full: it holds {MOST_IN_A_ROOM}")));
+    }
+    let orders = request.orders(&mint.listing, &snapshot.places)?;
+    request.users().try_for_each(|user| check_user(mint, user))?;
+    let mut entries = Vec::new();
+    for order in orders {
+        let ([a, b], [member, newcomer]) = (mint.call(&order, now)?, order.users);
+        entries.push(json!({ "user": member, "peer": newcomer, "credential": a }));
+        entries.push(json!({ "user": newcomer, "peer": member, "credential": b }));
+    }
+    Ok(Json(json!({ "expires": request.valid_s.end(now), "entries": entries })))
 }
 
 async fn renewal(

@@ -17,6 +17,9 @@ const USER_BYTES: RangeInclusive<usize> = 1..=256;
 /// A token's mail is kept for as long as it lasts, so that is at most a week.
 const VALID_S: RangeInclusive<u32> = 1..=7 * 86_400;
 
+/// Each person in a room sends its media once to each other one. A home's uplink can't take more than three copies.
+pub const MOST_IN_A_ROOM: usize = 4;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with the parties `a` and `b`")]
 pub struct NewCall {
@@ -28,6 +31,18 @@ pub struct NewCall {
     deadline_ms: Deadline,
     #[serde(default)]
     valid_s: Lifetime,
+}
+
+/// One person who joins a room.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object with a room's `members` and a `newcomer`")]
+pub struct Entrance {
+    members: Vec<Party>,
+    newcomer: Party,
+    #[serde(default)]
+    deadline_ms: Deadline,
+    #[serde(default)]
+    pub valid_s: Lifetime,
 }
 
 #[derive(Deserialize)]
@@ -121,13 +136,7 @@ impl TryFrom<u32> for Lifetime {
 
 impl NewCall {
     pub fn order(self, listing: &Listing, places: &Places) -> Result<Order, String> {
-        let check = |name: &str, party: &Party| {
-            let video = within("`video_kbps`", party.video_kbps, 0..=VideoRate::MOST.0).map(VideoRate);
-            let both =
-                video.and_then(|it| Ok((site(listing, places, party.site.as_deref(), party.position)?, it)));
-            both.map_err(|why| format!("{name}: {why}"))
-        };
-        let (a, b) = (check("a", &self.a)?, check("b", &self.b)?);
+        let (a, b) = (self.a.check("a", listing, places)?, self.b.check("b", listing, places)?);
         Ok(Order {
             name: None,
             sites: [a.0, b.0],
@@ -137,6 +146,49 @@ impl NewCall {
             deadline: self.deadline_ms,
             valid_s: self.valid_s.0,
         })
+    }
+}
+
+impl Entrance {
+    pub fn is_room_full(&self) -> bool {
+        self.members.len() >= MOST_IN_A_ROOM
+    }
+
+    pub fn users(&self) -> impl Iterator<Item = &str> {
+        self.members.iter().chain([&self.newcomer]).map(|it| it.user.0.as_str())
+    }
+
+    /// A call with each member. The newcomer is party B, which tells `clients/js` who leaves if the call is refused.
+    pub fn orders(&self, listing: &Listing, places: &Places) -> Result<Vec<Order>, String> {
+        let b = self.newcomer.check("newcomer", listing, places)?;
+        let order = |(place, member): (usize, &Party)| {
+            let field = format!("members[{place}]");
+            if self.users().filter(|it| *it == member.user.0).count() > 1 {
+                return Err(format!(
+                    "{field}: this `user` is named twice; one who returns is only the newcomer"
+                ));
+            }
+            let a = member.check(&field, listing, places)?;
+            Ok(Order {
+                name: None,
+                sites: [a.0, b.0],
+                video: [a.1, b.1],
+                users: [member, &self.newcomer].map(|it| Some(it.user.0.clone())),
+                pages: true,
+                deadline: self.deadline_ms,
+                valid_s: self.valid_s.0,
+            })
+        };
+        self.members.iter().enumerate().map(order).collect()
+    }
+}
+
+impl Party {
+    /// Its home and its video. An error begins with the name of its `field`.
+    fn check(&self, field: &str, listing: &Listing, places: &Places) -> Result<(SiteId, VideoRate), String> {
+        let video = within("`video_kbps`", self.video_kbps, 0..=VideoRate::MOST.0).map(VideoRate);
+        let both = video.and_then(|it| Ok((site(listing, places, self.site.as_deref(), self.position)?, it)));
+        both.map_err(|why| format!("{field}: {why}"))
     }
 }
 

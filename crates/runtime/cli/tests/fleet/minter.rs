@@ -1,5 +1,6 @@
 //! `meshline minter`, as a backend finds it. Every exchange is checked against the description that it serves.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
@@ -177,6 +178,8 @@ fn it_follows_denials_drains_stops_and_new_keys() {
     fleet.run("deny --user ada");
     eventually("she is denied", || minter.renew(&ada) == Err(403));
     assert_eq!(minter.post("/v1/calls", &ada_calls_bob()).0, 403);
+    let [one, other] = ["a", "b"].map(|party| ada_calls_bob()[party].take());
+    assert_eq!(minter.post("/v1/rooms", &json!({ "members": [one], "newcomer": other })).0, 403);
     let token = minter.renew(&bob).unwrap().token;
     assert!(Claims::verify(token.as_bytes(), &[issuer], listing.directory.audience.as_deref()).is_ok());
 
@@ -284,6 +287,46 @@ fn closed_fleet() -> Deployment {
     daemon::Listing { admin: Default::default(), ..fleet.listing() }.write(&file).unwrap();
     daemon::publish::sign(&file, None).unwrap();
     fleet
+}
+
+#[test]
+fn a_newcomer_gets_a_call_with_each_member_until_the_room_is_full() {
+    let fleet = closed_fleet();
+    let minter = Minter::start(&fleet, "");
+    let party = |user: &str| json!({ "user": user, "site": "london", "video_kbps": 300 });
+    let enter = |members: &[&str], newcomer: Value| {
+        let members = Vec::from_iter(members.iter().map(|it| party(it)));
+        minter.post("/v1/rooms", &json!({ "members": members, "newcomer": newcomer, "deadline_ms": 500 }))
+    };
+    let dan = || json!({ "user": "dan", "site": "paris" });
+    assert_eq!(enter(&[], dan()).1["entries"], json!([]));
+
+    let (_, answer) = enter(&["ada", "bob", "cy"], dan());
+    let entries = answer["entries"].as_array().unwrap();
+    let mut calls = BTreeSet::new();
+    for (pair, member) in entries.chunks(2).zip(["ada", "bob", "cy"]) {
+        assert_eq!(
+            [0, 1].map(|it| [&pair[it]["user"], &pair[it]["peer"]]),
+            [[member, "dan"], ["dan", member]]
+        );
+        let [a, b] =
+            [0, 1].map(|it| claims(&serde_json::from_value(pair[it]["credential"].clone()).unwrap()));
+        assert_eq!([a.sub.unwrap(), b.sub.unwrap()], [member, "dan"]);
+        assert_eq!((b.party, a.video_kbps.0, b.video_kbps.0), (wire::Party::B, 300, 0));
+        assert!(a.pages && a.call == b.call && a.home != b.home && b.deadline.millis() == 500);
+        calls.insert(a.call);
+    }
+    assert_eq!((entries.len(), calls.len()), (6, 3));
+
+    for (members, newcomer, status, words) in [
+        (&["ada", "bob", "cy", "eve"][..], dan(), 409, "the room is full"),
+        (&["ada", "dan"], dan(), 400, "members[1]: this `user` is named twice"),
+        (&["ada", "ada"], dan(), 400, "members[0]: this `user` is named twice"),
+        (&["ada"], json!({ "user": "dan" }), 400, "newcomer: give either"),
+    ] {
+        let (given, answer) = enter(members, newcomer);
+        assert!(given == status && answer["error"].as_str().unwrap().starts_with(words), "{answer}");
+    }
 }
 
 #[test]

@@ -74,3 +74,8 @@ fn the_example_sfu_numbers_a_seats_packets_on_when_its_page_joins_again() {
 fn the_calling_app_rings_two_devices_outlives_an_edge_and_leaves_a_lasting_record() {
     passes(node_test().arg("test/calling.mjs"));
 }
+
+#[test]
+fn four_browsers_in_a_room_hear_and_see_each_other_through_a_crash_and_a_reload() {
+    passes(node_test().arg("test/four.mjs"));
+}
