@@ -28,6 +28,7 @@ const NOT_ITS_EDGE = 1008;
  * @property {(edges: Edge[]) => Edge[]} choose Which of the edges that seem to be up should have sockets.
  * @property {(edge: Edge) => {everyMs: number, standBy: boolean, ice?: string[]}} question How to ask an edge for the call's status.
  * @property {(edge: Edge, message: any) => void} message
+ * @property {() => object | undefined} [report] What the party has received, for the call's record.
  * @property {() => void} opened
  * @property {(edge: Edge) => void} lost An edge that had answered has gone.
  * @property {() => void} badToken Two edges have rejected the token.
@@ -98,7 +99,7 @@ export class Sockets {
 
   /** Tells the edges that the party has hung up. That is only for the call's record: they can't read its goodbye. */
   sayHungUp() {
-    const status = JSON.stringify({ type: "status", stand_by: false, hung_up: true });
+    const status = JSON.stringify({ type: "status", stand_by: false, hung_up: true, report: this.#hooks.report?.() });
     this.open.forEach((edge) => this.#links.get(edge)?.socket.send(status));
   }
 
@@ -165,7 +166,7 @@ export class Sockets {
   /** @param {Edge} edge @param {Link} link */
   #ask(edge, link) {
     const { standBy, ice } = this.#hooks.question(edge);
-    link.socket.send(JSON.stringify({ type: "status", stand_by: standBy, ice }));
+    link.socket.send(JSON.stringify({ type: "status", stand_by: standBy, ice, report: this.#hooks.report?.() }));
     Object.assign(link, { asked: performance.now(), isAwaited: true });
     link.requests.push(link.asked);
   }

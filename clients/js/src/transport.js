@@ -6,6 +6,7 @@ import { Expiry } from "./expiry.js";
 import { Failover } from "./failover.js";
 import { Negotiation } from "./negotiation.js";
 import { Reach } from "./reach.js";
+import { Received } from "./received.js";
 import { Sockets } from "./sockets.js";
 
 /** @typedef {import("./credential.js").Edge} Edge */
@@ -51,6 +52,7 @@ export class Transport {
   #incarnation;
   #hooks;
   #reach;
+  #received = new Received();
 
   /**
    * @param {import("./credential.js").Credential} credential
@@ -79,6 +81,7 @@ export class Transport {
       choose: (edges) => this.failover.choose(edges),
       question: (edge) => this.#question(edge),
       message: (edge, message) => (message.type === "status" ? this.#onStatus(edge, message) : hooks.message?.(message)),
+      report: () => this.#received.report,
       opened: () => (this.#reach.noteSocket(), hooks.opened?.()),
       lost: (edge) => {
         // The edge has died or is draining, and the socket is the first to say so.
@@ -97,6 +100,7 @@ export class Transport {
     const [{ edge, usesTurn }, { twoWay }] = [this.failover, this.negotiation];
     this.peer = peer;
     this.#reach.noteConnection(peer);
+    this.#received.noteConnection();
     [this.negotiation, this.failover] = this.#drive();
     [this.failover.edge, this.failover.usesTurn, this.negotiation.twoWay] = [edge, usesTurn, twoWay];
   }
@@ -115,6 +119,7 @@ export class Transport {
   review(arrivals, stats) {
     this.failover.review(arrivals, stats, this.sockets.open, this.sockets.waitedMs(this.failover.edge));
     this.negotiation.review();
+    this.#received.read(stats);
     this.#reach.review(this.peer, stats, { hasBegun: this.negotiation.current.remote !== null, restarts: this.failover.restarts });
   }
 

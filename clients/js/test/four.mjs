@@ -1,4 +1,4 @@
-// A room of four browsers in examples/calling, on real relays. `BROWSERS=chromium,firefox` takes those in turn.
+// A room of four browsers in examples/calling, on real relays.
 
 import assert from "node:assert/strict";
 import test from "node:test";
@@ -7,7 +7,6 @@ import { Device, all, startApp } from "./device.mjs";
 import { Lab, until } from "./lab.mjs";
 
 const PLACES = { Ada: "51.5,-0.1", Bob: "40.7,-74.0", Cy: "51.5,-0.1", Dan: "40.7,-74.0" };
-const BROWSERS = (process.env.BROWSERS ?? "chromium").split(",");
 
 /** Runs in the page. It makes the camera small, and keeps every connection. */
 function prepare() {
@@ -53,7 +52,7 @@ function allHearAndSee(devices, when) {
 }
 
 test("four browsers hear and see each other through an edge's crash and a reload, and three go on without the first", async (context) => {
-  const starts = Object.keys(PLACES).map((_, place) => Browser.start(context, BROWSERS[place % BROWSERS.length]));
+  const starts = Object.keys(PLACES).map(() => Browser.start(context));
   const [lab, ...browsers] = await Promise.all([Lab.start(context), ...starts]);
   const url = await startApp(context, lab);
   const four = await all(Object.entries(PLACES), async ([name, at], place) => {

@@ -4,14 +4,15 @@
 //! logs it when the edge ceases to carry the leg.
 
 use wire::reception::{Echoes, Meter, PACKET_MS, Packed, Reception};
-use wire::{Instant, Path, RelayId, STALL, Span};
+use wire::{Instant, Leg, Path, RelayId, STALL, Span};
 
 use super::failover_loss::LOSS_COUNTED_AFTER;
 use super::route_state::RouteState;
 use super::stretch_end::Signs;
-use super::{CallLeg, Context};
-use forward::flow::{Access, DownlinkMeter, Flows};
-use record::{Cause, Downlink, History, Media, Move, RoundTripMeter};
+use super::{CallLeg, Context, Edge};
+use forward::flow::{Access, DownlinkMeter, Flow, Flows};
+use forward::parts::Parts;
+use record::{Cause, ClientReport, ClientReports, Downlink, History, Media, Move, RoundTripMeter};
 
 /// A ticket holds the first move and the latest few.
 const MOVES_KEPT: usize = 5;
@@ -37,8 +38,10 @@ pub(super) struct Recorder {
     pub cause: Cause,
     /// When it did, and how long after the leg's admission that was.
     pub taken: (Instant, Span),
-    /// What the party says has reached it. A WebRTC party says nothing.
+    /// What the party says has reached it. Only the library does.
     pub at_party: Option<Reception>,
+    /// What a page says instead.
+    pub reports: ClientReports,
     /// Whether the leg was hit, and whether its media was unusable, when it was last reviewed.
     reviewed: [bool; 4],
     /// When the party's failed edge was last heard, until what was lost since then has been counted.
@@ -114,6 +117,17 @@ impl Recorder {
 
 fn whole_seconds(span: Span) -> u64 {
     span.0 / Span::from_secs(1).0
+}
+
+impl Edge {
+    /// Notes what the page of `leg` says that it has received.
+    pub fn note_page_report(&mut self, now: Instant, parts: &mut Parts, leg: Leg, report: ClientReport) {
+        if let Some(&Flow { id, access: Access::Ice, .. }) = parts.flows.get(&leg) {
+            self.with(now, parts, id, |client, _| {
+                client.call_leg.iter_mut().for_each(|it| it.recorder.reports.note(report));
+            });
+        }
+    }
 }
 
 impl CallLeg {

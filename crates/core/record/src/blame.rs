@@ -8,7 +8,7 @@ use wire::reception::{Reception, TOLERABLE_LOSS, Tally};
 use wire::{Party, STALL, Span};
 
 use super::merge::LegTotals;
-use crate::{Cause, Downlink, Ending, Media, PartyRecord, Unmeasured};
+use crate::{Cause, Downlink, Ending, Media, PartyRecord, Reported, Unmeasured};
 
 /// How many packets of audio an edge may have sent since its party last counted: those of a second.
 const UNDER_WAY: u64 = 50;
@@ -69,7 +69,7 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     };
     let [least, blame, most] = estimates.map(|it| blame_of((&receiver, sender), at_far_edge, it, at_party));
     let at_edge = estimates[1];
-    let downlink = Media { for_party: at_edge, ..receiver.media }.downlink();
+    let (downlink, reported, is_covered) = weigh_downlink(&receiver, at_edge);
     let blame = match (if least.is_some() == most.is_some() { blame } else { Some(Blame::Unknown) }, downlink)
     {
         // A failed edge misses echoes too, so as with the library its party's last mile is not blamed.
@@ -80,7 +80,8 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     };
     let blame =
         doubt_beside_failed_edges(blame, (&receiver, sender), receiver.in_full(at_edge, at_far_edge).audio);
-    let unmeasured = [is_stock.then_some(Unmeasured::Downlink), is_estimate.then_some(Unmeasured::Failover)];
+    let is_unseen = is_stock && !is_covered;
+    let unmeasured = [is_unseen.then_some(Unmeasured::Downlink), is_estimate.then_some(Unmeasured::Failover)];
     PartyRecord {
         party: last.party,
         user: receiver.user.cloned(),
@@ -91,10 +92,26 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         at_far_edge,
         at_edge,
         at_party,
+        reported,
         echoes: receiver.media.echoes,
         not_measured: unmeasured.into_iter().flatten().collect(),
         blame,
     }
+}
+
+/// The verdict on the downlink of a stock `receiver`; its own counts, as far as they can be believed; and whether those cover the call.
+fn weigh_downlink(receiver: &LegTotals, at_edge: Reception) -> (Downlink, Option<Reported>, bool) {
+    let media = Media { for_party: at_edge, ..receiver.media };
+    let Some(said) = receiver.reported else { return (media.downlink(), None, false) };
+    if receiver.has_lost_edge {
+        // That edge's last counts are missing, so the loss beyond them may be anyone's.
+        let downlink = media.downlink().max(said.downlink(at_edge).min(Downlink::InDoubt));
+        return (downlink, Some(said), said.covers(receiver.in_full(at_edge, None)));
+    }
+    let reported = said.within(at_edge);
+    let is_covered = reported.covers(at_edge);
+    let by_challenges = if is_covered { media.downlink_in_time() } else { media.downlink() };
+    (by_challenges.max(reported.downlink(at_edge)), Some(reported), is_covered)
 }
 
 /// The `blame`, unless a failed edge can have hidden harm, or done what a last mile seems to have.

@@ -3,7 +3,7 @@
 //! A challenge is missed if it or its echo is lost. The uplink's loss is measured, so the rest is the downlink's. There
 //! are few challenges beside the packets, so a downlink is blamed only if chance can't explain those that were missed.
 
-use wire::reception::{AUDIBLE_GAP_MS, Reception, Tally};
+use wire::reception::{AUDIBLE_GAP_MS, Echoes, Reception, Tally};
 
 use crate::Media;
 
@@ -32,7 +32,16 @@ pub enum Downlink {
 impl Media {
     /// The verdict on the party's downlink.
     pub fn downlink(&self) -> Downlink {
-        let (echoes, up, down) = (self.echoes, self.from_party.audio, self.for_party.audio);
+        self.downlink_by(self.echoes)
+    }
+
+    /// The same by outages and stalls alone, for a party that has counted its own loss.
+    pub(super) fn downlink_in_time(&self) -> Downlink {
+        self.downlink_by(Echoes { missed: 0, ..self.echoes })
+    }
+
+    fn downlink_by(&self, echoes: Echoes) -> Downlink {
+        let (up, down) = (self.from_party.audio, self.for_party.audio);
         if down.received == 0 {
             return Downlink::Unsuspected;
         }
@@ -82,8 +91,6 @@ fn chance_of_at_least(missed: u32, trials: u32, share: f64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use wire::reception::Echoes;
-
     use super::Downlink::{InDoubt, Unsuspected, Unusable};
     use super::*;
 

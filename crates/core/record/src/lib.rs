@@ -6,12 +6,14 @@
 //! - `merge`: from any edges' stretches to the call's record
 //! - `partial`: what can be said of a call that may go on, or that lacks a stretch
 //! - `blame`: which part of the way did the harm
+//! - `client_report`: what a WebRTC party says that it has received
 //! - `downlink`, `failover`: the evidence of what a stock client missed where no meter is
 //! - `length`: how long a leg lasted
 //! - `report`: every kind of line in a log, and each call's record together with its refusals
 //! - `half`: the form in which release `61ee3f41` sent and stored a stretch
 
 mod blame;
+mod client_report;
 mod downlink;
 mod ending;
 mod failover;
@@ -29,6 +31,7 @@ use wire::reception::{Echoes, Reception};
 use wire::{Deadline, Party};
 
 pub use self::blame::Blame;
+pub use self::client_report::{ClientReport, ClientReports, Packets, Reported};
 pub use self::downlink::Downlink;
 pub use self::ending::Ending;
 pub use self::failover::Failovers;
@@ -84,9 +87,12 @@ pub struct PartyRecord {
     pub at_far_edge: Option<Reception>,
     /// As it reached this party's edge.
     pub at_edge: Reception,
-    /// As it reached this party, unless that is a WebRTC client, which does not say.
+    /// As it reached this party, unless that is a WebRTC client, which has no such meter.
     pub at_party: Option<Reception>,
-    /// How a stock client answered its edges' challenges, which is the only evidence of its downlink.
+    /// The packets that a WebRTC client says it has received and lost. Unless they cover the call, its downlink is `not_measured`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reported: Option<Reported>,
+    /// How a stock client answered its edges' challenges, which is the other evidence of its downlink.
     #[serde(default, skip_serializing_if = "Echoes::is_empty")]
     pub echoes: Echoes,
     /// The parts of that media's way that no meter saw.
@@ -100,7 +106,7 @@ pub struct PartyRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Unmeasured {
-    /// From its edge to the party. Only the library reports what it receives.
+    /// From its edge to the party. Only the library and `clients/js` report what they receive.
     Downlink,
     /// From the failure of a stock client's edge until the next had taken over. That gap and loss are estimates.
     Failover,

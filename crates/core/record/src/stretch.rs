@@ -8,6 +8,7 @@ use wire::reception::{Echoes, Reception};
 use wire::{Deadline, Directory, Leg, Party};
 
 use super::{CallRecord, Cause, Failovers, Placement, RoundTrips, Timing};
+use crate::ClientReports;
 use crate::Ending;
 use crate::History;
 
@@ -100,8 +101,11 @@ pub struct Stretch {
     pub before: Media,
     /// What this edge has measured.
     pub carried: Media,
-    /// What the party says has reached it since its admission. A WebRTC party says nothing.
+    /// What the party says has reached it since its admission. Only the library does.
     pub at_party: Option<Reception>,
+    /// What a WebRTC party has told this edge instead, if it has `clients/js`.
+    #[serde(default, skip_serializing_if = "ClientReports::is_empty")]
+    pub reports: ClientReports,
 }
 
 /// Audio that an edge sent to a party that no longer answered. If the party had crashed, no meter has it as lost.
@@ -188,6 +192,7 @@ impl Stretch {
             before: history.media(),
             carried: Media::default(),
             at_party: None,
+            reports: ClientReports::default(),
         }
     }
 

@@ -2,12 +2,17 @@
 
 use wire::{Instant, Leg};
 
-use crate::{HangUp, Relay, Stretch};
+use crate::{ClientReport, HangUp, Relay, Stretch};
 
 impl Relay {
     /// Notes that the page of `leg` has hung up. Its media is encrypted, so only its socket can say so.
     pub fn note_page_goodbye(&mut self, now: Instant, leg: Leg) {
         self.edge.note_page_goodbye(now, &mut self.parts, leg);
+    }
+
+    /// Notes, for the call's record, what the page of `leg` says that it has received.
+    pub fn note_page_report(&mut self, now: Instant, leg: Leg, report: ClientReport) {
+        self.edge.note_page_report(now, &mut self.parts, leg, report);
     }
 
     /// Ends the stretches of the legs that it still carries, because it is about to exit.

@@ -2,7 +2,7 @@
 //! the time across edges whose clocks differ.
 
 use attack::{Handle, World, address, directory, relay};
-use meshline_relay::{Blame, CallRecord, Unmeasured, merge};
+use meshline_relay::{Blame, CallRecord, ClientReport, Packets, Reported, Unmeasured, merge};
 use wire::{Party, SiteId, Span, VideoRate};
 
 use crate::webrtc::edge_of;
@@ -115,6 +115,83 @@ fn a_clean_webrtc_call_is_usable_and_says_that_its_downlinks_were_not_measured()
         assert!(party.echoes.answered > 50 && party.echoes.missed == 0, "{party:?}");
         assert_eq!(party.not_measured, [Unmeasured::Downlink]);
     }
+}
+
+/// The record of 20 s in which A's downlink is cut for `cut_ms` in every `period_ms`, and the share of audio that A lost.
+/// Each second A reports what it `says`, given the second and the truth.
+fn with_reports(
+    (cut_ms, period_ms): (u64, u64),
+    says: impl Fn(u64, Packets) -> Option<(u32, Packets)>,
+) -> (CallRecord, f64) {
+    let mut world = fleet(2, 20);
+    let credentials = world.mint_ice(VideoRate::NONE, [0, 1]);
+    let leg = wire::Claims::peek(&credentials[0].token).unwrap().leg();
+    let parties @ [a, _] = credentials.map(|it| world.browse(&it));
+    world.run(Span::from_secs(1));
+    let (before, mut truth) = (missed(&mut world, parties), Packets::default());
+    let paths = Vec::from_iter(world.directory.relays().map(|it| [address(it), a]));
+    for ms in 0..20_000 {
+        world.broken_paths.clear();
+        world.broken_paths.extend(paths.iter().filter(|_| ms % period_ms < cut_ms));
+        world.run(Span::from_millis(1));
+        if ms % 1_000 == 999 {
+            let lost = missed(&mut world, parties).saturating_sub(before) as u32;
+            truth = Packets { received: world.browser(a).heard[0] as u32, lost };
+            let Some((load, audio)) = says(ms / 1_000, truth) else { continue };
+            let (edge, now) = (edge_of(&mut world, a), world.now);
+            let report = ClientReport { load, packets: Reported { audio, ..Reported::default() } };
+            world.relay(edge).note_page_report(now, leg, report);
+        }
+    }
+    (record(world, parties), share(truth))
+}
+
+fn share(Packets { received, lost }: Packets) -> f64 {
+    f64::from(lost) / f64::from(received + lost)
+}
+
+#[test]
+fn a_pages_report_gives_its_downlinks_loss_and_shows_one_too_light_for_challenges() {
+    let its_own = Some(Blame::LastMile(Party::A));
+    for (cuts, about, blame) in
+        [((9, 89), 0.1, its_own), ((20, 1_013), 0.02, its_own), ((20, 5_003), 0.004, None)]
+    {
+        let (record, lost) = with_reports(cuts, |_, truth| Some((1, truth)));
+        let party = &record.parties[0];
+        assert!(
+            (lost / about - 1.0).abs() < 0.3 && (share(party.reported.unwrap().audio) - lost).abs() < 0.002,
+            "{lost} {party:?}"
+        );
+        assert_eq!((party.blame, record.parties[1].blame, &*party.not_measured), (blame, None, &[][..]));
+    }
+    assert_ne!(with_reports((20, 1_013), |_, _| None).0.blame, its_own);
+}
+
+#[test]
+fn the_reports_of_a_pages_loads_add_up_and_one_of_a_part_of_the_call_clears_nobody() {
+    let first = std::cell::Cell::new(Packets::default());
+    let (record, lost) = with_reports((9, 89), |second, truth| match second {
+        ..10 => Some((1, (first.set(truth), truth).1)),
+        _ => Some((
+            2,
+            Packets { received: truth.received - first.get().received, lost: truth.lost - first.get().lost },
+        )),
+    });
+    assert!((share(record.parties[0].reported.unwrap().audio) - lost).abs() < 0.002);
+    assert_eq!(record.parties[0].not_measured, []);
+
+    let (record, _) = with_reports((17, 83), |_, _| Some((1, Packets { received: 200, lost: 0 })));
+    assert_eq!(record.parties[0].not_measured, [Unmeasured::Downlink]);
+    assert_eq!(record.blame, Some(Blame::LastMile(Party::A)));
+}
+
+#[test]
+fn a_page_that_lies_blames_only_itself_and_for_no_more_than_it_was_sent() {
+    let (record, _) =
+        with_reports((0, 1), |second, _| Some((second as u32, Packets { received: 1, lost: u32::MAX })));
+    let [a, b] = [&record.parties[0], &record.parties[1]];
+    assert_eq!((a.blame, b.blame, b.reported), (Some(Blame::LastMile(Party::A)), None, None));
+    assert!(a.reported.unwrap().audio.lost <= a.at_edge.audio.received && a.at_edge.audio.lost == 0);
 }
 
 #[test]

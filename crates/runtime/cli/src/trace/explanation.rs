@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use relay::{
-    Blame, CallRecord, CallReport, Cause, Ending, PartyRecord, RefusalRecord, RoundTrips, Unmeasured,
+    Blame, CallRecord, CallReport, Cause, Ending, Packets, PartyRecord, RefusalRecord, Reported, RoundTrips,
+    Unmeasured,
 };
 use wire::Party;
 use wire::reception::{Echoes, Tally};
@@ -44,6 +45,7 @@ pub fn explain(report: &CallReport, name: impl Fn(&str) -> String) -> String {
             received(party),
             ending(party.ending)
         ));
+        lines.extend(reported(party).map(|it| format!("      by its own report: {it}")));
         lines.extend(not_measured(party).map(|it| format!("      not measured: {it}")));
         lines.push(format!("      {}", placements(party)));
         lines.extend(party.round_trips.map(|RoundTrips { last_mile_ms, last_mile_worst_ms, overlay_ms }| {
@@ -98,9 +100,23 @@ fn is_surely_unusable(party: &PartyRecord) -> bool {
         && !party.not_measured.contains(&Unmeasured::Failover)
 }
 
+/// The loss that a WebRTC `party` has counted itself.
+fn reported(party: &PartyRecord) -> Option<String> {
+    let Reported { audio, video } = party.reported?;
+    let stream = |(kind, Packets { received, lost })| {
+        let all = u64::from(received) + u64::from(lost);
+        (all > 0).then(|| format!("{:.1}% of {all} packets of {kind}", 100.0 * f64::from(lost) / all as f64))
+    };
+    let streams = Vec::from_iter([("audio", audio), ("video", video)].into_iter().filter_map(stream));
+    let part =
+        if party.not_measured.contains(&Unmeasured::Downlink) { ", in a part of the call" } else { "" };
+    (!streams.is_empty()).then(|| format!("it lost {}{part}", streams.join(" and ")))
+}
+
 /// What no meter saw of the media for `party`, and the evidence that there is of it.
 fn not_measured(party: &PartyRecord) -> impl Iterator<Item = String> {
-    let downlink = party.at_party.is_none().then(|| format!("its downlink; {}", answers(party.echoes)));
+    let what = if party.not_measured.contains(&Unmeasured::Downlink) { "" } else { "gaps and delay on " };
+    let downlink = party.at_party.is_none().then(|| format!("{what}its downlink; {}", answers(party.echoes)));
     let failover = party.not_measured.contains(&Unmeasured::Failover);
     downlink.into_iter().chain(failover.then(|| "its edge's failure; that gap and loss are estimates".into()))
 }

@@ -1,7 +1,7 @@
 //! The messages on a page's socket after its first, which is its token. Each is one JSON object.
 
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
-use relay::{ForPage, PageRoute, PageStatus};
+use relay::{ClientReport, ForPage, PageRoute, PageStatus};
 use serde::{Deserialize, Serialize};
 use wire::access::{Ticket, Voucher};
 use wire::mail::{Assurance, MAX_FRAGMENT, MessageFragment, Record, Rejection, Reply};
@@ -44,12 +44,13 @@ fn parameter<'a>(query: &'a str, prefix: &str) -> Option<&'a str> {
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(super) enum Up {
     /// Requests the call's status. With `stand_by`, the relay also holds the party's ticket, as its standby.
-    /// `hung_up` is for the call's record. `ice` is the ufrag and the password of the page's own ICE agent.
+    /// `hung_up` and `report` are for the call's record. `ice` is the ufrag and the password of the page's own ICE agent.
     Status {
         stand_by: bool,
         #[serde(default)]
         hung_up: bool,
         ice: Option<[String; 2]>,
+        report: Option<ClientReport>,
     },
     /// A note for the other party's page, which is believed to be at the relay `to`.
     Note { to: Option<RelayId>, body: Sealed },

@@ -30,8 +30,8 @@ export function recordPanel(record) {
         receptionRow("at the sender's edge", party.at_far_edge),
         receptionRow("at its own edge", party.at_edge),
         party.not_measured?.includes("failover") && h("p", "Its edge failed. That gap and loss are estimates."),
-        receptionRow("at the party", party.at_party),
-        !party.at_party && h("p", `Of its downlink only this is known: ${challenges(party.echoes)}.`),
+        party.reported ? receptionRow("by its own report", party.reported) : receptionRow("at the party", party.at_party),
+        !party.at_party && h("p", `Of its downlink ${party.reported ? "this is known too" : "only this is known"}: ${challenges(party.echoes)}.`),
       ),
       section(`From ${name(party.party)}`, party.ending, party.placements.map(placementRow)),
     ]),
@@ -47,7 +47,7 @@ function verdict({ blame, parties }) {
 
 function receptionRow(point, reception) {
   const describe = ([stream, { received, lost, worst_gap_ms }]) =>
-    received > 0 && h("div", `${stream} ${worst_gap_ms} ms · ${percent(lost / (received + lost))}`);
+    received > 0 && h("div", `${stream} ${worst_gap_ms === undefined ? "" : `${worst_gap_ms} ms · `}${percent(lost / (received + lost))}`);
   const figures = reception ? Object.entries(reception).map(describe) : h("span.dim", "not measured");
   return h("div.row", h("span.wide", point), h("div", figures));
 }

@@ -1,5 +1,6 @@
 //! The fuzz targets. Each takes arbitrary bytes, and panics only if Meshline is at fault.
 
+mod client_report;
 mod files;
 mod hop;
 mod ice;
@@ -13,7 +14,7 @@ mod turn;
 pub type Target = fn(&[u8]);
 
 /// Every target, under the name of its folder in `tests/fuzz/corpus`.
-pub const TARGETS: [(&str, Target); 14] = [
+pub const TARGETS: [(&str, Target); 15] = [
     ("datagram", hop::datagram),
     ("trunk", hop::trunk),
     ("edge", overlay::edge),
@@ -21,6 +22,7 @@ pub const TARGETS: [(&str, Target); 14] = [
     ("caller", party::caller),
     ("turn", turn::turn),
     ("ice", ice::ice),
+    ("report", client_report::client_report),
     ("token", files::token),
     ("config", files::config),
     ("directory", files::directory),

@@ -1,0 +1,40 @@
+// What this load has received, which its edge puts in the call's record. See docs/operate/records.md.
+
+/** @typedef {{received: number, lost: number}} Packets */
+/** @typedef {{load: number, packets: {audio: Packets, video: Packets}}} Report */
+
+/** A relay closes the socket of a page that sends any other number than a whole one up to this. */
+const MOST = 2 ** 32 - 1;
+
+const whole = (/** @type {number} */ count) => Math.min(Math.max(Math.round(count) || 0, 0), MOST);
+
+export class Received {
+  #load = Math.floor(Math.random() * MOST);
+  #totals = { audio: { received: 0, lost: 0 }, video: { received: 0, lost: 0 } };
+  /** @type {Map<string, Packets>} Each stream's last counts. A report may leave a stream out while a description is set. */
+  #streams = new Map();
+
+  /** @returns {Report | undefined} Nothing, until media has come. */
+  get report() {
+    const [audio, video] = Object.values(this.#totals).map((it) => ({ received: whole(it.received), lost: whole(it.lost) }));
+    return this.#streams.size > 0 ? { load: this.#load, packets: { audio, video } } : undefined;
+  }
+
+  /** The next statistics are those of another connection. */
+  noteConnection() {
+    this.#streams.forEach((counts) => Object.assign(counts, { received: 0, lost: 0 }));
+  }
+
+  /** @param {any[]} stats */
+  read(stats) {
+    for (const { type, id, kind, packetsReceived: received, packetsLost } of stats) {
+      if (type !== "inbound-rtp" || !(received > 0) || (kind !== "audio" && kind !== "video")) continue;
+      const [last, total, lost] = [this.#streams.get(id), this.#totals[/** @type {"audio" | "video"} */ (kind)], packetsLost || 0];
+      // The counts start again when the other page is reloaded. That of losses also falls when a late packet comes.
+      const before = last && last.received <= received ? last : { received: 0, lost: 0 };
+      total.received += received - before.received;
+      total.lost += lost - before.lost;
+      this.#streams.set(id, { received, lost });
+    }
+  }
+}

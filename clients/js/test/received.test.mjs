@@ -1,0 +1,30 @@
+// The counts that a page reports to its edge.
+
+import assert from "node:assert/strict";
+import test from "node:test";
+import { Received } from "../src/received.js";
+
+const stream = (id, packetsReceived, packetsLost, kind = "audio") => ({ type: "inbound-rtp", id, kind, packetsReceived, packetsLost });
+const counts = ({ report: { packets } }) => Object.values(packets).flatMap(Object.values);
+
+test("the counts go on through a stream that starts again, one that is left out, and a new connection", () => {
+  const it = new Received();
+  it.read([stream("a", 0, 0), { type: "remote-inbound-rtp", kind: "audio", packetsReceived: 9, packetsLost: 9 }]);
+  assert.equal(it.report, undefined);
+  it.read([stream("a", 90, 11), stream("v", 200, 3, "video")]);
+  const { load } = it.report;
+  it.read([]);
+  it.read([stream("a", 100, 10)]);
+  assert.deepEqual(counts(it), [100, 10, 200, 3]);
+  it.read([stream("a", 5, 1), stream("b", 7, 0)]);
+  assert.deepEqual(counts(it), [112, 11, 200, 3]);
+  it.noteConnection();
+  it.read([stream("a", 50, 2)]);
+  assert.deepEqual([counts(it), it.report.load], [[162, 13, 200, 3], load]);
+});
+
+test("whatever the statistics say, a relay can read the report", () => {
+  const it = new Received();
+  it.read([stream("a", 10, -4), stream("b", 1.5, undefined), stream("v", 2 ** 40, NaN, "video"), stream("x", 5, 5, "__proto__")]);
+  assert.deepEqual(counts(it), [12, 0, 2 ** 32 - 1, 0]);
+});
