@@ -25,6 +25,8 @@ export class Nat {
   handshakesToSpoil = 0;
   /** How long each packet takes, either way. */
   delayMs = 0;
+  /** The share of the packets for the party that are lost. */
+  downlinkLoss = 0;
   /** The IP address from which the party last sent media. */
   sender = "";
   /** If it is a list, the party is offline, and its ports' next owner rejects every check. It has when she got media. */
@@ -89,6 +91,7 @@ export class Nat {
         else pass(packet);
       };
       const pass = (packet) => {
+        if (Math.random() < this.downlinkLoss) return;
         if (this.#dead.has(source)) return this.strays && this.#toNextOwner(packet, (it) => outers.get(source).send(it, Number(port), host));
         if (packet[0] >> 6 === 2 && OPUS.includes(packet[1] & 127)) this.audio.push(performance.now());
         if (packet[0] === DTLS_HANDSHAKE && this.handshakesToSpoil-- > 0) packet = FATAL_ALERT;

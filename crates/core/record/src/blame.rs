@@ -78,6 +78,14 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         (None, Downlink::InDoubt) => Some(Blame::Unknown),
         (blame, _) => blame,
     };
+    // A party's word can move the blame only to itself.
+    let has_most_harm = !receiver.has_lost_edge && reported.is_some_and(|it| it.has_most_harm(at_edge));
+    let has_reloaded = at_far_edge.is_some_and(|it| receiver.reports.reloads_explain(it.audio));
+    let blame = match blame {
+        Some(_) if has_most_harm && downlink == Downlink::Unusable => Some(Blame::LastMile(last.party)),
+        Some(Blame::LastMile(_)) if has_reloaded => Some(Blame::LastMile(last.party)),
+        blame => blame,
+    };
     let blame =
         doubt_beside_failed_edges(blame, (&receiver, sender), receiver.in_full(at_edge, at_far_edge).audio);
     let is_unseen = is_stock && !is_covered;
@@ -102,7 +110,7 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
 /// The verdict on the downlink of a stock `receiver`; its own counts, as far as they can be believed; and whether those cover the call.
 fn weigh_downlink(receiver: &LegTotals, at_edge: Reception) -> (Downlink, Option<Reported>, bool) {
     let media = Media { for_party: at_edge, ..receiver.media };
-    let Some(said) = receiver.reported else { return (media.downlink(), None, false) };
+    let Some(said) = receiver.reports.total() else { return (media.downlink(), None, false) };
     if receiver.has_lost_edge {
         // That edge's last counts are missing, so the loss beyond them may be anyone's.
         let downlink = media.downlink().max(said.downlink(at_edge).min(Downlink::InDoubt));

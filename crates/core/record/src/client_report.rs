@@ -4,7 +4,7 @@
 //! packets that its edges passed on. See journal/decisions/operations/a-clients-own-report.md.
 
 use serde::{Deserialize, Serialize};
-use wire::reception::{Reception, Tally};
+use wire::reception::{PACKET_MS, Reception, TOLERABLE_LOSS, Tally};
 
 use crate::Downlink;
 
@@ -14,6 +14,9 @@ const MOST_LOADS: usize = 8;
 /// A client reports each second, and misses what comes while it connects. So a report covers a call if it lacks no more
 /// than so many packets of audio, or this share of them.
 const MAY_LACK: (u32, f64) = (150, 0.1);
+
+/// A page gives a DTLS handshake up after this long.
+const LONGEST_HANDSHAKE_MS: u32 = 6_000;
 
 /// A browser's `packetsReceived` and `packetsLost`, over all streams of one kind. They count from end to end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,15 +69,28 @@ impl ClientReports {
         self.0.truncate(MOST_LOADS);
     }
 
-    /// The total of what several edges were told.
-    pub(super) fn total<'a>(all: impl Iterator<Item = &'a Self>) -> Option<Reported> {
+    /// All that several edges were told.
+    pub(super) fn merged<'a>(all: impl Iterator<Item = &'a Self>) -> Self {
         let mut loads = Self::default();
         all.flat_map(|it| &it.0).for_each(|&it| loads.note(it));
+        loads
+    }
+
+    /// Whether the party's reloads account for all the loss of this `audio` at its sender's edge. A browser goes on numbering
+    /// its packets, and sends none, while it makes a new DTLS handshake.
+    pub(super) fn reloads_explain(&self, audio: Tally) -> bool {
+        let reloads = self.0.len().saturating_sub(1) as u32;
+        let most_lost = reloads.saturating_mul(audio.worst_gap_ms / PACKET_MS).saturating_add(TOLERABLE_LOSS);
+        reloads > 0 && (1..=most_lost).contains(&audio.lost) && audio.worst_gap_ms <= LONGEST_HANDSHAKE_MS
+    }
+
+    /// The sum over the loads.
+    pub(super) fn total(&self) -> Option<Reported> {
         let add = |a: Reported, b: Reported| Reported {
             audio: a.audio.plus(b.audio),
             video: a.video.plus(b.video),
         };
-        loads.0.iter().map(|it| it.packets).reduce(add)
+        self.0.iter().map(|it| it.packets).reduce(add)
     }
 }
 
@@ -90,10 +106,9 @@ impl Packets {
         }
     }
 
-    /// No more can have come than `edge` passed on, and what came was not lost.
-    fn within(self, edge: Tally) -> Self {
-        let received = self.received.min(edge.received);
-        Self { received, lost: self.lost.min(edge.lost.saturating_add(edge.received - received)) }
+    /// The harm of its loss, as [`Reception::harm`] counts that.
+    fn harm(self, edge: Tally) -> f32 {
+        self.lost as f32 / edge.least_unusable_loss() as f32
     }
 
     /// Whether the loss beyond that at `edge` made a stream unusable. If most of it came earlier, the client's word alone
@@ -113,9 +128,16 @@ impl Packets {
 }
 
 impl Reported {
-    /// These counts, cut down to what is possible if the party's `edges` counted all that they passed on.
+    /// These counts, cut down to what is possible if the party's `edges` counted all that they passed on: no more can have
+    /// come, and what came was not lost. Edges only guess a packet's kind, so the bound is that of both kinds together.
     pub(super) fn within(self, edges: Reception) -> Self {
-        Self { audio: self.audio.within(edges.audio), video: self.video.within(edges.video) }
+        let passed = edges.audio.received.saturating_add(edges.video.received);
+        let missing = passed.saturating_sub(self.audio.plus(self.video).received);
+        let cut = |it: Packets, edge: Tally| Packets {
+            received: it.received.min(passed),
+            lost: it.lost.min(edge.lost.saturating_add(missing)),
+        };
+        Self { audio: cut(self.audio, edges.audio), video: cut(self.video, edges.video) }
     }
 
     /// Whether it tells of nearly all that the party's `edges` had.
@@ -123,6 +145,11 @@ impl Reported {
         let all = edges.audio.received.saturating_add(edges.audio.lost);
         let lacks = all.saturating_sub(self.audio.all());
         self.audio.all() > 0 && (lacks <= MAY_LACK.0 || f64::from(lacks) <= MAY_LACK.1 * f64::from(all))
+    }
+
+    /// Whether the downlink added more harm than all that had been done by the party's `edges`.
+    pub(super) fn has_most_harm(self, edges: Reception) -> bool {
+        self.audio.harm(edges.audio).max(self.video.harm(edges.video)) > 2.0 * edges.harm()
     }
 
     /// The verdict on the downlink behind those `edges`, by its loss.

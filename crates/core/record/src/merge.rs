@@ -12,7 +12,7 @@ use super::failover::Pace;
 use super::length::Length;
 use super::partial::doubt_what_is_partial;
 use super::{CallRecord, Cause, Failovers, Media, Placement, RoundTrips, Stretch, Unheard};
-use crate::{ClientReports, Ending, Reported};
+use crate::{ClientReports, Ending};
 
 /// A name that has had no leg for this many seconds is another call's when it comes again. No ticket lasts longer.
 pub(super) const ANOTHER_CALL_S: u64 = 300;
@@ -125,7 +125,7 @@ pub(super) struct LegTotals<'a> {
     pub round_trips: Option<RoundTrips>,
     pub media: Media,
     pub at_party: Option<Reception>,
-    pub reported: Option<Reported>,
+    pub reports: ClientReports,
     /// What came for it between a crash and its next run.
     pub lost_while_down: Reception,
     /// The time between two packets of its audio.
@@ -175,7 +175,7 @@ impl<'a> LegTotals<'a> {
             round_trips: RoundTrips::over(stretches),
             media: admissions().map(media_of).fold(Media::default(), Media::then),
             at_party: accounts.reduce(Reception::then),
-            reported: ClientReports::total(stretches.iter().map(|it| &it.reports)),
+            reports: ClientReports::merged(stretches.iter().map(|it| &it.reports)),
             lost_while_down: lost_while_down(stretches),
             packet_ms: stretches.iter().filter_map(|it| it.packet_ms).fold(PACKET_MS, u32::max),
             has_changed_edge: stretches.iter().any(|it| it.cause.is_of_edge()),

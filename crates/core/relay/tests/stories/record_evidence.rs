@@ -186,6 +186,29 @@ fn the_reports_of_a_pages_loads_add_up_and_one_of_a_part_of_the_call_clears_nobo
 }
 
 #[test]
+fn a_gap_at_the_senders_edge_is_the_senders_unless_the_receiver_was_reloaded_or_lost_far_more() {
+    let [a, b] = [Party::A, Party::B].map(|it| Some(Blame::LastMile(it)));
+    for (loads, own_loss, blame) in [(1, 0, b), (1, 10, b), (1, 150, a), (2, 0, a)] {
+        let mut world = fleet(2, 20);
+        let credentials = world.mint_ice(VideoRate::NONE, [0, 1]);
+        let leg = wire::Claims::peek(&credentials[0].token).unwrap().leg();
+        let parties @ [page, sender] = credentials.map(|it| world.browse(&it));
+        world.run(Span::from_secs(10));
+        world.broken_paths.extend(world.directory.clone().relays().map(|it| [sender, address(it)]));
+        world.run(Span::from_millis(300));
+        world.broken_paths.clear();
+        world.run(Span::from_secs(20));
+        let (edge, now, heard) = (edge_of(&mut world, page), world.now, world.browser(page).heard[0] as u32);
+        for load in 0..loads {
+            let audio = Packets { received: (heard - own_loss) / loads, lost: (15 + own_loss) / loads };
+            let packets = Reported { audio, ..Reported::default() };
+            world.relay(edge).note_page_report(now, leg, ClientReport { load, packets });
+        }
+        assert_eq!(record(world, parties).parties[0].blame, blame, "{loads} loads, and {own_loss} lost");
+    }
+}
+
+#[test]
 fn a_page_that_lies_blames_only_itself_and_for_no_more_than_it_was_sent() {
     let (record, _) =
         with_reports((0, 1), |second, _| Some((second as u32, Packets { received: 1, lost: u32::MAX })));

@@ -39,5 +39,10 @@ pub fn client_report(input: &[u8]) {
     let (with, without) = (&with.parties[0], &without.parties[0]);
     assert_eq!((with.at_far_edge, with.at_edge), (without.at_far_edge, without.at_edge));
     let is_about_others = |it| matches!(it, Some(Blame::Overlay | Blame::LastMile(Party::B)));
-    assert!(with.blame == without.blame || !is_about_others(with.blame) && !is_about_others(without.blame));
+    let blames_itself = with.blame == Some(Blame::LastMile(Party::A));
+    assert!(
+        with.blame == without.blame
+            || blames_itself
+            || !is_about_others(with.blame) && !is_about_others(without.blame)
+    );
 }
