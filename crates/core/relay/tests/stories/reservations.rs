@@ -276,6 +276,22 @@ fn new_calls_leave_room_for_audio_that_is_over_its_reservation() {
     assert_eq!([100, 172].map(|bytes| audio_calls_admitted(bytes, false)), [10, 8]);
 }
 
+/// RED doubles the 80 bytes of Opus in a packet, and adds five.
+#[test]
+fn audio_that_grows_in_the_middle_of_a_call_is_booked_within_seconds() {
+    let mut world = World::new(directory(&[2, 2], 1.0));
+    let calls = [(); 5].map(|()| world.call(VideoRate::NONE, [0, 1]));
+    world.run(Span::from_secs(15));
+    calls.iter().flatten().for_each(|&party| world.phone(party).audio_bytes = 185);
+    world.run(Span::from_secs(6));
+    let later = [(); 5].map(|()| {
+        let call = world.mint(VideoRate::NONE, [0, 1]).map(|it| world.join(&it, VideoRate::NONE));
+        world.run(Span::from_secs(3));
+        world.phone(call[0]).placement.is_some()
+    });
+    assert_eq!(later, [true, true, true, false, false], "all five would fit beside calls that had not grown");
+}
+
 #[test]
 fn muted_calls_are_taken_to_have_the_codec_of_those_that_were_heard() {
     let mut world = World::new(directory(&[1, 1], 1.0));
