@@ -55,6 +55,7 @@ use crate::handover::Handover;
 pub use crate::message::{MAX_PAYLOAD, framed_length};
 use crate::overlay::{News, Overlay};
 use crate::peers::Peers;
+pub use crate::peers::is_public;
 pub use crate::server_list::servers_for;
 pub use crate::settings::{Rules, Settings};
 pub use crate::terms::Terms;

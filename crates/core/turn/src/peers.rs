@@ -200,7 +200,8 @@ pub fn is_webrtc(packet: &[u8]) -> bool {
     rtp::is_stun(packet) || matches!(packet, [20..=23 | 32..=63 | 128..=191, ..])
 }
 
-fn is_public(ip: IpAddr) -> bool {
+/// Whether `ip` is outside the private, local and other special networks.
+pub fn is_public(ip: IpAddr) -> bool {
     match ip {
         IpAddr::V4(ip) => !NOT_PUBLIC_V4.iter().any(|network| network.contains(&ip)),
         IpAddr::V6(ip) => PUBLIC_V6.contains(&ip) && !TUNNELS_V6.iter().any(|network| network.contains(&ip)),

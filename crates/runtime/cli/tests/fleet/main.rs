@@ -36,6 +36,7 @@ mod returning;
 mod revoking;
 mod saved_files;
 mod secrecy;
+mod self_joining;
 mod sidecar;
 mod tunnel;
 mod turn;

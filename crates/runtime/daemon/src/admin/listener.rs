@@ -34,6 +34,11 @@ pub async fn serve_at_most(most: usize, listener: TcpListener, router: Router) {
     accept_all(most, listener, |stream, _| speak_http(stream, router.clone())).await;
 }
 
+/// The same, with a router that is made for each client's address.
+pub async fn serve_each(most: usize, listener: TcpListener, router: impl Fn(IpAddr) -> Router) {
+    accept_all(most, listener, |stream, from| speak_http(stream, router(from))).await;
+}
+
 /// The same, for a service with secrets. It takes `tls` on the same port, and plain HTTP only from loopback.
 pub async fn serve_privately(most: usize, listener: TcpListener, router: Router, tls: Arc<ServerConfig>) {
     let refusal =

@@ -16,7 +16,7 @@ mod voting;
 pub use client::Client;
 pub use console::{Console, in_parallel};
 pub use guard::{is_loopback, token_of};
-pub use listener::{serve, serve_at_most, serve_privately};
+pub use listener::{serve, serve_at_most, serve_each, serve_privately};
 pub use metrics::Page as MetricsPage;
 pub(crate) use publication::MOST_BYTES as LONGEST_DIRECTORY;
 pub use report::*;

@@ -1,6 +1,7 @@
 //! The new host's side of a join.
 
 use std::io::ErrorKind;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ const NEW_KEY_FILE: &str = "relay.key.unlisted";
 
 /// A host may wait for several changes that take their full time to fail.
 const TIMEOUT: Duration = Duration::from_secs(300);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The longest answer, which holds a directory.
 const MOST_BYTES: u64 = 64 << 20;
@@ -90,8 +92,37 @@ pub fn leave(path: &Path, url: Option<String>) -> Result<(), Problem> {
     }
 }
 
+/// This host's address, as the registrar at `url` sees it. Any but a public one is more likely a mistake than one that callers reach.
+pub fn own_address(url: &str) -> Result<IpAddr, Problem> {
+    const SAY_IT: &str = "give the address at which callers and relays reach this host, with --address";
+    let answer = match agent().get(format!("{}/v1/address", url.trim_end_matches('/'))).call() {
+        Ok(response) => response.into_body().into_with_config().limit(64).read_to_string().ok(),
+        Err(ureq::Error::StatusCode(_)) => None,
+        Err(error) => return Err(unanswered(url, &error.to_string())),
+    };
+    match answer.and_then(|it| it.parse().ok()) {
+        Some(ip) if turn::is_public(ip) => Ok(ip),
+        Some(ip) => {
+            Err(Problem::new(format!("the registrar sees this host at {ip}, which is not public"), SAY_IT))
+        }
+        None => Err(Problem::new(format!("{url} does not tell a host its address"), SAY_IT)),
+    }
+}
+
+/// Whether a join has failed for want of an answer, and not by a refusal.
+pub fn is_unanswered(problem: &Problem) -> bool {
+    problem.remedy() == CHECK_THE_URL
+}
+
+const CHECK_THE_URL: &str = "give the URL and the token that `meshline enrol` printed";
+
+fn unanswered(url: &str, why: &str) -> Problem {
+    Problem::new(format!("{url} did not answer: {why}"), CHECK_THE_URL)
+}
+
 fn agent() -> Agent {
-    crate::admin::client_settings(None).timeout_global(Some(TIMEOUT)).build().into()
+    let settings = crate::admin::client_settings(None).timeout_connect(Some(CONNECT_TIMEOUT));
+    settings.timeout_global(Some(TIMEOUT)).build().into()
 }
 
 fn apply(
@@ -106,12 +137,7 @@ fn apply(
     make_folder(out)?;
     let identity = own_identity(out)?;
     let keys = [identity.exchange_key(), identity.signing_key()];
-    let unanswered = |why: String| {
-        Problem::new(
-            format!("{url} did not answer: {why}"),
-            "give the URL and the token that `meshline enrol` printed",
-        )
-    };
+    let unanswered = |why: String| unanswered(url, &why);
     let agent = agent();
     let challenge = exchange(&agent, url, None).map_err(|error| unanswered(error.to_string()))?;
     let own = Ephemeral::new();

@@ -18,6 +18,6 @@ mod registrar;
 mod server;
 mod upkeep;
 
-pub use host::{Wishes, join, leave};
+pub use host::{Wishes, is_unanswered, join, leave, own_address};
 pub use message::{Application, seal};
 pub use registrar::{Registrar, Token};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::future::ready;
-use std::net::TcpListener;
+use std::net::{IpAddr, TcpListener};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
-use axum::routing::post;
+use axum::routing::{get, post};
 use nix::sys::resource::{Resource, getrlimit};
 use tokio::sync::oneshot;
 use wire::PublicKey;
@@ -68,10 +68,12 @@ impl Registrar {
         let issue = |State(desk): State<Arc<Desk>>| ready(lock(&desk.challenges).issue());
         let router = Router::new().route("/v1/join", post(join).get(issue)).route("/v1/leave", post(leave));
         let router = router.layer(DefaultBodyLimit::max(MOST_BYTES)).with_state(desk);
+        // A host behind a one-to-one NAT does not know its public address.
+        let router = |from: IpAddr| router.clone().route("/v1/address", get(from.to_canonical().to_string()));
         let serve = || {
             listener.set_nonblocking(true)?;
             tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-                admin::serve_at_most(most_connections(), listener.try_into()?, router).await;
+                admin::serve_each(most_connections(), listener.try_into()?, router).await;
                 Ok(())
             })
         };

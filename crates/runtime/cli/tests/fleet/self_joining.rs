@@ -1,0 +1,72 @@
+//! `meshline relay --join`
+
+use std::fs::{self, File};
+use std::process::Child;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::confirming::start;
+use crate::conversation::Conversation;
+use crate::deployment::{Deployment, eventually, ipv4};
+use crate::joining::Registrar;
+
+struct Container(Child);
+
+impl Drop for Container {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+/// A registrar, and the start of the command that joins at it.
+fn registrar(fleet: &Deployment) -> (Registrar, String) {
+    let registrar = Registrar::with(fleet, "");
+    let (url, token) = registrar.1.strip_prefix("join ").unwrap().split_once(" --token=").unwrap();
+    fs::write(fleet.folder.path().join("token"), token).unwrap();
+    let command = format!("relay --join {url} --token-file token --dir container --site oslo");
+    (registrar, command)
+}
+
+#[test]
+fn a_relay_joins_by_itself_returns_from_a_crash_without_the_registrar_and_leaves() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let (registrar, command) = registrar(&fleet);
+    let (command, log) =
+        (format!("{command} --address {} mbps=250", ipv4()), fleet.folder.path().join("log"));
+    let run = |words: &str| {
+        let container =
+            Container(fleet.command(&command).stderr(File::create(&log).unwrap()).spawn().unwrap());
+        eventually(words, || fs::read_to_string(&log).unwrap().contains(words));
+        let name = fleet.names().into_iter().find(|it| it.starts_with("oslo/")).unwrap();
+        eventually("it is ready", || fleet.admin(&name).is_ready());
+        container
+    };
+    let mut container = run("Joined as oslo/0.");
+    Conversation::start(fleet.mint("oslo", "london")).finish();
+    kill(Pid::from_raw(container.0.id() as i32), Signal::SIGTERM).unwrap();
+    assert!(container.0.wait().unwrap().success() && fleet.listing().relay("oslo/0").is_err());
+
+    drop(run("Joined as oslo/1."));
+    drop(run("Joined as oslo/1."));
+    drop(registrar);
+    let _container = run("Going on with the last configuration.");
+    Conversation::start(fleet.mint("oslo", "paris")).finish();
+}
+
+#[test]
+fn a_relay_that_can_not_join_says_why_and_changes_nothing() {
+    let fleet = start(&["london"]);
+    let ((registrar, command), before) = (registrar(&fleet), fleet.listing());
+    let fails = |command: &str, words: &str| {
+        let output = fleet.attempt(command);
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && said.contains(words) && fleet.listing() == before, "{said}");
+    };
+    fails(&command, "sees this host at 127.0.0.1, which is not public");
+    fails(&format!("{command} --address {} mbps=fast", ipv4()), "mbps=fast");
+    fails(&format!("{command} --config relay.toml"), "cannot be used with");
+    fails(command.strip_suffix(" --site oslo").unwrap(), "--site");
+    drop(registrar);
+    fails(&format!("{command} --address {}", ipv4()), "did not answer");
+}
