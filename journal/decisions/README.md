@@ -68,6 +68,7 @@
 - [Reaching a relay: two families, TCP, and the nearest site](clients/reaching-a-relay.md)
 - [Receipts from the app, in place of guesses about its reader](clients/receipts-from-the-app.md)
 - [Ringing several devices](clients/ringing-several-devices.md)
+- [Rooms of up to four, as calls in pairs](clients/rooms-of-calls-in-pairs.md)
 - [Signed challenges, for stacks that ignore unsigned ones](clients/signed-challenges.md)
 - [The edge as the far end of ICE](clients/the-edge-as-the-far-end-of-ice.md)
 - [The rules of the ICE agent](clients/the-rules-of-the-ice-agent.md)
@@ -132,6 +133,7 @@
 ## Operations
 
 - [A call's history: by user, with refusals, on each relay's own disk](operations/a-calls-history.md)
+- [A client's own report in its call's record](operations/a-clients-own-report.md)
 - [A dashboard for 8,400 relays](operations/a-dashboard-for-8400-relays.md)
 - [A few voters, and leases by grant](operations/a-few-voters-and-leases-by-grant.md)
 - [A plan by the relays' own rules](operations/a-plan-by-the-relays-own-rules.md)
