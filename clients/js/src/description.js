@@ -63,17 +63,3 @@ export function withStreamIds(offer, local) {
   const own = sectionsOf(local?.sdp).map((it) => (it.includes("a=simulcast:send") && it.match(STREAM_IDS)?.join("")) || "");
   return sectionsOf(offer).map((it, place) => (it.match(STREAM_IDS) ? it : it + (own[place] ?? ""))).join("");
 }
-
-/**
- * Leaves out each header extension whose number an earlier one has. libwebrtc keeps the numbers of an offer that was never set,
- * though the other party has used them since, and no bundle may give a number two meanings.
- * @param {string} offer
- */
-export function withoutClashes(offer) {
-  /** @type {Map<string, string>} */
-  const meanings = new Map();
-  return offer.replace(/^a=extmap:(\d+)\S* (\S+).*\r\n/gm, (line, id, uri) => {
-    if (!meanings.has(id)) meanings.set(id, uri);
-    return meanings.get(id) === uri ? line : "";
-  });
-}

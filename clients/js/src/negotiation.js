@@ -1,6 +1,7 @@
 // Offers and answers, by the "perfect negotiation" of the W3C's WebRTC, section 10.7. Party B is the polite one.
 
-import { IS_FIREFOX, iceOf, throughEdges, ufragOf, withStreamIds, withoutCandidates, withoutClashes } from "./description.js";
+import { IS_FIREFOX, iceOf, throughEdges, ufragOf, withStreamIds, withoutCandidates } from "./description.js";
+import { asAgreed, withoutClashes } from "./extensions.js";
 import { KINDS, offHold, twoWayKinds } from "./hold.js";
 import { SsrcBindings, asksForEver, contentOf } from "./leftovers.js";
 
@@ -122,7 +123,8 @@ export class Negotiation {
       if (!remote || (this.#isMeeting && this.isOffering)) return;
       // Given the choice, Firefox would now answer as the DTLS client, though it may be the server.
       const isServer = /^a=setup:passive/m.test(this.current.local?.sdp ?? "");
-      const sdp = IS_FIREFOX && isServer ? remote.sdp.replaceAll("a=setup:actpass", "a=setup:active") : remote.sdp;
+      const agreed = asAgreed(remote.sdp, this.current.local?.sdp);
+      const sdp = IS_FIREFOX && isServer ? agreed.replaceAll("a=setup:actpass", "a=setup:active") : agreed;
       const isSet = this.#peer.signalingState === "have-local-offer";
       this.#isWithdrawn ||= isSet || this.#proposal !== undefined;
       if (isSet) await this.#peer.setLocalDescription({ type: "rollback", sdp: "" });
@@ -145,7 +147,7 @@ export class Negotiation {
 
   /** @param {string} sdp The other party's offer. */
   async #answer(sdp) {
-    const prelude = (IS_FIREFOX && this.#bindings.release(sdp)) || (!this.#peer.remoteDescription && offHold(sdp, this.twoWay));
+    const prelude = this.#bindings.release(sdp) || (!this.#peer.remoteDescription && offHold(sdp, this.twoWay));
     if (prelude) await this.#answerAlone(prelude);
     await this.#setRemote("offer", sdp);
     await this.#setAnswer();

@@ -82,6 +82,12 @@ test("Firefox shows a transceiver's video though its first offer was withdrawn",
   }
 });
 
+test("Chromium takes two videos that change places when Firefox's first offer of them is withdrawn", async (t) => {
+  const [apps, , b] = await connect(t, ["chromium", "firefox"]);
+  await apps.withdraw(b, { camera: true, simulcast: true, isCameraLast: true });
+  await apps.settle();
+});
+
 test("both parties can still add tracks after the transceiver of a withdrawn offer was stopped", async (t) => {
   const [apps, a, b] = await connect(t, ["firefox", "chromium"]);
   for (const party of [a, b]) {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import test from "node:test";
+import { withoutClashes } from "../src/extensions.js";
 import { Negotiation } from "../src/negotiation.js";
 
 test("an offer to a reloaded page outlasts a restart of ICE", async () => {
@@ -19,4 +20,31 @@ test("an offer to a reloaded page outlasts a restart of ICE", async () => {
   negotiation.meet("reloaded", { own: true, peer: false });
   await negotiation.restartAlone([]);
   assert.deepEqual(set, ["offer"]);
+});
+
+const video = (...extensions) => `m=video 9 UDP/TLS/RTP/SAVPF 96\r\n${extensions.map((it) => `a=extmap:${it}\r\n`).join("")}`;
+
+test("a restart of ICE offers the browser no header extension that it has declined", async () => {
+  const [offer, answer] = [video("3 mid", "10 rid") + video("3 mid", "10 rid", "11 repaired"), video("3 mid") + video("3 mid", "10/sendonly rid")];
+  const set = [];
+  const peer = Object.assign(new EventTarget(), {
+    signalingState: "stable",
+    getTransceivers: () => [],
+    async setRemoteDescription(description) {
+      set.push((peer.remoteDescription = description).sdp);
+    },
+    async setLocalDescription() {
+      peer.localDescription = { type: "answer", sdp: `v=0\r\n${answer}` };
+    },
+  });
+  const hooks = { send() {}, candidates: () => [], trouble: assert.fail };
+  const negotiation = new Negotiation(peer, { party: "b", ice: {} }, { id: "own" }, hooks);
+  negotiation.handle({ to: "own", type: "offer", sdp: `v=0\r\n${offer}` });
+  await negotiation.restartAlone([]);
+  assert.deepEqual(set, [`v=0\r\n${offer}`, `v=0\r\n${video("3 mid")}${video("3 mid", "10 rid")}`]);
+});
+
+test("Firefox's offer leaves out a header extension whose number it would refuse", () => {
+  const offer = video("14 offset", "15/sendonly dependencies");
+  assert.deepEqual([true, false].map((isFirefox) => withoutClashes(offer, isFirefox)), [video("14 offset"), offer]);
 });

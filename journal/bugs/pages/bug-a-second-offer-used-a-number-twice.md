@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** libwebrtc keeps the numbers of header extensions even from [an offer that was never set](bug-crossed-offers-lose-a-track.md). Its next offer had one of those beside Firefox's use of the same number.
 
-**Fix** (`clients/js/src/description.js`). An offer leaves out each extension whose number is taken.
+**Fix** (`clients/js/src/extensions.js`). An offer leaves out each extension whose number is taken.
 
 **Cost.** That section lacks the extension, which here was `video-content-type`.
 
