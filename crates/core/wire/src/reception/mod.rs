@@ -376,6 +376,16 @@ mod tests {
     }
 
     #[test]
+    fn a_senders_jitter_does_not_lengthen_packets_that_have_a_clock() {
+        let mut meter = Meter::default();
+        for (number, sent) in (0u32..).zip([0, 20, 40, 67, 94]) {
+            let sample = Sample::numbered(Kind::Audio, at(sent), &number.to_be_bytes()).unwrap();
+            meter.note(at(sent), Sample { clock: Some((number * 960, 48)), ..sample });
+        }
+        assert_eq!(meter.packet_ms(), 20);
+    }
+
+    #[test]
     fn a_reordered_packet_counts_once_and_a_late_one_is_lost() {
         assert_eq!(audio(&[(65_535, 0, 50), (1, 40, 90), (0, 20, 95), (0, 20, 99), (1, 40, 99)]), [3, 0, 40]);
         assert_eq!(audio(&[(1, 0, 50), (2, 20, 421), (3, 40, 430)]), [2, 1, 380]);

@@ -12,6 +12,9 @@ const MOST_SPEED_UP: u64 = 4;
 /// A packet can be told from a repeat if it is less than this far behind the highest.
 const WINDOW: i32 = u128::BITS.cast_signed();
 
+/// The least audio that a call's packet holds.
+const SHORTEST_PACKET_MS: u32 = 10;
+
 /// The most audio that a packet holds: Opus's limit (RFC 6716). Packets that are further apart have a pause between them.
 const LONGEST_PACKET_MS: u32 = 120;
 
@@ -109,7 +112,8 @@ impl Series {
             self.advance = self.advance.saturating_add(distance);
             tally.lost = tally.lost.saturating_add(distance - 1);
             if distance == 1 && !self.is_video {
-                self.note_interval(sending_ms);
+                // Its own clock has no jitter. One that seems to stand still is slower than was guessed.
+                self.note_interval(if by_clock >= SHORTEST_PACKET_MS { by_clock } else { sending_ms });
             }
             sending_ms.saturating_sub(distance.saturating_mul(self.packet_ms()))
         } else if self.window >> distance & 1 == 0 {

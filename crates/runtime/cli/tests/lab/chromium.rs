@@ -81,21 +81,45 @@ impl Browser {
     /// Waits until the first element that matches has these words in it.
     #[track_caller]
     pub fn await_text(&mut self, selector: &str, words: &str) {
-        eventually(&format!("`{words}` in {selector}"), || self.text(selector).contains(words).then_some(()));
+        self.await_any(selector, &[words]);
     }
 
-    /// Waits for the element, and clicks its middle.
+    /// Waits until it has any one of these phrases. A failed test's output has each text that it had meanwhile.
+    #[track_caller]
+    pub fn await_any(&mut self, selector: &str, phrases: &[&str]) {
+        let mut last = String::new();
+        eventually(&format!("{phrases:?} in {selector}"), || {
+            let text = self.text(selector);
+            if text != last {
+                println!("{selector}: {text}");
+                last = text;
+            }
+            phrases.iter().any(|it| last.contains(it)).then_some(())
+        });
+    }
+
+    /// Waits for the element, and clicks its middle. The page may move it meanwhile, so a click that misses does nothing,
+    /// and is made again.
     #[track_caller]
     pub fn click(&mut self, selector: &str) {
-        let script = format!("document.querySelector({selector:?})?.getBoundingClientRect().toJSON()");
-        let bounds = eventually(selector, || Some(self.evaluate(&script)).filter(Value::is_object));
-        let middle =
-            |a: &str, b: &str| f64::midpoint(bounds[a].as_f64().unwrap(), bounds[b].as_f64().unwrap());
-        let (x, y) = (middle("left", "right"), middle("top", "bottom"));
-        for event in ["mousePressed", "mouseReleased"] {
-            let event = json!({ "type": event, "x": x, "y": y, "button": "left", "clickCount": 1 });
-            self.ask("Input.dispatchMouseEvent", event);
-        }
+        let aim = format!(
+            "window.aim?.abort(); window.aim = new AbortController(); window.isHit = false;
+            addEventListener('click', (event) => {{
+                window.isHit ||= event.target.closest({selector:?}) !== null;
+                if (!window.isHit) event.preventDefault(), event.stopPropagation();
+            }}, {{ capture: true, once: true, signal: aim.signal }});
+            document.querySelector({selector:?})?.getBoundingClientRect().toJSON()"
+        );
+        eventually(&format!("a click on {selector}"), || {
+            let bounds = self.evaluate(&aim);
+            let middle = |a: &str, b: &str| Some(f64::midpoint(bounds[a].as_f64()?, bounds[b].as_f64()?));
+            let (x, y) = (middle("left", "right")?, middle("top", "bottom")?);
+            for event in ["mousePressed", "mouseReleased"] {
+                let event = json!({ "type": event, "x": x, "y": y, "button": "left", "clickCount": 1 });
+                self.ask("Input.dispatchMouseEvent", event);
+            }
+            (self.evaluate("window.isHit") != false).then_some(())
+        });
     }
 
     /// Presses a key for each character. Enter is `\r`.

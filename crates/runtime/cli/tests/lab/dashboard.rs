@@ -250,9 +250,9 @@ fn a_record_has_the_gap_and_the_loss_that_the_page_had_when_its_edge_was_killed_
     let gap_ms: u64 = words.split(' ').find_map(|word| word.parse().ok()).unwrap();
 
     page.click("#phone [name=dial]");
+    page.await_text("#phone", "The call has ended");
     // Its record may come before the dashboard next looks. Either shows while its edges still have the call.
-    let has_ended = |text: &String| ["It has hung up", "are estimates"].iter().any(|it| text.contains(it));
-    eventually("the call's end", || Some(page.text("#inspector")).filter(has_ended));
+    page.await_any("#inspector", &["It has hung up", "are estimates"]);
     let legs =
         "fetch(`api/calls/${location.hash.split('/')[1]}`, { headers: { 'x-meshline-dashboard': '1' } })
         .then((answer) => answer.json()).then((legs) => legs.some((it) => it.stage === 'hung-up'))";
