@@ -89,6 +89,7 @@
 - [A replaced tab that joined again ended both itself and the live tab](bug-a-replaced-tab-ended-both-tabs.md)
 - [A replaced tab was handed a repeat without its mark](bug-a-replaced-tab-repeated-without-a-mark.md)
 - [A replaced tab's hang-up ended the live call when that tab joined again](bug-a-replaced-tabs-hang-up-ended-a-live-call.md)
+- [A restart of ICE under an open offer could leave a call unable to negotiate](bug-a-restart-took-extensions-that-were-declined.md)
 - [A restart of ICE withdrew the offer to a reloaded page, and the call stayed silent](bug-a-restart-withdrew-the-offer-to-a-reloaded-page.md)
 - [A ringing tab that crashed after its token's expiry was refused](bug-a-ringing-tab-that-crashed-was-refused.md)
 - [A second Firefox tab waited for its handshake at the wrong edge](bug-a-second-firefox-tab-waited-at-the-wrong-edge.md)

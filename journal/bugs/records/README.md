@@ -38,6 +38,7 @@
 - [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
 - [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)
 - [The crash of an edge that comes back is blamed on the last mile](bug-a-restarted-edge-is-not-blamed.md)
+- [A sender's jitter hid the packets that a failover had lost](bug-a-senders-jitter-hid-a-failovers-loss.md)
 - [A silent G.711 sender made its call unusable in the record](bug-a-silent-telephone-was-a-gap.md)
 - [A stand-in keeper gave up its half, and the call had no record](bug-a-stand-in-gave-up-its-half.md)
 - [A step of the edges' clocks goes into a call's recorded length](bug-a-step-of-the-clock-lengthens-a-record.md)
