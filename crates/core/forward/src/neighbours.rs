@@ -58,7 +58,10 @@ const PROBES_ACROSS_LINKS: u64 = 12;
 
 /// No trunk is probed more often than this, unless callers rely on this relay to watch their edge.
 const FASTEST_PROBE: Span = Span::from_millis(200);
-const WATCHED_PROBE: Span = Span::from_millis(20);
+pub const WATCHED_PROBE: Span = Span::from_millis(20);
+
+/// A relay with no more siblings than this probes each that it relies on. Sharing that work would save little.
+const FEW_SIBLINGS: usize = 3;
 
 /// A probe and the answer to the far end's, with their headers. They may take 0.4% of a link.
 const PROBE_BYTES: u64 = 2 * 80;
@@ -115,6 +118,8 @@ pub struct Neighbours {
     me: RelayId,
     /// The siblings that this relay watches closely, as the standby of their callers.
     watched: BTreeSet<RelayId>,
+    /// The siblings that it watches for the whole site. It must soon notice when one of them is back.
+    wards: BTreeSet<RelayId>,
     /// The time between probes of each far gateway: the usual one, and that of the few that are watched closely.
     far_probes: BTreeMap<RelayId, Span>,
     watched_abroad: BTreeMap<RelayId, Span>,
@@ -149,6 +154,7 @@ impl Neighbours {
             suspects_itself_until: Instant(0),
             last_silence: Instant(0),
             watched: BTreeSet::new(),
+            wards: BTreeSet::new(),
             far_probes: BTreeMap::new(),
             watched_abroad: BTreeMap::new(),
             leaving: BTreeMap::new(),
@@ -182,10 +188,17 @@ impl Neighbours {
         }
     }
 
+    /// Whether the site is so large that its relays watch their neighbours for each other.
+    pub fn shares_watch(&self) -> bool {
+        self.siblings.len() > FEW_SIBLINGS
+    }
+
     /// Watches `sibling` closely from now on, for callers whose edge it is.
     pub fn watch(&mut self, now: Instant, sibling: RelayId) {
-        if self.watched.insert(sibling) {
-            self.probe_siblings(now);
+        match (self.watched.insert(sibling), self.shares_watch()) {
+            (true, false) => self.probe_siblings(now),
+            (true, true) => self.endpoint.probe(now, Peer::Relay(sibling)),
+            (false, _) => {}
         }
     }
 
@@ -193,8 +206,23 @@ impl Neighbours {
     pub fn watch_only(&mut self, now: Instant, wanted: impl Iterator<Item = RelayId>) {
         if !self.watched.is_empty() {
             self.watched = wanted.collect();
-            self.probe_siblings(now);
+            if !self.shares_watch() {
+                self.probe_siblings(now);
+            }
         }
+    }
+
+    pub fn is_watched(&self, sibling: RelayId) -> bool {
+        self.watched.contains(&sibling)
+    }
+
+    pub fn watches_any(&self) -> bool {
+        !self.watched.is_empty()
+    }
+
+    pub fn set_wards(&mut self, now: Instant, wards: BTreeSet<RelayId>) {
+        self.wards = wards;
+        self.probe_siblings(now);
     }
 
     /// Watches these far gateways closely, each with its own time between probes, and no others.
@@ -217,8 +245,10 @@ impl Neighbours {
         let usual = probe_interval(self.siblings.len(), PROBES_INSIDE_SITE);
         for &sibling in &self.siblings {
             self.endpoint.link(now, sibling, usual);
-            if self.watched.contains(&sibling) {
+            if self.watched.contains(&sibling) && !self.shares_watch() {
                 self.endpoint.watch(now, sibling, WATCHED_PROBE);
+            } else if self.wards.contains(&sibling) {
+                self.endpoint.watch(now, sibling, FASTEST_PROBE);
             }
         }
     }
@@ -259,7 +289,12 @@ impl Neighbours {
         if peers.any(is_lossy) || has_gaps && (is_light && self.blamed.is_none() || !is_only_sibling) {
             self.suspects_itself_until = now + OWN_LOSS_FADES;
         }
-        self.blamed = Some(sibling).filter(|_| is_proven && now >= self.suspects_itself_until);
+        self.blamed = Some(sibling).filter(|_| is_proven && !self.suspects_itself(now));
+    }
+
+    /// Whether the loss on its trunks inside the site may be its own.
+    pub fn suspects_itself(&self, now: Instant) -> bool {
+        now < self.suspects_itself_until
     }
 
     /// Whether this relay loses packets itself: its trunks are lossy in two directions that share nothing else. If

@@ -198,6 +198,10 @@ pub enum Local {
     Watch(ice::Watched),
     /// The answer, which is repeated at each change. The author's clock orders them.
     Verdict { target: ice::Watched, has_failed: bool, dated: Instant },
+    /// To a neighbour on the site's ring: "I watch my neighbours for this long; do so too." It is also the answer.
+    OnDuty { lasts: Span },
+    /// To all: "these neighbours of mine have missed a round of probes, or lose packets; check them if you rely on them."
+    Suspects { siblings: Vec<RelayId>, are_lossy: bool },
 }
 
 /// The start of an encoded [`Envelope`].

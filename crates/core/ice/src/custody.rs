@@ -23,7 +23,7 @@ use std::ops::Range;
 
 use wire::{Directory, Instant, Lane, LaneId, RelayId, Span, Timestamp};
 
-/// A sibling's trunk is read every 20 ms, and probed if nothing of the last 10 is confirmed. So this just lasts.
+/// The witness's trunk is read every 20 ms, and probed if nothing of the last 10 is confirmed. So this just lasts.
 const LEASE: Span = Span::from_millis(52);
 
 /// How long the standby takes packets after it has last found the lease lapsed.
@@ -156,9 +156,15 @@ impl Custody {
             return (Right::Send, None);
         }
         let sibling = if has_failed(lease.witness) { standby } else { lease.witness };
-        let is_due = lease.until < now + LEASE && self.renewals.iter().all(|&(it, _)| it != sibling);
-        self.renewals.extend(is_due.then_some((sibling, now)));
+        let is_due = lease.until < now + LEASE && self.await_renewal(now, sibling);
         (if spare > Span::ZERO { Right::Send } else { Right::Wait }, is_due.then_some(sibling))
+    }
+
+    /// Notes that a `sibling` is asked for a renewal, unless it has been. Returns whether that is new.
+    pub fn await_renewal(&mut self, now: Instant, sibling: RelayId) -> bool {
+        let is_new = self.renewals.iter().all(|&(it, _)| it != sibling);
+        self.renewals.extend(is_new.then_some((sibling, now)));
+        is_new
     }
 
     /// A sibling that has answered its renewal, by when the newest datagram that it has `confirmed` was sent.
@@ -206,8 +212,8 @@ impl Custody {
         self.leases.get(&standby).is_some_and(|it| it.waived.start <= sent.earliest() && now < it.waived.end)
     }
 
-    /// Takes a reading of the trunk to a `sibling`. Says whether it has been silent for a whole lease.
-    pub fn on_trunk(&mut self, now: Instant, sibling: RelayId, heard: Instant, confirmed: Instant) -> bool {
+    /// Takes a reading of the trunk to a `sibling`.
+    pub fn on_trunk(&mut self, now: Instant, sibling: RelayId, heard: Instant, confirmed: Instant) {
         self.readings += 1;
         self.renewals.retain(|&(it, asked)| (it != sibling || confirmed < asked) && now < asked + LEASE);
         for (_, lease) in self.leases.iter_mut().filter(|(to, it)| [**to, it.witness].contains(&sibling)) {
@@ -217,7 +223,11 @@ impl Custody {
             lease.until = lease.until.max(confirmed + LEASE);
         }
         self.lapses.entry(sibling).or_default().heard = heard;
-        now >= heard + LEASE
+    }
+
+    /// Whether an `edge` has been silent for a whole lease, by the last reading of its trunk.
+    pub fn has_missed(&self, now: Instant, edge: RelayId) -> bool {
+        self.lapses.get(&edge).is_some_and(|it| now >= it.heard + LEASE)
     }
 
     /// The witness was `asked` then, and had not heard the `edge` for this long a `silence`.

@@ -140,6 +140,21 @@ impl Agent {
         }
     }
 
+    /// The siblings whose failure it must hear of at once, or whose acknowledgements renew its leases.
+    pub fn watched_siblings(&self) -> impl Iterator<Item = RelayId> {
+        self.shared.liveness.siblings()
+    }
+
+    /// Whether `sibling` is one of those.
+    pub fn watches(&self, sibling: RelayId) -> bool {
+        self.shared.liveness.watches(Watched::Sibling(sibling))
+    }
+
+    /// Those of them that are standbys from which it needs a lease.
+    pub fn lease_givers(&self) -> Vec<RelayId> {
+        self.watched_siblings().filter(|&it| self.shared.custody.needs_lease(it)).collect()
+    }
+
     /// What must be watched at other sites.
     pub fn watched_abroad(&self) -> impl Iterator<Item = Watched> {
         self.shared.liveness.abroad()
@@ -186,17 +201,24 @@ impl Agent {
         }
     }
 
-    /// Takes a reading of the trunk to a sibling, at each [`Action::Probe`](crate::Action::Probe): when that was last `heard`, and when the
-    /// newest datagram that it has `confirmed` was sent.
+    /// Takes a reading of the trunk to a sibling: when that was last `heard`, and when the newest datagram that it has
+    /// `confirmed` was sent.
     pub fn handle_trunk(&mut self, now: Instant, sibling: RelayId, heard: Instant, confirmed: Instant) {
-        let is_missed = self.shared.custody.on_trunk(now, sibling, heard, confirmed);
-        // By then the far edges have heard of its successors.
-        if is_missed && now < heard + Span::from_secs(1) {
-            let witness = custody::witness(&self.shared.directory, sibling, self.shared.me);
-            witness
-                .into_iter()
-                .for_each(|to| self.shared.tell(to, Message::Missed { edge: sibling, asked: now }));
+        self.shared.custody.on_trunk(now, sibling, heard, confirmed);
+    }
+
+    /// Asks whether the witness has heard an `edge`, if the last reading shows that this standby has not for a whole lease.
+    pub fn ask_witness(&mut self, now: Instant, edge: RelayId) {
+        if self.shared.custody.has_missed(now, edge)
+            && let Some(witness) = custody::witness(&self.shared.directory, edge, self.shared.me)
+        {
+            self.shared.tell(witness, Message::Missed { edge, asked: now });
         }
+    }
+
+    /// Notes that a `standby` has been probed for a lease that is about to end.
+    pub fn await_renewal(&mut self, now: Instant, standby: RelayId) {
+        self.shared.custody.await_renewal(now, standby);
     }
 
     /// A sibling that has renewed a lease, by what it has `confirmed`. Its trunk should be read at once.

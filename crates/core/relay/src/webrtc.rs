@@ -2,10 +2,9 @@
 //! to the edge, to the trunks' liveness detection, and to the agents of other relays.
 
 use ice::{Action, Message};
-use trunk::{Health, Peer};
 use wire::{Address, Instant, Leg, RelayId, SiteId};
 
-use crate::{Ending, Relay, site_watch};
+use crate::{Ending, Relay, sibling_watch, site_watch};
 use forward::load::Chore;
 use forward::parts::Parts;
 use forward::signal::Signal;
@@ -98,16 +97,8 @@ impl Relay {
                 false => parts.load.chores.postpone(now, Chore::Leads(leg)),
             },
             Some(Action::Probe { sibling, unless_since }) => {
-                let is_unproven =
-                    |trunk: trunk::Quality| trunk.health < Health::Silent && trunk.confirmed < unless_since;
-                let trunk = parts.neighbours.quality(sibling);
-                parts.switch().read_trunk_for_agent(now, sibling);
-                if parts.load.cpu_overload.is_overloaded(now) || trunk.is_some_and(|it| it.is_overloaded) {
-                    parts.webrtc.agent.expect_backlog(now, parts.view.lane.count(), |it| it == sibling);
-                }
-                if trunk.is_some_and(is_unproven) {
-                    parts.neighbours.endpoint.probe(now, Peer::Relay(sibling));
-                }
+                sibling_watch::check_edge(now, parts, sibling, unless_since);
+                self.sibling_watch.wake(now, parts);
             }
         }
         true

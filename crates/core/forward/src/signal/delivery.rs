@@ -23,6 +23,8 @@ enum Audience {
     /// The first lane, which keeps link state and reservation tables.
     First,
     All,
+    /// All if the author is a first lane, which speaks for its relay. Otherwise those that share calls with it.
+    AllOrFacing,
 }
 
 impl Envelope {
@@ -34,7 +36,8 @@ impl Envelope {
             Audience::Facing => self.lane.keys(),
             Audience::FirstFacing => only(*self.lane.keys().start()),
             Audience::First => only(0),
-            Audience::All => 0..=u16::MAX,
+            Audience::AllOrFacing if !self.lane.is_first() => self.lane.keys(),
+            Audience::All | Audience::AllOrFacing => 0..=u16::MAX,
         }
     }
 }
@@ -109,6 +112,7 @@ impl Local {
             | Self::Incumbent
             | Self::Unfit
             | Self::Verdict { .. } => Audience::All,
+            Self::Suspects { .. } => Audience::AllOrFacing,
             Self::Readings(_)
             | Self::Deltas(_)
             | Self::Digest(_)
@@ -119,6 +123,7 @@ impl Local {
             | Self::Holds(_)
             | Self::Heeded
             | Self::Watch(_)
+            | Self::OnDuty { .. }
             | Self::ShedsTransit(_) => Audience::First,
         }
     }

@@ -126,6 +126,13 @@ impl Endpoint {
         }
     }
 
+    /// The same, for a `peer` that has just left another relay's probes unanswered. Those count towards the verdict.
+    pub fn probe_suspect(&mut self, now: Instant, peer: Peer) {
+        let Some(slot) = self.trunks.find(peer) else { return };
+        self.trunks[slot].session.iter_mut().for_each(|session| session.note_suspected());
+        self.probe(now, peer);
+    }
+
     /// Returns the payloads that `peer` has not acknowledged, oldest first and only once, for failover. Payloads are
     /// stored by bundle, so an expired one is returned too if another in its bundle has not expired.
     pub fn reclaim(&mut self, now: Instant, peer: Peer, into: &mut Payloads) {

@@ -26,6 +26,8 @@ const LEAST_DETECT_MULT: usize = 3;
 /// The least detect multiplier of an idle trunk, which has too few samples to know its loss, and is not urgent.
 const LEAST_DETECT_MULT_IF_IDLE: usize = 4;
 const MOST_DETECT_MULT: usize = 16;
+/// The four probes that a suspect has left unanswered on another trunk count as so many on this one.
+const HEARSAY: usize = 2;
 /// The interval between probes in a liveness check that the owner requested.
 const RUN_SPACING: Span = Span::from_millis(5);
 /// The interval between probes while the loss rate or the RTT needs more samples.
@@ -128,10 +130,10 @@ impl Observed<'_> {
         chances.take(MOST_DETECT_MULT).take_while(|&chance| chance > FALSE_ALARM).count().max(fewest)
     }
 
-    /// When `detect_mult` datagrams, sent from `since` on, should all have been acknowledged.
-    fn detect_time(&self, since: Instant) -> Instant {
+    /// When `detect_mult` datagrams, sent from `since` on, should all have been acknowledged, less those `spared`.
+    fn detect_time(&self, since: Instant, spared: usize) -> Instant {
         // Look at extra datagrams, since a later probe may be acknowledged before earlier media.
-        let (needed, mut times) = (self.detect_mult(), [Instant::NEVER; 2 * MOST_DETECT_MULT]);
+        let (needed, mut times) = (self.detect_mult() - spared, [Instant::NEVER; 2 * MOST_DETECT_MULT]);
         for (time, sent) in times.iter_mut().zip(self.flight.ack_eliciting_since(since)) {
             *time = self.expected(&sent);
         }
@@ -161,6 +163,8 @@ pub struct Liveness {
     /// While an acknowledgement is overdue: when to probe, and when to declare the trunk silent.
     suspicion: Option<(Instant, Instant)>,
     followed_up: bool,
+    /// Another relay has found the peer silent, and it has not answered here since.
+    is_suspect: bool,
 }
 
 impl Liveness {
@@ -180,6 +184,7 @@ impl Liveness {
             run: (now, 0),
             suspicion: None,
             followed_up: false,
+            is_suspect: false,
         }
     }
 
@@ -235,6 +240,13 @@ impl Liveness {
         self.margin = self.least_margin / 2;
     }
 
+    /// Notes that another relay has waited for the peer for most of the margin. The rest is left.
+    pub fn note_suspected(&mut self) {
+        if !std::mem::replace(&mut self.is_suspect, true) {
+            self.margin = self.margin - self.least_margin * 2 / 3;
+        }
+    }
+
     /// Widens the margin by the lateness of the acknowledgement of `awaited`. Lateness after a loss is ignored if
     /// probes were sent meanwhile, since it then reflects our own probe timing.
     pub fn note_lateness(&mut self, now: Instant, awaited: &Sent, observed: &Observed, is_only_late: bool) {
@@ -256,6 +268,7 @@ impl Liveness {
     /// Records a timely acknowledgement of what was `sent` then, which ends any silence. The margin is raised to cover `scatter`.
     pub fn note_answer(&mut self, now: Instant, sent: Instant, scatter: Span) {
         (self.silent_since, self.suspicion, self.followed_up, self.answered_at) = (None, None, false, now);
+        self.is_suspect = false;
 
         let allowance = self.for_bursts.get(now);
         self.margin = allowance.max(scatter).min(WIDEST_MARGIN).max(self.least_margin);
@@ -289,7 +302,7 @@ impl Liveness {
             self.suspicion = None;
             return false;
         }
-        let detect_time = observed.detect_time(stall.woke);
+        let detect_time = observed.detect_time(stall.woke, if self.is_suspect { HEARSAY } else { 0 });
         let overdue_since = observed.expected(&awaited).max(self.answered_at).max(stall.woke + observed.rtt);
         let verdict =
             (overdue_since + self.patience + self.margin).max(detect_time + self.grace(observed.side));

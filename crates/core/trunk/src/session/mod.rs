@@ -373,6 +373,10 @@ impl Session {
         self.liveness.patience = self.overload.max(self.least_patience());
     }
 
+    pub fn note_suspected(&mut self) {
+        self.liveness.note_suspected();
+    }
+
     /// The loss rate to send parity against. An access trunk sends none until it has seen loss: a failed site's callers
     /// all arrive over one link at once, and their parity would fill it.
     fn loss_to_cover(&self) -> f32 {
