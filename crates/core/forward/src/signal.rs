@@ -202,6 +202,8 @@ pub enum Local {
     OnDuty { lasts: Span },
     /// To all: "these neighbours of mine have missed a round of probes, or lose packets; check them if you rely on them."
     Suspects { siblings: Vec<RelayId>, are_lossy: bool },
+    /// New site leader to all: the ledgers that may be over half full. A successor may grant one in so many shares of any other.
+    Inherited { tight: BTreeSet<Resource>, shares: u8 },
 }
 
 /// The start of an encoded [`Envelope`].

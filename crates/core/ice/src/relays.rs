@@ -140,6 +140,11 @@ impl Agent {
         }
     }
 
+    /// Takes the news that another relay has found a fault in a `sibling`, which is so not this relay's own.
+    pub fn handle_report(&mut self, now: Instant, sibling: RelayId) {
+        self.shared.liveness.note_report(now, sibling);
+    }
+
     /// The siblings whose failure it must hear of at once, or whose acknowledgements renew its leases.
     pub fn watched_siblings(&self) -> impl Iterator<Item = RelayId> {
         self.shared.liveness.siblings()

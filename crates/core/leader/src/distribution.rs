@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use routing::{Delta, Lsa};
+use routing::{Delta, Lsa, Urgency};
 use wire::{Instant, RelayId, SiteId, Span};
 
 use forward::parts::Control;
@@ -15,6 +15,11 @@ use forward::signal::{Local, Signal};
 /// The longest that a change which can move a call waits to be bundled. It caps a burst at 25
 /// bundles a second to each relay.
 const URGENT_PACE: Span = Span::from_millis(40);
+
+/// News that is no alarm may cause a burst of so many bundles, and then one each `NEWS_PACE`. The rest waits as other
+/// changes do. Among thousands of links some always have news, and each bundle empties every relay's cache of paths.
+const NEWS_BURST: u64 = 8;
+const NEWS_PACE: Span = Span::from_secs(2);
 
 /// How long other changes wait: load, small changes of delay, and a new sequence number alone.
 const LAZY_PACE: Span = Span::from_millis(500);
@@ -40,6 +45,8 @@ pub struct LsaDistribution {
     unsent: Vec<Delta>,
     last_bundle: Instant,
     next_bundle: Option<Instant>,
+    /// When the token bucket for news is full again.
+    news_paid_at: Instant,
     next_digest: Instant,
     digest_went_to: Option<RelayId>,
     /// When each site may next be told that its LSA is outdated.
@@ -86,12 +93,32 @@ impl LsaDistribution {
 
     /// Stores an LSA, and queues its delta for the rest of the site.
     pub fn learn(&mut self, now: Instant, cx: &mut Control, lsa: &Lsa) {
-        let is_urgent = cx.view.table.is_urgent(lsa);
+        let urgency = cx.view.table.urgency(lsa);
         let Some(delta) = cx.view.table.insert(lsa) else { return };
         self.distrusted.remove(&lsa.site);
         self.unsent.push(delta);
-        let deadline = if is_urgent { self.last_bundle + URGENT_PACE } else { now + LAZY_PACE };
-        self.next_bundle = Some(self.next_bundle.map_or(deadline, |next| next.min(deadline)));
+        // The site's own links carry all of its calls.
+        let is_own_news = urgency == Urgency::News && lsa.site == cx.view.me.site;
+        self.schedule(now, if is_own_news { Urgency::Alarm } else { urgency });
+    }
+
+    /// Brings the next bundle forward for a change of this `urgency`.
+    fn schedule(&mut self, now: Instant, urgency: Urgency) {
+        let soonest = self.last_bundle + URGENT_PACE;
+        let is_urgent = match urgency {
+            Urgency::Routine => false,
+            Urgency::News => self.deadline() > soonest.max(now) && self.pay_for_news(now),
+            Urgency::Alarm => true,
+        };
+        self.next_bundle = Some(self.deadline().min(if is_urgent { soonest } else { now + LAZY_PACE }));
+    }
+
+    fn pay_for_news(&mut self, now: Instant) -> bool {
+        let can_pay = self.news_paid_at < now + NEWS_PACE * NEWS_BURST;
+        if can_pay {
+            self.news_paid_at = self.news_paid_at.max(now) + NEWS_PACE;
+        }
+        can_pay
     }
 
     pub fn on_deltas(&mut self, now: Instant, cx: &mut Control, deltas: &[Delta]) {
@@ -180,4 +207,34 @@ impl LsaDistribution {
 fn send_digest(cx: &mut Control, to: RelayId) {
     let seqs = cx.view.table.lsas().iter().map(|lsa| lsa.seq).collect();
     cx.out.tell(to, Signal::Local(Local::Digest(seqs)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When bundles leave in a minute, in ms, if a change of the `urgency` for its time comes every 25 ms.
+    fn bundles(urgency: impl Fn(u64) -> Urgency) -> Vec<u64> {
+        let mut distribution = LsaDistribution::default();
+        let leaves = |&ms: &u64| {
+            let now = Instant(3_600_000_000) + Span::from_millis(ms);
+            if ms % 25 == 0 {
+                distribution.schedule(now, urgency(ms));
+            }
+            distribution
+                .next_bundle
+                .take_if(|at| now >= *at)
+                .map(|_| distribution.last_bundle = now)
+                .is_some()
+        };
+        (0..60_000).filter(leaves).collect()
+    }
+
+    #[test]
+    fn endless_news_is_slowed_after_a_burst_and_holds_up_no_alarm() {
+        let sent = bundles(|ms| if ms == 30_100 { Urgency::Alarm } else { Urgency::News });
+        assert_eq!(sent[..4], [0, 40, 80, 120]);
+        assert!(sent.len() <= 150, "{} bundles", sent.len());
+        assert!(sent.iter().any(|ms| (30_100..=30_140).contains(ms)));
+    }
 }

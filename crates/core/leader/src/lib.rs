@@ -28,7 +28,7 @@ use wire::{Identity, Instant, LaneId, Rate, RelayId, SiteId, Span};
 pub use self::cut::time_to_notice_a_cut;
 pub use self::distribution::LsaDistribution;
 pub use self::gateway::Gateway;
-use self::graceful_restart::GracefulRestart;
+use self::graceful_restart::{GracefulRestart, QUARTER};
 use self::preemption::Preemption;
 use self::priority::{Priority, Turn};
 use self::rivals::Rivals;
@@ -205,13 +205,27 @@ impl Leader {
         {
             term.rivals.note(now, tight.iter().copied());
         }
-        self.graceful_restart.hear(now, from, cx.neighbours.leader(now), tight);
+        self.graceful_restart.hear(now, from, cx.neighbours.leader(now), tight, QUARTER);
         self.on_warm_sibling(now);
     }
 
-    /// Tells the siblings which ledgers are tight, if this relay is leading and has finished its resync.
+    /// A sibling whose term has just begun has passed on its predecessor's list.
+    pub fn on_inherited(
+        &mut self,
+        now: Instant,
+        cx: &Control,
+        from: RelayId,
+        tight: BTreeSet<Resource>,
+        shares: u8,
+    ) {
+        self.graceful_restart.hear(now, from, cx.neighbours.leader(now), tight, shares);
+    }
+
+    /// Tells the siblings which ledgers are tight, if this relay is leading and has finished its resync. One that is
+    /// cut off knows less than its successor, which would take a list that came as the cut ended for a rival's.
     fn hand_over(&mut self, now: Instant, cx: &mut Control) {
         if !self.is_resync(now)
+            && !cx.neighbours.is_alone(now)
             && !self.is_cold()
             && let Some(term) = &mut self.term
         {
@@ -264,10 +278,10 @@ impl Leader {
         if reservation_table.has_granted(&request) {
             return cx.out.tell(edge, Signal::Answer { request, short: Vec::new() });
         }
-        let mut is_safe = |tight| {
-            reservation_table.is_safe_unheard(&request, site, tight, &cx.view.directory, &cx.view.table)
+        let mut is_safe = |allowance| {
+            reservation_table.is_safe_unheard(&request, site, allowance, &cx.view.directory, &cx.view.table)
         };
-        if is_resync && !self.graceful_restart.all_tight(*since, site).is_some_and(&mut is_safe) {
+        if is_resync && !self.graceful_restart.allowance(*since, site).is_some_and(&mut is_safe) {
             return;
         }
         let short = reservation_table.request(now, &request, site, &cx.view.directory, &cx.view.table).err();
@@ -386,6 +400,9 @@ impl Leader {
         // Later, each list for the siblings does this.
         if now < term.since + RESYNC {
             term.reservation_table.find_tight(&cx.view.directory, &cx.view.table);
+            if !term.rivals.exist(now) && !cx.neighbours.is_alone(now) {
+                self.graceful_restart.bequeath(now, cx, term.since, term.reservation_table.tight());
+            }
         }
         term.rivals.announce(now, cx, term.reservation_table.tight());
         let gateways = |far: SiteId| cx.links.get(far).map(|link| &link.near);

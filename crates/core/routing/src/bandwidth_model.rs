@@ -169,9 +169,10 @@ impl BandwidthModel {
         self.peak(total.primary, total.triggered()) > self.capacity / 2
     }
 
-    /// Whether `part` needs at most a quarter of the capacity. The loan is left out, as other calls may be using it.
-    pub(crate) fn is_within_a_quarter(&self, part: &Demand) -> bool {
-        Self { loan: Rate::ZERO, ..*self }.peak(part.primary, part.triggered()) <= self.capacity / 4
+    /// Whether `part` needs at most one in so many `shares` of the capacity. The loan is left out, as other calls may be using it.
+    pub(crate) fn is_within_share(&self, part: &Demand, shares: u8) -> bool {
+        Self { loan: Rate::ZERO, ..*self }.peak(part.primary, part.triggered())
+            <= self.capacity / u64::from(shares)
     }
 
     /// The admission test: whether `total`, which includes the new demand `added`, fits the capacity after every single

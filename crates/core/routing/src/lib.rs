@@ -39,5 +39,5 @@ pub use request::{Requester, ReservationRequest, Shortage, Stream};
 pub use reservation_table::{Balance, GRANT_LIFETIME, Holdings, Overbooking, ReservationTable};
 pub use shedding::{BANDS, Offered, Pressure, Shedding};
 pub use survey::Survey;
-pub use table::{Change, Delta, Lsa, Table};
+pub use table::{Change, Delta, Lsa, Table, Urgency};
 pub use topology::Topology;

@@ -118,6 +118,7 @@ impl Local {
             | Self::Digest(_)
             | Self::Lsa(_)
             | Self::Tight(_)
+            | Self::Inherited { .. }
             | Self::Warm
             | Self::Limit(..)
             | Self::Holds(_)

@@ -68,7 +68,7 @@ impl Succession {
 impl Agent {
     /// Tells the siblings if this relay is behind with a takeover. Call it in each turn, with whether the relay `has_chores`.
     pub fn report_catching_up(&mut self, now: Instant, has_chores: bool) {
-        let shared = &mut self.shared;
+        let (shared, sessions) = (&mut self.shared, &self.sessions);
         let is_behind = has_chores || shared.backlog.is_some() || self.aftermath.bids > BATCH;
         if !is_behind || !(shared.succession.said + REPEAT..shared.succession.until).contains(&now) {
             return;
@@ -76,7 +76,12 @@ impl Agent {
         shared.succession.said = now;
         // A relay that hears nothing takes every sibling for failed, and must not keep them from its parties.
         let works = |&it: &RelayId| it != shared.me && !shared.liveness.has_failed(Watched::Sibling(it));
-        let siblings: Vec<_> = shared.directory.relays_at(shared.me.site).filter(works).collect();
+        let mut siblings: Vec<_> = shared.directory.relays_at(shared.me.site).filter(works).collect();
+        // With fewer parties than siblings, its backlog is no takeover's, and telling them all would only add to it.
+        let few = Vec::from_iter(sessions.slots().filter_map(|slot| sessions.get(slot)).take(siblings.len()));
+        if few.len() < siblings.len() {
+            siblings.retain(|sibling| few.iter().any(|it| it.candidates(shared).contains(sibling)));
+        }
         for &sibling in &siblings {
             shared.tell(sibling, Message::CatchingUp);
             for it in shared.custody.keep(now, &shared.directory, shared.me, sibling).into_iter().flatten() {

@@ -16,7 +16,7 @@ mod ring;
 use std::collections::BTreeMap;
 
 use trunk::{Health, Peer, Quality};
-use wire::{Instant, LaneId, RelayId, Span};
+use wire::{Instant, LaneId, RelayId, STALL, Span};
 
 use self::ring::{Ring, Standing};
 use forward::neighbours::WATCHED_PROBE as ROUND;
@@ -26,11 +26,16 @@ use forward::signal::{Local, Signal};
 /// A probe that is unanswered after this long has missed its round. It allows for a round that began late.
 const MISSED: Span = Span(ROUND.0 * 3 / 4);
 
-/// A relay that has heard no other for this long may be deaf, and accuses nobody.
-const DEAF: Span = Span(ROUND.0 * 3 / 2);
+/// A watcher reports so many silences at once, and then one each `REPORT_PACE`. It reports the others only if they
+/// outlast that ward's recent stalls. Each report goes to the whole site, and would make late hosts later.
+const REPORT_BURST: u64 = 3;
+const REPORT_PACE: Span = Span::from_secs(5);
+
+/// How long a ward's longest stall is remembered.
+const STALL_MEMORY: Span = Span::from_secs(10);
 
 /// A failure is news for this long.
-const FRESH: Span = Span::from_millis(200);
+const FRESH: Span = Span::from_millis(300);
 
 /// How long a lane probes a suspect that does not answer, or that is said to lose packets. By then the far edges have
 /// heard of a dead one's successors.
@@ -49,6 +54,10 @@ struct Ward {
     asked: Instant,
     /// What the siblings have been told of it, and when.
     reported: Option<(Fault, Instant)>,
+    /// When its present silence was noticed.
+    missed: Option<Instant>,
+    /// The longest that a recent silence lasted after that, and when it ended.
+    stall: (Span, Instant),
 }
 
 #[derive(Default)]
@@ -58,6 +67,8 @@ pub(crate) struct SiblingWatch {
     wards: BTreeMap<RelayId, Ward>,
     /// The suspects that this lane relies on, and when it last heard of their faults.
     doubts: BTreeMap<RelayId, (Fault, Instant)>,
+    /// When the token bucket for reports is full again.
+    reports_paid_at: Instant,
     /// Whether the standbys renew this lane's leases themselves, since their witness does not.
     lacks_witness: bool,
 }
@@ -106,6 +117,9 @@ impl SiblingWatch {
         are_lossy: bool,
     ) {
         for &suspect in suspects {
+            if watcher.relay != parts.view.me && parts.neighbours.siblings.contains(&suspect) {
+                parts.webrtc.agent.handle_report(now, suspect);
+            }
             if !parts.webrtc.agent.watches(suspect) && !parts.neighbours.is_watched(suspect) {
                 continue;
             }
@@ -156,21 +170,20 @@ impl SiblingWatch {
 
     fn tell_of_duty(&mut self, now: Instant, parts: &mut Parts, sibling: RelayId) {
         if let Some(lasts) = self.ring.news_for(now, sibling) {
-            parts.out.tell_neighbour(sibling, Signal::Local(Local::OnDuty { lasts }));
+            parts.out.tell(sibling, Signal::Local(Local::OnDuty { lasts }));
         }
     }
 
     fn choose_wards(&mut self, now: Instant, parts: &mut Parts) {
         let Parts { view, neighbours, .. } = &*parts;
-        let standing = |sibling| match neighbours.quality(sibling) {
-            Some(trunk) if trunk.health == Health::Silent && now < trunk.silent_since + FRESH => {
-                Standing::HasJustFailed
-            }
-            _ if neighbours.has_failed(sibling) => Standing::HasFailed,
-            _ => Standing::Works,
+        let standing = |sibling| match self.wards.get(&sibling).and_then(|it| it.reported) {
+            _ if !neighbours.has_failed(sibling) => Standing::Works,
+            Some((Fault::Silent, at)) if now < at + FRESH => Standing::HasJustFailed,
+            _ => Standing::HasFailed,
         };
+        let confirmed = |sibling| neighbours.quality(sibling).map_or(Instant(0), |it| it.confirmed);
         let wards = match view.lane.is_first() && self.ring.is_on_duty(now) {
-            true => self.ring.wards(view.me, &neighbours.siblings, standing),
+            true => self.ring.wards(view.me, &neighbours.siblings, standing, confirmed),
             false => witness(parts).into_iter().collect(),
         };
         if !wards.iter().eq(self.wards.keys()) {
@@ -187,26 +200,41 @@ impl SiblingWatch {
 
     /// Tells the site of each silence once, and of loss for as long as it lasts.
     fn report_suspects(&mut self, now: Instant, Parts { view, neighbours, out, .. }: &mut Parts) {
-        if now >= neighbours.endpoint.last_heard() + DEAF {
-            return;
-        }
         let (mut silent, mut lossy) = (Vec::new(), Vec::new());
         let patience = neighbours.endpoint.overload(now);
+        let has_budget = self.reports_paid_at <= now + REPORT_PACE * (REPORT_BURST - 1);
         for (&sibling, ward) in &mut self.wards {
             let Some(trunk) = neighbours.quality(sibling) else { continue };
             let fault = ward.fault(now - patience, &trunk);
-            let is_news = match (fault, ward.reported) {
-                (Some(Fault::Silent), Some((Fault::Silent, _))) => continue,
-                (Some(Fault::Lossy), Some((Fault::Lossy, at))) if now < at + DOUBT / 2 => continue,
-                _ => now - trunk.silent_since < FRESH,
+            let outlasts_stalls = ward.time_silence(now, fault == Some(Fault::Silent));
+            let asked = ward.asked - ROUND / 2;
+            // Otherwise this relay may be cut off, or the whole site late. Lateness excuses no more than a stall.
+            let do_others_answer = || {
+                let is_lasting = now >= neighbours.given_up_at(sibling);
+                let others = neighbours.siblings.iter().filter(|&&it| it != sibling);
+                others
+                    .filter_map(|&it| neighbours.quality(it))
+                    .any(|it| it.confirmed >= asked && (is_lasting || it.last_rtt < MISSED))
             };
-            ward.reported = fault.map(|it| (it, now));
-            match fault.filter(|_| is_news) {
-                Some(Fault::Silent) => silent.push(sibling),
-                // A relay that loses packets itself sees that on every trunk.
-                Some(Fault::Lossy) if !neighbours.suspects_itself(now) => lossy.push(sibling),
-                Some(Fault::Lossy) | None => {}
+            match (fault, ward.reported) {
+                (None, _) => ward.reported = None,
+                (Some(Fault::Silent), Some((Fault::Silent, _))) => {}
+                (Some(Fault::Lossy), Some((Fault::Lossy, at))) if now < at + DOUBT / 2 => {}
+                (Some(Fault::Silent), _) => {
+                    let is_due = (has_budget || outlasts_stalls) && now - trunk.silent_since < DOUBT;
+                    if is_due && do_others_answer() {
+                        ward.reported = Some((Fault::Silent, now));
+                        silent.push(sibling);
+                    }
+                }
+                (Some(Fault::Lossy), _) => {
+                    ward.reported = Some((Fault::Lossy, now));
+                    lossy.extend((!neighbours.suspects_itself(now)).then_some(sibling));
+                }
             }
+        }
+        if has_budget && !silent.is_empty() {
+            self.reports_paid_at = self.reports_paid_at.max(now) + REPORT_PACE;
         }
         for (siblings, are_lossy) in [(silent, false), (lossy, true)] {
             if siblings.is_empty() {
@@ -215,7 +243,7 @@ impl SiblingWatch {
             let signal = Signal::Local(Local::Suspects { siblings: siblings.clone(), are_lossy });
             out.tell(view.me, signal.clone());
             let listens = |it: &&RelayId| !siblings.contains(it) && neighbours.health(**it) < Health::Silent;
-            neighbours.siblings.iter().filter(listens).for_each(|&it| out.tell_neighbour(it, signal.clone()));
+            neighbours.siblings.iter().filter(listens).for_each(|&it| out.tell(it, signal.clone()));
         }
     }
 
@@ -269,6 +297,20 @@ impl SiblingWatch {
 }
 
 impl Ward {
+    /// Notes whether it `is_silent`, and says whether that has outlasted its recent stalls.
+    fn time_silence(&mut self, now: Instant, is_silent: bool) -> bool {
+        let longest = if now < self.stall.1 + STALL_MEMORY { self.stall.0 } else { Span::ZERO };
+        if is_silent {
+            return now >= *self.missed.get_or_insert(now) + longest;
+        }
+        if let Some(lasted) =
+            self.missed.take().map(|since| now - since).filter(|it| (longest..STALL).contains(it))
+        {
+            self.stall = (lasted, now);
+        }
+        false
+    }
+
     fn is_late(&self, now: Instant, trunk: &Quality) -> bool {
         trunk.confirmed < self.asked && now >= self.asked + MISSED
     }

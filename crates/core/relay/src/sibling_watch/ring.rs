@@ -14,6 +14,9 @@ pub const DUTY: Span = Span::from_secs(20);
 /// A neighbour is reminded of it this often, and at once if it has grown by more than this.
 const REMINDER: Span = Span::from_secs(2);
 
+/// A sibling that has acknowledged a datagram sent this long after it was asked, and has not answered, never will.
+const ANSWER: Span = Span::from_millis(100);
+
 /// What a sibling means for those beyond it.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Standing {
@@ -29,6 +32,8 @@ pub struct Ring {
     until: Instant,
     /// The siblings that have shown, since they last started, that they go on duty when they are asked.
     members: BTreeSet<RelayId>,
+    /// The others that have been asked, and when that was first.
+    asked: BTreeMap<RelayId, Instant>,
     /// When each was last told of the duty, and the end that it was told.
     told: BTreeMap<RelayId, (Instant, Instant)>,
 }
@@ -50,12 +55,14 @@ impl Ring {
     /// Notes that a `member` is on duty, which `lasts` for so long.
     pub fn join(&mut self, now: Instant, member: RelayId, lasts: Span) {
         self.members.insert(member);
+        self.asked.remove(&member);
         self.until = self.until.max(now + lasts.min(DUTY));
     }
 
     /// Forgets a `sibling` that has restarted, perhaps as an earlier version.
     pub fn forget(&mut self, sibling: RelayId) {
         self.members.remove(&sibling);
+        self.asked.remove(&sibling);
         self.told.remove(&sibling);
     }
 
@@ -65,18 +72,26 @@ impl Ring {
         if self.told.get(&sibling).is_some_and(knows) {
             return None;
         }
+        if !self.members.contains(&sibling) {
+            self.asked.entry(sibling).or_insert(now);
+        }
         self.told.insert(sibling, (now, self.until));
         Some(self.until - now)
     }
 
     /// The `siblings` that `me` watches. It reaches one member further for each that has just failed, so it finds a
     /// whole rack's failure in a few steps.
+    ///
+    /// All count as members until one has `confirmed` later datagrams without answering. If every relay asked every other
+    /// as duty began, that burst would itself make them late.
     pub fn wards(
         &self,
         me: RelayId,
         siblings: &[RelayId],
         standing: impl Fn(RelayId) -> Standing,
+        confirmed: impl Fn(RelayId) -> Instant,
     ) -> BTreeSet<RelayId> {
+        let is_mixed = self.asked.iter().any(|(&sibling, &asked)| confirmed(sibling) >= asked + ANSWER);
         let mut wards = BTreeSet::new();
         let mut reach = |way: &mut dyn Iterator<Item = RelayId>| {
             let mut wanted = 1;
@@ -85,7 +100,7 @@ impl Ring {
             {
                 wards.insert(sibling);
                 match standing(sibling) {
-                    Standing::Works => wanted -= usize::from(self.members.contains(&sibling)),
+                    Standing::Works => wanted -= usize::from(!is_mixed || self.members.contains(&sibling)),
                     Standing::HasJustFailed => wanted += 1,
                     Standing::HasFailed => {}
                 }
@@ -116,8 +131,9 @@ mod tests {
         for &member in siblings.iter().filter(|it| !earlier_version.contains(&it.index)) {
             ring.join(Instant(0), member, DUTY);
         }
+        earlier_version.iter().for_each(|&index| _ = ring.news_for(Instant(0), relay(index)));
         let standing = |it: RelayId| if failed.contains(&it.index) { how } else { Standing::Works };
-        ring.wards(relay(0), &siblings, standing).iter().map(|it| it.index).collect()
+        ring.wards(relay(0), &siblings, standing, |_| Instant(0) + ANSWER).iter().map(|it| it.index).collect()
     }
 
     #[test]

@@ -10,13 +10,13 @@ use crate::{BandwidthModel, Demand, ReservationRequest, Resource, Table};
 impl ReservationTable {
     /// Whether `request` is sure to fit, although earlier calls are not yet in the table.
     ///
-    /// It must avoid the resources that the previous leader reported as `tight` (over half full). A quarter of each
-    /// other resource may be granted this way, and a safe request is counted against that quarter.
+    /// It must avoid the resources that the previous leader reported as `tight` (over half full). One in so many
+    /// `shares` of each other resource may be granted this way, and a safe request is counted against that.
     pub fn is_safe_unheard(
         &mut self,
         request: &ReservationRequest,
         site: SiteId,
-        tight: &BTreeSet<Resource>,
+        (tight, shares): (&BTreeSet<Resource>, u8),
         directory: &Directory,
         table: &Table,
     ) -> bool {
@@ -33,7 +33,7 @@ impl ReservationTable {
         }
         let is_safe = with_it.iter().all(|(&resource, early)| {
             !tight.contains(&resource)
-                && BandwidthModel::of(resource, directory, table).is_within_a_quarter(early)
+                && BandwidthModel::of(resource, directory, table).is_within_share(early, shares)
         });
         if is_safe {
             self.early.extend(with_it);

@@ -243,7 +243,7 @@ impl Liveness {
     /// Notes that another relay has waited for the peer for most of the margin. The rest is left.
     pub fn note_suspected(&mut self) {
         if !std::mem::replace(&mut self.is_suspect, true) {
-            self.margin = self.margin - self.least_margin * 2 / 3;
+            self.margin -= self.least_margin * 2 / 3;
         }
     }
 

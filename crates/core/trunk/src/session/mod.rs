@@ -102,6 +102,7 @@ pub struct Shared {
     pub has_wall_clock: bool,
     probe_budget: probe_budget::ProbeBudget,
     sample_budget: probe_budget::SampleBudget,
+    local_sample_budget: probe_budget::SampleBudget,
     /// What has come from all other relays together.
     arrivals: ArrivalMeter,
     /// The link of the last gap in that, and until when gaps count as coming from several links.

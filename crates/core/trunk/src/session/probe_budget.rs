@@ -16,6 +16,10 @@ const WIDEST_SPACING: Span = Span::from_millis(80);
 /// The burst is enough to find a few dozen trunks dead with no wait.
 const BURST: Span = Span::from_secs(2);
 
+/// The probes that look for loss inside a site share a [`SampleBudget`] with this spacing. It is enough for three trunks
+/// that are in doubt. If the site's network loses a few percent, they all are.
+pub const LOCAL_SAMPLE_SPACING: Span = Span::from_micros(600);
+
 /// A token bucket at which trunks queue. Each holds one place, so they share it equally.
 #[derive(Default)]
 pub struct ProbeBudget {

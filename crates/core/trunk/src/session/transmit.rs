@@ -289,6 +289,9 @@ impl Session {
             if now < self.liveness.probe_at(self.side, false) {
                 self.sample_turn = shared.sample_budget.spend(now, shared.stall.patience(now));
             }
+        } else if ack_now && is_bare && self.local_loss.probe_spacing(now).is_some() {
+            self.sample_turn =
+                shared.local_sample_budget.spend(now, super::probe_budget::LOCAL_SAMPLE_SPACING);
         }
         let header = SessionHeader {
             purpose,

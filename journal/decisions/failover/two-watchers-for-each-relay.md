@@ -1,0 +1,1 @@
+# Two watchers for each relay
