@@ -4,7 +4,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 3 | 12 | 1 | 39 |
+| [Admission](admission/README.md) | 3 | 12 | 1 | 40 |
 | [Call control](call-control/README.md) | 5 | 3 | 6 | 115 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |

@@ -95,6 +95,7 @@
 - [One watcher for each site](failover/one-watcher-for-each-site.md)
 - [Short headers](failover/short-headers.md)
 - [Short hops against stretch](failover/short-hops-against-stretch.md)
+- [Two watchers for each relay](failover/two-watchers-for-each-relay.md)
 - [What a false alarm costs](failover/what-a-false-alarm-costs.md)
 - [When a caller changes edge](failover/when-a-caller-changes-edge.md)
 

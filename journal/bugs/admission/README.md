@@ -64,6 +64,7 @@
 - [Requests that came together were all refused](bug-requests-together-all-refused.md)
 - [A call without a reservation stayed on a path that was too slow](bug-stranded-on-a-slow-path.md)
 - [Up to twice as many calls were admitted as fit](bug-too-many-admitted.md)
+- [Two faults of one leader held up new calls](bug-two-faults-of-a-leader-held-up-calls.md)
 - [In a site of more than four relays, two leaders admit calls to a full link](bug-two-leaders-of-a-large-site-overbook.md)
 - [A call that had been denied its bandwidth sent full video again](bug-video-resumed-without-a-grant.md)
 
