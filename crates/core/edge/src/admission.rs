@@ -488,9 +488,7 @@ impl CallLeg {
             self.take_over(cx);
         }
         self.start_route(cx, granted);
-        if let Some(backup) = &granted.route.backup {
-            self.startup_copies = super::startup_copies::begin(cx, granted.video, backup);
-        }
+        self.startup_copies = super::startup_copies::begin(cx, granted);
     }
 
     /// Refuses the call for lack of capacity, once the other party's edge has answered or the wait has timed out.

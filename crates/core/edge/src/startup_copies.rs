@@ -3,7 +3,8 @@
 //! A call may be admitted into a failure that nobody has detected yet: its primary may be filling, or losing packets,
 //! while the grants are on their way. The receiver keeps whichever copy comes first.
 
-use wire::{Path, Span, VideoRate};
+use routing::Reservation;
+use wire::Span;
 
 use super::Context;
 use forward::Protection;
@@ -18,19 +19,36 @@ const BETWEEN_AUDIO: Span = Span::from_millis(125);
 const BETWEEN_VIDEO: Span = Span::from_millis(400);
 const SAVED: Span = Span::from_millis(800);
 
-/// Video is copied only where the relay and every link could carry this many streams.
+/// Video is copied for all that time only where the relay and every link could carry this many streams.
 const LEAST_STREAMS: u64 = 30;
 
-/// For a leg that has just been admitted with this `backup`.
-pub fn begin(cx: &mut Context, video: VideoRate, backup: &Path) -> StartupCopies {
+/// The same for its first frames. On less, a few copied key frames would hold up the calls that are there.
+const LEAST_FOR_FIRST_FRAMES: u64 = 10;
+
+/// On a primary with this much delay, a packet that went to a dead relay is replayed too late: its silence is known a round
+/// trip later. So the first frames, without which there is no picture, are copied on thinner links too.
+const LONG_PATH: Span = Span::from_millis(80);
+
+/// A party begins to send within this long of its admission. Its first frames then take the path's delay to cross it.
+const FIRST_FRAME: Span = Span::from_millis(60);
+
+/// For a leg that has just been `granted` its route.
+pub fn begin(cx: &mut Context, Reservation { route, video, .. }: Reservation) -> StartupCopies {
     let Context { now, view, edge_state, .. } = cx;
-    if view.policy.protection != Protection::Mixed || edge_state.next_startup_copies >= *now + SAVED {
-        return StartupCopies::default();
-    }
+    let may_copy =
+        view.policy.protection == Protection::Mixed && edge_state.next_startup_copies < *now + SAVED;
+    let Some(backup) = route.backup.filter(|_| may_copy) else { return StartupCopies::default() };
     let links = backup.links().map(|(from, to)| view.directory.capacity(from, to) / view.lanes());
-    let has_video =
-        video.is_some() && links.chain([view.rate]).all(|rate| rate >= video.wire_rate() * LEAST_STREAMS);
+    let least = links.fold(view.rate, Ord::min);
+    let carries = |streams| video.is_some() && least >= video.wire_rate() * streams;
+    let is_wide = carries(LEAST_STREAMS);
     edge_state.next_startup_copies =
-        edge_state.next_startup_copies.max(*now) + if has_video { BETWEEN_VIDEO } else { BETWEEN_AUDIO };
-    StartupCopies { until: *now + LASTS, has_video }
+        edge_state.next_startup_copies.max(*now) + if is_wide { BETWEEN_VIDEO } else { BETWEEN_AUDIO };
+    let delay: Span = route.primary.links().map(|(from, to)| view.table.said(from, to).delay()).sum();
+    let of_video = match is_wide {
+        true => LASTS,
+        false if delay >= LONG_PATH && carries(LEAST_FOR_FIRST_FRAMES) => FIRST_FRAME + delay,
+        false => Span::ZERO,
+    };
+    StartupCopies { audio_until: *now + LASTS, video_until: *now + of_video }
 }

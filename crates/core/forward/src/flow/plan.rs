@@ -49,16 +49,16 @@ pub enum Copies {
     All,
 }
 
-/// Until when a new leg's audio is copied onto its backup, and whether its video is too.
+/// Until when a new leg's audio is copied onto its backup, and until when its video is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StartupCopies {
-    pub until: Instant,
-    pub has_video: bool,
+    pub audio_until: Instant,
+    pub video_until: Instant,
 }
 
 impl StartupCopies {
     pub(super) fn covers(self, now: Instant, kind: Kind) -> bool {
-        now < self.until && (kind == Kind::Audio || (kind == Kind::Video && self.has_video))
+        (kind == Kind::Audio && now < self.audio_until) || (kind == Kind::Video && now < self.video_until)
     }
 }
 

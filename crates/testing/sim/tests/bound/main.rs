@@ -85,43 +85,43 @@ fn far_apart() {
     admits_and_recovers("far-apart", &load("far-apart"), 0.7);
 }
 
-/// About one nudge in twenty shows the next test's bug, and any change of timing picks others. So that may spoil a few
-/// runs, and nothing else may spoil any.
 #[test]
-fn far_apart_degrades_no_call_on_its_own_seed_but_seldom_one_that_began_at_the_crash() {
-    let is_spoilt = |nudge| {
-        let scenario = meshline_sim::nudged(&load("far-apart"), nudge);
-        let report = admits_and_recovers("far-apart", &scenario, 0.7);
-        if report.promises.admission == Verdict::Held {
-            return false;
-        }
-        let crash_ms = scenario.faults[1].at.as_millis_f64();
-        let young = report.verdicts.iter().filter(|it| (crash_ms - 200.0..=crash_ms).contains(&it.from_ms));
-        let excuses = Vec::from_iter(young.map(|it| format!("admission: call {} (", it.call)));
-        let is_known = |why: &String| {
-            excuses.iter().any(|it| why.starts_with(it)) && why.ends_with("took 300 ms") && !why.contains(';')
-        };
-        assert!(
-            matches!(&report.broken[..], [why] if is_known(why)),
-            "admitted calls are degraded: {report}"
-        );
-        true
-    };
-    let spoilt: usize = std::thread::scope(|scope| {
-        let quarter = |first| scope.spawn(move || (first..12).step_by(4).filter(|&it| is_spoilt(it)).count());
-        [0, 1, 2, 3].map(quarter).into_iter().map(|it| it.join().unwrap()).sum()
-    });
-    assert!(spoilt <= 3, "calls that began at the crash were slowed in {spoilt} runs of 12");
+fn far_apart_degrades_no_call_on_its_own_seed() {
+    admits("far-apart", 0.7);
 }
 
-/// About one seed in forty shows it. The search begins at one that does, to save time.
+/// Calls are admitted just before its crash, and each nudge has others.
 #[test]
-#[should_panic(expected = "admitted calls are not degraded")]
-fn known_issue_a_call_that_begins_as_an_edge_dies_is_not_slowed() {
-    for seed in 64..240 {
-        let scenario = Scenario { seed, ..load("far-apart") };
-        let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 4, &mut ());
+fn far_apart_degrades_no_call_however_it_is_nudged() {
+    let play = |nudge| {
+        let report = admits_and_recovers("far-apart", &meshline_sim::nudged(&load("far-apart"), nudge), 0.7);
+        assert_eq!(
+            report.promises.admission,
+            Verdict::Held,
+            "nudge {nudge} degrades admitted calls: {report}"
+        );
+    };
+    std::thread::scope(|scope| {
+        for first in 0..4 {
+            scope.spawn(move || (first..12).step_by(4).for_each(play));
+        }
+    });
+}
+
+/// The crash does not count as hitting a call that the relay has yet to see. No replay of its first frames can be in time.
+#[test]
+fn a_call_that_begins_as_a_far_relay_dies_is_not_slowed() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/bound/worlds/young-calls.toml");
+    let world = Scenario::parse(&std::fs::read_to_string(&path).unwrap(), &path, Atlas::built_in()).unwrap();
+    let mut young = 0;
+    for seed in 1..=8 {
+        let (run, recordings) =
+            meshline_sim::run(&Scenario { seed, ..world.clone() }, Policy::default(), 1, &mut ());
         let report = check::judge(&run, &recordings);
-        assert_eq!(report.promises.admission, Verdict::Held, "admitted calls are not degraded: {report}");
+        for call in report.verdicts.iter().filter(|it| !it.is_hit) {
+            assert!(call.is_usable, "seed {seed}, call {}: {report}", call.call);
+            young += u32::from((3_850.0..4_000.0).contains(&call.from_ms));
+        }
     }
+    assert!(young >= 6, "only {young} calls began just before the crash");
 }
