@@ -21,7 +21,7 @@ const REMEMBERED: Span = Span::from_secs(15);
 
 /// A bid is retransmitted at this interval, until `BID_LIFETIME` has passed.
 const BID_INTERVAL: Span = Span::from_millis(40);
-const BID_LIFETIME: Span = Span::from_secs(1);
+pub(super) const BID_LIFETIME: Span = Span::from_secs(1);
 
 /// A candidate that suspects an edge at another site challenges the party at this interval.
 const CHALLENGE_INTERVAL: Span = Span::from_millis(40);

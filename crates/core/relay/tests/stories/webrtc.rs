@@ -356,6 +356,24 @@ fn a_standby_that_is_itself_cut_off_takes_nothing_over() {
     assert_eq!(lost(&mut world, parties), [0, 0]);
 }
 
+/// It takes the edge for dead, and draws the party. No media draws that back if the other party is silent, or was drawn too.
+#[test]
+fn a_standby_that_goes_deaf_keeps_no_party_that_is_sent_nothing() {
+    for homes in [[1, 0], [0, 0]] {
+        let mut world = three_sites(100.0);
+        let credentials = world.mint_ice(VideoRate::NONE, homes);
+        let [talker, listener] = credentials.each_ref().map(|it| world.browse(it));
+        world.run(Span::from_secs(3));
+        world.browser(listener).is_muted = homes[0] != homes[1];
+        world.run(Span::from_secs(1));
+        let edge = edge_of(&mut world, talker);
+        world.deafen(address(RelayId { index: 1 - edge.index, ..edge }));
+        world.run(Span::from_secs(6));
+        let gap = world.browser(listener).longest_gap;
+        assert!(gap < ms(600) && edge_of(&mut world, talker) == edge, "{homes:?}: {gap:?}");
+    }
+}
+
 #[test]
 fn a_party_moves_although_the_other_is_silent() {
     let mut world = three_sites(100.0);
