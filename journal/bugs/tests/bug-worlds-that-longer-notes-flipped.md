@@ -12,5 +12,5 @@ Of seeds 1 to 24, four lose as much at the cut as its own does. Two of those hav
 
 The first has passed on its own seed again since [the timing shifted once more](bug-worlds-that-more-signals-flipped.md).
 
-**Tests.** `known_issue_video_stops_for_a_second_behind_that_gate` in `crates/testing/sim/tests/found`, and `far_apart_degrades_no_call_on_its_own_seed_but_seldom_one_that_began_at_the_crash` in `bound` beside it.
+**Tests.** `known_issue_video_stops_for_a_second_behind_that_gate` in `crates/testing/sim/tests/found`, and `far_apart_degrades_no_call_on_its_own_seed` in `bound` beside it.
 The second was an expected failure, and now asserts the promise on the same seed. The bug stays open: nothing was done to mend it, and no pinned seed shows it now.
