@@ -9,7 +9,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
-| [Failover](failover/README.md) | 2 | 14 | 0 | 30 |
+| [Failover](failover/README.md) | 1 | 14 | 0 | 31 |
 | [Mailbox](mailbox/README.md) | 0 | 2 | 4 | 121 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 3 | 4 | 6 | 130 |
@@ -17,7 +17,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
 | [TURN](turn/README.md) | 1 | 5 | 4 | 37 |
-| [WebRTC](webrtc/README.md) | 4 | 11 | 8 | 50 |
+| [WebRTC](webrtc/README.md) | 4 | 11 | 8 | 51 |
 
 ## Open
 
@@ -36,7 +36,6 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 - [Video waits over a second for the news of a slower link](congestion/bug-news-too-slow-for-video.md)
 - [A failover's replayed audio holds up the video of other calls](congestion/bug-replayed-audio-held-up-video.md)
 - [A dark site costs 1.4 s if the fallback site is far, and a relay there has just restarted](failover/bug-a-far-fallback-that-has-restarted.md)
-- [In one full world, a call that begins as an edge dies is slowed by the failover](failover/bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [A clock that was kept right by steps overstated ages again and again](packet-age/bug-a-clock-kept-by-steps-overstated-ages.md)
 - [By ICE on TCP, media is lost until a backlog is seen to end](packet-age/bug-ice-on-tcp-needs-to-see-a-backlog-end.md)
 - [By ICE, an admitted call of sparse senders is silent on long last miles](packet-age/bug-sparse-senders-are-silent-on-long-last-miles.md)

@@ -3,7 +3,6 @@
 ## Open
 
 - [A dark site costs 1.4 s if the fallback site is far, and a relay there has just restarted](bug-a-far-fallback-that-has-restarted.md)
-- [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 
 ## Partly mended
 
@@ -44,6 +43,7 @@
 - [A party can't resume after its edges have changed their lanes](bug-a-state-file-lacks-the-edges-ports.md)
 - [A relay found a token void before its caller had shown its voucher](bug-a-token-was-found-void-before-its-voucher.md)
 - [An overloaded transit relay silences calls whose backup is idle](bug-an-overloaded-transit-relay-silences-calls.md)
+- [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
 - [Legs on a late backup missed their link's return](bug-late-legs-missed-a-links-return.md)
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)

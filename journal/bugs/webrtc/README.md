@@ -43,6 +43,7 @@
 - [A WebRTC call that is minted while a relay restarts has no sibling for its whole life](bug-a-call-minted-in-a-restart-has-no-sibling.md)
 - [A user who has closed her tab can't rejoin an SFU with one port](bug-a-closed-tab-can-not-rejoin-an-sfu.md)
 - [A site that is cut off keeps a party whose other party is at a site with one link](bug-a-cut-off-hub-kept-its-party.md)
+- [A standby that went deaf drew a party away, and nothing drew it back](bug-a-deaf-standby-kept-a-party.md)
 - [A sidecar answered a good renewal with 422](bug-a-good-renewal-got-422.md)
 - [A sidecar's held renewal undid a later request](bug-a-held-renewal-undid-a-later-request.md)
 - [A lease that ran out for a moment stranded WebRTC parties](bug-a-lapsed-lease-stranded-webrtc-parties.md)
