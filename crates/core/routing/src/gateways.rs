@@ -16,6 +16,10 @@ const EACH_WAY: f64 = 0.4;
 const LARGE_SITE: usize = 8;
 const EACH_WAY_IF_SHARED: f64 = 0.1;
 
+/// Up to this size, a link that is wide enough to take that share of every relay has them all as gateways. Edges then
+/// send straight to each other. See journal/decisions/speed/two-relays-for-a-packet.md.
+const MESHED_SITE: usize = 16;
+
 /// The size of a crew: a group of gateways that keeps trunks only to one such group at the far end. The number of
 /// trunks then grows linearly with the link's width, and not with its square.
 const CREW: usize = FEWEST_GATEWAYS;
@@ -67,6 +71,9 @@ impl Gateways {
             .sort_by_cached_key(|relay| (links_served[usize::from(relay.index)], Reverse(relay.weight(key))));
         let relays = ranked.len();
 
+        if is_meshed(directory, site, other) {
+            return Self { width: relays, ranked, whole_site: true, in_crews: false };
+        }
         let (needed, crews) = (needed(directory, site, other, EACH_WAY), crews(directory, site, other));
         ranked.truncate(crews.map_or(with_spares(needed), |crews| crews * CREW));
         ranked.shrink_to_fit();
@@ -161,6 +168,21 @@ fn needed(directory: &Directory, site: SiteId, other: SiteId, share: f64) -> usi
     directory.capacity(site, other).0.div_ceil(each.0.max(1)) as usize
 }
 
+/// How many trunks a link may have: its share of those of the smaller site, which has so many `relays`.
+fn allowance(directory: &Directory, relays: usize) -> usize {
+    MOST_FAR_TRUNKS * relays / (directory.sites.len() - 1)
+}
+
+/// Whether every relay at either end of a link keeps a trunk to every relay at the other.
+fn is_meshed(directory: &Directory, a: SiteId, b: SiteId) -> bool {
+    let [at_a, at_b] = [a, b].map(|site| directory.sites.get(&site).map_or(0, |it| it.relays.len()));
+    let is_wanted = |relays, site, other| {
+        relays <= SMALL_SITE
+            || relays <= MESHED_SITE && relays <= needed(directory, site, other, EACH_WAY_IF_SHARED)
+    };
+    at_a * at_b <= allowance(directory, at_a.min(at_b)) && is_wanted(at_a, a, b) && is_wanted(at_b, b, a)
+}
+
 /// How many crews a link has at each end, if it has crews. It has them if its relays serve many links, or if it would
 /// otherwise take more than its share of the smaller site's trunks.
 fn crews(directory: &Directory, a: SiteId, b: SiteId) -> Option<usize> {
@@ -172,7 +194,7 @@ fn crews(directory: &Directory, a: SiteId, b: SiteId) -> Option<usize> {
     let is_spread = (LARGE_SITE..relays_enough(directory)).contains(&relays) && wish > SMALL_SITE.max(need);
     let width = if is_spread { wish } else { with_spares(need) };
 
-    let allowance = MOST_FAR_TRUNKS * relays / (directory.sites.len() - 1);
+    let allowance = allowance(directory, relays);
     if !is_spread && with_spares(need_a).min(sizes[0]) * with_spares(need_b).min(sizes[1]) <= allowance {
         return None;
     }

@@ -76,13 +76,19 @@ impl Link {
 
     /// The far gateway for a packet. In a small site it is the packet's destination relay, which saves a hop. If that
     /// is a caller's edge and is unhealthy, the packet goes to the standby, and is readdressed unless it is pinned.
+    /// In a large site it is the caller's edge too, if that is a healthy gateway which this relay faces.
     pub fn far_gateway(&mut self, packet: &mut Packet, braid: bool) -> RelayId {
         let Choice { far, sound, partner, is_braided, round_robin, .. } = &mut self.choice;
         let place = partner.unwrap_or(packet.flow() as usize);
         let is_media = packet.header.kind.is_media();
-        let addressee = (self.far.whole_site && packet.header.path.sites().len() == 2)
-            .then(|| addressee(&mut packet.header, sound))
-            .flatten();
+        let addressee = match packet.header.to {
+            _ if packet.header.path.sites().len() != 2 => None,
+            _ if self.far.whole_site => addressee(&mut packet.header, sound),
+            Address::Caller(_, location) => {
+                Some(location.edge).filter(|it| far.contains(it) && sound.contains(it))
+            }
+            _ => None,
+        };
         let second_strand = braid && *is_braided && is_media && is_on_second_strand(packet);
         if is_media
             && (addressee.is_none() || second_strand)
