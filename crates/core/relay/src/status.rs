@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use routing::{Refused, ReservationRequest, Shortage, Trip};
-use wire::{CallId, Instant, Route, SiteId, Span, TrafficClass, VideoRate};
+use wire::{CallId, Instant, RelayId, Route, SiteId, Span, TrafficClass, VideoRate};
 
 use crate::{CallStatus, Census, Counters, Hop, Relay, Status, TrunkStatus};
 use forward::hop;
+use forward::load::LoadReport;
 use forward::observe::health_name;
 use forward::parts::Parts;
 use forward::view::View;
@@ -55,6 +56,14 @@ impl Relay {
                 || !topology.has_link(from, to)
         };
         self.now >= self.awaits_links_until || sites().all(|from| sites().all(|to| is_known(from, to)))
+    }
+
+    /// The relays of its site, itself included, on which no new call should be placed because of their load.
+    pub fn hot_spots(&self, now: Instant) -> Vec<RelayId> {
+        let Parts { view, neighbours, load, .. } = &self.parts;
+        let working = neighbours.siblings.iter().filter(|&&it| neighbours.tier(now, it).answers());
+        let siblings = working.map(|&it| (it, neighbours.load_of(now, it)));
+        LoadReport::hot_spots(siblings.chain([(view.me, load.own)]).collect())
     }
 
     /// Its state in general.

@@ -51,9 +51,8 @@ impl Gateways {
         if !directory.has_link(site, other) {
             return Self::default();
         }
-        let relays = directory.sites.get(&site).map_or(0, |site| site.relays.len());
         let mut links_served = [0; 1 << u8::BITS];
-        if relays >= relays_enough(directory) {
+        if !Self::are_shared(directory, site) {
             for &earlier in directory.sites.keys().filter(|&&earlier| earlier < other && earlier != site) {
                 if directory.has_link(site, earlier) {
                     let gateways = Self::avoiding(directory, site, earlier, &links_served);
@@ -138,6 +137,11 @@ impl Gateways {
         relays <= CREW
             || relays <= SMALL_SITE && relays_enough(directory) <= MOST_FAR_TRUNKS
             || others.all(|&other| Self::of(directory, site, other).whole_site)
+    }
+
+    /// Whether `site` has too few relays to give each link its own gateways.
+    pub(crate) fn are_shared(directory: &Directory, site: SiteId) -> bool {
+        directory.relays_at(site).count() < relays_enough(directory)
     }
 
     /// Whether they are a single crew, so that one must carry all if the other fails.

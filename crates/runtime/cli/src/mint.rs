@@ -70,6 +70,7 @@ impl Args {
             turn,
             out_of_service: Default::default(),
             without_floating: Default::default(),
+            hot_spots: Default::default(),
         };
         let credentials = mint.call(&order, minter::unix_time())?;
         self.new_call.write(&credentials)?;

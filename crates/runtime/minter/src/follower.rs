@@ -135,7 +135,12 @@ impl Follower {
         });
         let without_floating =
             listing.admin.iter().filter(|it| self.health.lacks_floating(it.1)).map(|it| *it.0).collect();
-        Ok(Mint { listing, issuer, ice_key: Some(self.keys.ice), turn, out_of_service, without_floating })
+        let hot_at = |&site| {
+            let urls = directory.relays_at(site).filter_map(|it| listing.admin.get(&it));
+            Some((site, self.health.hot_at_site(urls)?))
+        };
+        let (hot_spots, ice_key) = (directory.sites.keys().filter_map(hot_at).collect(), Some(self.keys.ice));
+        Ok(Mint { listing, issuer, ice_key, turn, out_of_service, without_floating, hot_spots })
     }
 
     /// Looks at the file and asks some relays. Whatever has a problem stays as it was.

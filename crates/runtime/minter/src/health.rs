@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use daemon::admin::{FLOATING_HEADER, TURN_HEADER};
+use daemon::admin::{FLOATING_HEADER, HOT_HEADER, TURN_HEADER};
 use ureq::{Agent, Error};
 
 /// How many relays are asked in one round, whatever the size of the fleet.
@@ -29,6 +29,8 @@ pub struct Reading {
     has_turn: Option<bool>,
     /// Whether its floating addresses are served, if it said.
     has_floating: Option<bool>,
+    /// The numbers of its site's hot spots, if it said.
+    hot: Option<Vec<u8>>,
 }
 
 pub struct Health {
@@ -39,6 +41,9 @@ pub struct Health {
     without_turn: BTreeSet<String>,
     /// And those that have no floating address, or one that nobody serves.
     without_floating: BTreeSet<String>,
+    /// The hot spots that each named when it was last asked, and how many answers had come before that one.
+    hot: BTreeMap<String, (u64, Vec<u8>)>,
+    answers: u64,
     /// Those whose answers are awaited.
     asked: BTreeSet<String>,
     /// Those that have yet to be asked in this pass over the fleet.
@@ -53,6 +58,8 @@ impl Health {
             states: BTreeMap::new(),
             without_turn: BTreeSet::new(),
             without_floating: BTreeSet::new(),
+            hot: BTreeMap::new(),
+            answers: 0,
             asked: BTreeSet::new(),
             waiting: Vec::new(),
         }
@@ -63,6 +70,11 @@ impl Health {
         let is_visible = relays.iter().any(|(_, url)| self.has_heard(url));
         let is_down = |url| is_visible && self.states.get(url).is_some_and(|&it| it != State::Ready);
         relays.iter().filter_map(|&(relay, url)| is_down(url).then_some(relay)).collect()
+    }
+
+    /// The hot spots of the site whose relays have these `urls`, as the latest of them to answer saw it.
+    pub fn hot_at_site<'a>(&self, urls: impl Iterator<Item = &'a String>) -> Option<Vec<u8>> {
+        urls.filter_map(|url| self.hot.get(url)).max().map(|(_, hot)| hot.clone())
     }
 
     pub fn lacks_turn(&self, url: &str) -> bool {
@@ -90,6 +102,7 @@ impl Health {
             self.states.retain(|url, _| listed.contains(url) || seeds.contains(url));
             self.without_turn.retain(|url| self.states.contains_key(url));
             self.without_floating.retain(|url| self.states.contains_key(url));
+            self.hot.retain(|url, _| self.states.contains_key(url));
             self.waiting = shuffled(listed);
         }
         let next = self.waiting.drain(self.waiting.len().saturating_sub(PER_ROUND)..);
@@ -103,7 +116,10 @@ impl Health {
     }
 
     /// Notes what was told.
-    pub fn note(&mut self, url: &str, Reading { state, has_turn, has_floating }: Reading) {
+    pub fn note(&mut self, url: &str, Reading { state, has_turn, has_floating, hot }: Reading) {
+        self.answers += 1;
+        self.hot.remove(url);
+        self.hot.extend(hot.map(|hot| (url.into(), (self.answers, hot))));
         for (has_it, without) in
             [(has_turn, &mut self.without_turn), (has_floating, &mut self.without_floating)]
         {
@@ -132,8 +148,11 @@ fn ask(agent: &Agent, url: &str) -> Reading {
         Err(Error::Io(error)) if error.kind() == ErrorKind::ConnectionRefused => State::Down,
         Err(_) => State::Unheard,
     };
-    let is_on = |header| Some(answer.as_ref().ok()?.headers().get(header)? == "on");
-    Reading { state, has_turn: is_on(TURN_HEADER), has_floating: is_on(FLOATING_HEADER) }
+    let header = |name| answer.as_ref().ok()?.headers().get(name)?.to_str().ok();
+    let is_on = |name| Some(header(name)? == "on");
+    let hot =
+        header(HOT_HEADER).and_then(|list| list.split_terminator(',').map(|it| it.parse().ok()).collect());
+    Reading { state, has_turn: is_on(TURN_HEADER), has_floating: is_on(FLOATING_HEADER), hot }
 }
 
 fn shuffled(urls: impl IntoIterator<Item = String>) -> Vec<String> {
@@ -145,6 +164,20 @@ fn shuffled(urls: impl IntoIterator<Item = String>) -> Vec<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_sites_hot_spots_are_those_of_its_latest_answer_that_names_any() {
+        let (mut health, urls) = (Health::new(), ["a", "b"].map(String::from));
+        let mut after = |url, hot: Option<&[u8]>| {
+            let hot = hot.map(Vec::from);
+            health.note(url, Reading { state: State::Ready, has_turn: None, has_floating: None, hot });
+            health.hot_at_site(urls.iter())
+        };
+        assert_eq!(after("elsewhere", Some(&[1])), None);
+        assert_eq!(after("b", Some(&[2])), Some(vec![2]));
+        assert_eq!(after("a", Some(&[])), Some(vec![]));
+        assert_eq!(after("a", None), Some(vec![2]));
+    }
 
     #[test]
     fn a_relay_that_was_never_heard_is_down_only_if_another_at_its_site_was_heard() {

@@ -1,10 +1,11 @@
 //! Chooses a call's name, homes and relays, and signs its credentials.
 
 use std::cmp::min_by_key;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use daemon::{Listing, Problem, secrets};
+use routing::Placement;
 use turn::Terms;
 use wire::{
     CallId, Claims, Credential, Deadline, EDGES_AT_HOME, EdgeHint, IceKey, IceServer, Invitation, Issuer,
@@ -34,6 +35,8 @@ pub struct Mint {
     pub out_of_service: BTreeSet<RelayId>,
     /// The relays whose floating addresses nobody serves. Clients are given their own.
     pub without_floating: BTreeSet<RelayId>,
+    /// The numbers of the relays that are full or much busier than the rest, for each site whose load is known.
+    pub hot_spots: BTreeMap<SiteId, Vec<u8>>,
 }
 
 /// A call to be minted. Each pair is for parties A and B.
@@ -58,8 +61,11 @@ impl Mint {
     /// The credentials of a new call, at the time `now` in seconds since 1970.
     pub fn call(&self, order: &Order, now: u64) -> Result<[Credential; 2], Problem> {
         let Order { sites, video, pages, deadline, .. } = *order;
-        let (call, secret) =
-            order.name.clone().map_or_else(|| self.draw_name(&sites), |name| (name, secrets::random()));
+        let draw = || {
+            let (name, secret) = self.draw_name(&sites);
+            (self.placed(name, sites), secret)
+        };
+        let (call, secret) = order.name.clone().map_or_else(draw, |name| (name, secrets::random()));
         let homes = sites.map(|site| self.home(site, CallId::named(&call)));
         let expires = now + u64::from(order.valid_s);
         let invitation = Invitation { call, video, homes, since: now, expires, secret };
@@ -166,6 +172,18 @@ impl Mint {
             .1
     }
 
+    /// `name`, or a variant of it that gives the parties at `sites` [better edges](Placement). A full edge refuses a call, so
+    /// calls are gathered on gateways only while the load of both sites is known.
+    fn placed(&self, name: String, sites: [SiteId; 2]) -> String {
+        if !sites.iter().all(|it| self.hot_spots.contains_key(it)) {
+            return name;
+        }
+        let shunned = |it: RelayId| !self.is_in_service(&it) || self.hot_spots[&it.site].contains(&it.index);
+        let has_relays = |call| sites.iter().all(|&site| self.shortfall(site, call) == 0);
+        let number = Placement::new(&self.listing.directory, sites, shunned).search(&name, has_relays);
+        Placement::variant(&name, number)
+    }
+
     /// How many more of the needed relays a party could have at `home`, if its call were not `call`.
     fn shortfall(&self, home: SiteId, call: CallId) -> usize {
         let [first, last] = [0, u8::MAX].map(|index| RelayId { site: home, index });
@@ -204,9 +222,15 @@ mod tests {
             listing: Listing { directory, admin: Default::default() }.into(),
             issuer: Issuer::new(&Secret([2; 32])),
             without_floating: BTreeSet::new(),
+            hot_spots: BTreeMap::new(),
             ice_key: None,
             turn: None,
         };
+        let credentials = many_calls(&mint);
+        (mint, credentials)
+    }
+
+    fn many_calls(mint: &Mint) -> Vec<Credential> {
         let order = Order {
             name: None,
             sites: [SiteId(0), SiteId(1)],
@@ -216,8 +240,24 @@ mod tests {
             deadline: Deadline::USUAL,
             valid_s: 60,
         };
-        let credentials = (0..200).flat_map(|_| mint.call(&order, 0).unwrap()).collect();
-        (mint, credentials)
+        (0..200).flat_map(|_| mint.call(&order, 0).unwrap()).collect()
+    }
+
+    #[test]
+    fn parties_are_put_on_their_links_cool_gateways_once_the_load_of_both_sites_is_known() {
+        let (mut mint, unplaced) = calls_in_sites_of(7, |_| false);
+        let edges = |calls: &[Credential]| BTreeSet::from_iter(calls.iter().map(|it| it.edges[0].id));
+        let [a, b] = [(0, 1), (1, 0)]
+            .map(|(a, b)| routing::Gateways::of(&mint.listing.directory, SiteId(a), SiteId(b)).ranked);
+        mint.hot_spots.insert(SiteId(0), vec![a[0].index]);
+        assert_eq!([edges(&unplaced).len(), edges(&many_calls(&mint)).len()], [14, 14]);
+
+        mint.hot_spots.insert(SiteId(1), Vec::new());
+        let placed = many_calls(&mint);
+        assert_eq!(edges(&placed), [a[1], b[1]].into());
+        for Credential { call, secret, .. } in placed {
+            assert!(!names::is_of_another(&call, &secret) && names::is_of_another(&call, &Secret([0; 32])));
+        }
     }
 
     #[test]

@@ -14,7 +14,9 @@ pub fn of_secret(secret: &Secret) -> String {
 
 /// Whether `name` was derived from another secret. Nothing is known of a name that an app chose.
 pub fn is_of_another(name: &str, secret: &Secret) -> bool {
-    name.get(..DIGITS).is_some_and(|digits| with_checksum(digits) == name) && of_secret(secret) != name
+    // Placement may have added to it.
+    name.get(..DIGITS).is_some_and(|digits| name.starts_with(&with_checksum(digits)))
+        && !name.starts_with(&of_secret(secret))
 }
 
 /// The checksum tells these names from those that apps choose.

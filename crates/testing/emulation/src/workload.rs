@@ -1,10 +1,12 @@
 //! The workload: who calls whom, and when.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::sync::Arc;
 
+use routing::Placement;
 use scenario::{Client, Group, Scenario, World};
-use wire::{CallId, Deadline, Instant, Party, SiteId, Span, VideoRate};
+use wire::{CallId, Deadline, Directory, Instant, Party, RelayId, SiteId, Span, VideoRate};
 
 use crate::{Dice, Use};
 
@@ -18,6 +20,8 @@ pub struct Call {
     pub number: u32,
     /// Its own number, or that of the call whose name it has [taken over](Workload::replace).
     pub named_after: u32,
+    /// Which [variant](Placement::variant) of that name it has.
+    pub variant: u16,
     /// The index of its group.
     pub group: usize,
     /// The video that each party sends at its full rate.
@@ -45,7 +49,7 @@ pub struct Call {
 impl Call {
     /// The name under which its credentials are minted.
     pub fn name(&self) -> String {
-        format!("call-{}-{:016x}", self.named_after, self.seed)
+        Placement::variant(&format!("call-{}-{:016x}", self.named_after, self.seed), self.variant)
     }
 
     /// The name by which the app knows one of its parties.
@@ -94,6 +98,10 @@ pub struct Workload {
     /// Calls to be placed again, in the order in which they join.
     replacements: VecDeque<Call>,
     next_number: u32,
+    /// The fleet in which calls are placed on gateways, for the groups that ask for it.
+    directory: Option<Arc<Directory>>,
+    /// The relays that those calls avoid.
+    pub shunned: BTreeSet<RelayId>,
 }
 
 impl Workload {
@@ -115,7 +123,19 @@ impl Workload {
             placed: BTreeMap::new(),
             replacements: VecDeque::new(),
             next_number: 0,
+            directory: None,
+            shunned: BTreeSet::new(),
         }
+    }
+
+    /// This workload in a fleet with that `directory`. Without one no call is placed on gateways.
+    pub fn in_fleet(self, directory: Arc<Directory>) -> Self {
+        Self { directory: self.groups.iter().any(|it| it.0.on_gateways).then_some(directory), ..self }
+    }
+
+    /// Whether it has any use for [`Self::shunned`].
+    pub fn places_on_gateways(&self) -> bool {
+        self.directory.is_some()
     }
 
     /// The next call that joins before `until`.
@@ -131,9 +151,10 @@ impl Workload {
         let (group, dice) = &mut self.groups[index];
         let video = if dice.chance(group.video_share) { group.video_rate } else { VideoRate::NONE };
         let homes = group.draw_sites(&self.world, [dice.fraction(), dice.fraction()]);
-        let call = Call {
+        let mut call = Call {
             number: self.next_number,
             named_after: self.next_number,
+            variant: 0,
             group: index,
             client: group.client,
             video,
@@ -146,6 +167,10 @@ impl Workload {
             control_per_s: if group.client == Client::Library { group.control_per_s } else { 0.0 },
             seed: dice.bits(),
         };
+        if let Some(directory) = self.directory.as_ref().filter(|_| group.on_gateways) {
+            let placement = Placement::new(directory, call.guessed_homes, |it| self.shunned.contains(&it));
+            call.variant = placement.search(&call.name(), |_| true);
+        }
         Some(self.enrol(call))
     }
 

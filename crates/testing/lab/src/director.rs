@@ -59,7 +59,10 @@ impl Director {
         let script = Script::new(scenario, &emulation::policy(scenario)?, zero);
         let loadgens =
             LoadGenerators::start(&world, &script, audience).context("starting the load generator")?;
-        let (faults, workload) = (Faults::new(scenario, zero), Workload::new(scenario, zero));
+        let (faults, workload) = (
+            Faults::new(scenario, zero),
+            Workload::new(scenario, zero).in_fleet(world.fleet.directory.clone()),
+        );
         let mut copies: Vec<_> = copies.collect();
         copies.sort_unstable_by(|a, b| b.cmp(a));
         let placed = matches!(audience, Audience::Records).then(Vec::new);

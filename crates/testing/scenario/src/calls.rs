@@ -31,6 +31,9 @@ pub struct Group {
     pub access: [ProfileId; 2],
     /// The homes that their credentials name, wherever they really are.
     pub guessed_homes: [Option<SiteId>; 2],
+    /// Whether their names are drawn as the minting service draws them, to make their edges gateways.
+    #[serde(default)]
+    pub on_gateways: bool,
     /// What both parties run.
     pub client: Client,
     /// What they reach their TURN servers by.
@@ -122,6 +125,7 @@ impl Group {
                 guess(&file.guessed_from, "guessed_from")?,
                 guess(&file.guessed_to, "guessed_to")?,
             ],
+            on_gateways: file.on_gateways.unwrap_or(false),
             client: file.client.unwrap_or_default(),
             transport: file.transport.unwrap_or_default(),
             video_rate: video_rate(file.video_mbps, &key.at("video_mbps"))?,

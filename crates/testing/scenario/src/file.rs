@@ -132,6 +132,7 @@ pub struct Calls {
     pub far_access: Option<String>,
     pub guessed_from: Option<String>,
     pub guessed_to: Option<String>,
+    pub on_gateways: Option<bool>,
 }
 
 /// `[[fault]]`.

@@ -16,6 +16,9 @@ use crate::world::World;
 /// All islands stop this often, so that new calls can be placed. A call that ends is replaced at the next stop.
 const STRETCH: Span = Span::from_millis(100);
 
+/// How often the minting service hears from a site.
+const MINTERS_ROUND: Span = Span::from_secs(1);
+
 /// Relays are ready within seconds of a cold start. After this long they never will be.
 const LONGEST_START: Span = Span::from_secs(60);
 
@@ -137,7 +140,11 @@ impl<'a> Simulation<'a> {
         run.modelled.extend(scenario.has_turn().then(|| BY_TURN.to_owned()));
         run.invalid
             .extend(unready.map(|relay| format!("{} never became ready", scenario.world.relay_name(relay))));
-        let (workload, faults) = (Workload::new(scenario, zero), Faults::new(scenario, zero));
+        let workload = Workload::new(scenario, zero).in_fleet(world.directory.clone());
+        if workload.places_on_gateways() && !sample.is_all() {
+            run.invalid.push("modelled calls can't be placed on gateways".into());
+        }
+        let faults = Faults::new(scenario, zero);
         Self {
             world,
             run,
@@ -180,6 +187,9 @@ impl<'a> Simulation<'a> {
         let until = (now + STRETCH).min(self.faults.deadline()).min(end + COLLECTION);
         if !self.sample.is_all() {
             self.recruit(now);
+        }
+        if self.workload.places_on_gateways() && now.0 / MINTERS_ROUND.0 != until.0 / MINTERS_ROUND.0 {
+            self.workload.shunned = self.world.hot_spots();
         }
         while let Some(call) = self.workload.next_call(until) {
             if self.sample.takes(&call) {

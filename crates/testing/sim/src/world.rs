@@ -45,6 +45,8 @@ impl Island for Part {
 pub struct World {
     engine: Engine<Part>,
     layout: Arc<Layout>,
+    /// The one that it began with.
+    pub(crate) directory: Arc<wire::Directory>,
 }
 
 impl World {
@@ -83,7 +85,8 @@ impl World {
                 (0..layout.loadgens(site).len()).map(|number| Part::LoadGenerator(Box::new(loadgen(number)))),
             );
         }
-        Self { engine: Engine::new(parts, &layout.ferries(scenario), threads, share_work), layout }
+        let engine = Engine::new(parts, &layout.ferries(scenario), threads, share_work);
+        Self { engine, layout, directory: fleet.directory.clone() }
     }
 
     /// The observer's clock.
@@ -142,6 +145,15 @@ impl World {
             let id = machine.id;
             machine.running_lanes(now).map(move |(relay, reading)| (id, relay, reading))
         })
+    }
+
+    /// The hot spots of every site, as one of its relays that is ready would tell the minting service.
+    pub(crate) fn hot_spots(&mut self) -> std::collections::BTreeSet<RelayId> {
+        let mut by_site = std::collections::BTreeMap::new();
+        for (id, relay, now) in self.running().filter(|(_, relay, _)| relay.is_ready()) {
+            by_site.entry(id.site).or_insert_with(|| relay.hot_spots(now));
+        }
+        by_site.into_values().flatten().collect()
     }
 
     /// Has both parties of `call` join when it says.

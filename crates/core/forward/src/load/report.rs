@@ -9,6 +9,9 @@ const BUSY: f64 = 0.5;
 /// From this load a relay can't afford to pass on the second strands of braids.
 const NEARLY_FULL: f64 = 0.9;
 
+/// A relay is a hot spot if its load is this much above its site's mean.
+const HOT: f64 = 0.1;
+
 /// A report is repeated this often. One repeat may be lost.
 pub const REPEAT: Span = Span::from_secs(1);
 
@@ -42,6 +45,13 @@ impl LoadReport {
         if other.load > self.load { other } else { self }
     }
 
+    /// Which of a site's relays should get no new callers: those that are full, or much busier than the rest.
+    pub fn hot_spots<T>(site: Vec<(T, Self)>) -> Vec<T> {
+        let mean = site.iter().map(|(_, it)| it.load.max(BUSY)).sum::<f64>() / site.len() as f64;
+        let is_hot = |(_, it): &(T, Self)| it.is_full() || it.load > mean + HOT;
+        site.into_iter().filter(is_hot).map(|(relay, _)| relay).collect()
+    }
+
     pub fn is_busy(self) -> bool {
         self.load >= BUSY
     }
@@ -53,4 +63,16 @@ impl LoadReport {
     pub fn is_full(self) -> bool {
         self.load >= 1.0
     }
+}
+
+#[test]
+fn a_hot_spot_is_full_or_well_above_its_site_and_over_half_full() {
+    let hot = |loads: &[f64]| {
+        let reports = loads.iter().map(|&load| LoadReport { load, ..LoadReport::default() });
+        LoadReport::hot_spots(reports.enumerate().collect())
+    };
+    assert_eq!(hot(&[0.55, 0.0, 0.0, 0.0]), [0; 0]);
+    assert_eq!(hot(&[0.0, 0.7, 0.0, 0.0]), [1]);
+    assert_eq!(hot(&[0.85, 0.95, 0.9, 0.8]), [0; 0]);
+    assert_eq!(hot(&[0.95, 0.95, 1.0, 0.95]), [2]);
 }

@@ -30,6 +30,9 @@ pub struct Args {
     /// Take it that the relays admit so many calls, instead of finding out. A quarter more are offered
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     calls: Option<u32>,
+    /// Set the relays' `policy.most_busy`, for a row whose callers would otherwise need more cores than there are
+    #[arg(long, value_name = "SHARE")]
+    most_busy: Option<f64>,
     /// Run this `meshline` program as the relays only
     #[arg(long, value_name = "PROGRAM")]
     relays: Option<PathBuf>,
@@ -62,6 +65,7 @@ impl Args {
             cores: lab::usable_cores()?,
             side_by_side: self.parallel,
             limit: self.calls,
+            most_busy: self.most_busy,
             seeds: self.seed.into()..u64::from(self.seed) + u64::from(self.runs),
         };
         println!("{}", Figures::HEADING);

@@ -21,6 +21,6 @@ pub use metrics::Page as MetricsPage;
 pub(crate) use publication::MOST_BYTES as LONGEST_DIRECTORY;
 pub use report::*;
 pub(crate) use server::serve_relay;
-pub use server::{FLOATING_HEADER, TURN_HEADER};
+pub use server::{FLOATING_HEADER, HOT_HEADER, TURN_HEADER};
 pub(crate) use tls::client_settings;
 pub use tls::{certificate_of, tls_by_token};

@@ -72,7 +72,7 @@ fn router(node: Arc<Node>) -> Router {
         .route("/v1/directory/overruled", get(voting::overruled))
         .route("/v1/directory/vote", post(voting::vote).layer(DefaultBodyLimit::max(voting::MOST_BYTES)))
         .layer(middleware::from_fn_with_state(node.clone(), check_host))
-        // These two need no token: they reveal nothing, and load balancers send none.
+        // These two need no token: they reveal next to nothing, and load balancers send none.
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
         .with_state(node)
@@ -105,19 +105,24 @@ pub const TURN_HEADER: &str = "meshline-turn";
 /// The one in which it says whether the relay has floating addresses, and each of them has a holder.
 pub const FLOATING_HEADER: &str = "meshline-floating";
 
+/// The one in which a relay that is ready lists its site's hot spots by their numbers, as `3,17`. It may be empty.
+pub const HOT_HEADER: &str = "meshline-hot";
+
 async fn readiness(State(node): Shared) -> impl IntoResponse {
     let word = |is_on| if is_on { "on" } else { "off" };
     let headers =
         [(TURN_HEADER, word(node.turn.is_some())), (FLOATING_HEADER, word(node.floats.are_served()))];
-    (headers, is_ready(&node).await)
+    (headers, hot_spots_if_ready(&node).await.map(|hot| ([(HOT_HEADER, hot)], "ready\n")))
 }
 
-async fn is_ready(node: &Node) -> Answer<&'static str> {
-    let lanes = promptly(node.lanes.ask(|lane, _| lane.relay.is_ready())).await?;
-    if node.is_stopping() || lanes.contains(&false) {
+async fn hot_spots_if_ready(node: &Node) -> Answer<String> {
+    let ask = node.lanes.ask(|lane, now| lane.relay.is_ready().then(|| lane.relay.hot_spots(now)));
+    let lanes: Option<Vec<_>> = promptly(ask).await?.into_iter().collect();
+    // Calls are spread evenly over lanes, and the first has the most other work.
+    let Some(hot) = lanes.and_then(|it| it.into_iter().next()).filter(|_| !node.is_stopping()) else {
         return Err((StatusCode::SERVICE_UNAVAILABLE, "starting, cut off or draining\n".into()));
-    }
-    Ok("ready\n")
+    };
+    Ok(Vec::from_iter(hot.iter().map(|it| it.index.to_string())).join(","))
 }
 
 async fn status(State(node): Shared) -> Answer<Json<Report>> {
