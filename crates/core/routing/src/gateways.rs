@@ -24,9 +24,6 @@ const MESHED_SITE: usize = 16;
 /// trunks then grows linearly with the link's width, and not with its square.
 const CREW: usize = FEWEST_GATEWAYS;
 
-/// TRIAL: no mesh; wide links have crews in any fleet, and calls are placed on them.
-static CREWS_ONLY: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("MESHLINE_CREWS").is_ok());
-
 /// The flow hash that picks a gateway at `site` for packets with this `key`, such as one call's, as in ECMP.
 pub fn flow(key: u64, site: SiteId) -> u64 {
     mix(key, site.0.into()) >> 32
@@ -73,7 +70,7 @@ impl Gateways {
             .sort_by_cached_key(|relay| (links_served[usize::from(relay.index)], Reverse(relay.weight(key))));
         let relays = ranked.len();
 
-        if !*CREWS_ONLY && is_meshed(directory, site, other) {
+        if is_meshed(directory, site, other) {
             return Self { width: relays, ranked, whole_site: true, in_crews: false };
         }
         let (needed, crews) = (needed(directory, site, other, EACH_WAY), crews(directory, site, other));
@@ -144,7 +141,7 @@ impl Gateways {
 
     /// Whether `site` has too few relays to give each link its own gateways.
     pub(crate) fn are_shared(directory: &Directory, site: SiteId) -> bool {
-        *CREWS_ONLY || directory.relays_at(site).count() < relays_enough(directory)
+        directory.relays_at(site).count() < relays_enough(directory)
     }
 
     /// Whether they are a single crew, so that one must carry all if the other fails.
@@ -198,7 +195,7 @@ fn crews(directory: &Directory, a: SiteId, b: SiteId) -> Option<usize> {
         (sizes[0].min(sizes[1]), |share| [(a, b), (b, a)].map(|(a, b)| needed(directory, a, b, share)));
     let ([need_a, need_b], [wish_a, wish_b]) = (needs(EACH_WAY), needs(EACH_WAY_IF_SHARED));
     let (need, wish) = (need_a.max(need_b), wish_a.max(wish_b).min(relays / CREW * CREW));
-    let is_spread = (*CREWS_ONLY || (LARGE_SITE..relays_enough(directory)).contains(&relays)) && wish > SMALL_SITE.max(need);
+    let is_spread = (LARGE_SITE..relays_enough(directory)).contains(&relays) && wish > SMALL_SITE.max(need);
     let width = if is_spread { wish } else { with_spares(need) };
 
     let allowance = allowance(directory, relays);

@@ -125,7 +125,7 @@ impl Group {
                 guess(&file.guessed_from, "guessed_from")?,
                 guess(&file.guessed_to, "guessed_to")?,
             ],
-            on_gateways: file.on_gateways.unwrap_or(std::env::var("MESHLINE_PLACE").is_ok()),
+            on_gateways: file.on_gateways.unwrap_or(false),
             client: file.client.unwrap_or_default(),
             transport: file.transport.unwrap_or_default(),
             video_rate: video_rate(file.video_mbps, &key.at("video_mbps"))?,
