@@ -144,6 +144,11 @@ impl Gateways {
         directory.relays_at(site).count() < relays_enough(directory)
     }
 
+    /// Whether they are all the relays of a site that is not small.
+    pub(crate) fn is_large_mesh(&self) -> bool {
+        self.whole_site && self.width > SMALL_SITE
+    }
+
     /// Whether they are a single crew, so that one must carry all if the other fails.
     pub(crate) fn is_one_crew(&self) -> bool {
         self.ranked.len() == CREW && !self.whole_site
@@ -237,10 +242,31 @@ mod tests {
     }
 
     #[test]
+    fn a_wide_link_between_sites_of_up_to_16_is_a_mesh_while_its_trunks_are_affordable() {
+        let is_mesh = |sites, relays: [u8; 2], link_mbps| {
+            let mut directory =
+                Directory { links: [].into(), link_rate: Rate::from_mbps(link_mbps), ..world(sites) };
+            for (id, site) in directory.sites.iter_mut() {
+                site.relays.split_off(&relays[usize::from(id.0 > 0)]);
+            }
+            [(0, 1), (1, 0)].iter().all(|&(a, b)| Gateways::of(&directory, SiteId(a), SiteId(b)).whole_site)
+        };
+        assert!(is_mesh(17, [8, 8], 20e3) && is_mesh(9, [16, 16], 40e3) && is_mesh(2, [3, 12], 30e3));
+        assert!(!is_mesh(18, [8, 8], 20e3) && !is_mesh(2, [8, 8], 17e3) && !is_mesh(2, [17, 17], 50e3));
+    }
+
+    #[test]
     fn trunks_are_bounded_whatever_the_number_and_size_of_the_sites_and_the_width_of_the_links() {
-        for (sites, own, others) in
-            [(128, 2, 2), (140, 7, 7), (140, 3, 60), (140, 60, 60), (255, 4, 4), (255, 9, 9)]
-        {
+        for (sites, own, others) in [
+            (128, 2, 2),
+            (140, 7, 7),
+            (140, 3, 60),
+            (140, 60, 60),
+            (255, 4, 4),
+            (255, 9, 9),
+            (17, 8, 8),
+            (9, 16, 16),
+        ] {
             for link_mbps in [1e3, 25e3, 1e7] {
                 let mut directory =
                     Directory { links: [].into(), link_rate: Rate::from_mbps(link_mbps), ..world(sites) };

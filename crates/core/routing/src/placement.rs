@@ -31,8 +31,13 @@ impl Placement {
         // An edge's work is more than a gateway's. Where few relays are gateways, the others should keep it.
         let draws_callers =
             |it: &Gateways, site| !it.whole_site && it.width > 0 && Gateways::are_shared(directory, site);
+        // In a mesh any two edges face each other, but a few full trunks cost less than many thin ones.
+        let is_even_mesh = a.is_large_mesh() && b.is_large_mesh() && a.width == b.width;
         let in_use = |it: &Gateways| Vec::from_iter(it.in_use());
-        let (wanted, is_paired) = match (draws_callers(&a, homes[0]), draws_callers(&b, homes[1])) {
+        let (wanted, is_paired) = match (
+            is_even_mesh || draws_callers(&a, homes[0]),
+            is_even_mesh || draws_callers(&b, homes[1]),
+        ) {
             (true, true) => {
                 let (a, b) = (in_use(&a), in_use(&b));
                 // Each gateway sends its transit to the far one of the same rank, so that trunk is the fullest.
@@ -123,8 +128,8 @@ mod tests {
 
     #[test]
     fn calls_spread_evenly_over_the_pairs_of_gateways_that_face_each_other() {
-        for (relays, link_mbps, pairs) in [(60, 34e3, 14), (8, 34e3, 2)] {
-            let directory = fleet(140 / (1 + u8::from(relays == 60)), |_| relays, link_mbps);
+        for (sites, relays, pairs) in [(70, 60, 14), (140, 8, 2), (2, 8, 8)] {
+            let directory = fleet(sites, |_| relays, 34e3);
             let ([a, b], edges) = (gateways(&directory), edges(&directory, |_| false));
             assert_eq!((a.len(), edges.len()), (pairs, pairs));
             let is_even = |(a, b)| edges[&[a, b]] as usize * pairs > 280 / 3;
@@ -156,7 +161,7 @@ mod tests {
         };
         let large = fleet(40, |_| 60, 34e3);
         assert!(
-            unchanged(&fleet(10, |_| 8, 25e3), HOMES, false)
+            unchanged(&fleet(10, |_| 4, 25e3), HOMES, false)
                 && unchanged(&fleet(3, |_| 60, 25e3), HOMES, false)
         );
         assert!(unchanged(&large, [SiteId(0); 2], false) && unchanged(&large, HOMES, true));

@@ -8,7 +8,7 @@ use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-A row is named WORLD-TROUBLE[-webrtc|-turn|-turn-tcp][-video], such as two-crash or three-pause-webrtc-video.
+A row is named WORLD-TROUBLE[-webrtc|-turn|-turn-tcp][-video][-floating][-placed], such as two-crash or three-pause-webrtc-video.
   worlds:   one, two, three, eight, eights, sixty, lanes, lone, link, gateway, neighbour, sites
   troubles: crash, isolate, hiccup, pause, cut, theft, overload, double, dark, restart, surge, steady
 The exit status is 1 if a row missed its aim, and 2 if one was invalid or not at peak, or a named one lacked cores.")]
@@ -30,9 +30,6 @@ pub struct Args {
     /// Take it that the relays admit so many calls, instead of finding out. A quarter more are offered
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     calls: Option<u32>,
-    /// Set the relays' `policy.most_busy`, for a row whose callers would otherwise need more cores than there are
-    #[arg(long, value_name = "SHARE")]
-    most_busy: Option<f64>,
     /// Run this `meshline` program as the relays only
     #[arg(long, value_name = "PROGRAM")]
     relays: Option<PathBuf>,
@@ -65,7 +62,6 @@ impl Args {
             cores: lab::usable_cores()?,
             side_by_side: self.parallel,
             limit: self.calls,
-            most_busy: self.most_busy,
             seeds: self.seed.into()..u64::from(self.seed) + u64::from(self.runs),
         };
         println!("{}", Figures::HEADING);

@@ -41,8 +41,6 @@ pub struct Bench {
     pub side_by_side: bool,
     /// How many calls the relays admit, if that is not to be found out.
     pub limit: Option<u32>,
-    /// The relays' `policy.most_busy`, if not the default.
-    pub most_busy: Option<f64>,
     /// Each row is run once for each.
     pub seeds: Range<u64>,
 }
@@ -162,7 +160,6 @@ impl Bench {
     fn play(&self, setting: Setting, scenario: &str, seed: u64, dir: &Path) -> Result<Report> {
         let (file, report) = (dir.join("scenario.toml"), dir.join("report.json"));
         let mut scenario = format!("seed = {seed}\n{scenario}");
-        scenario.extend(self.most_busy.map(|share| format!("\n[policy]\nmost_busy = {share:?}\n")));
         let mut command = Command::new(&self.program);
         command.args(["lab", "tether", &std::process::id().to_string(), "--"]).arg(&self.program);
         match &self.engine {

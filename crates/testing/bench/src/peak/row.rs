@@ -192,9 +192,11 @@ pub struct Setting {
     pub(super) video: bool,
     /// Each relay has two floating addresses.
     floating: bool,
+    /// Calls are placed on facing gateways, as the minting service does.
+    placed: bool,
 }
 
-/// One measurement, named `WORLD-TROUBLE[-webrtc|-turn|-turn-tcp][-video][-floating]`.
+/// One measurement, named `WORLD-TROUBLE[-webrtc|-turn|-turn-tcp][-video][-floating][-placed]`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Row {
     /// What is measured.
@@ -235,7 +237,7 @@ impl Setting {
         self.head(RAMP_S + 3.0 + patience_s) + &self.groups("first", calls, 0.0, RAMP_S + 2.5)
     }
 
-    /// Between two large sites a packet crosses a gateway as well as an edge, so a lane has time for half the callers.
+    /// Between two large sites each call has two edges, and a lane has time for about half as many calls.
     fn relays_for_each_edge(self) -> usize {
         if self.world.homes > 1 && self.world.sites[0].1 > 4 { 2 } else { 1 }
     }
@@ -264,11 +266,12 @@ impl Setting {
         let count = calls.div_ceil(self.world.calls.len() as u32);
         let (_, client) = self.client.words();
         let video_share = if self.video { 0.25 } else { 0.0 };
+        let placed = if self.placed { "on_gateways = true\n" } else { "" };
         let group = |[from, to]: &[&str; 2]| {
             format!(
                 "\n[[calls]]\nname = '{from}-{name}'\ncount = {count}\nfrom = '{from}'\nto = '{to}'\n\
                  {client}\nvideo_share = {video_share}\nstart_s = {start_s}\nramp_s = {ramp_s}\n\
-                 control_per_s = 0.033\n"
+                 control_per_s = 0.033\n{placed}"
             )
         };
         self.world.calls.iter().map(group).collect()
@@ -279,6 +282,7 @@ impl Setting {
             self.client.words().0,
             if self.video { "-video" } else { "" },
             if self.floating { "-floating" } else { "" },
+            if self.placed { "-placed" } else { "" },
         ]
         .concat()
     }
@@ -340,7 +344,8 @@ impl FromStr for Row {
         let mut words = name.split('-');
         let world = find("world", words.next(), &WORLDS, |world| world.name)?;
         let trouble = find("trouble", words.next(), &TROUBLES, |trouble| trouble.name)?;
-        let mut setting = Setting { world, client: Client::Library, video: false, floating: false };
+        let mut setting =
+            Setting { world, client: Client::Library, video: false, floating: false, placed: false };
         for word in words {
             match (word, setting.client) {
                 ("webrtc", Client::Library) => setting.client = Client::WebRtc,
@@ -348,8 +353,9 @@ impl FromStr for Row {
                 ("tcp", Client::Turn) => setting.client = Client::TurnOverTcp,
                 ("video", _) => setting.video = true,
                 ("floating", _) => setting.floating = true,
+                ("placed", _) => setting.placed = true,
                 _ => bail!(
-                    "only one of -webrtc, -turn and -turn-tcp may follow the trouble, and -video and -floating"
+                    "only one of -webrtc, -turn and -turn-tcp may follow the trouble, and -video, -floating and -placed"
                 ),
             }
         }
