@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use wire::{Directory, FEWEST_GATEWAYS, MOST_FAR_TRUNKS, Rate, RelayId, SiteId, link_key, mix};
 
 /// A site this small makes every relay a gateway, so that its calls need no hop inside the site.
-const SMALL_SITE: usize = 4;
+pub(crate) const SMALL_SITE: usize = 4;
 
 /// The largest share of a gateway's rate that each direction of a full link may use. Incoming traffic must also be
 /// forwarded, and the gateway has callers of its own.
@@ -51,8 +51,9 @@ impl Gateways {
         if !directory.has_link(site, other) {
             return Self::default();
         }
+        let relays = directory.sites.get(&site).map_or(0, |site| site.relays.len());
         let mut links_served = [0; 1 << u8::BITS];
-        if !Self::are_shared(directory, site) {
+        if relays >= relays_enough(directory) {
             for &earlier in directory.sites.keys().filter(|&&earlier| earlier < other && earlier != site) {
                 if directory.has_link(site, earlier) {
                     let gateways = Self::avoiding(directory, site, earlier, &links_served);
@@ -137,16 +138,6 @@ impl Gateways {
         relays <= CREW
             || relays <= SMALL_SITE && relays_enough(directory) <= MOST_FAR_TRUNKS
             || others.all(|&other| Self::of(directory, site, other).whole_site)
-    }
-
-    /// Whether `site` has too few relays to give each link its own gateways.
-    pub(crate) fn are_shared(directory: &Directory, site: SiteId) -> bool {
-        directory.relays_at(site).count() < relays_enough(directory)
-    }
-
-    /// Whether they are all the relays of a site that is not small.
-    pub(crate) fn is_large_mesh(&self) -> bool {
-        self.whole_site && self.width > SMALL_SITE
     }
 
     /// Whether they are a single crew, so that one must carry all if the other fails.

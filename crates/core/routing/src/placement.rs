@@ -1,98 +1,59 @@
-//! Placement: a name for a new call that makes its two edges gateways of their link, facing each other. Its packets then
-//! cross two relays, and not four.
+//! Placement: a name for a new call that gives it edges with room. Where all relays are gateways of its link, they also
+//! face each other, so that its packets cross two relays and one full trunk.
 //!
 //! Relays work out a call's edges from its name alone, so only whoever chooses the name needs to know of this.
 //! See journal/decisions/speed/two-relays-for-a-packet.md.
 
 use wire::{CallId, Directory, RelayId, SiteId};
 
-use crate::Gateways;
+use crate::gateways::{Gateways, SMALL_SITE};
 
-/// How many names are tried at most. With four gateways in each of two sites of 60, one in 900 suits.
-const MOST_TRIES: u16 = 4_096;
+/// How many names are tried at most. Between two sites of 60, one in 60 suits.
+const MOST_TRIES: u16 = 1_024;
 
 /// The edges that a new call between two sites should have.
 pub struct Placement {
     /// The relays at the homes of parties A and B.
     relays: [Vec<RelayId>; 2],
-    /// Those of them that will do.
-    wanted: [Vec<RelayId>; 2],
-    /// Whether one of A's goes only with the one in the same place among B's.
-    is_paired: bool,
+    /// Those of them that are not shunned.
+    usable: [Vec<RelayId>; 2],
+    /// The usable gateways that face each other. If there are none, any two usable relays will do.
+    pairs: Vec<[RelayId; 2]>,
 }
 
 impl Placement {
     /// The placement of a call between `homes`, on relays that are not `shunned`.
     pub fn new(directory: &Directory, homes: [SiteId; 2], shunned: impl Fn(RelayId) -> bool) -> Self {
         let relays = homes.map(|site| Vec::from_iter(directory.relays_at(site)));
-        let usable = |relays: &[RelayId]| Vec::from_iter(relays.iter().copied().filter(|&it| !shunned(it)));
-        let anywhere = [usable(&relays[0]), usable(&relays[1])];
+        let usable = relays.clone().map(|all| all.into_iter().filter(|&it| !shunned(it)).collect());
         let [a, b] = [homes, [homes[1], homes[0]]].map(|[site, other]| Gateways::of(directory, site, other));
-        // An edge's work is more than a gateway's. Where few relays are gateways, the others should keep it.
-        let draws_callers =
-            |it: &Gateways, site| !it.whole_site && it.width > 0 && Gateways::are_shared(directory, site);
-        // In a mesh any two edges face each other, but a few full trunks cost less than many thin ones.
-        let is_even_mesh = a.is_large_mesh() && b.is_large_mesh() && a.width == b.width;
-        let in_use = |it: &Gateways| Vec::from_iter(it.in_use());
-        let (wanted, is_paired) = match (
-            is_even_mesh || draws_callers(&a, homes[0]),
-            is_even_mesh || draws_callers(&b, homes[1]),
-        ) {
-            (true, true) => {
-                let (a, b) = (in_use(&a), in_use(&b));
-                // Each gateway sends its transit to the far one of the same rank, so that trunk is the fullest.
-                let pairs = (0..a.len().max(b.len())).map(|rank| (a[rank % a.len()], b[rank % b.len()]));
-                let (a, b) = pairs.filter(|&(a, b)| !shunned(a) && !shunned(b)).unzip();
-                ([a, b], true)
-            }
-            (true, false) => ([usable(&in_use(&a)), anywhere[1].clone()], false),
-            (false, true) => ([anywhere[0].clone(), usable(&in_use(&b))], false),
-            (false, false) => (anywhere.clone(), false),
-        };
-        match wanted.iter().any(Vec::is_empty) {
-            true => Self { relays, wanted: anywhere, is_paired: false },
-            false => Self { relays, wanted, is_paired },
-        }
+        // An edge's work is more than a gateway's, so a busy link's callers would overload a few gateways.
+        let is_spread = a.width > SMALL_SITE && [b.width, relays[0].len(), relays[1].len()] == [a.width; 3];
+        // A gateway sends its transit to the far one of the same rank. One full trunk costs less than many thin ones.
+        let pairs = a.in_use().zip(b.in_use()).filter(|&(a, b)| is_spread && !shunned(a) && !shunned(b));
+        Self { pairs: pairs.map(Into::into).collect(), relays, usable }
     }
 
     /// The first of the [variants](Self::variant) of `stem` that suits, and that is `acceptable` too. If none is found it
     /// is 0, which is the stem itself.
     pub fn search(&self, stem: &str, acceptable: impl Fn(CallId) -> bool) -> u16 {
-        let tries = if self.wanted.iter().any(Vec::is_empty) { 0 } else { MOST_TRIES };
-        let mut name = String::new();
-        let is_good = |&number: &u16| {
-            write_variant(&mut name, stem, number);
-            let call = CallId::named(&name);
-            self.suits(call) && acceptable(call)
-        };
-        (0..tries).find(is_good).unwrap_or(0)
+        let tries = if self.usable.iter().any(Vec::is_empty) { 0 } else { MOST_TRIES };
+        let mut calls = (0..tries).map(|number| (number, CallId::named(&Self::variant(stem, number))));
+        calls.find(|&(_, call)| self.suits(call) && acceptable(call)).map_or(0, |(number, _)| number)
     }
 
     /// `stem` and then `number` in four hexadecimal digits, unless that is 0.
     pub fn variant(stem: &str, number: u16) -> String {
-        let mut name = String::new();
-        write_variant(&mut name, stem, number);
-        name
+        if number == 0 { stem.into() } else { format!("{stem}{number:04x}") }
     }
 
     fn suits(&self, call: CallId) -> bool {
-        // Most names fail, and a heavier relay is then soon found.
-        let wanted_edge = |end: usize| {
-            let (weight, edge) = self.wanted[end].iter().map(|it| (it.weight(call.0), it)).max()?;
-            self.relays[end].iter().all(|it| it.weight(call.0) <= weight).then_some(edge)
-        };
-        let [at_a, at_b] = &self.wanted;
-        let edges = wanted_edge(0).and_then(|a| Some((a, wanted_edge(1)?)));
-        edges.is_some_and(|edges| !self.is_paired || at_a.iter().zip(at_b).any(|pair| pair == edges))
+        let edge = |end: usize| self.relays[end].iter().copied().max_by_key(|it| it.weight(call.0));
+        edge(0).zip(edge(1)).is_some_and(|(a, b)| match self.pairs.is_empty() {
+            true => self.usable[0].contains(&a) && self.usable[1].contains(&b),
+            false => self.pairs.contains(&[a, b]),
+        })
     }
-}
-
-fn write_variant(name: &mut String, stem: &str, number: u16) {
-    name.clear();
-    name.push_str(stem);
-    let digits =
-        [12, 8, 4, 0].into_iter().filter_map(|shift| char::from_digit(u32::from(number >> shift) & 15, 16));
-    name.extend(digits.filter(|_| number > 0));
 }
 
 #[cfg(test)]
@@ -128,43 +89,37 @@ mod tests {
 
     #[test]
     fn calls_spread_evenly_over_the_pairs_of_gateways_that_face_each_other() {
-        for (sites, relays, pairs) in [(70, 60, 14), (140, 8, 2), (2, 8, 8)] {
-            let directory = fleet(sites, |_| relays, 34e3);
+        // A mesh, and then crews.
+        for (sites, relays) in [(2, 8), (20, 8), (20, 20)] {
+            let directory = fleet(sites, |_| relays, 50e3);
             let ([a, b], edges) = (gateways(&directory), edges(&directory, |_| false));
-            assert_eq!((a.len(), edges.len()), (pairs, pairs));
-            let is_even = |(a, b)| edges[&[a, b]] as usize * pairs > 280 / 3;
+            assert_eq!([a.len(), edges.len()], [usize::from(relays); 2]);
+            let is_even = |(a, b)| edges[&[a, b]] * u32::from(relays) > 280 / 3;
             assert!(a.into_iter().zip(b).all(is_even), "{edges:?}");
         }
     }
 
     #[test]
-    fn a_shunned_gateway_gets_no_call_and_with_none_left_the_rest_of_the_site_gets_them() {
-        let directory = fleet(140, |_| 8, 34e3);
+    fn a_shunned_relay_gets_no_call_even_if_no_pair_is_left() {
+        let directory = fleet(2, |_| 8, 50e3);
         let [a, b] = gateways(&directory);
-        assert_eq!(edges(&directory, |it| it == b[0]), [([a[1], b[1]], 280)].into());
-        let rest = edges(&directory, |it| it == b[0] || it == a[1]);
-        assert!(rest.len() > 40 && rest.keys().all(|it| it[0] != a[1] && it[1] != b[0]), "{rest:?}");
+        assert_eq!(edges(&directory, |it| b[1..].contains(&it)), [([a[0], b[0]], 280)].into());
+        let is_shunned = |it| a[..4].contains(&it) || b[4..].contains(&it);
+        let rest = edges(&directory, is_shunned);
+        assert!(rest.len() == 16 && !rest.keys().flatten().any(|&it| is_shunned(it)), "{rest:?}");
     }
 
     #[test]
-    fn any_relay_of_a_small_site_goes_with_any_gateway_of_a_large_one() {
-        let directory = fleet(20, |id| if id == 0 { 3 } else { 60 }, 1e3);
-        let (edges, [_, far]) = (edges(&directory, |_| false), gateways(&directory));
-        assert!(edges.len() == 3 * 2 && edges.keys().all(|it| far[..2].contains(&it[1])), "{edges:?}");
-    }
-
-    #[test]
-    fn a_name_stays_as_it_is_where_nothing_is_gained_or_nothing_would_suit() {
+    fn a_name_stays_as_it_is_where_few_relays_are_gateways_or_nothing_is_gained_or_nothing_would_suit() {
         let unchanged = |directory: &Directory, homes, shunned: bool| {
             let placement = Placement::new(directory, homes, |_| shunned);
             (0..50).all(|it| placement.search(&it.to_string(), |_| true) == 0)
         };
-        let large = fleet(40, |_| 60, 34e3);
-        assert!(
-            unchanged(&fleet(10, |_| 4, 25e3), HOMES, false)
-                && unchanged(&fleet(3, |_| 60, 25e3), HOMES, false)
-        );
-        assert!(unchanged(&large, [SiteId(0); 2], false) && unchanged(&large, HOMES, true));
-        assert!(!unchanged(&large, HOMES, false));
+        for directory in [fleet(40, |_| 60, 34e3), fleet(10, |_| 4, 25e3), fleet(2, |id| 6 + id, 25e3)] {
+            assert!(unchanged(&directory, HOMES, false));
+        }
+        let mesh = fleet(2, |_| 8, 25e3);
+        assert!(unchanged(&mesh, [SiteId(0); 2], false) && unchanged(&mesh, HOMES, true));
+        assert!(!unchanged(&mesh, HOMES, false));
     }
 }

@@ -172,8 +172,7 @@ impl Mint {
             .1
     }
 
-    /// `name`, or a variant of it that gives the parties at `sites` [better edges](Placement). A full edge refuses a call, so
-    /// calls are gathered on gateways only while the load of both sites is known.
+    /// `name`, or a variant of it that gives the parties at `sites` [better edges](Placement), if the load of both is known.
     fn placed(&self, name: String, sites: [SiteId; 2]) -> String {
         if !sites.iter().all(|it| self.hot_spots.contains_key(it)) {
             return name;
@@ -244,17 +243,20 @@ mod tests {
     }
 
     #[test]
-    fn parties_are_put_on_their_links_cool_gateways_once_the_load_of_both_sites_is_known() {
-        let (mut mint, unplaced) = calls_in_sites_of(7, |_| false);
-        let edges = |calls: &[Credential]| BTreeSet::from_iter(calls.iter().map(|it| it.edges[0].id));
+    fn parties_are_put_on_facing_relays_with_room_once_the_load_of_both_sites_is_known() {
+        let (mut mint, _) = calls_in_sites_of(6, |_| false);
+        Arc::get_mut(&mut mint.listing).unwrap().directory.link_rate = Rate::from_mbps(1e3);
+        let edges = |calls: &[Credential]| {
+            BTreeSet::from_iter(calls.chunks(2).map(|it| (it[0].edges[0].id, it[1].edges[0].id)))
+        };
         let [a, b] = [(0, 1), (1, 0)]
             .map(|(a, b)| routing::Gateways::of(&mint.listing.directory, SiteId(a), SiteId(b)).ranked);
         mint.hot_spots.insert(SiteId(0), vec![a[0].index]);
-        assert_eq!([edges(&unplaced).len(), edges(&many_calls(&mint)).len()], [14, 14]);
+        assert!(edges(&many_calls(&mint)).len() > 20);
 
         mint.hot_spots.insert(SiteId(1), Vec::new());
         let placed = many_calls(&mint);
-        assert_eq!(edges(&placed), [a[1], b[1]].into());
+        assert_eq!(edges(&placed), a.into_iter().zip(b).skip(1).collect());
         for Credential { call, secret, .. } in placed {
             assert!(!names::is_of_another(&call, &secret) && names::is_of_another(&call, &Secret([0; 32])));
         }

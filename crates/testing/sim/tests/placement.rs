@@ -4,13 +4,14 @@ use check::{Report, Verdict};
 use relay::Policy;
 use scenario::{Atlas, Scenario};
 
-/// WebRTC calls from London to Paris, among three sites of six. A `link_mbps` of 1,000 makes a mesh, and 100 does not.
-fn run(link_mbps: u32, on_gateways: bool, calls: u32, more: &str) -> Report {
+/// WebRTC calls from London to Paris, which have so many `relays`. With 6 a wide link is a mesh, and with 18 it has crews.
+fn run(relays: u8, on_gateways: bool, calls: u32, more: &str) -> Report {
     let text = format!(
         "seed = 1\nduration_s = 8\n[[calls]]\nname = 'all'\ncount = {calls}\nfrom = 'london'\nto = 'paris'\n\
          client = 'webrtc'\nramp_s = 4\non_gateways = {on_gateways}\n\
-         [world]\nsites = ['london', 'paris', 'frankfurt']\nrelays_per_site = 6\nrelay_mbps = 1000\n\
-         link_mbps = {link_mbps}\n{more}"
+         [world]\nsites = ['london', 'paris', 'frankfurt', 'milan', 'madrid', 'dublin']\nrelays_per_site = 1\n\
+         relay_mbps = 1000\nlink_mbps = 2000\n\
+         site = [{{ name = 'london', relays = {relays} }}, {{ name = 'paris', relays = {relays} }}]\n{more}"
     );
     let scenario = Scenario::parse(&text, "placement.toml".as_ref(), Atlas::built_in()).unwrap();
     let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
@@ -27,19 +28,19 @@ fn a_call_crosses_two_relays_in_a_mesh_or_if_it_is_placed_and_otherwise_more() {
     let fault = |site, index| {
         format!("[[fault]]\nat_s = 7\nkind = 'clock'\noffset_s = 1\ntarget = '{site}/{index}'\n")
     };
-    let faults = String::from_iter((0..6).flat_map(|it| [fault("london", it), fault("paris", it)]));
-    let crossed = |link_mbps, on_gateways| {
-        let report = run(link_mbps, on_gateways, 20, &faults);
-        (0..12).map(|it| figure(&report, &format!("faults.{it}.calls_hit"))).sum::<f64>() / 20.0
+    let crossed = |relays, on_gateways| {
+        let faults = String::from_iter((0..relays).flat_map(|it| [fault("london", it), fault("paris", it)]));
+        let report = run(relays, on_gateways, 20, &faults);
+        (0..2 * relays).map(|it| figure(&report, &format!("faults.{it}.calls_hit"))).sum::<f64>() / 20.0
     };
-    assert_eq!([crossed(1_000, false), crossed(100, true)], [2.0; 2]);
-    assert!(crossed(100, false) > 2.5);
+    assert_eq!([crossed(6, false), crossed(18, true)], [2.0; 2]);
+    assert!(crossed(18, false) > 2.5);
 }
 
 #[test]
 fn calls_outlive_an_edge_that_is_also_their_gateway() {
-    for link_mbps in [100, 1_000] {
-        let report = run(link_mbps, true, 30, "[[fault]]\nat_s = 6\nkind = 'crash'\ntarget = 'busiest-edge'");
+    for relays in [6, 18] {
+        let report = run(relays, true, 60, "[[fault]]\nat_s = 6\nkind = 'crash'\ntarget = 'busiest-edge'");
         assert!(figure(&report, "faults.0.calls_hit") >= 5.0, "{report}");
         assert_eq!(figure(&report, "calls.usable_share"), 1.0, "{report}");
         assert_eq!([report.promises.recovery, report.promises.at_most_once], [Verdict::Held; 2], "{report}");
