@@ -49,7 +49,7 @@ Now the records pass a whole batch, then the switch takes those packets, and the
 
 The three steps that were kept multiply to 1.14 on that Xeon. On 32 EPYC cores, with the old beat, `46cde0e6` against `6a4c57e6` gave only 1.08 for WebRTC audio, 1.07 for mixed calls, 1.05 for video and 0.98 for the library.
 That build also has floating addresses and the fixes since `6a4c57e6`, which were not timed apart. **The aim of 1.8 times the calls admitted was missed by far.** [Three noisy runs](../../../docs/test/performance.md#failures-at-peak-load) show no gain at all,
-since counting the kernel's receiving had taken a tenth. `two-crash-webrtc` admitted 0.77 times the calls by the medians, where 0.97 was expected, and that was not traced.
+since counting the kernel's receiving had taken a tenth. `two-crash-webrtc` admitted 0.77 times the calls by the medians, where 0.97 was expected, and [that was noise](../../experiments/where-a-packets-time-goes.md#why-a-site-of-two-admits-no-more).
 
 On 24 paired seeds of the sweep with WebRTC, and 8 of the fault table's `edge-crash`, every figure was the same before and after those three steps.
 

@@ -13,7 +13,11 @@ fn run(relays: u8, on_gateways: bool, calls: u32, more: &str) -> Report {
          relay_mbps = 1000\nlink_mbps = 2000\n\
          site = [{{ name = 'london', relays = {relays} }}, {{ name = 'paris', relays = {relays} }}]\n{more}"
     );
-    let scenario = Scenario::parse(&text, "placement.toml".as_ref(), Atlas::built_in()).unwrap();
+    play(&text)
+}
+
+fn play(text: &str) -> Report {
+    let scenario = Scenario::parse(text, "placement.toml".as_ref(), Atlas::built_in()).unwrap();
     let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
     check::judge(&run, &recordings)
 }
@@ -45,4 +49,16 @@ fn calls_outlive_an_edge_that_is_also_their_gateway() {
         assert_eq!(figure(&report, "calls.usable_share"), 1.0, "{report}");
         assert_eq!([report.promises.recovery, report.promises.at_most_once], [Verdict::Held; 2], "{report}");
     }
+}
+
+/// Two gateways in twelve carry the link, and have time for about 200 of these calls.
+#[test]
+#[should_panic(expected = "admitted calls suffer")]
+fn known_issue_a_rush_of_calls_overloads_a_links_few_gateways() {
+    let report = play(
+        "duration_s = 5\n[world]\nsites = ['london', 'paris']\nrelays_per_site = 12\nrelay_mbps = 25000\n\
+         link_mbps = 2000\nhost_scale = 0.06\n[[calls]]\nname = 'all'\ncount = 300\nfrom = 'london'\nto = 'paris'\n\
+         client = 'webrtc'\nvideo_share = 0.25\nramp_s = 1.5",
+    );
+    assert_eq!(report.promises.admission, Verdict::Held, "admitted calls suffer: {report}");
 }
