@@ -4,7 +4,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 3 | 12 | 1 | 40 |
+| [Admission](admission/README.md) | 4 | 12 | 1 | 40 |
 | [Call control](call-control/README.md) | 5 | 3 | 6 | 115 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
@@ -21,6 +21,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 ## Open
 
+- [A gateway takes more transit than it has time for](admission/bug-a-gateway-takes-more-transit-than-it-has-time-for.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](admission/bug-a-lossy-leader-overfills-a-link.md)
 - [A relay that has slowed spares its own calls in under half of its neighbour's outages](admission/bug-a-slowed-neighbours-own-calls-often-suffer.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)

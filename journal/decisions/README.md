@@ -184,6 +184,7 @@
 - [The packets of stock clients](speed/the-packets-of-stock-clients.md)
 - [The target's calls in the benchmark](speed/the-targets-calls-in-the-benchmark.md)
 - [TURN on the lanes](speed/turn-on-the-lanes.md)
+- [Two relays for a packet](speed/two-relays-for-a-packet.md)
 - [Waiting for memory](speed/waiting-for-memory.md)
 - [What a packet costs](speed/what-a-packet-costs.md)
 - [What a sidecar's packet costs](speed/what-a-sidecars-packet-costs.md)
