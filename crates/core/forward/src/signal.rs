@@ -108,7 +108,12 @@ pub enum Signal {
     Voters(Vec<u8>),
 
     /// From one TURN server to another: a [post](wire::embedded::Postmark), for one of its workers or for all.
-    Turn { worker: Option<u8>, post: Vec<u8>, is_assured: bool },
+    Turn {
+        worker: Option<u8>,
+        #[serde(with = "serde_bytes")]
+        post: Vec<u8>,
+        is_assured: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -66,7 +66,7 @@ pub struct Author {
 #[derive(Serialize, Deserialize)]
 pub enum Content {
     /// A framed piece of a packet that needs no call.
-    Piece(Vec<u8>),
+    Piece(#[serde(with = "serde_bytes")] Vec<u8>),
     /// "Join our call", and, with evidence, "claim the place of the one that it continues."
     Invitation(Option<Evidence>),
 }

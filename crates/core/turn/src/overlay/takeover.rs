@@ -15,6 +15,9 @@ use super::usage::{Side, Usage};
 /// A client has left a pair when it has sent no data there for this long: five packets of audio.
 const LEFT: Span = Span::from_millis(100);
 
+/// The same for a pair of the same ICE session, which is surely the same call: two packets. On a full relay it is silent meanwhile.
+const LEFT_IN_SESSION: Span = Span::from_millis(45);
+
 /// The same when nothing else shows that the calls are one. Opus sends every 400 ms in a silence.
 const SURELY_LEFT: Span = Span::from_millis(450);
 
@@ -65,7 +68,7 @@ impl Claim {
             moved.map_or(self.mover == Side::Near || usage.is_settling(now), |last| now >= last + quiet)
         };
         match evidence.stream {
-            _ if evidence.session.is_some() && evidence.session == session => has_left(LEFT),
+            _ if evidence.session.is_some() && evidence.session == session => has_left(LEFT_IN_SESSION),
             _ if evidence.is_new_connection || evidence.is_ice != is_ice => false,
             Some(stream) => usage.streams().contains(&stream) && has_left(LEFT),
             // A connection that has only a data channel.
@@ -86,6 +89,8 @@ pub enum Tenure {
     Claimed {
         since: Instant,
         next: Instant,
+        /// It has sent only one.
+        is_first: bool,
     },
     Yielded(Instant),
 }
@@ -93,17 +98,22 @@ pub enum Tenure {
 impl Tenure {
     /// That of an end whose claims are long over.
     pub fn settled() -> Self {
-        Self::Claimed { since: Instant(0), next: Instant::NEVER }
+        Self::Claimed { since: Instant(0), next: Instant::NEVER, is_first: false }
     }
-    /// Notes that the client uses the call, and says whether to send a claim.
-    pub fn is_claim_due(&mut self, now: Instant) -> bool {
+
+    /// Notes that the client uses the call, and says whether to send a claim. One whose media `is_waiting` for a place asks
+    /// once more, as soon as the old pair can have been left.
+    pub fn is_claim_due(&mut self, now: Instant, is_waiting: bool) -> bool {
         let since = match *self {
             Self::Invited => now,
             Self::Yielded(at) if now >= at + RECLAIM => now,
-            Self::Claimed { since, next } if now >= next && now < since + REPEATS.1 => since,
+            Self::Claimed { since, next, .. } if now >= next && now < since + REPEATS.1 => since,
+            Self::Claimed { since, ref mut is_first, .. } if is_waiting && now >= since + LEFT_IN_SESSION => {
+                return std::mem::take(is_first);
+            }
             Self::Yielded(_) | Self::Claimed { .. } => return false,
         };
-        *self = Self::Claimed { since, next: now + (now - since).max(REPEATS.0) };
+        *self = Self::Claimed { since, next: now + (now - since).max(REPEATS.0), is_first: since == now };
         true
     }
 

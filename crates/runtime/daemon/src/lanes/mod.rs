@@ -20,7 +20,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
-pub(crate) use busy::Busy;
+pub(crate) use busy::{Busy, thread_time};
 use futures_util::future::{join_all, select_all};
 use io::Io;
 pub use io::{LastMiles, Rig, Spent};

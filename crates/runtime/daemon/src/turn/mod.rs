@@ -6,6 +6,7 @@
 //! - `queues` carry the calls whose lane is not that of their client's worker
 //! - `streams` reads and writes TCP and TLS connections, once an acceptor has done their handshakes
 
+mod allocates;
 mod config;
 mod floating;
 mod queues;

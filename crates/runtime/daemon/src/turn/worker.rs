@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use turn::{Client, Counters, MAX_PAYLOAD, Population, Server};
 use wire::{Instant, Span};
 
+use super::allocates::{Allocate, Allocates, TIME_IN_A_TURN};
 use super::floating::{FloatingServers, Served};
 use super::queues::OtherLanes;
 use super::sockets::Sockets;
@@ -19,7 +20,7 @@ use super::streams::Connection;
 use super::{Order, WorkerHandle};
 use crate::clock::Clock;
 use crate::floating::News;
-use crate::lanes::{Busy, Spool, arrivals};
+use crate::lanes::{Busy, Spool, arrivals, thread_time};
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
 const ORDERS_IN_A_TURN: usize = 1_024;
@@ -44,6 +45,7 @@ pub(crate) struct Worker {
     orders: mpsc::Receiver<Order>,
     lanes: OtherLanes,
     spool: Spool,
+    allocates: Allocates,
     /// One byte more than the largest payload, so that an oversized datagram can be detected.
     datagram: Vec<u8>,
     /// This turn has left input unread.
@@ -61,7 +63,8 @@ impl Worker {
         lanes: OtherLanes,
         clock: Clock,
     ) -> Self {
-        let ((spool, has_more, newcomers), datagram) = (Default::default(), vec![0; MAX_PAYLOAD + 1]);
+        let ((spool, allocates, has_more, newcomers), datagram) =
+            (Default::default(), vec![0; MAX_PAYLOAD + 1]);
         let next_sweep = clock.now();
         Self {
             server,
@@ -71,6 +74,7 @@ impl Worker {
             orders,
             lanes,
             spool,
+            allocates,
             datagram,
             has_more,
             newcomers,
@@ -95,7 +99,7 @@ impl Worker {
 
     /// Whether input waits, which its lane must not sleep on.
     pub fn has_more(&self) -> bool {
-        self.has_more || !self.spool.is_empty() || !self.orders.is_empty()
+        self.has_more || !self.spool.is_empty() || !self.allocates.is_empty() || !self.orders.is_empty()
     }
 
     /// Reads its input, runs its timers, and gives the lane's `relay` what is for the overlay. Returns the number of inputs.
@@ -104,6 +108,7 @@ impl Worker {
         self.servers().for_each(|it| it.set_current_until(until));
         self.has_more = false;
         let received = self.obey() + self.read_clients(relay, inbox, busy) + self.read_peers(busy);
+        self.serve_allocates(busy);
         let now = self.clock.now();
         self.server.advance(now, &mut self.sockets);
         self.floating.iter_mut().for_each(|it| it.server.advance(now, &mut it.sockets));
@@ -183,7 +188,8 @@ impl Worker {
     }
 
     /// The time that a datagram has waited counts against its lifetime. Calls' packets that are left unread are the lane's
-    /// backlog. A stranger's flood is not, and its time counts as sleep, so that it sheds and refuses no call.
+    /// backlog. A stranger's flood is not. Its time counts as sleep, as does that of a refused call's checks, so that neither
+    /// sheds or refuses a call.
     fn read_clients(&mut self, relay: &mut Relay, inbox: &mut Inbox, busy: &mut Busy) -> usize {
         let (clock, began, before) = (self.clock, self.clock.now(), self.total(of_calls));
         let (mut received, mut wait) = (0, Span::ZERO);
@@ -197,15 +203,27 @@ impl Worker {
                 (received, wait) = (received + 1, wait.max(read - arrived))
             };
             if let Some(batch) = &mut spooled {
-                if let Some((server, sockets)) = self.server_at(batch.to) {
-                    server.handle_datagrams(read, batch.datagrams().inspect(count), sockets);
+                let (to, mut allocates) = (batch.to, std::mem::take(&mut self.allocates));
+                if let Some((server, sockets)) = self.server_at(to) {
+                    let all = batch.datagrams().inspect(count);
+                    server.handle_datagrams(read, all.filter(|it| allocates.passes(to, it)), sockets);
                 }
+                self.allocates = allocates;
             } else {
-                let own = arrivals(inbox.sent_to(|to| !self.floating.is_listed(to)), clock);
-                self.server.handle_datagrams(read, own.inspect(&mut count), &mut self.sockets);
+                let own =
+                    arrivals(inbox.sent_to(|to| !self.floating.is_listed(to)), clock).inspect(&mut count);
+                self.server.handle_datagrams(
+                    read,
+                    own.filter(|it| self.allocates.passes(None, it)),
+                    &mut self.sockets,
+                );
                 for Served { floating, server, sockets, .. } in self.floating.iter_mut() {
-                    let its = arrivals(inbox.sent_to(|to| is_at(*floating, to)), clock);
-                    server.handle_datagrams(read, its.inspect(&mut count), sockets);
+                    let its = arrivals(inbox.sent_to(|to| is_at(*floating, to)), clock).inspect(&mut count);
+                    server.handle_datagrams(
+                        read,
+                        its.filter(|it| self.allocates.passes(Some(floating.address), it)),
+                        sockets,
+                    );
                 }
             }
             let (now, others) = (clock.now(), received - (self.total(of_calls) - before).min(received));
@@ -214,9 +232,8 @@ impl Worker {
                 continue;
             }
             self.has_more |= !is_empty;
-            if is_flood {
-                busy.excuse((now - began) * others / received);
-            } else if !is_empty {
+            busy.excuse((now - began) * others / received.max(1));
+            if !is_flood && !is_empty {
                 relay.note_embedded_backlog(wait);
                 self.spool.fill(clock, |spool| {
                     self.sockets.listener.receive(inbox);
@@ -230,6 +247,27 @@ impl Worker {
             }
             return received as usize;
         }
+    }
+
+    fn serve_allocates(&mut self, busy: &mut Busy) {
+        if self.allocates.is_empty() {
+            return;
+        }
+        let (clock, before, until) = (self.clock, thread_time(), self.clock.now() + TIME_IN_A_TURN);
+        while clock.now() < until
+            && let Some(Allocate { to, from, arrived, bytes }) = self.allocates.pop()
+        {
+            if let Some((server, sockets)) = self.server_at(to) {
+                server.handle_client(
+                    clock.now(),
+                    arrived,
+                    Client { address: from, connection: None },
+                    &bytes,
+                    sockets,
+                );
+            }
+        }
+        busy.excuse(thread_time() - before);
     }
 
     fn read_peers(&mut self, busy: &mut Busy) -> usize {
@@ -284,7 +322,10 @@ impl Worker {
 /// What other threads order it to do.
 impl Worker {
     pub(super) fn counters(&self) -> Counters {
-        let of_listener = Counters { overflows: self.sockets.listener.overflows(), ..Counters::default() };
+        let of_listener = Counters {
+            overflows: self.sockets.listener.overflows() + self.allocates.dropped,
+            ..Counters::default()
+        };
         self.server.counters() + self.sockets.drops.counters() + self.floating.counters() + of_listener
     }
 

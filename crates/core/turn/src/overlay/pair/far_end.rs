@@ -93,7 +93,7 @@ impl Pair {
     pub(super) fn claim(&mut self, cx: &mut Context, data: Option<&[u8]>) -> bool {
         let Some(call) = &mut self.call else { return false };
         let had_yielded = matches!(call.tenure, Tenure::Yielded(_));
-        if !call.tenure.is_claim_due(cx.now) {
+        if !call.tenure.is_claim_due(cx.now, !call.is_admitted && data.and_then(rtp::sender).is_some()) {
             return false;
         }
         data.inspect(|data| call.usage.on_packet(cx.now, Side::Near, data));
