@@ -83,14 +83,16 @@ fn a_call_that_changes_pair_without_a_pause_loses_nothing() {
 }
 
 #[test]
-fn on_a_full_link_its_first_packets_wait_under_100_ms_for_the_old_pairs_place() {
+fn on_a_full_link_it_has_the_old_pairs_place_by_its_fourth_packet() {
     let (mut world, mut first, _) = on_a_full_link();
     let mut second = checked_pair(&mut world, USERS, SECOND, 1);
     first.talk(&mut world, &[AUDIO], 1);
-    second.talk(&mut world, &[AUDIO], 1);
-    let heard = second.parties[1].collect(&mut world).into_iter().find(|it| it.payload[0] == 0x80).unwrap();
-    let wait = heard.at - second.sent[0].1;
-    assert!(wait < Span::from_millis(135), "{wait:?}, of which the way takes 35 ms");
+    let yields = [(); 4].map(|()| {
+        second.say(&mut world, AUDIO);
+        world.run(Span::from_millis(20));
+        yielded(&world)
+    });
+    assert_eq!(yields, [0, 0, 0, 2]);
 }
 
 #[test]
