@@ -17,6 +17,8 @@ The second needs no earlier fault. Any leader that came back from a cut of over 
 
 **Fix.** A leader whose ledgers are not yet whole passes on the list that it has inherited, with half of its own allowance: it may grant a quarter of a ledger, the next an eighth, and so on. A ledger that was under half full so stays under its capacity, however many follow. A leader that is cut off sends no list.
 
+On real processes and a busy machine, the longest wait of 80 calls fell from 5.5 s to 0.8 and 0.9.
+
 **Options.**
 
 | | |

@@ -23,8 +23,46 @@ A lease was already renewed by the standby *or* the witness, and the witness is 
 
 ## Figures
 
-In a simulated site of 60 with 3,000 WebRTC calls, probes and their answers fell from 256,712 a second to 15,824.
+Simulated, one seed each. *Before* is `a121cd83`. The counts are datagrams a second in the whole world, with answers.
 
+| a site of 60 | probes | link state and reports | needless moves |
+|---|---|---|---|
+| 3,000 WebRTC calls | 256,712 → **15,824** | 362 → 441 | 0 → 0 |
+| 300, and each relay stalls for up to 50 ms each second | 82,485 → 15,019 | 366 → 3,362 | 339 → 490 |
+| a few library calls, among 139 lone relays; all stall four times a second | 4,770 → **13,530** | 19,189 → 21,932 | 484 → 445 |
+
+The last row's two runs lasted 14 and 12 s. The needless moves rose because standbys no longer hesitate: those edges had really stalled.
+That row's LSAs, as they reached the large site's leader, were replayed through both rules for bundles. In four spans of 3 s the old one made 18.7, 12.3, 7.0 and 5.0 bundles a second, and the new one 3.3, 2.0, 2.0 and 2.0.
+The real fleet's 25 was not reproduced. Nearly all of that news was a change of 10 to 25 ms on an idle link.
+
+The fault table's sites have three relays, and so no ring. So five relays of a site of 16 were struck in turn, under 64 WebRTC calls and 16 of the library on radios. `meshline sim compare`, eight seeds:
+
+| each of them | usable of those hit, % | longest gap, ms |
+|---|---|---|
+| crashes | 99.3 → 99.3 | 177 → 172 |
+| crashes, with two or three lanes each | 99.8 → 99.3 | 162 → 169 |
+| crashes, and all stall for up to 50 ms each second | **78.4 → 97.1** | **581 → 213** |
+| pauses | 99.3 → 99.3 | 174 → 172 |
+| is cut from other relays | 86.4 → 85.9 | 443 → 439 |
+| hears none | 93.0 → 98.0 | 263 → 236 |
+| is heard by none | 86.3 → 85.0 | 464 → 468 |
+| loses 30% | 65.4 → 67.2 | 205 → 183 |
+
+Only the bold ones are beyond noise. Where a relay hears none, four seeds failed before and two after. In those that were read, a call that the judge counts as not hit had a gap of 200 to 260 ms.
+
+Five relays of `6a4c57e6` and five new ones ran as one site, on real processes and a busy machine. In two runs an old one crashed, and new ones crashed and paused. Every call stayed usable, and no gap reached 100 ms.
+
+The table's own rows `edge-crash`, `pause`, `cut` and `one-way-cut` gave the same figures before and after, in eight seeds of their WebRTC audio.
+
+### Real processes
+
+One site of 60 in the lab, on an AMD EPYC, three runs in turn. The three loads ran at once, on 4, 8 and 20 cores. **This was before the reports were bounded, and was not repeated since.** Time and wake-ups are those of all a relay's threads.
+
+| for each relay | `6a4c57e6` | new |
+|---|---|---|
+| one library call: % of a core; wake-ups a second | 0.63 to 0.66; 130 to 134 | 0.62 to 0.70; 126 to 129 |
+| 120 WebRTC calls: % of a core; probes a second | 4.1 to 4.2; 440 | 4.7 to 4.9; 340 to 375, **all invalid** (see below) |
+| 1,500: the same | 24; 1,040 to 1,230, **all invalid**, and no call usable | 8.0 to 8.7; 250, and every call usable |
 ## What went wrong
 
 - **The first version made late hosts worse.** With stalls of up to 50 ms each second, a crash left 72% of its calls usable against 78. Two watchers notice more stalls than one standby did, and a standby that lost two siblings within 150 ms hesitated for 450, in case it was cut off itself.
