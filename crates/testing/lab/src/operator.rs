@@ -34,6 +34,15 @@ struct Order {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Uptake(pub Vec<Vec<Span>>);
 
+/// How a command went.
+pub struct Change {
+    pub kind: &'static str,
+    /// When it began, since time 0.
+    pub at: Span,
+    /// How long each relay of the [`Uptake`] took to put it in force, if it did.
+    pub waits: Vec<Option<Span>>,
+}
+
 impl Operator {
     pub fn new() -> Self {
         Self(Threads::new())
@@ -51,8 +60,8 @@ impl Operator {
     }
 
     /// Waits for the commands, and tells `run` how they went. One that failed has tested nothing.
-    pub fn finish(self, uptake: &Uptake, run: &mut Run) {
-        let orders = self.0.finish();
+    pub fn finish(self, uptake: &Uptake, run: &mut Run) -> Vec<Change> {
+        let (orders, mut changes) = (self.0.finish(), Vec::new());
         for (index, Order { change, at, wall, took }) in orders.iter().enumerate() {
             let what = format!("`meshline {}` at {:.0} s", change.kind(), seconds(*at));
             let until_next = orders.get(index + 1).map_or(DAY / 2, |next| next.wall - *wall);
@@ -62,12 +71,14 @@ impl Operator {
                 Ok(took) => run.modelled.push(format!(
                     "{what} returned after {:.1} s. {} of {} relays had the change in force, the last after {:.1} s.",
                     seconds(*took),
-                    waits.len(),
+                    waits.iter().flatten().count(),
                     uptake.0.len(),
-                    seconds(waits.iter().copied().max().unwrap_or_default()),
+                    seconds(waits.iter().flatten().copied().max().unwrap_or_default()),
                 )),
             }
+            changes.push(Change { kind: change.kind(), at: *at, waits });
         }
+        changes
     }
 }
 
@@ -78,10 +89,10 @@ impl Uptake {
         Self(logs.map(|log| times(&std::fs::read_to_string(log).unwrap_or_default())).collect())
     }
 
-    /// How long after the `wall` time each relay next took a change, of those that did so `within` this time.
-    fn waits(&self, wall: Span, within: Span) -> Vec<Span> {
+    /// How long after the `wall` time each relay next took a change, if it did so `within` this time.
+    fn waits(&self, wall: Span, within: Span) -> Vec<Option<Span>> {
         let wait = |at: &Span| Span((at.0 + DAY.0 - wall.0 % DAY.0) % DAY.0);
-        self.0.iter().filter_map(|times| times.iter().map(wait).min()).filter(|&it| it < within).collect()
+        self.0.iter().map(|times| times.iter().map(wait).min().filter(|&it| it < within)).collect()
     }
 }
 
@@ -127,6 +138,9 @@ mod tests {
         let at = |time: &str| vec![time_of_day(&format!("2027-01-08T{time}Z  INFO new directory")).unwrap()];
         let uptake = Uptake(vec![at("00:00:01.5"), at("23:59:58.0"), at("00:00:30.0"), Vec::new()]);
         let began = DAY * 20_000 - Span::from_secs(1);
-        assert_eq!(uptake.waits(began, Span::from_secs(10)), [Span::from_millis(2_500)]);
+        assert_eq!(
+            uptake.waits(began, Span::from_secs(10)),
+            [Some(Span::from_millis(2_500)), None, None, None]
+        );
     }
 }

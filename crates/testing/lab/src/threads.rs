@@ -86,6 +86,15 @@ pub fn be_punctual() {
     unsafe { libc::nice(PUNCTUAL_NICENESS) };
 }
 
+/// Asks the kernel to run this thread before every ordinary one, in a real-time class, if the user may ask that.
+/// Threads and processes that it starts are ordinary again.
+pub fn go_first() {
+    be_punctual();
+    let lowest = libc::sched_param { sched_priority: 1 };
+    // SAFETY: the call only reads `lowest`. On Linux it applies to this thread alone.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_RR | libc::SCHED_RESET_ON_FORK, &raw const lowest) };
+}
+
 /// Does `work` for many items at once, for work that mostly waits. The results are in the order of the items.
 pub fn in_parallel<I: Send, T: Send>(
     items: impl IntoIterator<Item = I>,

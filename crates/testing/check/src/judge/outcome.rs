@@ -22,6 +22,8 @@ pub struct Outcome<'a> {
     pub windows: Vec<Option<Experience>>,
     /// What each fault that hit it did, apart from the others.
     hits: Vec<HitVerdict>,
+    /// Its worst stream, if it was unusable.
+    case: Option<Box<Case>>,
     pub stretch: Option<Time>,
     pub counts: Counts,
     pub messages: Messages,
@@ -132,9 +134,11 @@ impl<'a> Outcome<'a> {
             trickle: call.unexcused_trickle(RECOVERY),
             audio_usable: call.is_audio_usable(),
             crowded_out: None,
+            case: None,
         };
         // The figures above are what the parties heard. The promises are only about what the relays did.
         let is_usable = call.is_usable(None);
+        outcome.case = (!is_usable && outcome.whole.is_some()).then(|| Box::new(call.case(None)));
         if !is_usable || outcome.trickle.is_some() {
             call.leave_out_last_miles();
             // The library repairs its last miles, and so must recover in spite of them.
@@ -158,11 +162,13 @@ impl<'a> Outcome<'a> {
             video: call.video,
             from_ms: millis(lifetime.start),
             until_ms: millis(lifetime.end),
+            setup_ms: millis(lifetime.start - self.head.joined),
             is_hit: whole.hit,
             is_usable: whole.usable,
             gap_ms: millis(whole.gap),
             lost: whole.lost,
             hits: self.hits.clone(),
+            case: self.case.clone(),
         })
     }
 

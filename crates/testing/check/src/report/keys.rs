@@ -228,11 +228,14 @@ pub struct CallVerdict {
     pub video: VideoRate,
     pub from_ms: f64,
     pub until_ms: f64,
+    pub setup_ms: f64,
     pub is_hit: bool,
     pub is_usable: bool,
     pub gap_ms: f64,
     pub lost: u64,
     pub hits: Vec<HitVerdict>,
+    /// Its worst stream, if it was unusable.
+    pub case: Option<Box<Case>>,
 }
 
 /// What one fault did to a call that it hit, apart from any other faults that hit that call.

@@ -21,7 +21,7 @@ pub use deploy::Deployment;
 pub use host::Host;
 pub use places::{Places, RelayPorts};
 pub use plain::forward;
-pub use process::tether;
+pub use process::{own_cpu, tether};
 
 /// Dropping them kills every process.
 pub struct Hosts {

@@ -128,13 +128,18 @@ fn family_cpu(pid: u32) -> Span {
     let lists = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("children")).ok());
     let lists: Vec<String> = lists.collect();
     let children = lists.iter().flat_map(|list| list.split_whitespace()).filter_map(|pid| pid.parse().ok());
-    own_cpu(pid) + children.map(family_cpu).sum()
+    cpu_fields(pid, 4) + children.map(family_cpu).sum()
 }
 
-fn own_cpu(pid: u32) -> Span {
-    // These are utime, stime, cutime and cstime, in hundredths of a second.
+/// The CPU time of this process, without its children.
+pub fn own_cpu() -> Span {
+    cpu_fields(std::process::id(), 2)
+}
+
+/// The sum of the first `count` of utime, stime, cutime and cstime, which are in hundredths of a second.
+fn cpu_fields(pid: u32, count: usize) -> Span {
     Span::from_millis(10)
-        * stat(pid).iter().skip(11).take(4).filter_map(|ticks| ticks.parse::<u64>().ok()).sum()
+        * stat(pid).iter().skip(11).take(count).filter_map(|ticks| ticks.parse::<u64>().ok()).sum()
 }
 
 /// The fields that follow the process's name in proc_pid_stat(5).

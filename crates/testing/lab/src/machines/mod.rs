@@ -7,6 +7,7 @@ mod account;
 mod collect;
 mod firewall;
 mod layout;
+mod meter;
 
 use std::fs;
 use std::net::TcpListener;
@@ -23,6 +24,7 @@ use self::account::Account;
 use self::firewall::Firewall;
 pub use self::layout::HostList;
 use self::layout::Layout;
+use self::meter::Meter;
 use crate::addresses::Service;
 use crate::cores::{Cores, usable_cores};
 use crate::hosts::{Deployment, Hosts, Places};
@@ -30,9 +32,8 @@ use crate::operator::{Operator, Uptake};
 use crate::world::claim_folder;
 use crate::{Load, Options, Stop, Store, time};
 
-/// How often processes are looked after, and how often the machine's load is read.
+/// How often processes are looked after.
 const ROUND: Span = Span::from_millis(10);
-const SAMPLE: Span = Span::from_secs(1);
 
 /// The load generator needs this long before time 0 to work out its calls.
 const PREPARATION: Span = Span::from_secs(3);
@@ -66,6 +67,8 @@ struct Stage<'a> {
     hosts: Hosts,
     operator: Operator,
     account: Account,
+    meter: Meter,
+    warm_up: Span,
 }
 
 impl HostRun {
@@ -90,9 +93,10 @@ impl HostRun {
             pause(stop, Instant::NEVER)?;
         }
         let began = time::now() - (time::wall() - self.start);
+        let (warm_up, meter) = (self.warm_up, Meter::start(self.index, began + self.warm_up)?);
         let hosts = Hosts::start(&Deployment { scenario, fleet, places: layout, options, cores })?;
         let (operator, account) = (Operator::new(), Account::default());
-        let mut stage = Stage { scenario, layout, options, stop, hosts, operator, account };
+        let mut stage = Stage { scenario, layout, options, stop, hosts, operator, account, meter, warm_up };
         stage.await_readiness(began, began + self.warm_up - PREPARATION)?;
 
         let load = Load {
@@ -150,7 +154,11 @@ impl Stage<'_> {
             |relay| Client::new(&format!("http://{}", self.layout.relay(relay).admin), None).is_ready();
         let gate = |node| self.layout.store(node, Service::StartupGate).to_string();
         while time::now() < limit && self.account.ready_after.is_none() {
-            while relays.pop_if(|relay| is_ready(*relay)).is_some() {}
+            for relay in relays.extract_if(.., |relay| is_ready(*relay)) {
+                self.account
+                    .relays_ready_after
+                    .insert(self.scenario.world.relay_name(relay), time::now() - began);
+            }
             while stores
                 .pop_if(|node| mailbox::store::inquire(&gate(*node)).is_ok_and(|it| it.serving))
                 .is_some()
@@ -159,7 +167,8 @@ impl Stage<'_> {
             if let Some(death) = self.hosts.tend()?.first() {
                 anyhow::bail!("while the fleet was starting, {death}");
             }
-            (0..10).try_for_each(|_| pause(self.stop, limit))?;
+            self.meter.tend(&mut self.hosts);
+            (0..25).try_for_each(|_| pause(self.stop, limit))?;
         }
         Ok(())
     }
@@ -189,7 +198,7 @@ impl Stage<'_> {
         zero: Instant,
         is_over: impl Fn() -> bool,
     ) -> Result<Vec<String>> {
-        let (mut firewall, mut deaths, mut next_sample) = (Firewall::default(), Vec::new(), zero);
+        let (mut firewall, mut deaths) = (Firewall::default(), Vec::new());
         let no_calls = Workload::new(self.scenario, zero);
         while !is_over() {
             pause(self.stop, faults.deadline())?;
@@ -211,10 +220,7 @@ impl Stage<'_> {
                 }
             }
             deaths.extend(self.hosts.tend()?);
-            if now >= next_sample {
-                next_sample = now + SAMPLE;
-                self.account.sample();
-            }
+            self.meter.tend(&mut self.hosts);
         }
         Ok(deaths)
     }
@@ -227,7 +233,19 @@ impl Stage<'_> {
         listener: Option<TcpListener>,
         proof: Secret,
     ) -> Result<Option<Report>> {
-        let Self { hosts, operator, mut account, layout, options: Options { dir, .. }, stop, .. } = self;
+        let Self {
+            hosts,
+            operator,
+            mut account,
+            meter,
+            warm_up,
+            layout,
+            options: Options { dir, .. },
+            stop,
+            ..
+        } = self;
+        account.seconds = meter.finish();
+        account.relays = hosts.relays.values().map(|host| host.name.clone()).collect();
         account.uptake = Uptake::read(hosts.relays.values().map(|host| host.log()));
         // Other hosts' parties may still be collecting their messages through these relays.
         while time::now() < run.zero + run.scenario.duration + emulation::COLLECTION {
@@ -264,8 +282,9 @@ impl Stage<'_> {
             folders.push(folder);
         }
         fs::write(dir.join(RELAYS_FILE), relays)?;
-        fs::write(dir.join("hosts.csv"), account::sum_up(&accounts, &mut run))?;
-        operator.finish(&Uptake(accounts.into_iter().flat_map(|(_, it)| it.uptake.0).collect()), &mut run);
+        account::sum_up(&accounts, &mut run, dir)?;
+        let uptake = Uptake(accounts.iter().flat_map(|(_, it)| it.uptake.0.clone()).collect());
+        account::write_steps(&accounts, warm_up, &operator.finish(&uptake, &mut run), dir)?;
         check::save(dir, &run, &[])?;
         let report = check::read(&folders)?;
         report.write(dir)?;
