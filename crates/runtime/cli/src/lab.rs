@@ -103,6 +103,9 @@ pub struct Host {
     /// How long the relays have to become ready, before the first call
     #[arg(long, value_name = "SECONDS", default_value = "45")]
     warm_up_s: u32,
+    /// Run this `meshline` program as the relays [default: this one]
+    #[arg(long, value_name = "PROGRAM")]
+    relays: Option<PathBuf>,
 }
 
 impl Host {
@@ -119,8 +122,8 @@ impl Host {
         };
         let _log = show_logs();
         let [start, warm_up] = [start, self.warm_up_s].map(|it| Span::from_secs(it.into()));
-        let (key, options) =
-            (daemon::secrets::read(&key)?, Options::new(out.clone(), Store::best_installed())?);
+        let key = daemon::secrets::read(&key)?;
+        let options = Options { relays: self.relays, ..Options::new(out.clone(), Store::best_installed())? };
         let report =
             HostRun { scenario, hosts, index, key, start, warm_up, options }.run(&Stop::on_signals()?)?;
         Ok(report.map_or(Exit::OK, |report| Exit::with_summary(&report, &out)))

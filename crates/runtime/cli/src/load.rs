@@ -54,6 +54,7 @@ impl Args {
             start: Span::from_secs(self.start.into()),
             clock_error: self.clock_error_ms.map(Span::from_millis_f64),
             threads: self.threads.map_or(cores.div_ceil(2), usize::from),
+            real_time: false,
             out: self.out,
         };
         for reason in load.run(&Stop::on_signals()?)?.invalid {

@@ -60,6 +60,8 @@ pub struct Load {
     pub shard: Shard,
     /// How many threads play it.
     pub threads: usize,
+    /// Whether they run in a real-time class, if the user may ask that. Relays on the same host then can't delay them.
+    pub real_time: bool,
     /// The folder for the records.
     pub out: PathBuf,
 }
@@ -94,7 +96,13 @@ impl Load {
         let script = Script::new(scenario, &emulation::policy(scenario)?, zero);
         let (directory, casting) = (&self.console.listing.directory, self.casting(sites.clone()));
         let lanes = directory.relays().map(|relay| directory.lanes(relay)).max().unwrap_or(1);
-        let muster = Muster { loadgens: self.threads, lanes, shared_addresses: false, casting };
+        let muster = Muster {
+            loadgens: self.threads,
+            lanes,
+            shared_addresses: false,
+            casting,
+            real_time: self.real_time,
+        };
         let totals = Arc::default();
         let mut loadgens =
             LoadGenerators::gather(&muster, &script, &Audience::Records, || Sockets::new(zero, &totals))?;

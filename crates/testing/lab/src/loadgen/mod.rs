@@ -20,7 +20,7 @@ use wire::{Instant, Party, Span};
 
 use crate::net::{Batch, Ends, Pace};
 use crate::sizing::Sizing;
-use crate::threads::{Stop, Threads, be_punctual};
+use crate::threads::{Stop, Threads, be_punctual, go_first};
 use crate::time;
 use crate::world::World;
 use access::Access;
@@ -76,6 +76,8 @@ pub struct Muster {
     pub lanes: u8,
     pub shared_addresses: bool,
     pub casting: Casting,
+    /// Whether their threads go before all others. Only for a host that has cores to spare.
+    pub real_time: bool,
 }
 
 enum Order {
@@ -117,7 +119,7 @@ impl LoadGenerators {
         let loadgens = if world.scenario.groups.is_empty() { 0 } else { loadgens };
         let minter = world.clone();
         let casting = Arc::new(move |call: &Call| minter.fleet.mint_for(call, World::validity()).into());
-        let muster = Muster { loadgens, lanes, shared_addresses, casting };
+        let muster = Muster { loadgens, lanes, shared_addresses, casting, real_time: false };
         Self::gather(&muster, script, audience, || Access::bind(world.network.clone(), shared_addresses))
     }
 
@@ -149,7 +151,9 @@ impl LoadGenerators {
             };
             // In a large run each needs most of a core, and the kernel may put two on one while others are idle.
             let own_core = muster.shared_addresses.then_some([core]);
+            let raise_priority = if muster.real_time { go_first } else { be_punctual };
             threads.spawn("loadgen", move |stop| {
+                raise_priority();
                 own_core.iter().try_for_each(|core| crate::confine(core))?;
                 loadgen.run(stop)
             })?;
@@ -224,7 +228,6 @@ struct LoadGenerator<L> {
 
 impl<L: Legs> LoadGenerator<L> {
     fn run(mut self, stop: &Stop) -> io::Result<Recording> {
-        be_punctual();
         let mut arrived = Batch::default();
         while !stop.is_asked() {
             let mut pace = Pace::default();

@@ -38,6 +38,9 @@ const ROUND: Span = Span::from_millis(10);
 /// The load generator needs this long before time 0 to work out its calls.
 const PREPARATION: Span = Span::from_secs(3);
 
+/// A caller costs about a quarter of what it costs its relays, and each thread wakes 2,000 times a second.
+const CORES_FOR_A_LOADGEN: usize = 4;
+
 const RELAYS_FILE: &str = "relays.csv";
 
 /// One host's part in a run. All but `index` and `options` is the same on every host.
@@ -107,7 +110,8 @@ impl HostRun {
             start: self.start + self.warm_up,
             clock_error: None,
             shard: layout.shard(&scenario.world),
-            threads: cores.shared.len().div_ceil(2),
+            threads: cores.shared.len().div_ceil(CORES_FOR_A_LOADGEN),
+            real_time: true,
             out: options.dir.clone(),
         };
         let run = stage.play(&load, began + self.warm_up)?;
