@@ -7,3 +7,5 @@
 1. **What does one site cost on a virtual machine whose traffic crosses a tunnel, and how long do such machines stall?** One machine has neither the tunnels nor the other hypervisors. Five hosts can answer this.
 2. **When 2,100 relays have the cores that they need, do 99% of the calls hit by each fault stay usable, and do the promises hold?** That takes 35 hosts.
 3. **Does anything that grows with the number of sites break at 8,400?** That takes 140, and is worth asking only after the second.
+
+Five and ten hosts answered the first: a host of eight cores carries a site of 60 with a few hundred parties, and not with 800. So the second is asked with fewer calls first, and then with more.
