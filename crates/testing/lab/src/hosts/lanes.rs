@@ -17,6 +17,9 @@ const READ_EVERY: Span = Span::from_millis(250);
 /// So many readings span the second by which a `load_share` is measured.
 const READINGS_KEPT: usize = 5;
 
+/// The nice value of a favoured lane: nine times the weight of an ordinary thread.
+const FAVOURED: i32 = -10;
+
 /// The shares of some time for which a lane ran, and for which it waited for its core.
 #[derive(Clone, Copy, Debug)]
 pub struct LaneUse {
@@ -74,6 +77,8 @@ pub struct Lanes {
     pid: u32,
     /// Whether the TURN server has calls, so that its threads count.
     has_turn: bool,
+    /// Whether they have a higher priority than relays' other threads, which a server would run on another core.
+    pub are_favoured: bool,
     /// What was measured since this was last emptied, if they are pinned.
     pub uses: Vec<LaneUse>,
 }
@@ -83,7 +88,14 @@ impl Lanes {
     pub fn new(cores: impl IntoIterator<Item = usize>, shared: Option<Vec<usize>>, has_turn: bool) -> Self {
         let lane =
             |core| Lane { core, thread: None, turn: Vec::new(), readings: VecDeque::new(), thief: None };
-        Self { lanes: cores.into_iter().map(lane).collect(), shared, pid: 0, has_turn, uses: Vec::new() }
+        Self {
+            lanes: cores.into_iter().map(lane).collect(),
+            shared,
+            pid: 0,
+            has_turn,
+            are_favoured: false,
+            uses: Vec::new(),
+        }
     }
 
     /// Finds and places the threads of a process that is new, and reads their times when that is due.
@@ -139,6 +151,12 @@ impl Lanes {
             for &thread in lane.thread.iter().chain(&lane.turn) {
                 // It fails only if the thread has just ended.
                 let _ = confine_thread(thread, roaming.unwrap_or(&[lane.core]));
+                if self.are_favoured {
+                    // SAFETY: the call takes only numbers. If the user may not ask this, nothing changes.
+                    unsafe {
+                        libc::setpriority(libc::PRIO_PROCESS, thread.as_raw().cast_unsigned(), FAVOURED)
+                    };
+                }
             }
         }
     }

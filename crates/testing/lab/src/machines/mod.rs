@@ -97,7 +97,9 @@ impl HostRun {
         }
         let began = time::now() - (time::wall() - self.start);
         let (warm_up, meter) = (self.warm_up, Meter::start(self.index, began + self.warm_up)?);
-        let hosts = Hosts::start(&Deployment { scenario, fleet, places: layout, options, cores })?;
+        let mut hosts = Hosts::start(&Deployment { scenario, fleet, places: layout, options, cores })?;
+        // A whole site's relays read a new directory together, which would otherwise hold up all their lanes.
+        hosts.relays.values_mut().flat_map(|it| &mut it.lanes).for_each(|it| it.are_favoured = true);
         let (operator, account) = (Operator::new(), Account::default());
         let mut stage = Stage { scenario, layout, options, stop, hosts, operator, account, meter, warm_up };
         stage.await_readiness(began, began + self.warm_up - PREPARATION)?;
