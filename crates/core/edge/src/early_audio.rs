@@ -35,6 +35,7 @@ impl ClientSession {
             is_minimal: true,
             entitlement: Entitlement::Lapsed,
             copies: Copies::None,
+            copies_video: false,
             startup_copies: Default::default(),
             hedge: None,
         };

@@ -45,6 +45,8 @@ pub(super) struct EdgeState {
     pub states_sent: FxHashMap<Leg, wire::Bucket>,
     /// The best paths from here, for calls without video and for those with it.
     pub best_paths: [Cached; 2],
+    /// The paths from here that have only short hops.
+    pub short_hops: Cached,
     pub seal: TicketSealer,
     pub wall_clock: WallClock,
     pub clocks: super::clocks::Clocks,
@@ -86,6 +88,7 @@ impl EdgeState {
             parting: FxHashMap::default(),
             states_sent: FxHashMap::default(),
             best_paths: Default::default(),
+            short_hops: Default::default(),
             seal: TicketSealer::new(fleet_secrets),
             wall_clock,
             clocks: Default::default(),

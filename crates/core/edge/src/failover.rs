@@ -9,7 +9,7 @@ use wire::{Instant, LIFETIME, Path, Route, Span, VideoRate};
 
 use super::phase::{Prospect, Tenure};
 use super::route_state::{RouteState, STAY};
-use super::{CallLeg, Context};
+use super::{CallLeg, Context, video_copies};
 use forward::Protection;
 
 /// An unusable primary is left when its cost has risen by `WORSENED`, and the backup's is lower by `CLEARLY_BETTER`.
@@ -47,6 +47,7 @@ impl CallLeg {
             is_video_shed: false,
             is_audio_doubled: false,
             skips_copies: false,
+            is_video_doubled: false,
             is_late: false,
             is_fallback_site_narrow: false,
             costs: (self.cost(cx, Some(route.primary)), self.cost(cx, route.backup)),
@@ -104,6 +105,8 @@ impl CallLeg {
             route_state.is_fallback_site_narrow =
                 route_state.video.max(self.rates.far).is_some() && self.is_fallback_site_narrow(cx);
             let trip = self.contact.peer.map(|peer| self.trip(cx, peer.location.edge.site));
+            route_state.is_video_doubled =
+                trip.is_some_and(|it| video_copies::are_wanted(cx, route_state, it));
             let (planner, primary) = (cx.view.planner(), &route_state.route.primary);
             // A caller that is away from home may be able to get round a broken path by changing site.
             route_state.is_late = (self.pass.is_away(cx) && planner.is_broken(primary))

@@ -86,6 +86,7 @@ impl CallLeg {
                 (true, true) => Copies::EveryOther,
                 (true, false) => Copies::All,
             },
+            copies_video: route_state.is_video_doubled,
             startup_copies: self.startup_copies,
             hedge: route_state.hedge(),
         }

@@ -15,6 +15,7 @@
 //! - `rate`: raising and lowering a leg's video rate
 //! - `rich_audio`: room for audio that is over its reservation
 //! - `startup_copies`: copies of a new leg's media, on its backup
+//! - `video_copies`: copies of its video, where a hop is too long for repair
 //! - `balance`: moving callers to a sibling that has less load
 //! - `island`: being cut off together with a few other relays
 //! - `stand_ins`: which relays take a call whose first choices are stopped or drained
@@ -81,6 +82,7 @@ mod startup_copies;
 mod stretch_end;
 mod succession;
 mod ticket;
+mod video_copies;
 mod vouching;
 mod way_back;
 mod way_in;

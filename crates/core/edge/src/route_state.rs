@@ -20,6 +20,9 @@ pub(super) struct RouteState {
     /// Only every other packet of the audio is doubled.
     #[serde(skip)]
     pub skips_copies: bool,
+    /// Its video is copied onto the backup too.
+    #[serde(skip)]
+    pub is_video_doubled: bool,
     /// Little or nothing that it sends arrives in time.
     #[serde(skip)]
     pub is_late: bool,

@@ -39,7 +39,7 @@ pub use self::census::Census;
 pub use self::hop::hop;
 pub use self::lane_message::LaneMessage;
 pub use self::observe::*;
-pub use self::policy::{Policy, Protection};
+pub use self::policy::{Policy, Protection, VideoCopies};
 pub use self::troubles::{TroubleStatus, Troubles};
 
 /// The period of background work. Failure handling never waits for it.

@@ -9,6 +9,9 @@ use wire::Span;
 pub struct Policy {
     /// What covers the time between a link's failure and the ingress edge's hearing of it.
     pub protection: Protection,
+    /// Which calls send their video on both of their paths, so that it does not freeze when a long link is cut.
+    #[serde(skip_serializing_if = "VideoCopies::is_default")]
+    pub video_copies: VideoCopies,
     /// Whether gateways send media round a link that has failed. Without that its calls are silent until link state has
     /// reached their edges. Turn it off only to see that `meshline sim compare` finds a real loss. See
     /// `journal/decisions/testing/judging-a-change-by-rates.md`.
@@ -37,10 +40,31 @@ pub enum Protection {
     Mixed,
 }
 
+/// Which calls send their video on both of their paths. That about triples their bytes between sites. See
+/// `journal/decisions/failover/video-on-a-link-too-long-for-repair.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum VideoCopies {
+    /// None. Video freezes for a little over the link's RTT when one direction of it is cut.
+    Never,
+    /// Those between two sites that no path of short hops joins.
+    LastResort,
+    /// All whose video would freeze for 200 ms. It is not the default, since it doubles a worldwide fleet's bytes.
+    /// Choose it where links are paid for by their capacity, and not by use.
+    LongHops,
+}
+
+impl VideoCopies {
+    fn is_default(&self) -> bool {
+        *self == Policy::default().video_copies
+    }
+}
+
 impl Default for Policy {
     fn default() -> Self {
         Self {
             protection: Protection::Mixed,
+            video_copies: VideoCopies::LastResort,
             detours: true,
             margin_ms: None,
             price_ms: 48.0,

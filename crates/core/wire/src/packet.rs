@@ -85,6 +85,11 @@ impl Header {
     /// The most that `detours` can be.
     pub const MAX_DETOURS: u8 = 3;
 
+    /// Whether it is a copy of admitted video that its edge has sent on a second path, and that must keep to that path.
+    pub fn is_spare_video(&self) -> bool {
+        (self.kind, self.class, self.detours) == (Kind::Video, TrafficClass::BestEffort, Self::MAX_DETOURS)
+    }
+
     /// An ordinary packet.
     pub fn new(kind: Kind, to: Address, path: Path) -> Self {
         Self {

@@ -111,8 +111,10 @@ impl Flow {
             let is_rerouted = header.class == TrafficClass::AudioProtection || header.detours > 0;
             down.is_rerouted |= is_new && header.kind == Kind::Audio && is_rerouted;
         }
+        // A copy of video that comes first takes its original's place, or the last mile would carry both.
+        let class = if header.is_spare_video() { TrafficClass::Video } else { header.class };
         // A best-effort copy may yet be dropped, so it is not recorded as the packet's delivery.
-        let counts = header.class != TrafficClass::BestEffort;
+        let counts = class != TrafficClass::BestEffort;
         if (header.kind == Kind::Video || header.kind == Kind::Audio && !counts)
             && self.access == Access::Trunk
         {
@@ -123,8 +125,8 @@ impl Flow {
         if header.kind.is_media() && self.repeats.as_mut().is_some_and(|it| it.is_repeat(body, counts)) {
             return None;
         }
-        let is_demoted = (self.is_surplus || self.is_thinned) && header.class == TrafficClass::Video;
-        Some(if is_demoted { header.class.protection() } else { header.class })
+        let is_demoted = (self.is_surplus || self.is_thinned) && class == TrafficClass::Video;
+        Some(if is_demoted { class.protection() } else { class })
     }
 }
 

@@ -24,6 +24,8 @@ pub struct MediaPlan {
     pub entitlement: Entitlement,
     /// Which packets of audio are copied onto the backup.
     pub copies: Copies,
+    /// Its admitted video is copied there too.
+    pub copies_video: bool,
     pub startup_copies: StartupCopies,
     /// A quicker path that the leg had to leave. While that is broken, it gets a copy of what has the class of audio.
     pub hedge: Option<Path>,

@@ -69,6 +69,7 @@ impl AudioCost {
 pub(crate) struct Marked {
     pub header: Header,
     pub backup: Option<Path>,
+    /// The path of a [spare copy](Header::is_spare_video), which takes no detour.
     pub hedge: Option<Path>,
 }
 
@@ -149,13 +150,12 @@ impl Flow {
         let is_its_turn =
             media.copies == Copies::All || media.copies == Copies::EveryOther && uplink.is_odd_audio;
         let is_copied = media.startup_copies.covers(now, kind) || kind == Kind::Audio && is_its_turn;
-        Some(Marked {
-            header,
-            backup: media.route.backup.filter(|_| is_copied),
-            hedge: media
-                .hedge
-                .filter(|path| header.class == TrafficClass::Audio && view.planner().is_broken(path)),
-        })
+        let hedge = match header.class {
+            TrafficClass::Audio => media.hedge.filter(|path| view.planner().is_broken(path)),
+            TrafficClass::Video if media.copies_video && !is_copied => media.route.backup,
+            _ => None,
+        };
+        Some(Marked { header, backup: media.route.backup.filter(|_| is_copied), hedge })
     }
 }
 

@@ -46,6 +46,7 @@ pub struct Link {
     /// Created on first use, since most links of a large network never carry a call.
     pub bandwidth: Option<Box<Bandwidth>>,
     pub onset: super::onset::Onset,
+    pub spare: super::spare::Spare,
     pub(super) choice: Choice,
     pub(super) doubted_since: Option<Instant>,
     /// When video should next make it check whether acknowledgements are overdue.

@@ -5,6 +5,7 @@
 //! - `liveness`: whether a silent gateway means that the link has failed
 //! - `bandwidth`: how much a link can carry, and which calls must leave it
 //! - `onset`: the copies that bridge the start of heavy loss or lateness
+//! - `spare`: room for the copies of video that cross it as a backup
 //! - `brake`: what it is sent when it suddenly falls behind
 //! - `shares`, `report`: how its gateways divide that bandwidth
 
@@ -17,6 +18,7 @@ mod onset;
 mod report;
 mod round_robin;
 mod shares;
+mod spare;
 
 use std::ops::{Index, IndexMut};
 

@@ -52,6 +52,11 @@ impl LoadReport {
         site.into_iter().filter(is_hot).map(|(relay, _)| relay).collect()
     }
 
+    /// The load, which is 1 when the relay is full.
+    pub fn load(self) -> f64 {
+        self.load
+    }
+
     pub fn is_busy(self) -> bool {
         self.load >= BUSY
     }

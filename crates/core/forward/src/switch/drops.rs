@@ -19,6 +19,8 @@ pub(super) enum Fate {
     Late,
     /// This relay has no CPU time for it.
     Overloaded,
+    /// It is a spare copy, for which there is no room.
+    Spared,
     /// It was sent, or is queued to be.
     Sent,
 }
@@ -54,7 +56,7 @@ impl Switch<'_> {
             Fate::Stranded => self.out.counters.stranded += 1,
             Fate::Late => self.out.counters.late += 1,
             Fate::Overloaded => self.out.counters.overloaded += 1,
-            Fate::Sent => {}
+            Fate::Spared | Fate::Sent => {}
         }
     }
 }

@@ -138,6 +138,11 @@ impl Switch<'_> {
         let Some(link) = self.links.get_mut(next).filter(|link| !link.far.ranked.is_empty()) else {
             return self.detour(now, packet, next);
         };
+        if let (true, Address::Caller(leg, _)) = (packet.header.is_spare_video(), packet.header.to)
+            && !link.spare.admits(leg.call)
+        {
+            return Fate::Spared;
+        }
         link.refresh(now, self.view.me, self.neighbours);
         if !link.is_served {
             return self.pass_to_gateway(now, packet, next).or_else(|| self.detour(now, packet, next));

@@ -45,7 +45,7 @@ impl Switch<'_> {
         if let Some(path) = backup {
             send(copy(path, 0));
         }
-        // Forbid detours, so that gateways try the broken link itself. A detour would only take the slow path again.
+        // Forbid detours, so that gateways try even a broken link. A detour would only take the primary again.
         if let Some(path) = hedge {
             send(copy(path, Header::MAX_DETOURS));
         }

@@ -13,7 +13,7 @@ pub(super) const TRANSIT: Span = Span::from_micros(1_500);
 ///
 /// Fast reroute hides a one-way cut only if RTT + 30 ms to detect + 33 ms between video frames + the detour's extra
 /// latency is under 200 ms. That becomes unlikely over this range.
-const LONG_HOP: [Span; 2] = [Span::from_millis(58), Span::from_millis(72)];
+pub(super) const LONG_HOP: [Span; 2] = [Span::from_millis(58), Span::from_millis(72)];
 
 /// Beyond this latency a cut in both directions freezes video too, and a replay after a gateway's death comes late.
 /// The longer the hop, the more is lost, so the penalty grows again by its full value with each `VERY_LONG_STEP`.

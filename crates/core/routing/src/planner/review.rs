@@ -29,6 +29,11 @@ impl Planner<'_> {
         self.journey(trip, path) <= USABLE && self.is_heard(trip, path)
     }
 
+    /// Whether `path` is quick enough for a call with no last miles at all.
+    pub fn is_quick_enough(&self, path: &Path) -> bool {
+        self.table.delay(path) <= USABLE
+    }
+
     /// Whether `path` is too slow for a usable call, and a quicker one exists.
     pub fn is_needlessly_slow(&self, trip: Trip, path: &Path) -> bool {
         let delay = self.table.delay(path);

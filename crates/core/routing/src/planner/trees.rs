@@ -3,7 +3,7 @@
 use wire::{Path, SiteId, Span};
 
 use super::Planner;
-use super::cost::{MOST_CAUTION, TRANSIT, flap_penalty, hash_jitter};
+use super::cost::{LONG_HOP, MOST_CAUTION, TRANSIT, flap_penalty, hash_jitter};
 use crate::{LinkStatus, Tree};
 
 /// A detour also avoids the site beyond the silent link (node protection) if that costs less than this.
@@ -21,6 +21,14 @@ impl Planner<'_> {
     pub fn best(&self, root: SiteId) -> Tree {
         Tree::grow(self.table, root, None, |from, to| {
             self.cost_of_joining(from, to).filter(|_| !self.is_hop_drained(root, from, to))
+        })
+    }
+
+    /// The quickest paths from `root` that have no hop which is too long for repair.
+    pub fn short_hops(&self, root: SiteId) -> Tree {
+        Tree::grow(self.table, root, None, |from, to| {
+            let link = self.table.link(from, to);
+            (link.works() && link.delay() < LONG_HOP[1]).then(|| link.delay() + TRANSIT)
         })
     }
 
