@@ -36,6 +36,7 @@ impl ClientSession {
             entitlement: Entitlement::Lapsed,
             copies: Copies::None,
             copies_video: false,
+            hold: Span::ZERO,
             startup_copies: Default::default(),
             hedge: None,
         };

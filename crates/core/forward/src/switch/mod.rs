@@ -13,6 +13,7 @@ mod drops;
 mod forward;
 mod ingress;
 mod packet;
+pub mod trials;
 mod webrtc;
 
 use trunk::{AccessId, Content, Payload, Peer};
