@@ -36,7 +36,6 @@ impl ClientSession {
             entitlement: Entitlement::Lapsed,
             copies: Copies::None,
             copies_video: false,
-            hold: Span::ZERO,
             startup_copies: Default::default(),
             hedge: None,
         };

@@ -48,7 +48,6 @@ impl CallLeg {
             is_audio_doubled: false,
             skips_copies: false,
             is_video_doubled: false,
-            hold: Span::ZERO,
             is_late: false,
             is_fallback_site_narrow: false,
             costs: (self.cost(cx, Some(route.primary)), self.cost(cx, route.backup)),
@@ -108,17 +107,6 @@ impl CallLeg {
             let trip = self.contact.peer.map(|peer| self.trip(cx, peer.location.edge.site));
             route_state.is_video_doubled =
                 trip.is_some_and(|it| video_copies::are_wanted(cx, route_state, it));
-            route_state.hold = Span::ZERO;
-            if cx.view.policy.video_copies == forward::VideoCopies::Delay
-                && std::mem::take(&mut route_state.is_video_doubled)
-            {
-                let (table, route) = (&cx.view.table, route_state.route);
-                let (primary, backup) =
-                    (table.delay(&route.primary), table.delay(&route.backup.unwrap_or_default()));
-                let needed = longest_hop(cx, &route.primary) * 2 + backup - primary - UNHEARD;
-                route_state.hold =
-                    needed.min(Span::from_millis(240) - primary - trip.map_or(Span::ZERO, |it| it.access));
-            }
             let (planner, primary) = (cx.view.planner(), &route_state.route.primary);
             // A caller that is away from home may be able to get round a broken path by changing site.
             route_state.is_late = (self.pass.is_away(cx) && planner.is_broken(primary))

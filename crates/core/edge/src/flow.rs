@@ -87,7 +87,6 @@ impl CallLeg {
                 (true, false) => Copies::All,
             },
             copies_video: route_state.is_video_doubled,
-            hold: route_state.hold,
             startup_copies: self.startup_copies,
             hedge: route_state.hedge(),
         }

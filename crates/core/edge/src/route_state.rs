@@ -23,8 +23,6 @@ pub(super) struct RouteState {
     /// Its video is copied onto the backup too.
     #[serde(skip)]
     pub is_video_doubled: bool,
-    #[serde(skip)]
-    pub hold: Span,
     /// Little or nothing that it sends arrives in time.
     #[serde(skip)]
     pub is_late: bool,

@@ -27,6 +27,6 @@ pub fn are_wanted(cx: &mut Context, route_state: &RouteState, trip: Trip) -> boo
                 let paths = cx.edge_state.short_hops.get(planner.table, || planner.short_hops(trip.from));
                 !paths.path_to(trip.to).is_some_and(|path| planner.is_quick_enough(&path))
             }
-            VideoCopies::LongHops | VideoCopies::Parity | VideoCopies::Delay => true,
+            VideoCopies::LongHops => true,
         }
 }

@@ -52,10 +52,6 @@ pub enum VideoCopies {
     /// All whose video would freeze for 200 ms. It is not the default, since it doubles a worldwide fleet's bytes.
     /// Choose it where links are paid for by their capacity, and not by use.
     LongHops,
-    /// The same calls send parity on the backup.
-    Parity,
-    /// Their media waits at the last edge, and a replay does not.
-    Delay,
 }
 
 impl VideoCopies {

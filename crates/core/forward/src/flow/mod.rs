@@ -140,7 +140,6 @@ pub struct Flows {
     /// From when the relay had caught up with its last stall, until its next tick would be so late as to show another.
     /// At other times a packet may have waited for the relay, and says nothing of its last mile.
     pub on_time: Range<Instant>,
-    pub trials: crate::switch::trials::Trials,
 }
 
 impl Flows {

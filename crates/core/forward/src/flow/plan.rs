@@ -26,8 +26,6 @@ pub struct MediaPlan {
     pub copies: Copies,
     /// Its admitted video is copied there too.
     pub copies_video: bool,
-    /// The media for its party waits for this long.
-    pub hold: wire::Span,
     pub startup_copies: StartupCopies,
     /// A quicker path that the leg had to leave. While that is broken, it gets a copy of what has the class of audio.
     pub hedge: Option<Path>,

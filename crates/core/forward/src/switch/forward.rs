@@ -322,37 +322,8 @@ impl Switch<'_> {
         round.or_else(|| self.pass(now, sibling, packet, packet.deadline(now, &self.view.table, 0)))
     }
 
-    fn deliver(&mut self, now: Instant, packet: Packet, leg: Leg) -> Fate {
-        let Packet { header, sent_at, body, .. } = packet;
-        if self.view.policy.video_copies == crate::VideoCopies::Parity && header.kind == Kind::Video {
-            let Some(body) = &self.flows.trials.decode(leg, body) else { return Fate::Sent };
-            return self.deliver_now(now, Packet { body, ..packet }, leg);
-        }
-        let hold = self.flows.get(&leg).and_then(|it| Some(it.uplink.as_ref()?.plan?.media?.hold));
-        let is_repair =
-            header.detours > 0 || !header.class.is_admitted() && header.class != TrafficClass::BestEffort;
-        if let Some(hold) = hold.filter(|&it| it > Span::ZERO && header.kind.is_media() && !is_repair) {
-            let trials = &mut self.flows.trials;
-            trials.count += 1;
-            trials.held.insert((now + hold, trials.count), (header, sent_at, body.to_vec()));
-            return Fate::Sent;
-        }
-        self.deliver_now(now, packet, leg)
-    }
-
-    /// Delivers the packets that have waited long enough.
-    pub fn release(&mut self, now: Instant) {
-        while self.flows.trials.deadline() <= now
-            && let Some((_, (header, sent_at, body))) = self.flows.trials.held.pop_first()
-            && let Address::Caller(leg, _) = header.to
-        {
-            let fate = self.deliver_now(now, Packet { header, sent_at, body: &body, via: self.view.me }, leg);
-            self.count(fate);
-        }
-    }
-
     #[inline(always)]
-    fn deliver_now(&mut self, now: Instant, packet: Packet, leg: Leg) -> Fate {
+    fn deliver(&mut self, now: Instant, packet: Packet, leg: Leg) -> Fate {
         let Packet { header, sent_at, body, .. } = packet;
         let Some(flow) = self.flows.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
             return Fate::Stranded;

@@ -38,20 +38,6 @@ impl Switch<'_> {
         let sent_at = flow.deadline.at_ingress(now, sent_at);
         self.out.callers_packets += 1;
         self.out.census.saw(&header, true, None);
-        let (leg, mut hedge) = (flow.leg, hedge);
-        if let Some(path) = hedge.take_if(|_| {
-            header.class == TrafficClass::Video && self.view.policy.video_copies == crate::VideoCopies::Parity
-        }) && let Some(body) = &self.flows.trials.encode(leg, body)
-        {
-            let header = Header {
-                path,
-                backup: None,
-                class: TrafficClass::BestEffort,
-                detours: Header::MAX_DETOURS,
-                ..header
-            };
-            self.forward(now, Packet { header, sent_at, body, via: self.view.me });
-        }
         let mut send = |header| self.forward(now, Packet { header, sent_at, body, via: self.view.me });
         let copy =
             |path, detours| Header { path, backup: None, class: TrafficClass::BestEffort, detours, ..header };

@@ -13,7 +13,6 @@ mod drops;
 mod forward;
 mod ingress;
 mod packet;
-pub mod trials;
 mod webrtc;
 
 use trunk::{AccessId, Content, Payload, Peer};
