@@ -21,6 +21,9 @@ const ESTIMATORS_TIME: Span = Span::from_millis(150);
 /// A sign is an onset only after this long without one of its kind. So a link that stays troubled gets no more copies.
 const CALM: Span = Span::from_secs(3);
 
+/// Within this time of an onset, each stream has sent the rest of the frame that was replayed.
+const FIRST_FRAME: Span = Span::from_millis(35);
+
 /// The time for which one kind of sign makes copies.
 #[derive(Default)]
 struct Episode {
@@ -44,20 +47,35 @@ pub struct Onset {
     loss: Episode,
     lateness: Episode,
     is_late: bool,
+    first_frame_until: Instant,
 }
 
 impl Onset {
     /// Notes a sign of heavy loss on a link with this `rtt`. Returns whether copies begin.
     pub fn note_loss(&mut self, now: Instant, rtt: Span) -> bool {
         let was_copying = self.wants_copies(now);
-        self.loss.note_sign(now, rtt) && !was_copying
+        let begins = self.loss.note_sign(now, rtt) && !was_copying;
+        self.begin_if(now, begins)
     }
 
     /// Notes whether acknowledgements are late. Returns whether copies begin.
     pub fn note_lateness(&mut self, now: Instant, rtt: Span, is_late: bool) -> bool {
         let was_copying = self.wants_copies(now);
         self.is_late = is_late;
-        is_late && self.lateness.note_sign(now, rtt) && !was_copying
+        let begins = is_late && self.lateness.note_sign(now, rtt) && !was_copying;
+        self.begin_if(now, begins)
+    }
+
+    fn begin_if(&mut self, now: Instant, begins: bool) -> bool {
+        if begins {
+            self.first_frame_until = now + FIRST_FRAME;
+        }
+        begins
+    }
+
+    /// Whether copies have only just begun.
+    pub fn is_first_frame(&self, now: Instant) -> bool {
+        now < self.first_frame_until
     }
 
     pub fn wants_copies(&self, now: Instant) -> bool {

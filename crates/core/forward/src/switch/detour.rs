@@ -12,6 +12,9 @@ use crate::links::{DETOURS, Link, USABLE_AGE};
 /// The most that a failure's replays may add to a link's queue of admitted video.
 const LONG_QUEUE: Span = Span::from_millis(90);
 
+/// The least gain for which a frame takes a way on which nothing is reserved for it.
+const SHORTCUT: Span = Span::from_millis(8);
+
 impl Switch<'_> {
     /// Sends a packet round the link to `next`: on its own backup, where bandwidth is reserved for it, or else in a
     /// protection class on one of the quickest other paths.
@@ -87,7 +90,8 @@ impl Switch<'_> {
 
     /// Sends a copy of a packet on its own backup, if that starts here.
     #[cold]
-    pub(super) fn copy_to_backup(&mut self, now: Instant, packet: Packet) -> Fate {
+    pub(super) fn copy_to_backup(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
+        let packet = self.with_shortcut(now, packet, next);
         let backup = packet.header.backup.filter(|backup| self.is_open(&packet.header, backup));
         match backup.zip(packet.diverted()).filter(|_| self.view.policy.makes_detours()) {
             Some((backup, copy)) => {
@@ -97,9 +101,31 @@ impl Switch<'_> {
         }
     }
 
+    /// The packet with the quickest way round `next` in place of its backup, if it is of the first frame of an onset.
+    ///
+    /// That frame ends the gap. A backup is chosen for its free capacity, and may be much longer. The later frames take
+    /// it all the same, which is a second and shorter gap.
+    fn with_shortcut<'a>(&mut self, now: Instant, mut packet: Packet<'a>, next: SiteId) -> Packet<'a> {
+        let is_first = self.links.get(next).is_some_and(|link| link.onset.is_first_frame(now));
+        if is_first
+            && packet.header.kind == Kind::Video
+            && let (Some(backup), Some(&to)) = (packet.header.backup, packet.header.path.sites().last())
+            && let Some(quickest) = self.links.way_round(self.view, to, next, 0)
+            && self.view.table.delay(&quickest) + SHORTCUT < self.view.table.delay(&backup)
+            && self.view.planner().welcomes(&quickest)
+            && !self.starts_backlogged(&quickest)
+        {
+            packet.header.backup = Some(quickest);
+        }
+        packet
+    }
+
     /// Tries the packet's backup, and then other detours. Media is sent only if it would reach the far site `by` then.
     fn go_round(&mut self, now: Instant, packet: Packet, next: SiteId, by: Instant) -> Fate {
-        let Some(packet) = packet.diverted() else { return Fate::Stranded };
+        let Some(mut packet) = packet.diverted() else { return Fate::Stranded };
+        if !packet.header.class.is_admitted() {
+            packet = self.with_shortcut(now, packet, next);
+        }
         let own = packet.header.backup.filter(|backup| self.is_open(&packet.header, backup));
         let mut last_resort =
             own.filter(|own| packet.header.class > TrafficClass::Video && self.starts_backlogged(own));

@@ -178,7 +178,7 @@ impl Switch<'_> {
             && class == TrafficClass::Video
             && self.links[next].onset.wants_copies(now)
             && self.links[next].trust(now, self.neighbours) == Trust::Clear
-            && self.copy_to_backup(now, packet).is_sent()
+            && self.copy_to_backup(now, packet, next).is_sent()
         {
             // With a copy on its way, this one is not worth retransmitting or replaying.
             return self.send_across_until(now, packet, next, now).max(Fate::Sent);
