@@ -14,7 +14,6 @@ use wire::{CallId, EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate
 
 use super::phase::Phase;
 use super::{CallLeg, Context};
-use forward::flow::Access;
 use forward::load::{LOAD_STEP, Work};
 use forward::neighbours::Tier;
 use forward::signal::Signal;
@@ -46,6 +45,8 @@ pub(super) struct LegLoad {
     pub keeps_place: bool,
     /// The leg was resumed from another edge.
     pub has_fled: bool,
+    /// It is a guest, and this edge has not yet had the CPU time for its video.
+    pub lacks_room: bool,
     /// The bandwidth saved, in both directions, while its video is limited to the minimum.
     withheld: Option<Rate>,
 }
@@ -127,7 +128,8 @@ impl CallLeg {
     /// Limits the leg's video to the minimum while the edge lacks the bandwidth or the CPU time for it.
     fn throttle(&mut self, cx: &mut Context) {
         let saving = self.load.reserved - self.reserved_at_most(cx, VideoRate::LEAST);
-        let lacks_time = cx.load.cpu_overload.sheds(self.pass.leg.call, self.has_lost_edge());
+        let lacks_time =
+            self.load.lacks_room || cx.load.cpu_overload.sheds(self.pass.leg.call, self.has_lost_edge());
         let (leg, edge) = (&mut self.load, &mut cx.edge_state.load);
         let before = leg.withheld.take();
         edge.withheld -= before.unwrap_or_default();
@@ -177,9 +179,7 @@ impl CallLeg {
 
     fn count_load(&mut self, cx: &mut Context) {
         let reserved = self.reserved_at_most(cx, VideoRate::MOST);
-        let has_trunk = cx.flows.has_access(self.id, Access::Trunk);
-        let work =
-            self.route_state.map_or(Work::default(), |_| Work::of([self.video(), self.rates.far], has_trunk));
+        let work = self.work(cx);
         let (leg, edge) = (&mut self.load, &mut cx.edge_state.load);
         edge.work = edge.work + work - std::mem::replace(&mut leg.work, work);
         let before = std::mem::replace(&mut leg.reserved, reserved);

@@ -158,7 +158,7 @@ impl CallLeg {
             }
             cx.out.counters.resumed += 1;
             cx.load.cpu_overload.guests += u64::from(pass.is_away(cx));
-            call_leg.load.has_fled = true;
+            (call_leg.load.has_fled, call_leg.load.lacks_room) = (true, pass.is_away(cx));
             call_leg.load.keeps_place = call_leg.has_place(cx);
             call_leg.phase = Phase::Admitted(route_state.route);
             call_leg.take_over(cx);

@@ -171,8 +171,9 @@ impl CallLeg {
             let sent = cx.edge_state.states_sent.entry(self.pass.leg).or_default();
             let is_assured = !self.pass.is_stray && sent.take(cx.now, 1, ASSURED.0, ASSURED.1);
             self.contact.told_last_mile = self.last_mile_bound(cx);
-            // A mere acknowledgement is no news to a standby. A whole site's WebRTC calls may be exchanging them at once.
-            let count = if !is_lost && self.is_webrtc(cx) { 1 } else { usize::MAX };
+            // A mere acknowledgement is no news to a standby. A whole site's calls may be exchanging them at once.
+            let is_in_a_herd = self.is_webrtc(cx) || self.pass.is_away(cx);
+            let count = if !is_lost && is_in_a_herd { 1 } else { usize::MAX };
             for relay in self.addressees(cx).into_iter().take(count) {
                 cx.out.signal_of_call(
                     relay.site,
@@ -278,7 +279,7 @@ impl CallLeg {
         relays
     }
 
-    /// Whether the other party is a WebRTC client that has fled to this relay too, or is about to. A search for it would be
+    /// Whether the other party has fled to this relay too, or is about to. A search for it would be
     /// most of the work of taking over a dark site's calls, so the first try does without.
     fn expects_peer_here(&self, cx: &Context) -> bool {
         let is_near = |it: Location| it.edge == cx.view.me || self.pass.meeting(cx.view.me, it).is_some();
@@ -286,7 +287,7 @@ impl CallLeg {
             && self.contact.is_hearsay()
             && self.route_state.is_some()
             && self.contact.peer.is_some_and(|peer| is_near(peer.location))
-            && cx.flows.get(&self.pass.leg.other()).is_some_and(|flow| flow.access == Access::Ice)
+            && cx.flows.get(&self.pass.leg.other()).is_some()
     }
 
     fn leg_state(&self, cx: &Context) -> LegState {

@@ -2,11 +2,13 @@
 //!
 //! A caller that fails over from a sibling is always taken, since time was kept for it. Any other could cost the edge its
 //! own calls. So a caller asks before it moves by choice, and a *guest*, whose home is another site, is turned away.
+//! A guest needs room only for its audio and the minimum video. It gets the rest when there is time for that too.
 
 use wire::VideoRate;
 use wire::access::{Down, Ticket};
 
-use super::{ClientSession, Context};
+use super::{CallLeg, ClientSession, Context};
+use forward::flow::Access;
 use forward::load::{Motive, Work};
 
 impl ClientSession {
@@ -22,8 +24,9 @@ impl ClientSession {
     pub(super) fn is_turned_away(&self, cx: &mut Context, ticket: &Ticket) -> bool {
         let is_guest = self.has_token() && self.pass.is_away(cx);
         let admission = is_guest.then(|| cx.edge_state.seal.open(ticket, self.pass.leg)).flatten();
-        let is_turned_away =
-            admission.is_some_and(|it| !self.claim_room(cx, it.route_state.video, Motive::Flight));
+        let is_turned_away = admission.is_some_and(|it| {
+            !self.claim_room(cx, it.route_state.video.min(VideoRate::LEAST), Motive::Flight)
+        });
         cx.out.counters.guests_turned_away += u64::from(is_turned_away);
         is_turned_away
     }
@@ -52,5 +55,20 @@ impl ClientSession {
         }
         parties.iter().for_each(|&party| cx.load.processor.promise(cx.now, party, motive, work));
         true
+    }
+}
+
+impl CallLeg {
+    /// The CPU time that the leg takes. A guest has only the minimum video, until this edge has time for the rest.
+    pub fn work(&mut self, cx: &Context) -> Work {
+        if self.route_state.is_none() {
+            return Work::default();
+        }
+        let has_trunk = cx.flows.has_access(self.id, Access::Trunk);
+        let [least, full] = [VideoRate::LEAST, VideoRate::MOST]
+            .map(|most| Work::of([self.video(), self.rates.far].map(|it| it.min(most)), has_trunk));
+        self.load.lacks_room &=
+            has_trunk && full != least && !cx.load.has_room(cx.now, full - least, Motive::Choice, cx.view);
+        if self.load.lacks_room { least } else { full }
     }
 }
