@@ -6,6 +6,7 @@ mod control;
 mod fallback_sites;
 mod fault_table;
 mod judge;
+mod long_links;
 mod overflow;
 mod paths;
 #[path = "../common/pinned.rs"]
