@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 
 use rtp::Header;
-use wire::{Bucket, Instant, Kind, Rate, Span, VideoRate, mix};
+use wire::{Bucket, Deadline, Instant, Kind, Rate, Span, VideoRate, mix};
 
 use crate::Media;
 
@@ -33,8 +33,8 @@ const LONGEST_WAIT: Span = Span::from_millis(250);
 /// By then GCC has seen the queue, and a longer wait could make audio late.
 const LONGEST_AUDIO_WAIT: Span = Span::from_millis(100);
 
-/// A wait and the path together take no longer than this, which leaves room for the last edge's margins.
-const TIMELY: Span = Span::from_millis(260);
+/// A packet's age, its wait and the path come to no more than this, which leaves room for the last edge's margins.
+const TIMELY: Span = Span::from_millis(300);
 
 /// Nothing waits for this long after the queue has overflowed.
 const UNRESPONSIVE: Span = Span::from_secs(2);
@@ -94,6 +94,7 @@ pub struct Shaper {
     probing_until: Instant,
     unresponsive_until: Instant,
     path_delay: Span,
+    deadline: Deadline,
 }
 
 impl Shaper {
@@ -108,9 +109,9 @@ impl Shaper {
         (self.allowed, self.may_grow) = (Some(allowed), may_grow);
     }
 
-    /// Notes how long a packet takes from here to the other party. No wait may make it late.
-    pub fn set_path_delay(&mut self, delay: Span) {
-        self.path_delay = delay;
+    /// Notes how long a packet takes from here to the other party. No wait may make it miss its `deadline`.
+    pub fn set_path_delay(&mut self, delay: Span, deadline: Deadline) {
+        (self.path_delay, self.deadline) = (delay, deadline);
     }
 
     /// Whether the party has run further ahead than a key frame explains.
@@ -164,7 +165,7 @@ impl Shaper {
             return verdict;
         }
         self.bucket.charge(now, cost(packet), rate, burst + LONGEST_WAIT + LONGEST_FRAME);
-        let spare = TIMELY - self.path_delay;
+        let spare = TIMELY + self.deadline.extra() - self.path_delay - (now - media.sent);
         let at = match media.kind {
             Kind::Video if now < self.unresponsive_until && self.allowed <= Some(VideoRate::LEAST) => {
                 self.paced = (self.paced + PACKET_SPACING).clamp(now, now + spare / 2);

@@ -101,8 +101,15 @@ impl MediaRecord {
     }
 
     /// Takes the edge's word on its `video`, of which it may reserve up to a `limit`, and on the `delay` to the other party.
-    pub fn on_status(&mut self, now: Instant, video: VideoStatus, limit: VideoRate, delay: Span) {
-        self.shaper.set_path_delay(delay);
+    pub fn on_status(
+        &mut self,
+        now: Instant,
+        video: VideoStatus,
+        limit: VideoRate,
+        delay: Span,
+        deadline: Deadline,
+    ) {
+        self.shaper.set_path_delay(delay, deadline);
         self.follower.on_status(now, video);
         let is_held = self.follower.is_held_by(video);
         self.shaper.set_rate(video.allowed.video, !is_held && video.reserved < limit);

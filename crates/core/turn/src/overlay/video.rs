@@ -142,7 +142,7 @@ impl Video {
         self.is_held = status.reserved.is_some() && self.follower.is_held_by(status);
         if self.is_held || self.shaper.is_some() {
             let shaper = self.shaper.get_or_insert_default();
-            shaper.set_path_delay(delay);
+            shaper.set_path_delay(delay, self.terms.deadline);
             shaper.set_rate(status.allowed.video, !self.is_held);
         }
         outcome

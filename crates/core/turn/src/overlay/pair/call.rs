@@ -180,7 +180,7 @@ impl Pair {
             call.usage.on_admitted(cx.now);
             self.last_mile.on_admitted(cx.now);
         }
-        match call.video.on_status(cx.now, video, round_trip / 2 + self.last_mile.least()) {
+        match call.video.on_status(cx.now, video, round_trip / 2) {
             Some(Outcome::Refused) => cx.counters.calls_refused += 1,
             Some(Outcome::Inherited) => self.attach(cx, false),
             None => {}
