@@ -14,5 +14,6 @@ Status: partly mended
 
 **What is left.** Three callers without video still move on that seed, and the ledger then holds 12.76 Mbit/s of 12.71, so the sweep still fails it. A call that has moved may take room that backups hold, and those are revoked only after 2 s.
 Having callers without video wait too changed nothing there, and was not kept. Seed 97100218 of the WebRTC sweep is also over by 3% after stalls, which was not traced.
+The pinned world `requests-arrive-twice` is over by 12% in about one nudge of 16, just after both relays of one site have stalled. Its test allows none, so a change of timing can make it fail.
 
 **Tests.** `a_caller_is_told_if_the_relays_of_its_fallback_site_are_too_small` (relay stories). What is left shows in `meshline sim sweep --first 97100346 --seeds 1 --realistic`.

@@ -35,15 +35,24 @@ fn busy_neighbours_take_a_full_sites_parties_over_in_200_ms() {
 }
 
 /// With no way round the link, New York takes London for dark, and draws both parties of each call to itself.
-#[test]
-fn calls_within_a_site_go_on_when_the_next_site_stops_hearing_it() {
-    let report = crate::run(
-        "seed = 1
+fn unheard_by_the_next_site() -> Report {
+    run("seed = 1
 duration_s = 7
 world = { sites = ['london', 'new-york'], relays_per_site = 3, relay_mbps = 1000, link_mbps = 100, access_ms = 1 }
 calls = [{ name = 'local', count = 30, from = 'london', to = 'london', ramp_s = 1, client = 'webrtc' }]
 fault = [{ at_s = 4, for_s = 2, kind = 'cut', target = ['london', 'new-york'], one_way = true }]
-",
-    );
-    assert!(report.all.gap_ms.max.unwrap() < 200.0, "{report}");
+")
+}
+
+#[test]
+fn calls_within_a_site_go_on_when_the_next_site_stops_hearing_it() {
+    let report = unheard_by_the_next_site();
+    assert!(figure(&report, "gap_ms.max") < 200.0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "admitted calls suffer")]
+fn known_issue_a_false_alarm_at_the_next_site_costs_calls_some_packets() {
+    let report = unheard_by_the_next_site();
+    assert_eq!(report.broken, [""; 0], "admitted calls suffer: {report}");
 }
