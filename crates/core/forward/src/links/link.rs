@@ -51,8 +51,6 @@ pub struct Link {
     pub(super) doubted_since: Option<Instant>,
     /// When video should next make it check whether acknowledgements are overdue.
     pub(super) next_check: Instant,
-    /// Until then audio makes it check too.
-    pub(super) video_until: Instant,
     /// How late acknowledgements usually come, and when that was worked out.
     scatter: (Span, Instant),
     pub(super) detours: Option<Box<[Cached; DETOURS]>>,

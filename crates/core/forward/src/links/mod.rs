@@ -44,9 +44,6 @@ const REVIEW_INTERVAL: Span = Span::from_millis(2);
 /// How often a link that carries video is checked for overdue acknowledgements.
 const CHECK_INTERVAL: Span = Span::from_millis(4);
 
-/// A link is taken to carry video for this long after its last packet of it.
-const BETWEEN_FRAMES: Span = Span::from_millis(70);
-
 /// A link that is limited to less than this, and loses so much, may have a buffer that is smaller than a bundle.
 const SLOW_LINK: Rate = Rate::from_kbps(2_400);
 const SHALLOW_LOSS: f32 = 0.05;
@@ -230,18 +227,6 @@ impl Links {
     /// Whether the link to `far`, which is about to be sent video, has fallen behind and needs a review first.
     /// One with a way round never does, since its video is copied there instead.
     pub fn is_behind(&mut self, now: Instant, far: SiteId, view: &View, neighbours: &Neighbours) -> bool {
-        self[far].video_until = now + BETWEEN_FRAMES;
-        self.check(now, far, view, neighbours)
-    }
-
-    /// Looks for late acknowledgements on a link that is sent audio, since its next video may be a frame's time away.
-    pub fn check_between_frames(&mut self, now: Instant, far: SiteId, view: &View, neighbours: &Neighbours) {
-        if (self[far].next_check..self[far].video_until).contains(&now) && self.has_way_round(view, far) {
-            self.check(now, far, view, neighbours);
-        }
-    }
-
-    fn check(&mut self, now: Instant, far: SiteId, view: &View, neighbours: &Neighbours) -> bool {
         if now < self[far].next_check {
             return false;
         }

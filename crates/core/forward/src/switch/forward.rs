@@ -166,9 +166,6 @@ impl Switch<'_> {
         let is_new = link.bandwidth.is_none();
         let is_shed = class.is_admitted()
             && link.bandwidth().is_some_and(|it| it.offer(now, leg.call.hash_bucket(), class, bytes));
-        if class < TrafficClass::Video {
-            self.links.check_between_frames(now, next, self.view, self.neighbours);
-        }
         if is_new
             || class >= TrafficClass::Video && self.links.is_behind(now, next, self.view, self.neighbours)
         {
