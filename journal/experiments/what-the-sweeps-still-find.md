@@ -112,3 +112,7 @@ Of 600 fresh seeds from 98,400,000, 8 failed in the first sweep, 5 in the second
 Of 300 fresh WebRTC seeds from 99,200,000, 39 failed before [those changes](../decisions/clients/moving-a-browser-between-sites.md), and 39 with an early version of them. None delivered a packet late or twice.
 
 The two largest causes are as above, and neither is mended. Seeds 112, 166, 221, 237, 268 and 280 were traced to the margins on a path of 280 ms or more. The second is a congested link with no way round.
+
+## By cause again
+
+At `a121cd83`, 22 of 300 WebRTC seeds from 99,200,000 failed in the built-in world, and 49 of the next 300 with measured round trips. None delivered a packet late or twice.

@@ -213,3 +213,29 @@ impl Shaper {
         self.queue.front().map_or(Instant::NEVER, |&(at, ..)| at)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wire::{CallId, Leg, Party};
+
+    use super::*;
+
+    /// The longest wait in a burst of frames that are so old already, with 100 ms still to go.
+    fn longest_wait(age_ms: u64) -> Span {
+        let (now, mut shaper) = (Instant(10_000_000), Shaper::default());
+        shaper.set_rate(VideoRate::LEAST, false);
+        shaper.set_path_delay(Span::from_millis(100), Deadline::USUAL);
+        let (leg, sent) = (Leg { call: CallId(1), party: Party::A }, now - Span::from_millis(age_ms));
+        let media = Media { leg, flow: 0, kind: Kind::Video, sent, is_excess: false, is_unreserved: false };
+        let packet = [&[0x80, 96][..], &[0; 200]].concat();
+        while shaper.bucket.debt(now) < KEY_FRAME + Span::from_millis(220) {
+            shaper.offer(now, media, &packet, false);
+        }
+        shaper.queue.back().expect("some have to wait").0 - now
+    }
+
+    #[test]
+    fn a_packet_that_is_old_already_waits_that_much_less() {
+        assert_eq!([40, 150].map(longest_wait), [160, 50].map(Span::from_millis));
+    }
+}
