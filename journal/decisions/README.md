@@ -96,6 +96,7 @@
 - [Short headers](failover/short-headers.md)
 - [Short hops against stretch](failover/short-hops-against-stretch.md)
 - [Two watchers for each relay](failover/two-watchers-for-each-relay.md)
+- [Video on a link that is too long for repair](failover/video-on-a-link-too-long-for-repair.md)
 - [What a false alarm costs](failover/what-a-false-alarm-costs.md)
 - [When a caller changes edge](failover/when-a-caller-changes-edge.md)
 

@@ -8,6 +8,7 @@
 
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
+- [A false alarm at the next site silenced calls within a site](bug-a-false-alarm-silenced-calls-within-a-site.md)
 - [At the peak, nearly all callers of a site that goes dark hear a gap](bug-a-full-sites-outage-is-heard.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
