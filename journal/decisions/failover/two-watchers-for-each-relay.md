@@ -56,13 +56,14 @@ The table's own rows `edge-crash`, `pause`, `cut` and `one-way-cut` gave the sam
 
 ### Real processes
 
-One site of 60 in the lab, on an AMD EPYC, three runs in turn. The three loads ran at once, on 4, 8 and 20 cores. **This was before the reports were bounded, and was not repeated since.** Time and wake-ups are those of all a relay's threads.
+One site of 60 in the lab, on an AMD EPYC, three runs in turn. The three loads ran at once, on 4, 8 and 20 cores. Time and wake-ups are those of all a relay's threads.
 
 | for each relay | `6a4c57e6` | new |
 |---|---|---|
-| one library call: % of a core; wake-ups a second | 0.63 to 0.66; 130 to 134 | 0.62 to 0.70; 126 to 129 |
-| 120 WebRTC calls: % of a core; probes a second | 4.1 to 4.2; 440 | 4.7 to 4.9; 340 to 375, **all invalid** (see below) |
-| 1,500: the same | 24; 1,040 to 1,230, **all invalid**, and no call usable | 8.0 to 8.7; 250, and every call usable |
+| one library call: % of a core; wake-ups a second | 0.67 to 0.74; 130 to 133 | 0.69 to 0.75; 128 to 130 |
+| 120 WebRTC calls: % of a core; probes a second | 4.2 to 4.3; 430 | 4.0 to 4.4; 235 |
+| 1,500: the same | 23 to 24; 940 to 1,370. **All invalid,** since the lab's network fell behind | 8.8 to 9.1; 248, and every call usable |
+
 ## What went wrong
 
 - **The first version made late hosts worse.** With stalls of up to 50 ms each second, a crash left 72% of its calls usable against 78. Two watchers notice more stalls than one standby did, and a standby that lost two siblings within 150 ms hesitated for 450, in case it was cut off itself.
@@ -75,6 +76,7 @@ One site of 60 in the lab, on an AMD EPYC, three runs in turn. The three loads r
 
 ## Left
 
+- **A host that is full can still stay so.** Of 140 real sites of 60 on separate machines, about half sent 1,500 to 3,900 probes a second from each relay for minutes, many before any call. Their trunks to siblings fell silent about three times a second. The ring does not bound those probes.
 - **The ring costs the same for one call as for thousands:** 200 datagrams a second for each relay. Below about 50 calls in a site of 60, that is more than before.
 - **Each lane renews its own leases,** with 50 to 70 probes a second. A standby's lane asks the witness's lane, so one lane's probes can't stand for another's. That also lets a single stalled lane be noticed.
 - **The relay before a dead one probes all its standbys,** as every relay did before. Waivers would cost a fifth of that.
