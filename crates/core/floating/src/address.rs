@@ -209,6 +209,12 @@ impl Address {
         }
         self.report(now, is_tick, cx);
         self.send_records(now, cx);
+        // A loop leaves just when it can show that the holder has failed.
+        if let Role::Heir(heir) = &self.role
+            && heir.due() > now
+        {
+            self.next_probe = self.next_probe.min(heir.due());
+        }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -415,7 +421,7 @@ impl Address {
     fn wants_to_leave(&self, now: Instant, holder: &Holder, cx: &Context) -> bool {
         let may_go_back = self.probes.fully_connected_at(now).is_some();
         holder.ready_heir().is_some_and(|heir| {
-            !self.is_fit(cx) || (may_go_back && holder.is_outranked(now, cx.me, heir, &self.siblings))
+            !self.is_fit(cx) || (may_go_back && holder.is_outranked(now, heir, &self.siblings, cx))
         })
     }
 

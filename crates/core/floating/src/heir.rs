@@ -78,7 +78,12 @@ impl Heir {
 
     /// Whether the holder has asked it to take over, or had lost its lease when this relay was last `connected`.
     pub fn is_due(&self, connected: Instant) -> bool {
-        self.appointment.is_asked || connected >= self.holder_until + INTERVAL
+        self.appointment.is_asked || connected >= self.due()
+    }
+
+    /// When the holder has been silent for a lease.
+    pub fn due(&self) -> Instant {
+        self.holder_until + INTERVAL
     }
 
     pub fn origin(&self) -> Origin {

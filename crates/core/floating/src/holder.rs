@@ -215,11 +215,12 @@ impl Holder {
         }
     }
 
-    /// Whether the `heir` comes before this relay, and is settled enough to get the address back.
-    pub fn is_outranked(&self, now: Instant, me: RelayId, heir: RelayId, siblings: &Siblings) -> bool {
+    /// Whether the `heir` comes before this relay, and is settled enough to get the address back. Any is, for a relay that sheds calls.
+    pub fn is_outranked(&self, now: Instant, heir: RelayId, siblings: &Siblings, cx: &Context) -> bool {
         let is_known = self.heir.as_ref().is_some_and(|it| now >= it.appointed + ANNOUNCED);
         let is_settled = |it: &Heard| is_known && now >= it.steady_since.max(self.began) + SETTLED;
-        siblings.rank(heir) < siblings.rank(me) && siblings.heard(heir).is_some_and(is_settled)
+        siblings.rank(heir) < siblings.rank(cx.me)
+            && (cx.is_shedding || siblings.heard(heir).is_some_and(is_settled))
     }
 
     /// What to tell a sibling, if it is the heir.

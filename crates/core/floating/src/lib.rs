@@ -151,6 +151,7 @@ struct Context {
     run: u64,
     is_fit: bool,
     is_drained: bool,
+    is_shedding: bool,
     /// How many streams of records it has begun.
     streams: u64,
     seals: Seals,
@@ -192,6 +193,7 @@ impl Addresses {
             run,
             is_fit: false,
             is_drained: false,
+            is_shedding: false,
             streams: 0,
             seals: Seals::new(me, run, identity),
             transmits: VecDeque::new(),
@@ -230,6 +232,11 @@ impl Addresses {
     /// Sets whether this relay can take clients. One that can't is no heir, and hands over what it holds if it has an heir.
     pub fn set_fit(&mut self, is_fit: bool) {
         self.cx.is_fit = is_fit;
+    }
+
+    /// Sets whether this relay drops calls for lack of time. It then gives back at once what it holds for a sibling that is fit.
+    pub fn set_shedding(&mut self, is_shedding: bool) {
+        self.cx.is_shedding = is_shedding;
     }
 
     /// Takes a datagram that has come to [`PORT`].

@@ -41,6 +41,11 @@ impl Relay {
         self.parts.webrtc.agent.set_lease(address, lease) && self.parts.switch().forward_waiting(now)
     }
 
+    /// Whether this lane drops media of its own callers for lack of time.
+    pub fn is_shedding(&self) -> bool {
+        self.parts.load.cpu_overload.sheds_own_calls()
+    }
+
     /// The heir of an `address` has this lane's writes up to this `mark`.
     pub fn handle_saved(&mut self, address: IpAddr, mark: u64) {
         self.parts.webrtc.agent.handle_saved(address, mark);

@@ -48,6 +48,8 @@ pub enum Fault {
     Dead(usize),
     Paused(usize),
     Unfit(usize),
+    /// It drops calls for lack of time.
+    Shedding(usize),
     /// Its siblings have a directory without it. It keeps its own, and is fit until its lease on that has run out.
     Removed(usize),
     /// What a relay sends to a router is lost, or what that sends to it.
@@ -400,6 +402,7 @@ impl World {
         let Some(mut relay) = self.relays[index].take() else { return };
         let now = self.now + relay.offset;
         relay.addresses.set_fit(is_fit);
+        relay.addresses.set_shedding(self.has(Fault::Shedding(index)));
         let mut has_news = false;
         for input in inputs {
             has_news |= !matches!(input, Input::Packet(..));

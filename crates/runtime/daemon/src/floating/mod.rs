@@ -197,8 +197,11 @@ async fn follow_fitness(node: &Node, driver: &Remote) {
     let (mut has_been_ready, mut last_served) = (false, None);
     loop {
         next_period(REVIEW_EVERY).await;
-        let lanes = node.lanes.ask(|lane, _| (lane.relay.is_ready(), lane.relay.is_in_touch())).await;
-        let lanes = lanes.unwrap_or(vec![(false, false)]);
+        let lanes = node
+            .lanes
+            .ask(|lane, _| (lane.relay.is_ready(), lane.relay.is_in_touch(), lane.relay.is_shedding()))
+            .await;
+        let lanes = lanes.unwrap_or(vec![(false, false, false)]);
         has_been_ready |= lanes.iter().all(|it| it.0);
         let is_fit = has_been_ready
             && lanes[0].1
@@ -207,6 +210,7 @@ async fn follow_fitness(node: &Node, driver: &Remote) {
             && !node.floats.is_unable.load(Relaxed);
         let review = move |driver: &mut Driver, now| {
             driver.addresses.set_fit(is_fit && driver.failure.is_none());
+            driver.addresses.set_shedding(lanes.iter().any(|it| it.2));
             driver.addresses.status(now)
         };
         let (all, settings) = (driver.ask(review).await.unwrap_or_default(), node.settings());

@@ -89,6 +89,7 @@ impl Floating {
     ) {
         self.has_been_ready |= lanes.iter().all(|it| it.relay.is_ready());
         self.addresses.set_fit(self.has_been_ready && lanes[0].relay.is_in_touch() && !is_stopping);
+        self.addresses.set_shedding(lanes.iter().any(|it| it.relay.is_shedding()));
         let mut has_input = !self.inbox.is_empty();
         self.inbox.drain(..).for_each(|it| self.addresses.handle_datagram(now, &it));
         let mut poll_write =
