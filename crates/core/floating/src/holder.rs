@@ -158,7 +158,8 @@ impl Holder {
         let is_slow = self.unsaved.front().is_some_and(|it| now >= it.at.max(leased_from) + SLOWEST);
         if let Some(heir) = &mut self.heir {
             let heard = siblings.heard(heir.relay).filter(|it| it.run == heir.run);
-            if heir.dismissed.is_none() && (is_slow || heir.should_go(now, leased_from, heard, siblings)) {
+            if heir.dismissed.is_none() && (is_slow || heir.should_go(now, leased_from, heard, siblings, cx))
+            {
                 heir.dismissed = Some(now);
                 cx.counters.dismissed += 1;
             }
@@ -260,6 +261,7 @@ impl Appointee {
         leased_from: Instant,
         heard: Option<&Heard>,
         siblings: &Siblings,
+        cx: &Context,
     ) -> bool {
         let Some(heard) = heard else { return true };
         let has_lost_copy = match self.progress(heard) {
@@ -267,8 +269,13 @@ impl Appointee {
             None => self.filled_at.is_some() || self.stream.acknowledged() > 0,
         };
         let mut better = siblings.fit(now).take_while(|it| it.0 != self.relay);
-        let is_displaced =
-            !heard.report.is_claiming && better.any(|(_, it)| now >= it.steady_since + SETTLED);
+        // A holder that sheds calls needs an heir that it can give the address back to.
+        let is_needed = |relay| {
+            cx.is_shedding
+                && (siblings.rank(relay) + 1..=siblings.rank(self.relay)).contains(&siblings.rank(cx.me))
+        };
+        let is_displaced = !heard.report.is_claiming
+            && better.any(|(relay, it)| is_needed(relay) || now >= it.steady_since + SETTLED);
         let is_silent = now >= heard.at.max(leased_from) + SILENCE;
         is_silent || has_lost_copy || is_displaced || !heard.report.is_fit || !siblings.is_listed(self.relay)
     }

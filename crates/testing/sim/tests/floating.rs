@@ -82,6 +82,19 @@ fn both_parties_of_a_call_can_move_at_once() {
     }
 }
 
+/// A server that answers late makes ICE begin on a worse pair, and leave it after a frame or two.
+#[test]
+fn calls_that_begin_while_their_relay_stutters_lose_no_first_frame() {
+    let text = "seed = 1\nduration_s = 3\nworld.sites = ['london', 'paris']\nworld.relays_per_site = 3\nworld.floating_addresses = 2
+        world.relay_mbps = 25000\nworld.link_mbps = 25000\naccess = [{ name = 'radio', delay_ms = 8, jitter_ms = 10 }]
+        fault = [{ at_s = 0.2, kind = 'pause', target = 'london/0', for_s = 0.025, repeat = 16, every_s = 0.13, same_target = true }]
+        [[calls]]\nname = 'all'\ncount = 200\nfrom = 'london'\nto = 'london'\nramp_s = 2\nvideo_share = 1\nclient = 'turn'\naccess = 'radio'";
+    let scenario = Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap();
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+    let report = check::judge(&run, &recordings);
+    assert!(report.all.calls.admitted == 200 && report.get("media.lost").unwrap() == 0, "{report}");
+}
+
 #[test]
 fn four_drains_in_half_a_second_spoil_no_call() {
     for (client, second_s) in CLIENTS.into_iter().flat_map(|it| [(it, 4.1), (it, 4.2), (it, 4.4)]) {

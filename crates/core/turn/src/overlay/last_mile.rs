@@ -55,6 +55,8 @@ pub struct LastMile {
     echoes: Echoes,
     measured: Measured,
     first_packets: FirstPackets,
+    /// None of those was sent before this.
+    pub first_sent_after: Instant,
     /// The clock of its audio, from a former holder of the address, until a packet has been dated by it.
     inherited_clock: Option<ClockReading>,
     /// This call has had a packet that is neither STUN, DTLS nor RTP.
@@ -110,6 +112,7 @@ impl LastMile {
             echoes: Echoes::default(),
             measured: Measured::default(),
             first_packets: FirstPackets::Awaited(now),
+            first_sent_after: Instant(0),
             inherited_clock: None,
             has_own_format: false,
             answered: None,
@@ -205,6 +208,9 @@ impl LastMile {
             self.date_by(now, clock, packet);
         }
         let (&Measured { asked, echoes, ref uplink, .. }, least) = (&self.measured, self.least());
+        if let FirstPackets::Awaited(since) = self.first_packets {
+            self.first_sent_after = since.max(asked);
+        }
         let is_held = !uplink.has_streams()
             && self.is_ice
             && rtp::Header::of(packet).is_some()

@@ -225,7 +225,7 @@ impl Pair {
         if let Some(challenge) = self.last_mile.poll_request(cx.now) {
             cx.shared.news.push_back((self.near.port, News::Challenge(self.far.address, challenge)));
         }
-        let shaped = self.release_shaped(cx);
+        let held = self.date_overdue(cx).min(self.release_shaped(cx));
         let next = match &mut self.call {
             None => self.waiting.back().map_or(Instant::NEVER, |it| it.sent_at + max_age),
             Some(call) if cx.now < call.next_note => call.next_note,
@@ -250,7 +250,7 @@ impl Pair {
             }
         };
         self.call.iter_mut().for_each(|call| call.next_note = next);
-        self.alarm = next.min(shaped).min(self.last_mile.deadline()).min(self.end());
+        self.alarm = next.min(held).min(self.last_mile.deadline()).min(self.end());
     }
 
     /// The allocation has ended, perhaps because its user `is_denied`.

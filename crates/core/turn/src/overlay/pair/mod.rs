@@ -16,7 +16,7 @@ use rand::Rng;
 use rtp::{Classifier, Handshake};
 use wire::embedded::{self, Envelope, ToEdge};
 use wire::prefetch::Pass;
-use wire::{CallId, Claims, Instant, Kind, Leg, Party, RelayId};
+use wire::{CallId, Claims, Instant, Kind, Leg, Party, RelayId, Span};
 
 use self::call::Call;
 use super::choice::{Check, Sites};
@@ -28,11 +28,15 @@ use super::usage::{Side, is_plain_handshake};
 use super::{Context, Dated, Far, Near, Packet, SharedState, Verdict};
 use crate::users::{CallQuotas, Permit};
 
-/// The most packets and bytes that wait for admission: no more than an edge then accepts in one burst.
+/// The most packets and bytes that wait for admission: no more than an edge then accepts in one burst. A call that
+/// begins with video may keep two key frames more.
 const MOST_WAITING: (usize, usize) = (64, 24_000);
 
 /// The same once the call is admitted: a large key frame.
 const MOST_WAITING_IN_CALL: (usize, usize) = (256, 300_000);
+
+/// A held packet is dated by the next of its stream after the client's answer. That is overdue this long after an RTT.
+const NEXT_PACKET: Span = Span::from_millis(50);
 
 /// A packet from the client that waits for admission, for its video's reservation, or to be dated.
 struct Waiting {
@@ -273,7 +277,15 @@ impl Pair {
     fn wait(&mut self, cx: &mut Context, packet: Waiting) {
         self.alarm = self.alarm.min(packet.sent_at + self.max_age());
         self.waiting.push_back(packet);
-        let (packets, bytes) = if self.is_admitted() { MOST_WAITING_IN_CALL } else { MOST_WAITING };
+        self.alarm = self.alarm.min(self.dating_overdue(cx.now));
+        let (packets, bytes) = match self.near.terms.video.filter(|it| it.is_some()) {
+            _ if self.is_admitted() => MOST_WAITING_IN_CALL,
+            Some(video) => (
+                MOST_WAITING_IN_CALL.0,
+                MOST_WAITING_IN_CALL.1.min(MOST_WAITING.1 + video.key_frame_bits() as usize / 4),
+            ),
+            None => MOST_WAITING,
+        };
         while self.waiting.len() > packets
             || self.waiting.iter().map(|it| it.payload.len()).sum::<usize>() > bytes
         {
@@ -294,6 +306,29 @@ impl Pair {
         if has_dated {
             self.forward_waiting(cx);
         }
+    }
+
+    /// When the packets that wait to be dated are given the earliest time at which they can have been sent. Their client may have
+    /// gone on to another pair. It is never if that time leaves them less than a quarter of their life.
+    fn dating_overdue(&self, now: Instant) -> Instant {
+        let first = self.waiting.iter().find(|it| !it.is_dated);
+        let due = first.map(|it| it.sent_at + self.last_mile.least() * 2 + NEXT_PACKET);
+        let latest = self.last_mile.first_sent_after + self.max_age() * 3 / 4;
+        due.filter(|&due| due.max(now) < latest).unwrap_or(Instant::NEVER)
+    }
+
+    /// Dates them so if that is due, and otherwise says when it is.
+    fn date_overdue(&mut self, cx: &mut Context) -> Instant {
+        let due = self.dating_overdue(cx.now);
+        if cx.now < due {
+            return due;
+        }
+        for waiting in self.waiting.iter_mut().filter(|it| !it.is_dated) {
+            (waiting.sent_at, waiting.is_dated) =
+                (waiting.sent_at.min(self.last_mile.first_sent_after), true);
+        }
+        self.forward_waiting(cx);
+        Instant::NEVER
     }
 
     /// Forwards the packets that need wait no longer.
