@@ -123,7 +123,7 @@ fn an_heir_that_sheds_calls_gives_the_address_back_at_once_and_keeps_its_own() {
     let mut world = running(Plan::default());
     gap_of(&mut world, |it| it.suffer(&[Fault::Paused(0)], ms(100)));
     assert!(gap_of(&mut world, |it| it.run(ms(200))) <= ms(21) && world.holder(address()) == Some(1));
-    assert!(gap_of(&mut world, |it| it.suffer(&[Fault::Shedding(1)], ms(100))) <= ms(60));
+    assert!(gap_of(&mut world, |it| it.suffer(&[Fault::Shedding(1)], ms(200))) <= ms(60));
     assert_eq!([address(), address_of(1, 0)].map(|it| world.holder(it)), [Some(0), Some(1)]);
 }
 
