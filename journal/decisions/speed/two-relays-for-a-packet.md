@@ -21,6 +21,8 @@ From the costs of an edge and of a transit relay, the tester estimated a gain of
 **Placement changes no relay's rule.** The minting service already drew names to avoid stopped relays. It now appends a counter until both edges suit, which takes as many hashes as a site has relays.
 The standby is the second in rank, so it is still any sibling, and a dead edge's callers spread as before. A gateway now sends straight to a caller's edge if that is in its crew, so pairs hold when another gateway fails.
 
+That cost to the service was not measured: `bench minter` has no running relays, and so places nothing.
+
 The service asks 128 relays a second, so it hears from one relay of 8,400 only once a minute. But busy relays tell their siblings their load. So each answer names the hot spots of a whole site, and each site is heard about once a second.
 
 ## What each gains
@@ -52,6 +54,20 @@ That trial is the commit "Try crews in place of a mesh, and placement for every 
 | it keeps half of its load | 100; 100 | 114; 104 | 100; 100 | 113; 111 |
 
 None of those differences is beyond noise. A death hits fewer calls in a mesh, so of all calls 99.84% and 99.69% stayed usable.
+
+Placing calls in a mesh leaves most of its trunks idle, and a standby's among them. On the same seeds that changed little: 98.2% of the calls hit stayed usable through a death, against 99.2, which is one call in 115.
+With a lossy edge it was 99.1 against 98.3, and with a cut or congestion 100 for both. No promise broke.
+
+`bench peak --sim 0.1` ran the other clients through `eights-crash`, where a simulated lane's fixed work counts ten times:
+
+| | calls admitted: before; mesh | usable of those hit, % |
+|---|---|---|
+| WebRTC with video | 297; 479 | 100; 100 |
+| TURN, with floating addresses | 376, which broke promise 4; 405, 421 | 100; 100, 100 |
+| WebRTC with video and floating addresses | 225 to 266; 375, 394 | 91 to 98; **91, 75** |
+
+The last row was worse at equal load too. An heir lost 6 packets of audio in a takeover, or now often 7, which is just over 1% of such a short call. Sites of four did the same, and the likely cause is that idle trunks between siblings notice a death later.
+With the shorter takeover that floating addresses gained at the same time, the row admits 373 to 394 calls and keeps 96 to 100%.
 
 **A mesh costs bytes while it is lightly used,** and that is beyond noise. For each byte of media:
 
