@@ -11,6 +11,7 @@ use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
 use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
+use turn_types::message::ALLOCATE;
 use wire::access::Reason;
 use wire::{Bucket, Directory, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
@@ -92,6 +93,12 @@ pub struct Authenticator {
     shared_secrets: Vec<String>,
     directory: Arc<Directory>,
     nonce_secret: Secret,
+    /// What is added to the time before it is divided into periods.
+    clock_offset: Span,
+    /// On a floating address, what its nonces have between the proof and the time, to tell them from a former holder's.
+    mark: String,
+    /// What the relays of a floating address make their common secret from.
+    fleet_secret: Option<Secret>,
 }
 
 impl Authenticator {
@@ -101,7 +108,23 @@ impl Authenticator {
             shared_secrets: settings.shared_secrets.clone(),
             directory: settings.directory.clone(),
             nonce_secret: Secret(nonce_secret),
+            clock_offset: Span::ZERO,
+            mark: String::new(),
+            fleet_secret: settings.fleet_secrets.first().map(|it| it.derive(b"meshline turn nonce")),
         }
+    }
+
+    /// Makes its nonces ones that the next holder of this `address` can check. The address may move between a challenge and its
+    /// answer, and pion repeats no Allocate that is answered with 438.
+    pub fn float_at(&mut self, (now, unix_time): (Instant, u64), address: IpAddr) {
+        let Some(secret) = &self.fleet_secret else { return };
+        self.mark = BASE64_URL_SAFE_NO_PAD.encode(&self.nonce_secret.derive(b"mark").0[..6]);
+        self.nonce_secret = secret.derive(&wire::encode(&address));
+        self.clock_offset = Span(Span::from_secs(unix_time).0.wrapping_sub(now.0));
+    }
+
+    fn period(&self, now: Instant) -> u64 {
+        now.0.wrapping_add(self.clock_offset.0) / NONCE_PERIOD.0
     }
 
     pub fn follow(&mut self, settings: &Settings) {
@@ -141,12 +164,14 @@ impl Authenticator {
         else {
             return Err(Denial::Incomplete);
         };
-        let period = now.0 / NONCE_PERIOD.0;
+        let (period, (proof, is_own, _)) = (self.period(now), self.split(nonce.nonce()));
         let is_nonce_of = |period| {
             let ours = self.nonce(period, from);
-            constant_time::verify_slices_are_equal(ours.as_bytes(), split(nonce.nonce()).0).is_ok()
+            constant_time::verify_slices_are_equal(ours.as_bytes(), proof).is_ok()
         };
-        if !is_nonce_of(period) && !is_nonce_of(period.wrapping_sub(1)) {
+        // Any other request is asked again, which times its client.
+        let is_current = is_nonce_of(period) || is_nonce_of(period.wrapping_sub(1));
+        if !is_current || !(is_own || request.has_method(ALLOCATE)) {
             return Err(Denial::StaleNonce);
         }
         let username = username.username();
@@ -190,8 +215,9 @@ impl Authenticator {
             Denial::StaleNonce => ErrorCode::STALE_NONCE,
             Denial::Anonymous | Denial::BadCredential | Denial::Void(..) => ErrorCode::UNAUTHORIZED,
         };
-        let (proof, issued) = (self.nonce(now.0 / NONCE_PERIOD.0, from), (now.0 / 1_000) as u32);
-        let nonce = Nonce::new(&format!("{proof}{issued:0ISSUED_DIGITS$x}")).expect("a nonce is short");
+        let (proof, issued) = (self.nonce(self.period(now), from), (now.0 / 1_000) as u32);
+        let nonce =
+            Nonce::new(&format!("{proof}{}{issued:0ISSUED_DIGITS$x}", self.mark)).expect("a nonce is short");
         let realm = Realm::new(self.realm_of(held)).expect("the realm was checked when it was read");
         question.failure(code).with(&realm).with(&nonce)
     }
@@ -200,20 +226,25 @@ impl Authenticator {
     fn nonce(&self, period: u64, from: SocketAddr) -> String {
         BASE64_URL_SAFE_NO_PAD.encode(&self.nonce_secret.derive(&wire::encode(&(period, from))).0[..12])
     }
-}
 
-/// A nonce's proof of the address, and when it was issued.
-fn split(nonce: &str) -> (&[u8], Option<u32>) {
-    let (proof, issued) = nonce.as_bytes().split_at(nonce.len().saturating_sub(ISSUED_DIGITS));
-    (proof, str::from_utf8(issued).ok().and_then(|digits| u32::from_str_radix(digits, 16).ok()))
-}
+    /// A nonce's proof of the address, whether it has this server's mark, and when it was issued.
+    fn split<'a>(&self, nonce: &'a str) -> (&'a [u8], bool, Option<u32>) {
+        let (rest, issued) = nonce.as_bytes().split_at(nonce.len().saturating_sub(ISSUED_DIGITS));
+        let (proof, mark) = rest.split_at(rest.len().saturating_sub(self.mark.len()));
+        let issued = str::from_utf8(issued).ok().and_then(|digits| u32::from_str_radix(digits, 16).ok());
+        (proof, mark == self.mark.as_bytes(), issued)
+    }
 
-/// The most that the RTT of a client's last mile can be, from a `request` that answers a challenge. TURN has no other exchange that the
-/// server begins.
-pub fn last_mile(now: Instant, request: &Message) -> Span {
-    let issued = required::<Nonce>(request).ok().and_then(|nonce| split(nonce.nonce()).1);
-    let millis = issued.map_or(u32::MAX, |issued| ((now.0 / 1_000) as u32).wrapping_sub(issued));
-    Span::from_millis(millis.into())
+    /// The most that the RTT of a client's last mile can be, from a `request` that answers a challenge. TURN has no other exchange
+    /// that the server begins. A former holder's nonce shows nothing, since its time is by another clock.
+    pub fn last_mile(&self, now: Instant, request: &Message) -> Span {
+        let issued = required::<Nonce>(request).ok().and_then(|nonce| {
+            let (_, is_own, issued) = self.split(nonce.nonce());
+            issued.filter(|_| is_own)
+        });
+        let millis = issued.map_or(u32::MAX, |issued| ((now.0 / 1_000) as u32).wrapping_sub(issued));
+        Span::from_millis(millis.into())
+    }
 }
 
 /// Limits the replies to addresses that may be the victims of a reflection attack.

@@ -1,7 +1,7 @@
 //! A server on a floating address: it copies each allocation to the heir, and carries on those of a former holder.
 //!
 //! Such a server lasts for one term. It sends to clients only under the lease, and answers a request only once the heir has
-//! its effect. Nonces, windows of copies and the dating of streams begin afresh.
+//! its effect. Windows of copies and the dating of streams begin afresh, and a former holder's nonce is good only for an Allocate.
 
 use std::collections::VecDeque;
 
@@ -48,6 +48,7 @@ impl Server {
     /// Makes a new server that of a floating address, as this `worker` of so many. It carries on the allocations of its clients.
     pub fn begin_term(&mut self, now: Instant, term: &Term, (worker, workers): (u8, u8)) {
         self.peers.float_at(term.floating.address);
+        self.authenticator.float_at((now, self.wall_clock.unix_time(now)), term.floating.address);
         self.overlay.begin_term(Holding::new(term, Shard::Turn(worker)));
         self.handover.unleased_at = Some(now);
         let mut with_calls = Vec::new();

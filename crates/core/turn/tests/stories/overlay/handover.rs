@@ -6,8 +6,8 @@ use std::sync::Arc;
 use floating::{Key, Lease, Record, Term};
 use meshline_turn::{Commons, Rules, Server};
 use stun_types::message::MessageClass;
-use turn_types::attribute::Lifetime;
-use turn_types::message::REFRESH;
+use turn_types::attribute::{Lifetime, RequestedTransport};
+use turn_types::message::{ALLOCATE, REFRESH};
 use wire::{Instant, RelayId, Span, UserId};
 
 use super::{AUDIO, Conversation, VIDEO, calls, cameras};
@@ -208,6 +208,39 @@ fn a_deletion_whose_answer_dies_with_the_holder_is_answered_with_437_by_the_heir
     world.run(ms(50));
     user.server = HEIR;
     assert_eq!((user.exchange(&mut world, &request), user.refresh(&mut world, 0)), (Err(438), Err(437)));
+}
+
+/// pion repeats no Allocate that is answered with 438.
+#[test]
+fn the_heir_takes_the_former_holders_nonce_for_an_allocation_from_the_same_address_and_the_call_goes_on() {
+    let mut world = floating_world(Rules::default());
+    let (mut user, udp) = (User::new(LONDON, 1), RequestedTransport::new(RequestedTransport::UDP));
+    let allocate = |world: &mut World, user: &mut User| {
+        let request = user.write(MessageClass::Request, ALLOCATE, &[&udp], &[]);
+        user.exchange(world, &request).map(drop)
+    };
+    assert_eq!(allocate(&mut world, &mut user), Err(401));
+    world.hosts.remove(&LONDON);
+    begin_term(&mut world, HEIR, BTreeMap::new());
+    world.run(ms(50));
+    user.server = HEIR;
+    let mut stranger = User::new(HEIR, 3);
+    stranger.nonce.clone_from(&user.nonce);
+    assert_eq!(allocate(&mut world, &mut stranger), Err(438));
+    let nonce = user.nonce.clone();
+    user.allocate(&mut world, &[]).unwrap();
+    assert_eq!(user.nonce, nonce, "it was challenged again");
+
+    let mut call =
+        Conversation { parties: [user, User::allocated(&mut world, NEW_YORK, 2)], sent: Vec::new() };
+    let [near, far] = &mut call.parties;
+    near.permit(&mut world, far.relayed).unwrap();
+    assert_eq!(
+        (far.bind(&mut world, CHANNEL, near.relayed), near.bind(&mut world, CHANNEL, far.relayed)),
+        (Ok(()), Ok(()))
+    );
+    call.talk(&mut world, &[AUDIO], 1);
+    assert_eq!(call.fates(&mut world, [AUDIO])[0].lost, 0);
 }
 
 #[test]
