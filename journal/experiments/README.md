@@ -13,6 +13,7 @@
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [Finding a browser's dark site sooner](finding-a-browsers-dark-site-sooner.md)
 - [Floating addresses and `join`, as their users meet them](floating-addresses-and-join-as-a-user.md)
+- [Large sites under faults, checked from outside](large-sites-under-faults.md)
 - [The later mechanisms, switched off](later-mechanisms-switched-off.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
 - [Peak load after the wrong answers were mended](peak-load-after-the-wrong-answers.md)
