@@ -1,76 +1,20 @@
 // A room of four browsers in examples/calling, on real relays.
 
-import assert from "node:assert/strict";
 import test from "node:test";
-import { Browser } from "./browser.mjs";
-import { Device, all, startApp } from "./device.mjs";
-import { Lab, until } from "./lab.mjs";
+import { all } from "./device.mjs";
+import { until } from "./lab.mjs";
+import { allHearAndSee, invite, startPeople } from "./people.mjs";
 
 const PLACES = { Ada: "51.5,-0.1", Bob: "40.7,-74.0", Cy: "51.5,-0.1", Dan: "40.7,-74.0" };
 
-/** Runs in the page. It makes the camera small, and keeps every connection. */
-function prepare() {
-  const capture = navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices);
-  const audio = { echoCancellation: false, noiseSuppression: false, autoGainControl: false };
-  navigator.mediaDevices.getUserMedia = ({ video }) => capture(video ? { video: { width: 160, height: 90, frameRate: 5 } } : { audio });
-  globalThis.connections = [];
-  globalThis.RTCPeerConnection = class extends RTCPeerConnection {
-    place = globalThis.connections.push(this);
-  };
-}
-
-/** Runs in the page. For each tile that shows a picture: the frames that were decoded for it, and the samples that were not made up. */
-async function played() {
-  const counts = {};
-  for (const tile of document.querySelectorAll("#far figure")) {
-    const video = tile.querySelector("video");
-    if (!video.checkVisibility() || video.paused) continue;
-    for (const receiver of globalThis.connections.filter((it) => it.signalingState !== "closed").flatMap((it) => it.getReceivers())) {
-      if (!video.srcObject.getTracks().includes(receiver.track)) continue;
-      const stats = [...(await receiver.getStats()).values()].find((it) => it.type === "inbound-rtp");
-      const count = stats?.kind === "video" ? stats.framesDecoded : (stats?.totalSamplesReceived - stats?.concealedSamples) / 4800;
-      if (count >= 0) counts[`${tile.querySelector("bdi").textContent}'s ${stats.kind}`] = count;
-    }
-  }
-  return counts;
-}
-
-/** Waits until each has played five more frames, and half a second more of sound, from each other one. */
-function allHearAndSee(devices, when) {
-  return all(devices, async ({ page, name }) => {
-    const wanted = devices.filter((it) => it.name !== name).flatMap((it) => [`${it.name}'s audio`, `${it.name}'s video`]);
-    const [least, waiting] = [{}, new Set(wanted)];
-    const look = async () => {
-      // A count starts again when the other page is reloaded.
-      for (const [what, count] of Object.entries(await page.evaluate(played))) {
-        if (count > (least[what] = Math.min(least[what] ?? count, count)) + 5) waiting.delete(what);
-      }
-      return waiting.size === 0;
-    };
-    await until("media", look).catch((error) => assert.fail(`${when}, ${name} lacks ${[...waiting].join(", ")}: ${error.message}`));
-  });
-}
-
 test("four browsers hear and see each other through an edge's crash and a reload, and three go on without the first", async (context) => {
-  const starts = Object.keys(PLACES).map(() => Browser.start(context));
-  const [lab, ...browsers] = await Promise.all([Lab.start(context), ...starts]);
-  const url = await startApp(context, lab);
-  const four = await all(Object.entries(PLACES), async ([name, at], place) => {
-    const page = await browsers[place].program.newPage();
-    await page.evaluateOnNewDocument(prepare);
-    await page.goto(`${url}/?${new URLSearchParams({ user: name, at })}`);
-    const device = Object.assign(new Device(), { page, name });
-    await device.shows("me", name);
-    return device;
-  });
+  const [lab, ...four] = await startPeople(context, PLACES);
   const [ada, bob, cy, dan] = four;
 
   await ada.ring("Bob");
   await bob.press("answer");
-  for (const [host, guest] of [[ada, cy], [bob, dan]]) {
-    await host.page.$eval("#guest", (it, name) => (it.value = name), guest.name);
-    await host.press("add");
-  }
+  await invite(ada, cy);
+  await invite(bob, dan);
   await all([cy, dan], (it) => it.press("answer"));
   await all(four, (it) => it.press("camera"));
   await allHearAndSee(four, "at first");
