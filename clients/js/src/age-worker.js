@@ -1,6 +1,6 @@
 // Stamps the audio that a page sends, and drops what comes late. Browsers allow that only in a worker.
 
-import { Ages } from "./age.js";
+import { Ages, withLatestFrame } from "./age.js";
 
 /** After a silence, video waits this long for the audio that was held up with it. */
 const WAIT_MS = 30;
@@ -10,18 +10,20 @@ const now = () => Math.floor(performance.timeOrigin + performance.now());
 
 /** @typedef {{data: ArrayBuffer, getMetadata: () => {mimeType?: string, payloadType?: number, synchronizationSource?: number}}} Frame */
 
-/** @type {number[]} The payload types of Opus, since Firefox does not name a frame's codec. */
-let opus = [];
+/** @type {number[][]} The payload types of Opus and of RED, since Firefox does not name a frame's codec. */
+let [opus, red] = [[], []];
 onmessage = ({ data }) => {
-  opus = [...new Set([...opus, ...data.opus])];
+  [opus, red] = [[...new Set([...opus, ...data.opus])], [...new Set([...red, ...data.red])]];
   ages.deadlineMs = data.deadlineMs;
 };
 
 /** @param {Frame} frame @param {"stamp" | "accept"} step */
 function audio(frame, step) {
   const { payloadType = -1, synchronizationSource } = frame.getMetadata();
-  if (!opus.includes(payloadType)) return true;
-  const packet = ages[step](new Uint8Array(frame.data), now(), synchronizationSource);
+  if (!opus.includes(payloadType) && !red.includes(payloadType)) return true;
+  const change = (/** @type {Uint8Array<ArrayBuffer>} */ packet) => ages[step](packet, now(), synchronizationSource);
+  const data = new Uint8Array(frame.data);
+  const packet = opus.includes(payloadType) ? change(data) : withLatestFrame(data, opus, change);
   if (packet) frame.data = packet.buffer;
   return packet !== undefined;
 }

@@ -108,3 +108,22 @@ export class Ages {
     return known;
   }
 }
+
+/**
+ * A packet of RED (RFC 2198) with its latest frame changed, or nothing if that is dropped. That frame is last, and has no length to mend.
+ * @param {Uint8Array<ArrayBuffer>} packet
+ * @param {number[]} opus The payload types of the frames that may be changed.
+ * @param {(frame: Uint8Array<ArrayBuffer>) => Uint8Array<ArrayBuffer> | undefined} change
+ */
+export function withLatestFrame(packet, opus, change) {
+  let [header, earlierBytes] = [0, 0];
+  for (; packet[header] & 0x80; header += 4) earlierBytes += ((packet[header + 2] & 3) << 8) | packet[header + 3];
+  const start = header + 1 + earlierBytes;
+  if (start >= packet.length || !opus.includes(packet[header])) return packet;
+  const frame = change(packet.subarray(start));
+  if (!frame) return undefined;
+  const changed = new Uint8Array(start + frame.length);
+  changed.set(packet.subarray(0, start));
+  changed.set(frame, start);
+  return changed;
+}

@@ -51,8 +51,8 @@ export class LateFilter {
       const worker = this.#worker;
       if (!worker || peer.signalingState === "closed") return;
       const sdp = [peer.localDescription?.sdp, peer.remoteDescription?.sdp].join("");
-      const opus = [...sdp.matchAll(/^a=rtpmap:(\d+) opus\//gim)].map((match) => Number(match[1]));
-      worker.postMessage({ opus, deadlineMs: this.deadlineMs });
+      const [opus, red] = [/^a=rtpmap:(\d+) opus\//gim, /^a=rtpmap:(\d+) red\/48000/gim].map((it) => [...sdp.matchAll(it)].map((match) => Number(match[1])));
+      worker.postMessage({ opus, red, deadlineMs: this.deadlineMs });
       for (const { sender, receiver } of peer.getTransceivers()) {
         const isAudio = receiver.track.kind === "audio";
         for (const end of isAudio ? [sender, receiver] : [receiver]) {

@@ -4,6 +4,7 @@ import { IS_FIREFOX, iceOf, throughEdges, ufragOf, withStreamIds, withoutCandida
 import { asAgreed, withoutClashes } from "./extensions.js";
 import { KINDS, offHold, twoWayKinds } from "./hold.js";
 import { SsrcBindings, asksForEver, contentOf } from "./leftovers.js";
+import { Redundancy } from "./redundancy.js";
 
 /**
  * A description. It is for one incarnation of the other page, and useless to a later one.
@@ -45,6 +46,7 @@ export class Negotiation {
   #lastOffer = { content: "", hasTakenEffect: false };
   #lookAt = Infinity;
   #bindings = new SsrcBindings();
+  #redundancy;
   #work = Promise.resolve();
 
   /**
@@ -60,6 +62,7 @@ export class Negotiation {
     this.#send = send;
     this.#report = trouble;
     this.#candidates = candidates;
+    this.#redundancy = new Redundancy(peer);
     peer.addEventListener("negotiationneeded", () => this.#queue(() => this.#renegotiate()));
   }
 
@@ -77,6 +80,16 @@ export class Negotiation {
       this.#queue(() => this.#renegotiate());
     }
     if (!this.isOffering && this.#hasNewDirection()) this.#queue(async () => (this.#hasNewDirection() ? this.#renegotiate() : undefined));
+  }
+
+  /** Begins or ends redundant audio, if the other party's reports call for that. It needs no word to that party. @param {any[]} stats */
+  reviewLoss(stats) {
+    if (!this.#redundancy.isDue(stats)) return;
+    this.#queue(async () => {
+      if (!this.current.remote || this.isOffering) return;
+      const sdp = asAgreed(this.current.remote.sdp, this.current.local?.sdp);
+      await this.#redundancy.toggle(sdp, () => this.#answerAlone(sdp));
+    });
   }
 
   /**
@@ -244,7 +257,8 @@ export class Negotiation {
     const { type, sdp } = /** @type {{type: "offer" | "answer", sdp: string}} */ (description);
     // The first offer is party A's, whose edge learns first that the call is admitted. So A begins DTLS.
     const setup = this.#peer.remoteDescription || IS_FIREFOX ? "$&" : "a=setup:active";
-    this.#send({ to: this.#peerIncarnation, type, sdp: withoutCandidates(sdp).replaceAll("a=setup:actpass", setup), twoWay: this.twoWay });
+    const told = this.#redundancy.outgoing(withoutCandidates(sdp)).replaceAll("a=setup:actpass", setup);
+    this.#send({ to: this.#peerIncarnation, type, sdp: told, twoWay: this.twoWay });
   }
 
   /** @param {"offer" | "answer"} type @param {string} sdp */
@@ -253,7 +267,7 @@ export class Negotiation {
     if (type === "answer" && before && before !== offered) this.#generation++;
     const { ufrag, pwd } = this.#credential.ice;
     const ice = { ufrag: ufrag + (this.#generation || ""), pwd, candidates };
-    await this.#peer.setRemoteDescription({ type, sdp: throughEdges(sdp, ice) });
+    await this.#peer.setRemoteDescription({ type, sdp: throughEdges(this.#redundancy.incoming(sdp), ice) });
     if (type === "answer") this.#noteCurrent();
   }
 

@@ -119,6 +119,7 @@ export class Transport {
   review(arrivals, stats) {
     this.failover.review(arrivals, stats, this.sockets.open, this.sockets.waitedMs(this.failover.edge));
     this.negotiation.review();
+    this.negotiation.reviewLoss(stats);
     this.#received.read(stats);
     this.#reach.review(this.peer, stats, { hasBegun: this.negotiation.current.remote !== null, restarts: this.failover.restarts });
   }

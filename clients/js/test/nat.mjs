@@ -9,8 +9,8 @@ export const OWN_IP = Object.values(networkInterfaces())
   .flat()
   .find((it) => it.family === "IPv4" && !it.internal).address;
 
-/** The payload types that Firefox and libwebrtc offer for Opus. */
-const OPUS = [109, 111];
+/** The payload types that Firefox and libwebrtc offer for Opus, and for Opus in RED. */
+const OPUS = [109, 111, 63];
 
 /** The first two bits of each. */
 const [CHANNEL_DATA, RTP] = [1, 2];
