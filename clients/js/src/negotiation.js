@@ -88,7 +88,7 @@ export class Negotiation {
     this.#queue(async () => {
       if (!this.current.remote || this.isOffering) return;
       const sdp = asAgreed(this.current.remote.sdp, this.current.local?.sdp);
-      await this.#redundancy.toggle(sdp, () => this.#answerAlone(sdp));
+      if (this.#redundancy.toggle(sdp)) await this.#answerAlone(sdp);
     });
   }
 

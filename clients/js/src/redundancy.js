@@ -3,14 +3,14 @@
 
 import { sectionsOf } from "./description.js";
 
-/** Two copies at this rate take no more than one at a browser's usual 32 kbit/s, so the call stays within its reservation. */
-const COPY_BPS = 15_000;
+/** So many receiver reports in a row decide. They come every 5 s, and a failover spoils only one. */
+const REPORTS = 3;
 
-/** It begins after so many receiver reports in a row with this loss. They come every 5 s, and a failover spoils only one. */
-const ON = { loss: 0.03, reports: 3 };
+/** It begins at the first share of lost packets, and ends below the second. */
+const [ON_LOSS, OFF_LOSS] = [0.03, 0.01];
 
-/** It ends after so many with less than this. */
-const OFF = { loss: 0.01, reports: 6 };
+/** It doubles the rate, which a narrow link may not carry. So it also ends if the loss grows to this. @param {number} before */
+const harmful = (before) => 1.5 * before + 0.05;
 
 const typeOf = (/** @type {string} */ section, /** @type {string} */ codec) =>
   section.match(new RegExp(`^a=rtpmap:(\\d+) ${codec}/48000`, "im"))?.[1];
@@ -37,8 +37,11 @@ export class Redundancy {
   isOn = false;
   /** It has been on, so this connection's descriptions may have RED first. */
   #hasEdited = false;
-  /** How many reports in a row have called for a change. */
-  #streak = 0;
+  /** @type {number[]} The loss in the latest reports since the last change. */
+  #losses = [];
+  /** The least loss at which it begins, and the loss at which it last did. */
+  #onLoss = ON_LOSS;
+  #lossBefore = 0;
   /** @type {string | undefined} Tells one report from the next. */
   #lastReport;
   #peer;
@@ -53,7 +56,7 @@ export class Redundancy {
     return this.#hasEdited ? prefer(sdp, this.isOn ? "red" : "opus") : sdp;
   }
 
-  /** This party's, as it must be sent. It would otherwise ask the other party for RED at the full rate. @param {string} sdp */
+  /** This party's, as it must be sent. It would otherwise ask the other party for RED too. @param {string} sdp */
   outgoing(sdp) {
     return this.#hasEdited ? prefer(sdp, "opus") : sdp;
   }
@@ -64,44 +67,33 @@ export class Redundancy {
     const name = report && `${report.roundTripTimeMeasurements} ${report.packetsLost}`;
     if (!report || name === this.#lastReport) return false;
     this.#lastReport = name;
-    const callsForChange = this.isOn ? report.fractionLost < OFF.loss : report.fractionLost >= ON.loss;
-    this.#streak = callsForChange ? this.#streak + 1 : 0;
-    return this.#streak >= (this.isOn ? OFF : ON).reports;
+    this.#losses = [...this.#losses, report.fractionLost ?? 0].slice(-REPORTS);
+    if (this.#losses.length < REPORTS) return false;
+    const [least, most] = [Math.min(...this.#losses), Math.max(...this.#losses)];
+    return this.isOn ? most < OFF_LOSS || least > harmful(this.#lossBefore) : least >= this.#onLoss;
   }
 
   /**
-   * Turns it on or off. An app that has chosen a codec or a rate is left alone.
-   * @param {string} remote The other party's description.
-   * @param {() => Promise<void>} apply Sets that again.
+   * Turns it on or off, and says whether the other party's description must be set again. An app that has chosen a codec or
+   * a rate is left alone.
+   * @param {string} remote That description.
    */
-  async toggle(remote, apply) {
-    this.#streak = 0;
-    const senders = this.#peer.getTransceivers().filter((it) => it.receiver.track?.kind === "audio" && it.sender.track).map((it) => it.sender);
+  toggle(remote) {
+    const losses = this.#losses.splice(0);
+    if (losses.length < REPORTS) return false;
+    const loss = losses.reduce((sum, it) => sum + it) / REPORTS;
     if (this.isOn) {
+      // If it did that harm, the loss now falls, and it stays off.
+      if (loss >= OFF_LOSS) this.#onLoss = (loss + this.#lossBefore) / 2;
       this.isOn = false;
-      await apply();
-      for (const sender of this.#limited.splice(0)) await limit(sender, COPY_BPS, undefined);
-    } else if (senders.length === 1 && sectionsOf(remote).filter((it) => it.startsWith("m=audio")).every(isPlain)) {
-      if (!(await limit(senders[0], undefined, COPY_BPS))) return;
-      [this.isOn, this.#hasEdited, this.#limited] = [true, true, senders];
-      await apply();
+      return true;
     }
-  }
-
-  /** @type {RTCRtpSender[]} */
-  #limited = [];
-}
-
-/** Changes a sender's rate, if it is as expected. Says whether it has. @param {RTCRtpSender} sender @param {number | undefined} from @param {number | undefined} to */
-async function limit(sender, from, to) {
-  try {
-    const parameters = sender.getParameters();
-    if ((parameters.encodings[0].maxBitrate ?? undefined) !== from) return false;
-    parameters.encodings[0].maxBitrate = to;
-    await sender.setParameters(parameters);
+    const sections = sectionsOf(remote).filter((it) => it.startsWith("m=audio"));
+    if (sections.length === 0 || !sections.every(isPlain) || this.#peer.getSenders().some(hasOwnRate)) return false;
+    [this.isOn, this.#hasEdited, this.#lossBefore] = [true, true, loss];
     return true;
-  } catch {
-    // An older binding of libwebrtc can't. The call then goes on as it is.
-    return false;
   }
 }
+
+/** @param {RTCRtpSender} sender */
+const hasOwnRate = (sender) => sender.track?.kind === "audio" && sender.getParameters().encodings?.some((it) => it.maxBitrate);

@@ -41,3 +41,8 @@ A tab that another has replaced must not hang up its other calls, since the new 
 It passed ten times of ten, in 18 to 20 s on four cores of a shared machine with a load of about 200. It waits for conditions, and does not time gaps.
 
 With Firefox for two of the four, those two got no media. That test has the lab's relays on 127/8, to which Firefox sends nothing, and the other tests put a NAT between them.
+
+`tests/outside/webrtc/full-room.mjs` has a link with room for one call. A newcomer with one call that fits and one that does not was refused in three runs of three, and the members lost no packet of audio.
+
+A tester who had not written the code ran three Chromiums and a Firefox behind NATs. Five faults left 12 streams of 165 messages exact. A refused newcomer, its reload and its return, a second tab, a denied member and stale entries did as the manual says.
+The tester's one find is that a denied person gets three `left` and no `ending`. The manual now says so. Phones were not tried in a room.

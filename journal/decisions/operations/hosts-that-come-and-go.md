@@ -59,3 +59,17 @@ These were on a machine whose load was 100 to 270.
 | sixty joins at once | 2.7 to 9.7 s, in six runs |
 | the simulated leases and proposers | 400 fresh seeds held, with 10,652 changes and 12,286 old or empty disks |
 | random operators | 2,000 fresh steps held. At first 17 histories of 20 failed, because the test waited for a drained relay to call itself ready |
+
+## One command for a container
+
+A container has one command, and does not know its public address. So `meshline relay --join` does `join --ephemeral`, and then runs.
+
+| question | choice | why not the other |
+|---|---|---|
+| which address? | the one that the registrar sees, if it is public | a host's own is private on most clouds, and so is the `hostIP` that Kubernetes gives. A relay listed at a private address would be named in credentials that no caller can use |
+| the registrar is down | go on with the last configuration, if there is one | a crashed relay is still listed, and should not wait for one process elsewhere |
+| a first join fails | exit | whatever runs containers already retries, with a back-off |
+
+Four hosts behind one-to-one NATs, in network namespaces, joined at once with no address given. All were ready in 7.5 s, and had left 5 s after SIGTERM, on a shared machine.
+The registrar's word on the address is not sealed, so whoever can alter that HTTP can have a host listed at a wrong one. `--address` avoids that.
+`deploy/daemonset.yaml` passes `kubernetes-validate --strict` for version 1.37, which rejects a copy with one misspelt key. It was never run.
