@@ -50,6 +50,8 @@ So RED runs at the full rate.
 The sender goes by the receiver's RTCP reports, which come every 5 s. A failover spoils one, so three in a row must show 3%. In trials that took 14 to 23 s.
 If the loss then grows by half and five points, RED may be the cause, so it ends. It comes back only if the loss stays high without it. That rule was tested on made-up reports, and not on a narrow link.
 
+Native libwebrtc with the package, behind 10% loss both ways, sent RED to a page and to a TURN user without the package, and none to pion, which does not offer it. That was one run of 45 s, with no error and no gap over 120 ms.
+
 A page's check of late packets looked only at plain Opus, so RED would have turned it off. It now stamps the latest frame of a RED packet. The earlier frame in a packet that is just in time can be 20 ms over the deadline.
 
 ## Admission
