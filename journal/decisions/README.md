@@ -67,6 +67,7 @@
 - [Peers in the fleet only](clients/peers-in-the-fleet-only.md)
 - [Reaching a relay: two families, TCP, and the nearest site](clients/reaching-a-relay.md)
 - [Receipts from the app, in place of guesses about its reader](clients/receipts-from-the-app.md)
+- [Redundant audio on a lossy last mile](clients/redundant-audio-under-loss.md)
 - [Ringing several devices](clients/ringing-several-devices.md)
 - [Rooms of up to four, as calls in pairs](clients/rooms-of-calls-in-pairs.md)
 - [Signed challenges, for stacks that ignore unsigned ones](clients/signed-challenges.md)
