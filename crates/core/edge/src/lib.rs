@@ -423,6 +423,11 @@ impl Edge {
         self.clients.iter().flatten().filter(|client| client.call_leg.is_some()).count() as u64
     }
 
+    /// The most sessions that it has had at once, which costs nothing to tell.
+    pub fn session_slots(&self) -> usize {
+        self.clients.len()
+    }
+
     /// The number of callers whose standby this relay is.
     pub fn standby_count(&self) -> u64 {
         self.clients.iter().flatten().filter(|client| client.call_leg.is_none()).count() as u64

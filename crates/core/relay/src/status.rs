@@ -18,6 +18,11 @@ const WARM_UP: Span = Span::from_millis(2_800);
 /// After this long it no longer waits to hear from every site.
 pub(super) const LONGEST_WARM_UP: Span = Span::from_secs(15);
 
+/// What a standby allocates when it becomes a party's edge, and a lane for a busy sibling's packets in transit. The second is
+/// its trunks' stores and its backlog. Both were measured by page faults, in `meshline bench big`.
+const MEMORY_FOR_A_LEG: usize = 8 << 10;
+const MEMORY_FOR_TRANSIT: usize = 32 << 20;
+
 /// How far a lane has got with a takeover. The counts are those of its [`Status`].
 pub struct Pulse {
     /// The legs that it has resumed.
@@ -107,6 +112,14 @@ impl Relay {
             ledgers: self.leader.ledgers(view),
             lane_loads: vec![self.parts.load.cpu_overload.report(now)],
         }
+    }
+
+    /// About how many more bytes this lane would need at once, if a sibling failed.
+    pub fn memory_for_takeover(&self, now: Instant) -> usize {
+        let Parts { neighbours, load, .. } = &self.parts;
+        let standbys = self.edge.session_slots().saturating_sub(load.work.callers() as usize);
+        let is_site_busy = neighbours.siblings.iter().any(|&it| neighbours.load_of(now, it).is_busy());
+        standbys * MEMORY_FOR_A_LEG + if is_site_busy { MEMORY_FOR_TRANSIT } else { 0 }
     }
 
     /// A few of those figures, which cost nothing to read.

@@ -10,6 +10,7 @@ mod floating;
 mod io;
 mod lane;
 mod receiving;
+mod reserve;
 mod spool;
 mod stalls;
 mod worker;
@@ -152,6 +153,7 @@ impl Lanes {
     pub fn start(settings: &Settings, services: &Services, rig: Option<Rig>) -> Result<Self, Problem> {
         let ios = open_io(&settings.config, settings.member())?;
         let cores = cores(settings);
+        let reserve = Arc::<reserve::Reserve>::default();
         let worker = |_| {
             let (lanes, sources, turns, receiving) = Default::default();
             Ok(Worker {
@@ -160,6 +162,7 @@ impl Lanes {
                 bell: Arc::new(Bell::new()?),
                 turns,
                 receiving,
+                reserve: reserve.clone(),
                 clock: services.clock,
             })
         };

@@ -14,6 +14,7 @@ use super::busy::{Busy, thread_time};
 use super::io::LOOK_AT_RIG;
 use super::lane::{Buffers, Lane};
 use super::receiving::Receiving;
+use super::reserve::Reserve;
 use super::stalls::Stalls;
 use crate::clock::Clock;
 use crate::watchdog::Turns;
@@ -34,6 +35,7 @@ pub(super) struct Worker {
     pub bell: Arc<Bell>,
     pub turns: Turns,
     pub receiving: Arc<Receiving>,
+    pub reserve: Arc<Reserve>,
     pub clock: Clock,
 }
 
@@ -46,6 +48,7 @@ impl Worker {
         self.receiving.claim();
         let has_rig = self.lanes.iter().any(|(lane, _)| lane.has_rig());
         let longest_sleep = if has_rig { LOOK_AT_RIG.into() } else { LONGEST_SLEEP };
+        let mut spare_memory = 0;
         loop {
             self.turns.count();
             let began = clock.now();
@@ -53,9 +56,13 @@ impl Worker {
             let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers, &mut busy)).sum();
             let worked = clock.now();
             stalls.note("working", began, worked);
+            let is_behind = self.lanes.iter().any(|(lane, _)| lane.has_spooled());
+            if is_behind {
+                self.reserve.release();
+            }
             let retry = self.lanes.iter().any(|(lane, _)| lane.has_unsent()).then_some(worked + RETRY_OUTPUT);
             let due = match beat.next(began, received).into_iter().chain(retry).min() {
-                _ if has_orders || self.lanes.iter().any(|(lane, _)| lane.has_spooled()) => worked,
+                _ if has_orders || is_behind => worked,
                 Some(next) => {
                     let due = self.earliest(Relay::firm_deadline).min(next).max(worked);
                     std::thread::sleep((due - worked).into());
@@ -87,6 +94,8 @@ impl Worker {
             busy.receiving = self.receiving.share();
             if let Some(share) = busy.note(woke, slept, thread_time) {
                 self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(share));
+                let wanted = self.lanes.iter().map(|(lane, _)| lane.relay.memory_for_takeover(woke)).sum();
+                self.reserve.want(std::mem::replace(&mut spare_memory, wanted), wanted);
             }
         }
     }
