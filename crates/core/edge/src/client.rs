@@ -34,6 +34,8 @@ pub(super) struct ClientSession {
     pub alarm: Instant,
     /// The sibling that is the caller's edge, while this relay is its standby.
     pub watches: Option<RelayId>,
+    /// The first relay that its token names, which is most likely that edge.
+    pub first_edge: Option<RelayId>,
     /// The caller has yet to be told that this relay is lossy.
     pub owes_report: bool,
     /// It has yet to be told how far this relay is cut off from the others.
@@ -121,6 +123,7 @@ impl ClientSession {
         Some(Self {
             token: Some(TokenDigest::of(token)),
             named,
+            first_edge: claims.first_edge(),
             predates_start,
             issuer,
             unvouched,
@@ -166,6 +169,7 @@ impl ClientSession {
             early_audio: None,
             alarm: Instant::NEVER,
             watches: None,
+            first_edge: None,
             owes_report: false,
             owes_isolation: false,
             is_held_back: false,

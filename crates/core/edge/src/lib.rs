@@ -342,12 +342,15 @@ impl Edge {
             let Some(id) = self.edge_state.window.poll_turn() else { break };
             self.with_call_leg(now, parts, id, CallLeg::take_turn);
         }
-        for _ in 0..BATCH {
+        // A standby's alarm sends only a report, which its caller is waiting for.
+        let mut legs = 0;
+        while legs < BATCH {
             let Some(&Reverse((at, id))) = self.alarms.peek().filter(|Reverse((at, _))| *at <= now) else {
                 return;
             };
             self.alarms.pop();
             self.with(now, parts, id, |client, cx| {
+                legs += usize::from(client.call_leg.is_some());
                 if client.alarm == at {
                     client.alarm = Instant::NEVER;
                     client.attend(cx);

@@ -21,13 +21,28 @@ const REPEAT: Span = Span(FAILING_FOR.0 / 2);
 /// How long the party that is to move first has to arrive. It may be unable to, so the other is then sent away too.
 const HEAD_START: Span = Span::from_millis(600);
 
+/// From so many sessions on, a takeover makes a backlog of several milliseconds.
+const CROWD: usize = 256;
+
 impl Edge {
     /// The trunk to `sibling` has become silent or lossy.
-    pub fn on_sibling_failure(&mut self, now: Instant, parts: &Parts, sibling: RelayId) {
+    pub fn on_sibling_failure(&mut self, now: Instant, parts: &mut Parts, sibling: RelayId) {
+        if self.session_slots() >= CROWD && parts.neighbours.health(sibling) == Health::Silent {
+            self.warn_wired_callers(parts, sibling);
+        }
         for client in self.clients.iter_mut().flatten().filter(|client| client.watched() == Some(sibling)) {
             let access = parts.neighbours.endpoint.quality(Peer::Access(client.id));
             client.alarm = now + (PATIENCE - access.map_or(Span::ZERO, |trunk| trunk.rtt));
             self.alarms.push(Reverse((client.alarm, client.id)));
+        }
+    }
+
+    /// A wired caller asks for no watch, and moves when this relay has answered its probe. That answer would wait in the
+    /// takeover's backlog, and so would its `Attach`. It needs no patience, since it waits out a short stall by itself.
+    fn warn_wired_callers(&self, parts: &mut Parts, sibling: RelayId) {
+        let unwatched = self.clients.iter().flatten().filter(|it| it.watches.is_none() && it.call_leg.is_none());
+        for client in unwatched.filter(|it| it.first_edge == Some(sibling)) {
+            parts.out.tell_caller(client.id, Down::Failing(sibling));
         }
     }
 

@@ -47,7 +47,7 @@ impl Relay {
             webrtc.agent.handle_sibling(now, sibling, neighbours.has_failed(sibling));
         }
         if neighbours.siblings.contains(&changed) && neighbours.has_failed(changed) {
-            self.edge.on_sibling_failure(now, &self.parts, changed);
+            self.edge.on_sibling_failure(now, &mut self.parts, changed);
         }
     }
 

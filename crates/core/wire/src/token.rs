@@ -100,6 +100,12 @@ impl Claims {
         self.edges.contains(&u16::from_be_bytes([relay.site.0, relay.index]))
     }
 
+    /// The first of those relays.
+    pub fn first_edge(&self) -> Option<RelayId> {
+        let [site, index] = self.edges.first()?.to_be_bytes();
+        Some(RelayId { site: SiteId(site), index })
+    }
+
     /// The leg that the holder may join.
     pub fn leg(&self) -> Leg {
         Leg { call: CallId::named(&self.call), party: self.party }

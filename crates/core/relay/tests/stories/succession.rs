@@ -129,3 +129,29 @@ fn media_that_has_waited_150_ms_wins_a_bid_only_in_a_backlog() {
         assert_eq!(takeovers(&mut world, STANDBY) - before, u64::from(has_backlog));
     }
 }
+
+/// Their probes would wait in the standby's backlog, which a broken path stands for here.
+#[test]
+fn a_standby_of_many_parties_tells_wired_callers_unasked_that_their_edge_is_dead() {
+    let (mut world, _) = crowd(2, 0);
+    let directory = world.directory.clone();
+    let is_wanted = |name: &String| directory.ranked(SiteId(0), CallId::named(name)).next() == Some(EDGE);
+    let names = (0..).map(|number| format!("wired {number}")).filter(is_wanted).take(120);
+    let join = |name| {
+        world.run(ms(10));
+        world.mint_named(name, VideoRate::NONE, [0, 0]).map(|it| world.join(&it, VideoRate::NONE))
+    };
+    let callers: Vec<_> = names.flat_map(join).collect();
+    world.run(Span::from_secs(2));
+    assert_eq!(world.status(EDGE).callers, PARTIES + 240);
+    world.kill(address(EDGE));
+    world.broken_paths.extend(callers.iter().map(|&caller| [caller, address(STANDBY)]));
+    let mut has_moved = vec![false; callers.len()];
+    for _ in 0..18 {
+        world.run(ms(5));
+        for (has_moved, &it) in has_moved.iter_mut().zip(&callers) {
+            *has_moved |= world.phone(it).caller.edge().is_some_and(|edge| edge.id == STANDBY);
+        }
+    }
+    assert_eq!(has_moved.iter().filter(|&&it| it).count(), callers.len());
+}
