@@ -113,7 +113,10 @@ impl CallLeg {
             pass,
             epoch,
             location: Location { edge: cx.view.me, standby: None },
-            phase: super::balance::first_phase(cx, pass.leg.call, video),
+            phase: match admission {
+                Some(_) => Phase::Waiting,
+                None => super::balance::first_phase(cx, pass.leg.call, video),
+            },
             bar: None,
             contact: Contact::new(cx, newer.or(remembered)),
             requests: RequestState::new(cx),
@@ -302,6 +305,22 @@ impl CallLeg {
             && !self.is_newly_admitted(now)
             && !self.was_told_limit
             && !self.is_limited()
+    }
+
+    /// Whether it has come with a ticket so lately that the reservation is not yet this edge's to refresh.
+    pub fn is_just_resumed(&self, now: Instant) -> bool {
+        self.load.has_fled && now < self.refresh_from && self.refresh_from != Instant::NEVER
+    }
+
+    /// Whether such a leg can go on as its ticket says, so that its reviews may wait.
+    pub fn may_wait(&self, cx: &Context) -> bool {
+        let is_in_place = |(route_state, peer): (RouteState, LegState)| {
+            peer.is_admitted() && route_state.leads_to(peer.location.edge.site)
+        };
+        self.is_just_resumed(cx.now)
+            && self.has_routine_news(cx.now)
+            && !self.pass.is_away(cx)
+            && self.route_state.zip(self.contact.peer).is_some_and(is_in_place)
     }
 
     fn is_limited(&self) -> bool {

@@ -459,7 +459,7 @@ impl ClientSession {
         if let Some(since) = cx.edge_state.draining_since {
             self.leave_stopping_relay(cx, since);
         }
-        self.attend(cx);
+        self.attend_or_put_off(cx);
     }
 
     /// Tells the caller to move to another edge.
@@ -505,7 +505,7 @@ impl ClientSession {
             if call_leg.have_both_hung_up() {
                 cx.edge_state.goodbyes.confirm(cx.now, self.run());
             }
-            self.attend(cx);
+            self.attend_or_put_off(cx);
         } else if first_hand && !self.overheard.as_ref().is_some_and(|known| leg_state.is_before(known)) {
             self.overheard = Some(Box::new(leg_state));
         }
@@ -521,10 +521,29 @@ impl ClientSession {
             self.call_leg = None;
             return;
         };
+        self.follow_up(cx, next);
+    }
+
+    /// The same, but in a mass takeover a leg that has just been resumed does only what its media needs. Its reviews wait
+    /// with its status.
+    fn attend_or_put_off(&mut self, cx: &mut Context) {
+        let is_quiet = !self.owes_report && !self.owes_isolation && !self.is_held_back && self.early_audio.is_none();
+        match self.call_leg.as_mut().filter(|it| is_quiet && cx.load.chores.are_waiting() && it.may_wait(cx)) {
+            Some(call_leg) => {
+                call_leg.balance(cx);
+                let next = call_leg.keep_in_touch(cx).min(call_leg.refresh_from);
+                self.follow_up(cx, next);
+            }
+            None => self.attend(cx),
+        }
+    }
+
+    /// Sets the alarm for the leg's `next` deadline, and sends its news, now or as a chore.
+    fn follow_up(&mut self, cx: &mut Context, next: Instant) {
         if self.alarm <= cx.now || next < self.alarm {
             self.alarm = next;
         }
-        if !call_leg.has_routine_news(cx.now) || cx.load.chores.try_now() {
+        if !self.call_leg.as_ref().is_some_and(|it| it.has_routine_news(cx.now)) || cx.load.chores.try_now() {
             self.send_news(cx);
         } else if !std::mem::replace(&mut self.is_status_queued, true) {
             cx.load.chores.postpone(cx.now, Chore::Status(self.id));
@@ -533,6 +552,9 @@ impl ClientSession {
 
     /// Sends the status that was among the chores, unless something urgent has had it sent already.
     pub fn send_status(&mut self, cx: &mut Context) {
+        if self.call_leg.as_ref().is_some_and(|it| it.is_just_resumed(cx.now)) {
+            self.attend(cx);
+        }
         self.is_status_queued = false;
         self.send_news(cx);
     }

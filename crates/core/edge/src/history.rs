@@ -158,22 +158,22 @@ impl CallLeg {
         let is_silent = |relay| cx.neighbours.quality(relay).map(|trunk| cx.now >= trunk.heard + STALL);
         // A WebRTC party is also moved for its own silence.
         let is_sound =
-            self.is_webrtc(cx) && is_silent(before) == Some(false) && !cx.neighbours.has_failed(before);
+            || self.is_webrtc(cx) && is_silent(before) == Some(false) && !cx.neighbours.has_failed(before);
         // No trunk need join two sites' edges, but a party leaves its home site only when that fails or is drained.
         let has_failed = match before.site == here {
             true if before == cx.view.me => is_new_here,
             true => cx.neighbours.has_failed(before),
-            false => before.site == self.pass.homes[0] && !self.recorder.has_left_drain && !is_sound,
+            false => before.site == self.pass.homes[0] && !self.recorder.has_left_drain && !is_sound(),
         };
         history.has_lost_edge |= has_failed;
-        let trunk = cx.neighbours.quality(before).filter(|_| has_failed && before.site == here);
-        if let Some(trunk) = trunk.filter(|_| self.is_webrtc(cx)) {
-            history.for_party.0.audio.note_gap(cx.now - trunk.heard + Span::from_millis(PACKET_MS.into()));
+        let is_timed = has_failed && before.site == here && self.is_webrtc(cx);
+        if let Some(heard) = is_timed.then(|| cx.neighbours.endpoint.heard(before)).flatten() {
+            history.for_party.0.audio.note_gap(cx.now - heard + Span::from_millis(PACKET_MS.into()));
             // With a third relay as their witness, the standby delivers what comes for the failed edge before it takes over.
             let has_witness = cx.view.directory.relays_at(here).nth(2).is_some();
             let delivered = cx.flows.get(&self.pass.leg).filter(|it| has_witness && it.packets > 0);
             self.recorder.lost_since =
-                Some(delivered.map_or(trunk.heard, |it| it.last_packet.max(trunk.heard)));
+                Some(delivered.map_or(heard, |it| it.last_packet.max(heard)));
         }
         // No standby at home has timed the silence. A site that drains hands its parties over while it still answers.
         let is_dark = || cx.view.directory.relays_at(before.site).filter_map(is_silent).all(|it| it);

@@ -336,7 +336,7 @@ impl Neighbours {
     pub fn given_up_at(&self, relay: RelayId) -> Instant {
         match self.endpoint.health(Peer::Relay(relay)) {
             Health::Good | Health::Lossy => Instant::NEVER,
-            Health::Silent => self.quality(relay).map_or(Instant(0), |trunk| trunk.silent_since + STALL),
+            Health::Silent => self.endpoint.silent_since(relay).map_or(Instant(0), |since| since + STALL),
             Health::Down => Instant(0),
         }
     }

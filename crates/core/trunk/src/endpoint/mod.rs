@@ -192,6 +192,20 @@ impl Endpoint {
         members.reduce(|all, one| Some(all?.merge(one?)))?
     }
 
+    /// [`Quality::heard`] alone, which takes far less work.
+    pub fn heard(&self, relay: wire::RelayId) -> Option<Instant> {
+        self.sessions_of(relay).map(|it| Some(it?.heard)).reduce(|a, b| Some(a?.max(b?)))?
+    }
+
+    /// The same for [`Quality::silent_since`].
+    pub fn silent_since(&self, relay: wire::RelayId) -> Option<Instant> {
+        self.sessions_of(relay).map(|it| Some(it?.silent_since())).reduce(|a, b| Some(a?.min(b?)))?
+    }
+
+    fn sessions_of(&self, relay: wire::RelayId) -> impl Iterator<Item = Option<&crate::session::Session>> {
+        self.trunks.members(Peer::Relay(relay)).map(|slot| self.trunks[slot].session.as_deref())
+    }
+
     /// What has come from `relay` in the last few tens of milliseconds.
     pub fn arrivals(&self, now: Instant, relay: wire::RelayId) -> crate::Arrivals {
         let sessions =
