@@ -46,7 +46,7 @@ impl Carrier<'_> {
             shared.counters.malformed += 1;
             return None;
         };
-        if dated.needs_echo || path.needs_consent(now) {
+        if dated.needs_echo(shared.backlog.unwrap_or_default()) || path.needs_consent(now) {
             shared.challenge(now, self.slot, path);
         }
         Some(dated)

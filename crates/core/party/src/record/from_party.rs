@@ -27,14 +27,21 @@ pub struct Media {
 /// What a packet is, and when it was sent.
 #[derive(Clone, Copy)]
 pub struct Dated {
-    /// Only an echo can tell whether it has really waited, so the party should be challenged.
-    pub needs_echo: bool,
+    /// How long it seems to have waited, if only an echo can tell whether it has, and one is due.
+    doubted_wait: Option<Span>,
     kind: Kind,
     /// The earliest that it was sent, and how far it is behind the newest of its stream.
     sent: Instant,
     lag: Span,
     /// What it adds to the rate that must be reserved.
     video_bytes: usize,
+}
+
+impl Dated {
+    /// Whether the party should be challenged. Echoes wait in the relay's own `backlog` too, so that much proves nothing.
+    pub fn needs_echo(&self, backlog: Span) -> bool {
+        self.doubted_wait.is_some_and(|wait| wait - backlog >= NOTABLE)
+    }
 }
 
 /// What becomes of a packet from the party.
@@ -99,8 +106,9 @@ impl MediaRecord {
             - lag;
         // A connection's input is dated to the start of its backlog until something short comes by itself, as an echo does.
         let is_behind = now - arrived > wire::STALL && is_tcp;
-        let needs_echo = (wait >= NOTABLE || is_behind) && last_mile.is_challenge_due(now);
-        Some(Dated { needs_echo, kind, sent, lag, video_bytes })
+        let doubted_wait = Some(if is_behind { Span(u64::MAX) } else { wait })
+            .filter(|&wait| wait >= NOTABLE && last_mile.is_challenge_due(now));
+        Some(Dated { doubted_wait, kind, sent, lag, video_bytes })
     }
 
     /// Decides about a `packet` of an admitted party, which has just been `dated`. A relay that `is_overloaded` holds nothing back.
