@@ -527,8 +527,10 @@ impl ClientSession {
     /// The same, but in a mass takeover a leg that has just been resumed does only what its media needs. Its reviews wait
     /// with its status.
     fn attend_or_put_off(&mut self, cx: &mut Context) {
-        let is_quiet = !self.owes_report && !self.owes_isolation && !self.is_held_back && self.early_audio.is_none();
-        match self.call_leg.as_mut().filter(|it| is_quiet && cx.load.chores.are_waiting() && it.may_wait(cx)) {
+        let is_quiet =
+            !self.owes_report && !self.owes_isolation && !self.is_held_back && self.early_audio.is_none();
+        match self.call_leg.as_mut().filter(|it| is_quiet && cx.load.chores.are_waiting() && it.may_wait(cx))
+        {
             Some(call_leg) => {
                 call_leg.balance(cx);
                 let next = call_leg.keep_in_touch(cx).min(call_leg.refresh_from);

@@ -172,8 +172,7 @@ impl CallLeg {
             // With a third relay as their witness, the standby delivers what comes for the failed edge before it takes over.
             let has_witness = cx.view.directory.relays_at(here).nth(2).is_some();
             let delivered = cx.flows.get(&self.pass.leg).filter(|it| has_witness && it.packets > 0);
-            self.recorder.lost_since =
-                Some(delivered.map_or(heard, |it| it.last_packet.max(heard)));
+            self.recorder.lost_since = Some(delivered.map_or(heard, |it| it.last_packet.max(heard)));
         }
         // No standby at home has timed the silence. A site that drains hands its parties over while it still answers.
         let is_dark = || cx.view.directory.relays_at(before.site).filter_map(is_silent).all(|it| it);

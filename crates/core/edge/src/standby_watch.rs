@@ -40,7 +40,8 @@ impl Edge {
     /// A wired caller asks for no watch, and moves when this relay has answered its probe. That answer would wait in the
     /// takeover's backlog, and so would its `Attach`. It needs no patience, since it waits out a short stall by itself.
     fn warn_wired_callers(&self, parts: &mut Parts, sibling: RelayId) {
-        let unwatched = self.clients.iter().flatten().filter(|it| it.watches.is_none() && it.call_leg.is_none());
+        let unwatched =
+            self.clients.iter().flatten().filter(|it| it.watches.is_none() && it.call_leg.is_none());
         for client in unwatched.filter(|it| it.first_edge == Some(sibling)) {
             parts.out.tell_caller(client.id, Down::Failing(sibling));
         }

@@ -61,7 +61,8 @@ impl Relay {
         let Parts { neighbours, webrtc, load, .. } = &mut self.parts;
         if load.cpu_overload.is_overloaded(now) && now >= neighbours.endpoint.last_heard() + DEAF_AFTER {
             let trunks = neighbours.siblings.iter().filter_map(|&it| neighbours.quality(it));
-            let mut overdue = trunks.filter(|it| it.health < Health::Silent && now - it.awaited >= DEAF_AFTER / 2);
+            let mut overdue =
+                trunks.filter(|it| it.health < Health::Silent && now - it.awaited >= DEAF_AFTER / 2);
             overdue.nth(1).into_iter().for_each(|_| webrtc.agent.hesitate(now));
         }
     }

@@ -164,8 +164,20 @@ fn an_overloaded_edge_that_hears_no_relay_takes_no_party_of_another_site() {
     for _ in 0..20 {
         overload(&mut world, EDGE);
         world.run(ms(100));
-        let at: Vec<_> = calls.iter().map(|c| c.map(|p| edge_of(&mut world, p)).map(|it| it.site.0 * 10 + it.index)).collect();
-        println!("{at:?} {:?} {:?}", (0..4).map(|i| takeovers(&mut world, relay(0, i))).collect::<Vec<_>>(), [EDGE, STANDBY].map(|r| world.status(r).trunks.iter().map(|t| t.health.to_string()).collect::<Vec<_>>()));
+        let at: Vec<_> = calls
+            .iter()
+            .map(|c| c.map(|p| edge_of(&mut world, p)).map(|it| it.site.0 * 10 + it.index))
+            .collect();
+        println!(
+            "{at:?} {:?} {:?}",
+            (0..4).map(|i| takeovers(&mut world, relay(0, i))).collect::<Vec<_>>(),
+            [EDGE, STANDBY].map(|r| world
+                .status(r)
+                .trunks
+                .iter()
+                .map(|t| t.health.to_string())
+                .collect::<Vec<_>>())
+        );
     }
     assert_eq!(takeovers(&mut world, EDGE), 0);
     assert!(calls.iter().all(|call| edge_of(&mut world, call[0]) != EDGE));

@@ -203,7 +203,7 @@ impl Endpoint {
     }
 
     fn sessions_of(&self, relay: wire::RelayId) -> impl Iterator<Item = Option<&crate::session::Session>> {
-        self.trunks.members(Peer::Relay(relay)).map(|slot| self.trunks[slot].session.as_deref())
+        self.trunks.members(Peer::Relay(relay)).map(|slot| self.trunks[slot].session.as_ref())
     }
 
     /// What has come from `relay` in the last few tens of milliseconds.
