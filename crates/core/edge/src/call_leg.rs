@@ -113,10 +113,7 @@ impl CallLeg {
             pass,
             epoch,
             location: Location { edge: cx.view.me, standby: None },
-            phase: match admission {
-                Some(_) => Phase::Waiting,
-                None => super::balance::first_phase(cx, pass.leg.call, video),
-            },
+            phase: super::balance::first_phase(cx, pass.leg.call, video),
             bar: None,
             contact: Contact::new(cx, newer.or(remembered)),
             requests: RequestState::new(cx),
