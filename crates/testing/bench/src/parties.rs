@@ -28,10 +28,14 @@ pub enum State {
 #[derive(Default)]
 pub struct Moves {
     pub edge: Option<IpAddr>,
-    pub times: Vec<Instant>,
+    times: Vec<Instant>,
 }
 
 impl Moves {
+    pub fn since(&self, then: Instant) -> impl Iterator<Item = Instant> {
+        self.times.iter().copied().filter(move |&at| at >= then)
+    }
+
     pub fn note(&mut self, now: Instant, edge: Option<IpAddr>) {
         if edge.is_some() && self.edge != edge {
             self.times.extend(std::mem::replace(&mut self.edge, edge).map(|_| now));

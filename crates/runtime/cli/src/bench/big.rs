@@ -40,7 +40,7 @@ pub struct Args {
     /// Seconds over which the calls join
     #[arg(long, default_value_t = 15, value_parser = value_parser!(u64).range(1..=240))]
     ramp: u64,
-    /// Seconds for which they talk before the kill, and again after it
+    /// Seconds for which they talk before the kill, and again after it. A herd is watched four times as long
     #[arg(long, default_value_t = 6, value_parser = value_parser!(u64).range(4..=240))]
     seconds: u64,
     /// Kill nothing, to see what the load alone does
@@ -69,6 +69,8 @@ enum Role {
     Edge,
     /// It forwards calls between two other sites
     Transit,
+    /// The same, but it is not killed: one of its links is halved, and the calls have two ways round
+    Herd,
 }
 
 /// The arguments with which a run starts its edges.
@@ -90,14 +92,19 @@ impl Args {
         // These lanes and threads are about the most that leave a tenth of 32 cores idle in the burst.
         let (victim, calls, video, lanes, threads) = match self.role {
             Role::Edge => (Victim::Edge(self.site), 22_222, 2.5, if self.site == 2 { 32 } else { 23 }, 8),
-            Role::Transit => (Victim::Transit, 40_000, 1.0, 10, 21),
+            Role::Transit | Role::Herd => (Victim::Transit, 40_000, 1.0, 10, 21),
         };
+        let is_herd = matches!(self.role, Role::Herd);
+        if is_herd && (self.no_kill || self.stall) {
+            return Err(anyhow::anyhow!("a herd's relay is neither killed nor stalled").into());
+        }
         let calls = self.calls.unwrap_or(calls) as usize;
         let library_calls = (calls as f64 * self.library / 100.0).round() as usize;
         let setting = Setting {
             program: self.program.map_or_else(std::env::current_exe, Ok)?,
             victim,
             fault: match (self.no_kill, self.stall) {
+                _ if is_herd => Fault::HalvedLink,
                 (true, _) => Fault::None,
                 (_, true) => Fault::Stall,
                 _ => Fault::Kill,
@@ -109,7 +116,7 @@ impl Args {
             refuses_calls: !self.admit_all,
             sites: self.sites,
             threads: self.threads.unwrap_or(threads),
-            spans: [self.ramp, self.seconds, self.seconds].map(Span::from_secs),
+            spans: [self.ramp, self.seconds, self.seconds * if is_herd { 4 } else { 1 }].map(Span::from_secs),
             logs: self.logs,
         };
         check(&setting, self.site)?;

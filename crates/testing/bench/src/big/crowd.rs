@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use wire::{CallId, Instant, LIFETIME, Lane, Span};
 
+use super::herd::Legs;
 use super::party::Party;
 use super::phases::Recovery;
 use super::{Progress, Setting};
@@ -69,6 +70,11 @@ pub trait Ground {
     /// When the `fault` was first noticed for a party of this `call`, and which of the siblings' lanes has it now.
     fn failover(&self, party: &Party, call: CallId, fault: Instant) -> (Option<Instant>, Option<usize>);
 
+    /// The ways that the calls take between sites.
+    fn legs(&self) -> Legs {
+        Legs::default()
+    }
+
     /// How many datagrams the rig itself has lost.
     fn losses(&self) -> u64;
 }
@@ -89,6 +95,7 @@ pub struct Harvest {
     /// The parties that the fault hit, and the delays after it.
     pub recoveries: Vec<Recovery>,
     pub delays: BTreeMap<CallKind, Delays>,
+    pub legs: Legs,
     pub refused: usize,
     pub tally: Tally,
     /// The control messages that were sent, and the parties that were not handed exactly those, in order.
@@ -104,11 +111,13 @@ impl Harvest {
     pub fn merge(mut self, other: Self) -> Self {
         self.calls.extend(other.calls);
         self.recoveries.extend(other.recoveries);
+        self.legs.add(&other.legs);
         other.delays.iter().for_each(|(&kind, it)| self.delays.entry(kind).or_default().add(it));
         Self {
             calls: self.calls,
             recoveries: self.recoveries,
             delays: self.delays,
+            legs: self.legs,
             refused: self.refused + other.refused,
             tally: self.tally.merge(other.tally),
             messages: self.messages + other.messages,
@@ -185,6 +194,7 @@ impl<'a> Crowd<'a> {
             sleep_until(began + TURN);
         }
         self.harvest.own_losses = ground.losses();
+        self.harvest.legs = ground.legs();
         self.harvest.recoveries = self.recoveries(&ground, end);
         self.reap(end)
     }
@@ -257,7 +267,8 @@ impl<'a> Crowd<'a> {
         let recovery = |call: usize, kind, side: usize| {
             let (detected, lane) = ground.failover(self.parties.of_call(call)[side], self.ids[call], fault);
             let [heard, caught_up] = self.talk.recovery(call * 2 + side, end);
-            Recovery { kind, lane, detected: detected.map(|it| it - fault), heard, caught_up }
+            let moves = self.parties.of_call(call)[side].moves().map_or(0, |it| it.since(fault).count());
+            Recovery { kind, lane, moves, detected: detected.map(|it| it - fault), heard, caught_up }
         };
         hit.flat_map(|&(call, kind, _)| [0, 1].map(|side| recovery(call, kind, side))).collect()
     }

@@ -97,16 +97,9 @@ impl Ground for AtEdge<'_> {
     }
 
     fn failover(&self, party: &Party, call: CallId, fault: Instant) -> (Option<Instant>, Option<usize>) {
-        let moves = match party {
-            Party::Library(it) => &it.moves,
-            Party::Browser(it) => &it.moves,
-            Party::Embedded(_) | Party::Gone => return (None, None),
-        };
+        let Some(moves) = party.moves() else { return (None, None) };
         let edge = self.world.site().find(|&it| Some(self.world.fleet.address(it).ip()) == moves.edge);
-        (
-            moves.times.iter().copied().find(|&at| at >= fault),
-            edge.and_then(|it| self.world.lane_of(it, call)),
-        )
+        (moves.since(fault).next(), edge.and_then(|it| self.world.lane_of(it, call)))
     }
 
     fn losses(&self) -> u64 {

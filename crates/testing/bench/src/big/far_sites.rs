@@ -6,7 +6,7 @@ use anyhow::Result;
 use wire::{Lane, RelayId, Span, mix};
 
 use super::hosted::{Buffers, Hosted};
-use super::world::{ENDS, POST_OFFICE, VICTIM, World};
+use super::world::{ENDS, VICTIM, World};
 use super::{Progress, Victim};
 use crate::{now, sleep_until};
 
@@ -21,7 +21,7 @@ pub struct FarSites(Vec<Hosted>);
 
 pub fn host(world: &World) -> Result<Vec<FarSites>> {
     let is_end = |id: &RelayId| world.setting.victim == Victim::Transit && ENDS.contains(&id.site);
-    let is_far = |id: &RelayId| id.site != VICTIM.site && *id != POST_OFFICE && !is_end(id);
+    let is_far = |id: &RelayId| id.site != VICTIM.site && !world.others().contains(id) && !is_end(id);
     let ids: Vec<_> = world.fleet.directory.relays().filter(is_far).collect();
     let host = |&id: &RelayId| {
         let distance = Span::from_millis(5 + mix(id.site.0.into(), 0) % 55);

@@ -6,6 +6,7 @@ use std::fmt;
 use wire::Span;
 
 use super::crowd::{CallKind, Harvest, LATE_TURN, Outcome};
+use super::herd::Herd;
 use super::machine::Interference;
 use super::phases::Phases;
 use super::{Fault, Measures, Setting, Victim};
@@ -157,11 +158,18 @@ impl Findings {
 
     fn misses(&self) -> Vec<String> {
         let (admitted, broken) = (self.harvest.calls.len(), self.broken_promises());
-        reasons([
+        let mut misses = reasons([
             (admitted < self.setting.all_calls(), format!("only {admitted} calls were admitted")),
             (usable_share(self.hit()) < AIM, format!("under {}% stayed usable", AIM * 100.0)),
             (!broken.is_empty(), format!("broke {}", broken.join(", "))),
-        ])
+        ]);
+        misses.extend(self.herd().iter().flat_map(Herd::misses));
+        misses
+    }
+
+    fn herd(&self) -> Option<Herd<'_>> {
+        let herd = Herd { legs: &self.harvest.legs, load: &self.measures.link_load };
+        (self.setting.fault == Fault::HalvedLink).then_some(herd)
     }
 
     fn name(&self, CallKind { is_library, has_video }: CallKind) -> String {
@@ -248,7 +256,9 @@ impl fmt::Display for Findings {
             f,
             "{sent} packets: {wrong} wrong or repeated, {late} late. {messages} messages: {misinformed} parties lack or misread any"
         )?;
-        if self.setting.fault != Fault::None {
+        if let Some(herd) = self.herd() {
+            write!(f, "{herd}")?;
+        } else if self.setting.fault != Fault::None {
             let phases = Phases {
                 fault: self.measures.fault,
                 limit: self.setting.victim.limit(),
@@ -300,6 +310,7 @@ mod tests {
             victims_share: 0.0,
             fault: wire::Instant(0),
             lanes: Vec::new(),
+            link_load: Vec::new(),
         };
         let mut findings = Findings {
             cores: 32,

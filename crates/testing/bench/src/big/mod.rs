@@ -13,6 +13,7 @@
 //! - `crowd`: the calls of one thread, which stand on the `edge` or the `transit` kind of ground
 //! - `rings`: last miles in shared memory
 //! - `hosted`: a relay inside this process, and `far_sites`, which runs most of those
+//! - `herd`: a link that is halved under calls in transit
 //! - `machine`: whether the machine kept up
 //! - `findings`: the figures and the verdict, and `phases`: where the time went, from the lanes' `timesheet`s
 //!
@@ -23,6 +24,7 @@ mod delay;
 mod edge;
 mod far_sites;
 mod findings;
+mod herd;
 mod hosted;
 mod machine;
 mod party;
@@ -90,6 +92,8 @@ pub enum Fault {
     Kill,
     /// It is stopped for 100 ms, which its siblings can't tell from its death.
     Stall,
+    /// One of its links in transit is narrowed to half of its load, and there are two ways round.
+    HalvedLink,
     /// Nothing, as a control.
     None,
 }
@@ -170,11 +174,18 @@ struct Measures {
     /// When the fault came, and what each lane of the siblings did from then on.
     fault: Instant,
     lanes: Vec<Vec<timesheet::Entry>>,
+    /// See [`herd::Herd::load`].
+    link_load: Vec<[f64; 2]>,
 }
 
 /// Makes one run.
 pub fn run(setting: &Setting) -> Result<Findings> {
     ensure!(setting.sites >= FEWEST_SITES && setting.relays() > 1, "it takes four sites, and a sibling");
+    ensure!(
+        setting.fault != Fault::HalvedLink
+            || setting.victim == Victim::Transit && setting.sites > FEWEST_SITES,
+        "a herd takes calls in transit, and five sites"
+    );
     let (world, progress) = (&World::new(setting)?, &Progress::default());
     let post = transit::Post::new(setting.threads);
     std::thread::scope(|scope| {
@@ -219,20 +230,25 @@ fn direct(world: &World, relays: &mut world::Relays, progress: &Progress) -> Res
         sleep_until(now() + BURST.1);
     }
     let [_, fault, _] = *progress.times.get_or_init(|| [now(), now() + before, now() + before + after]);
-    if setting.victim == Victim::Transit {
+    if setting.victim == Victim::Transit && setting.fault != Fault::HalvedLink {
         // A relay that has just started is a last resort for five seconds. So the victim keeps all the calls.
         sleep_until(fault - Span::from_millis(3_500));
         world.start_siblings(relays)?;
     }
     sleep_until(fault - Span::from_millis(2_200));
     let (forwarded, first) = (world.forwarded()?, machine::read(world, relays)?);
+    let on_link = || world.bottlenecks.each_ref().map(|it| it.totals());
+    let (counted_from, offered) = (now(), on_link());
     sleep_until(fault - Span::from_millis(200));
     let forwarded: Vec<_> =
         world.forwarded()?.iter().zip(forwarded).map(|(end, start)| end - start).collect();
     let victims_share = forwarded[0] as f64 / forwarded.iter().sum::<u64>().max(1) as f64;
     sleep_until(fault);
     let mut readings = vec![machine::read(world, relays)?];
+    let (counted, mut last) = (now() - counted_from, on_link());
+    let rates = [0, 1].map(|way| (last[way][0] - offered[way][0]) * herd::STEP.0 / counted.0.max(1));
     match setting.fault {
+        Fault::HalvedLink => world.bottlenecks.iter().zip(rates).for_each(|(it, rate)| it.limit(rate / 2)),
         Fault::Kill => relays.site[0].kill()?,
         Fault::Stall => relays.site[0].signal(Signal::SIGSTOP)?,
         Fault::None => {}
@@ -244,8 +260,22 @@ fn direct(world: &World, relays: &mut world::Relays, progress: &Progress) -> Res
         }
         readings.push(machine::read(world, relays)?);
     }
+    let mut link_load = Vec::new();
+    for step in (1..=after.0 / herd::STEP.0).take_while(|_| setting.fault == Fault::HalvedLink) {
+        sleep_until(fault + herd::STEP * step);
+        let before = std::mem::replace(&mut last, on_link());
+        let bytes = |nth: usize| (0..2).map(|way| last[way][nth] - before[way][nth]).sum::<u64>();
+        link_load.push([0, 1].map(|nth| bytes(nth) as f64 / (rates[0] + rates[1]).max(1) as f64));
+    }
     let burst = readings.windows(2).map(|it| it[1].since(&it[0])).collect();
-    Ok(Measures { before: readings[0].since(&first), burst, victims_share, fault, lanes: Vec::new() })
+    Ok(Measures {
+        before: readings[0].since(&first),
+        burst,
+        victims_share,
+        fault,
+        lanes: Vec::new(),
+        link_load,
+    })
 }
 
 fn spawn<'scope, T: Send + 'scope>(

@@ -7,7 +7,7 @@ use wire::{Instant, Outbox};
 
 use crate::browser::Browser;
 use crate::callers::Library;
-use crate::parties::{Phone, State};
+use crate::parties::{Moves, Phone, State};
 use crate::talk::Said;
 
 pub enum Party {
@@ -17,6 +17,17 @@ pub enum Party {
     Embedded(State),
     /// One whose call was not admitted.
     Gone,
+}
+
+impl Party {
+    /// Its changes of edge, if it can have any.
+    pub fn moves(&self) -> Option<&Moves> {
+        match self {
+            Self::Library(it) => Some(&it.moves),
+            Self::Browser(it) => Some(&it.moves),
+            Self::Embedded(_) | Self::Gone => None,
+        }
+    }
 }
 
 impl Phone for Party {

@@ -27,6 +27,8 @@ pub struct Recovery {
     pub kind: CallKind,
     /// The lane that carries it afterwards, by its place among the timesheets.
     pub lane: Option<usize>,
+    /// How often it has changed its edge.
+    pub moves: usize,
     pub detected: Option<Span>,
     pub heard: Span,
     pub caught_up: Span,
@@ -210,6 +212,11 @@ impl fmt::Display for Phases<'_> {
             self.write_time(f, [Span::ZERO, first.min(heard.0[1])])?;
             self.write_time(f, [first.min(heard.0[1]), heard.0[1]])?;
         }
+        let again = self.parties.iter().filter(|it| it.moves > 1).count();
+        let suspending = self.lanes.iter().filter(|lane| lane.iter().any(|it| it.suspended > 0.0)).count();
+        if again + suspending > 0 {
+            writeln!(f, "{again} parties moved again, and {suspending} lanes suspended calls")?;
+        }
         self.write_last(f, heard)
     }
 }
@@ -223,7 +230,14 @@ mod tests {
         let (ms, kind) = (Span::from_millis, CallKind { is_library: true, has_video: false });
         let party = |nth: u64| {
             let (lane, heard) = if nth < 95 { (nth as usize % 2, ms(100)) } else { (2, ms(300)) };
-            Recovery { kind, lane: Some(lane), detected: Some(ms(50)), heard, caught_up: heard + ms(10) }
+            Recovery {
+                kind,
+                lane: Some(lane),
+                moves: 1,
+                detected: Some(ms(50)),
+                heard,
+                caught_up: heard + ms(10),
+            }
         };
         let lane = |running: u64, queued: u64, done: u64| {
             let entry = |at: u64| Entry {

@@ -12,8 +12,10 @@ use wire::access::{self, Down, Epoch, Up, VideoRequest};
 use wire::embedded::{Batch, Envelope, Item, Packet, ToEdge};
 use wire::{CallId, Deadline, Instant, Kind, Lane, Leg, RelayId, Span, mix};
 
+use super::Fault;
 use super::crowd::{CallKind, Ground};
 use super::delay::Delay;
+use super::herd::{self, Legs};
 use super::hosted::{Buffers, Hosted};
 use super::party::Party;
 use super::rings::{self, LAST_MILE};
@@ -72,10 +74,17 @@ impl Uplink for Uplinks {
 
 impl<'a> BehindEdges<'a> {
     pub fn new(world: &'a World, lane: Lane, post: Post) -> Result<Self> {
-        let [west, east] = ENDS.map(|site| Hosted::new(&world.fleet, RelayId { site, index: 0 }, lane, LINK));
+        let is_herd = world.setting.fault == Fault::HalvedLink;
+        let longer = if is_herd { herd::LONGER } else { Span::ZERO };
+        let host = |site| Hosted::new(&world.fleet, RelayId { site, index: 0 }, lane, LINK + longer);
+        let [mut west, mut east] = [host(ENDS[0])?, host(ENDS[1])?];
+        if is_herd {
+            west.set_link(world.fleet.address(VICTIM).ip(), LINK, None);
+            east.set_link(world.fleet.address(VICTIM).ip(), LINK, Some(&world.bottlenecks));
+        }
         let (buffers, embedded, sides, down) = Default::default();
         let up = Uplinks { due: now(), sides };
-        Ok(Self { world, lane, edges: [west?, east?], buffers, post, embedded, up, down })
+        Ok(Self { world, lane, edges: [west, east], buffers, post, embedded, up, down })
     }
 
     fn embed(&mut self, party: usize, has_video: bool) {
@@ -185,6 +194,22 @@ impl Ground for BehindEdges<'_> {
             edge.silences.iter().find(|(at, peer)| *at >= fault && *peer == victim).map(|it| it.0)
         });
         (west.max(east), self.world.lane_of(RelayId { index: 1, ..VICTIM }, call))
+    }
+
+    fn legs(&self) -> Legs {
+        let (mut legs, directory) = (Legs::default(), &self.world.fleet.directory);
+        let (ways, east) = ([VICTIM.site, herd::ROUND[0], herd::ROUND[1]], directory.site_name(ENDS[1]));
+        for leg in self.edges.iter().flat_map(|edge| edge.relay.legs(now())) {
+            let is_by = |site| {
+                let link = [directory.site_name(site), east];
+                leg.path.iter().any(|hop| link.contains(&&*hop.from) && link.contains(&&*hop.to))
+            };
+            if let Some(way) = ways.into_iter().position(is_by) {
+                legs.by_way[way] += 1;
+                *legs.by_moves.entry(leg.reroutes.into()).or_default() += 1;
+            }
+        }
+        legs
     }
 
     fn losses(&self) -> u64 {

@@ -3,13 +3,15 @@
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use wire::{CallId, Cell, CellId, Credential, Directory, Instant, Lane, Rate, RelayId, SiteId};
 
+use super::herd::{self, Bottleneck};
 use super::rings::Rings;
 use super::timesheet::{self, Entry, Timesheets};
-use super::{Setting, Victim};
+use super::{Fault, Setting, Victim};
 use crate::fleet::{CAPACITY, Fleet};
 use crate::network::{Host, Network, Wiring};
 use crate::process::Process;
@@ -20,7 +22,7 @@ pub const VICTIM: RelayId = RelayId { site: SiteId(0), index: 0 };
 /// It has the mailbox, and is the only voter, since a relay inside the rig can be neither.
 pub const POST_OFFICE: RelayId = RelayId { site: SiteId(1), index: 0 };
 
-/// The sites of the two parties of a call in transit. Each has a link only to the victim's, so there is no way round.
+/// The sites of the two parties of a call in transit. Each has a link only to the victim's, unless there is a [`herd`].
 pub const ENDS: [SiteId; 2] = [SiteId(2), SiteId(3)];
 
 pub struct World<'a> {
@@ -30,6 +32,8 @@ pub struct World<'a> {
     pub cores: Vec<usize>,
     /// The last miles of each relay at the victim's site. In transit they stay empty.
     pub rings: Vec<Rings>,
+    /// The two directions of the link that a herd leaves.
+    pub bottlenecks: [Arc<Bottleneck>; 2],
     /// Of each sibling.
     timesheets: Vec<Timesheets>,
 }
@@ -38,7 +42,7 @@ pub struct World<'a> {
 pub struct Relays {
     /// The victim, and those of its siblings that have started.
     pub site: Vec<Process>,
-    post_office: Process,
+    others: Vec<Process>,
 }
 
 impl<'a> World<'a> {
@@ -48,6 +52,9 @@ impl<'a> World<'a> {
         lanes[0][0] = setting.lanes;
         let ends = if setting.victim == Victim::Transit { &ENDS[..] } else { &[] };
         ends.iter().for_each(|end| lanes[end.index()] = vec![setting.threads]);
+        let round = if setting.fault == Fault::HalvedLink { &herd::ROUND[..] } else { &[] };
+        round.iter().for_each(|site| lanes[site.index()] = vec![setting.sibling_lanes()]);
+        let [main, way_round] = if round.is_empty() { [CAPACITY * 2; 2] } else { herd::capacities(setting) };
         let amend = |directory: &mut Directory| {
             directory.cells.insert(CellId(0), Cell { proxies: vec![POST_OFFICE] });
             directory.one_file.insert(CellId(0));
@@ -55,7 +62,11 @@ impl<'a> World<'a> {
             for (&end, other) in
                 ends.iter().flat_map(|end| (0..setting.sites).map(move |it| (end, SiteId(it))))
             {
-                let rate = if other == VICTIM.site { CAPACITY * 2 } else { Rate::ZERO };
+                let rate = match other {
+                    _ if other == VICTIM.site => main,
+                    _ if round.contains(&other) => way_round,
+                    _ => Rate::ZERO,
+                };
                 directory.links.extend((end != other).then_some(((end.min(other), end.max(other)), rate)));
             }
         };
@@ -66,17 +77,18 @@ impl<'a> World<'a> {
         let rings = lanes[0].iter().map(|&it| Rings::create(it, setting.threads)).collect::<Result<_>>()?;
         let timesheets = lanes[0][1..].iter().map(|&it| Timesheets::create(it)).collect::<Result<_>>()?;
         setting.logs.iter().try_for_each(std::fs::create_dir_all)?;
-        Ok(Self { setting, fleet, cores, rings, timesheets })
+        Ok(Self { setting, fleet, cores, rings, bottlenecks: Default::default(), timesheets })
     }
 
     /// Starts the relays that run from the beginning, and waits until calls can be placed.
     pub fn start(&self) -> Result<Relays> {
-        let mut relays =
-            Relays { site: vec![self.start_relay(VICTIM)?], post_office: self.start_relay(POST_OFFICE)? };
+        let others = self.others().into_iter().map(|id| self.start_relay(id)).collect::<Result<_>>()?;
+        let mut relays = Relays { site: vec![self.start_relay(VICTIM)?], others };
         if self.setting.victim != Victim::Transit {
             self.start_siblings(&mut relays)?;
         }
-        for (id, process) in self.site().zip(&mut relays.site).chain([(POST_OFFICE, &mut relays.post_office)])
+        for (id, process) in
+            self.site().zip(&mut relays.site).chain(self.others().into_iter().zip(&mut relays.others))
         {
             let said = || std::fs::read_to_string(self.log(id)).unwrap_or_default();
             self.fleet.await_ready(id, process).with_context(|| format!("{id:?} said: {}", said()))?;
@@ -86,6 +98,14 @@ impl<'a> World<'a> {
 
     pub fn start_siblings(&self, relays: &mut Relays) -> Result<()> {
         self.site().skip(1).try_for_each(|id| self.start_relay(id).map(|it| relays.site.push(it)))
+    }
+
+    /// The relays at other sites that are processes.
+    pub fn others(&self) -> Vec<RelayId> {
+        match self.setting.fault {
+            Fault::HalvedLink => herd::ROUND.map(|site| RelayId { site, index: 0 }).into(),
+            _ => vec![POST_OFFICE],
+        }
     }
 
     /// The victim, and then its siblings.
@@ -166,7 +186,7 @@ impl<'a> World<'a> {
 impl Relays {
     /// Fails if any but the victim has ended.
     pub fn check_survivors(&mut self) -> Result<()> {
-        for relay in self.site[1..].iter_mut().chain([&mut self.post_office]) {
+        for relay in self.site[1..].iter_mut().chain(&mut self.others) {
             ensure!(relay.is_running()?, "a relay other than the victim has died: see its log, with --logs");
         }
         Ok(())
