@@ -130,7 +130,7 @@ fn media_that_has_waited_150_ms_wins_a_bid_only_in_a_backlog() {
     }
 }
 
-/// Their probes would wait in the standby's backlog, which a broken path stands for here.
+/// Their probes wait in the standby's backlog, which a slow path stands for here.
 #[test]
 fn a_standby_of_many_parties_tells_wired_callers_unasked_that_their_edge_is_dead() {
     let (mut world, _) = crowd(2, 0);
@@ -145,7 +145,7 @@ fn a_standby_of_many_parties_tells_wired_callers_unasked_that_their_edge_is_dead
     world.run(Span::from_secs(2));
     assert_eq!(world.status(EDGE).callers, PARTIES + 240);
     world.kill(address(EDGE));
-    world.broken_paths.extend(callers.iter().map(|&caller| [caller, address(STANDBY)]));
+    world.slow_paths.extend(callers.iter().map(|&caller| ([caller, address(STANDBY)], ms(60))));
     let mut has_moved = vec![false; callers.len()];
     for _ in 0..18 {
         world.run(ms(5));
@@ -164,20 +164,6 @@ fn an_overloaded_edge_that_hears_no_relay_takes_no_party_of_another_site() {
     for _ in 0..20 {
         overload(&mut world, EDGE);
         world.run(ms(100));
-        let at: Vec<_> = calls
-            .iter()
-            .map(|c| c.map(|p| edge_of(&mut world, p)).map(|it| it.site.0 * 10 + it.index))
-            .collect();
-        println!(
-            "{at:?} {:?} {:?}",
-            (0..4).map(|i| takeovers(&mut world, relay(0, i))).collect::<Vec<_>>(),
-            [EDGE, STANDBY].map(|r| world
-                .status(r)
-                .trunks
-                .iter()
-                .map(|t| t.health.to_string())
-                .collect::<Vec<_>>())
-        );
     }
     assert_eq!(takeovers(&mut world, EDGE), 0);
     assert!(calls.iter().all(|call| edge_of(&mut world, call[0]) != EDGE));
