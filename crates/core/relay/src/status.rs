@@ -119,7 +119,9 @@ impl Relay {
         let Parts { neighbours, load, .. } = &self.parts;
         let standbys = self.edge.session_slots().saturating_sub(load.work.callers() as usize);
         let is_site_busy = neighbours.siblings.iter().any(|&it| neighbours.load_of(now, it).is_busy());
-        standbys * MEMORY_FOR_A_LEG + if is_site_busy { MEMORY_FOR_TRANSIT } else { 0 }
+        // A WebRTC party has sessions at up to three siblings, of which one takes it.
+        let for_legs = standbys * MEMORY_FOR_A_LEG / neighbours.siblings.len().clamp(1, 3);
+        for_legs.max(if is_site_busy { MEMORY_FOR_TRANSIT } else { 0 })
     }
 
     /// A few of those figures, which cost nothing to read.

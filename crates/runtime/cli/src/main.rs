@@ -57,15 +57,18 @@ use outcome::{Exit, Outcome};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Stops the allocator from giving memory back to the kernel, so that the heap that a lab has warmed stays warm.
-#[cfg(feature = "test-rigs")]
-fn keep_freed_memory() {
+/// Stops the allocator from giving memory back to the kernel, or lets it do that again.
+fn keep_freed_memory(is_kept: bool) {
     /// `mi_option_purge_delay` in `mimalloc.h`. The Rust bindings have no name for it.
     const PURGE_DELAY: std::ffi::c_int = 15;
+    static USUAL: std::sync::LazyLock<std::ffi::c_long> =
+        std::sync::LazyLock::new(|| mi_option_get(PURGE_DELAY));
     unsafe extern "C" {
+        safe fn mi_option_get(option: std::ffi::c_int) -> std::ffi::c_long;
         safe fn mi_option_set(option: std::ffi::c_int, value: std::ffi::c_long);
     }
-    mi_option_set(PURGE_DELAY, -1);
+    let usual = *USUAL;
+    mi_option_set(PURGE_DELAY, if is_kept { -1 } else { usual });
 }
 
 /// A relay overlay that keeps live voice and video flowing through failures.
@@ -173,10 +176,13 @@ fn main() -> ExitCode {
     if !is_simulation {
         nix::sys::prctl::set_thp_disable(true).ok();
     }
+    // The heap that a lab has warmed must stay warm. Only the first switch counts.
     #[cfg(feature = "test-rigs")]
     if matches!(command, Command::Lab(_)) {
-        keep_freed_memory();
+        keep_freed_memory(true);
+        daemon::set_allocator_switch(|_| {});
     }
+    daemon::set_allocator_switch(keep_freed_memory);
     let is_service = command.is_service();
     if is_service {
         outlive_sighup();

@@ -35,7 +35,7 @@ mod web;
 pub use addresses::own_addresses;
 pub use config::{ADMIN_PORT, AdminConfig, Config, LogFormat, Proxy};
 pub use document::read_text;
-pub use lanes::{LastMiles, Rig, Spent};
+pub use lanes::{LastMiles, Rig, Spent, set_allocator_switch};
 pub use listing::Listing;
 pub use log::{Log, start as start_log};
 pub use problem::Problem;

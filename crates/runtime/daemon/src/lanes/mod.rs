@@ -29,6 +29,7 @@ pub(crate) use lane::Lane;
 use mailbox::Mailbox;
 use net::{BUFFER_BYTES, Bell, LaneIo, Socket};
 use relay::LaneMessage;
+pub use reserve::set_allocator_switch;
 use serde::{Deserialize, Serialize};
 pub(crate) use spool::{Spool, arrivals};
 use tokio::sync::{mpsc, oneshot};
