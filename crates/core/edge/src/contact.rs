@@ -3,7 +3,7 @@
 //! Each edge sends its leg's state at every change, and retransmits it until it is acknowledged. It uses the
 //! rendezvous points only if it has no reliable address for the other, or gets no answer there.
 
-use trunk::{Peer, Quality};
+use trunk::{Health, Peer, Quality};
 use wire::access::{Reason, Refusal};
 use wire::{Address, Deadline, Instant, Location, Rate, RelayId, STALL, SiteId, Span, mix};
 
@@ -173,7 +173,10 @@ impl CallLeg {
             self.contact.told_last_mile = self.last_mile_bound(cx);
             // A mere acknowledgement is no news to a standby. A whole site's calls may be exchanging them at once.
             let is_in_a_herd = self.is_webrtc(cx) || self.pass.is_away(cx);
-            let count = if !is_lost && is_in_a_herd { 1 } else { usize::MAX };
+            // Nor need it hear that both parties have come here in a mass takeover, as their next tickets will say.
+            let is_peer_here = self.contact.peer.is_some_and(|peer| peer.location.edge == cx.view.me);
+            let is_in_ticket = is_peer_here && cx.load.chores.are_waiting() && self.may_wait(cx);
+            let count = if is_in_ticket || !is_lost && is_in_a_herd { 1 } else { usize::MAX };
             for relay in self.addressees(cx).into_iter().take(count) {
                 cx.out.signal_of_call(
                     relay.site,
@@ -273,7 +276,13 @@ impl CallLeg {
         }
         // Both parties may be at one floating address, and have come here together. Their old edge would answer for a moment.
         let floats = cx.view.directory.member(cx.view.me).is_some_and(|it| !it.floating.is_empty());
-        if floats && !relays.contains(&cx.view.me) && cx.flows.get(&self.pass.leg.other()).is_some() {
+        // So may they if their edge and its standby have failed one after the other.
+        let is_gone = |it: RelayId| it.site == cx.view.me.site && cx.neighbours.health(it) >= Health::Silent;
+        let are_both_gone = location.is_some_and(|it| it.standby.is_some_and(is_gone) && is_gone(it.edge));
+        if (floats || are_both_gone)
+            && !relays.contains(&cx.view.me)
+            && cx.flows.get(&self.pass.leg.other()).is_some()
+        {
             relays.push(cx.view.me);
         }
         relays

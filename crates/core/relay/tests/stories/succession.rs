@@ -169,3 +169,15 @@ fn an_overloaded_edge_that_hears_no_relay_takes_no_party_of_another_site() {
     assert!(calls.iter().all(|call| edge_of(&mut world, call[0]) != EDGE));
     assert!(longest_gap(&mut world, &calls) < Span::from_secs(1));
 }
+
+/// Their tickets name two dead relays, and the next successor has heard nothing of where either party went.
+#[test]
+fn parties_of_one_site_find_each_other_at_once_if_their_standby_dies_in_the_middle_of_a_takeover() {
+    let (mut world, calls) = crowd(4, 0);
+    world.kill(address(EDGE));
+    fall_behind(&mut world, STANDBY, ms(300));
+    assert_eq!(takeovers(&mut world, STANDBY), PARTIES);
+    world.kill(address(STANDBY));
+    world.run(Span::from_secs(2));
+    assert!(longest_gap(&mut world, &calls) < ms(400), "{:?}", longest_gap(&mut world, &calls));
+}
