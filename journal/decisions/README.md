@@ -23,6 +23,7 @@
 - [Room for callers away from home](admission/room-for-callers-away-from-home.md)
 - [Single file on a narrow link](admission/single-file-on-a-narrow-link.md)
 - [Relays with room for only a few calls](admission/small-relays.md)
+- [Telling wired callers, and putting off reviews](admission/telling-wired-callers-and-putting-off-reviews.md)
 - [The first moments of an overload](admission/the-first-moments-of-an-overload.md)
 - [What a lane really inherits](admission/what-a-lane-really-inherits.md)
 - [When the only link overflows](admission/when-the-only-link-overflows.md)
@@ -177,6 +178,7 @@
 - [A longer beat under load](speed/a-longer-beat-under-load.md)
 - [A record that is cheap to fetch, and batches in stages](speed/a-record-that-is-cheap-to-fetch.md)
 - [A slower beat on a crowded host](speed/a-slower-beat-on-a-crowded-host.md)
+- [A takeover on warm memory](speed/a-takeover-on-warm-memory.md)
 - [AF_XDP behind the same interface as sockets](speed/af-xdp.md)
 - [Huge pages and stalls](speed/huge-pages-and-stalls.md)
 - [Lanes instead of shared state](speed/lanes-instead-of-shared-state.md)
