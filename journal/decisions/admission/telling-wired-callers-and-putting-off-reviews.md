@@ -42,5 +42,6 @@ On one lane of a loaded machine, these (but for the last row), the report and [w
 **Challenges in a backlog.** An echo waits in the relay's own backlog, so packets seemed to have waited on the last mile, and each party was challenged five times a second. A wait now prompts a challenge only if it is 40 ms longer than the backlog.
 No age changes, so no packet is taken for younger. Timing the echo by its arrival was set aside, since that is only a lower bound. The gain was not measured by itself.
 
-**An overloaded relay that hears no other** took a far site's WebRTC parties, and held them for 1.4 s. A deaf relay holds back when two siblings fail together, but overload delays those verdicts by up to 200 ms, and not the verdict on the far site.
-It now also holds back while it hears no relay and two siblings owe it answers. A site of two has no such evidence, overloaded or not.
+**An overloaded relay that hears no other** had been seen to take a far site's WebRTC parties, and to hold them for 1.4 s. **A wrong guess** was that overload delays the verdicts on siblings, and not the one on the far site.
+"Keep an overloaded relay that hears no other from taking a far site's parties" guarded against that, but its test passed without it. So did 20 variants, in sites of three and four, with the same gaps of 259 to 279 ms. The guard was removed, and the test stays.
+So the case no longer shows. Which change ended it was not traced.

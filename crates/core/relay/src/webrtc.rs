@@ -2,16 +2,12 @@
 //! to the edge, to the trunks' liveness detection, and to the agents of other relays.
 
 use ice::{Action, Message};
-use trunk::Health;
-use wire::{Address, Instant, Leg, RelayId, SiteId, Span};
+use wire::{Address, Instant, Leg, RelayId, SiteId};
 
 use crate::{Ending, Relay, sibling_watch, site_watch};
 use forward::load::Chore;
 use forward::parts::Parts;
 use forward::signal::Signal;
-
-/// Two probes of a watched sibling, and their margin.
-const DEAF_AFTER: Span = Span::from_millis(40);
 
 impl Relay {
     /// What another relay would need in order to carry on the WebRTC party of `leg`, if this is its edge.
@@ -52,18 +48,6 @@ impl Relay {
         }
         if neighbours.siblings.contains(&changed) && neighbours.has_failed(changed) {
             self.edge.on_sibling_failure(now, &mut self.parts, changed);
-        }
-    }
-
-    /// An overloaded relay is patient with its siblings, and would find a far site dark before it finds itself deaf. So it
-    /// takes no party while no relay is heard, and two siblings owe it answers.
-    pub(super) fn review_deafness(&mut self, now: Instant) {
-        let Parts { neighbours, webrtc, load, .. } = &mut self.parts;
-        if load.cpu_overload.is_overloaded(now) && now >= neighbours.endpoint.last_heard() + DEAF_AFTER {
-            let trunks = neighbours.siblings.iter().filter_map(|&it| neighbours.quality(it));
-            let mut overdue =
-                trunks.filter(|it| it.health < Health::Silent && now - it.awaited >= DEAF_AFTER / 2);
-            overdue.nth(1).into_iter().for_each(|_| webrtc.agent.hesitate(now));
         }
     }
 

@@ -92,11 +92,6 @@ impl Agent {
         self.expect_backlog(now, self.lane.count(), |it| siblings.contains(&it));
     }
 
-    /// Takes the news that two siblings have stopped answering together, which their verdicts will show later.
-    pub fn hesitate(&mut self, now: Instant) {
-        self.shared.liveness.hesitates_until = self.shared.liveness.hesitates_until.max(now + TURN);
-    }
-
     /// Sends the leads that it [owes](Action::Owes) for the party of `leg`.
     pub fn send_owed_leads(&mut self, leg: Leg) {
         self.with(self.sessions.of(leg), Session::send_owed_leads);
