@@ -102,7 +102,7 @@ A hand-over by ICE first cost 79 to 107 ms, since packets that still named the o
 ## Not built: forwarding by a dead relay's kernel
 
 Where an address moves slowly, a living host could forward it to the heir. The trial had 140 ms that way, with the heir changing routes on the other host.
-Here a relay reads its probes before the kernel routes them. One that wakes from a pause would see them come back while its kernel forwards the same frames, so two relays could have the lease. That needs a design of its own.
+Here a relay reads its probes before the kernel routes them. One that wakes from a pause would see them come back while its kernel forwards the same frames, so two relays could have the lease. [A design](../clients/floating-addresses-at-the-peak.md#not-built-forwarding-by-a-living-host) that avoids that has not been tried.
 
 ## At peak load
 
@@ -115,7 +115,7 @@ These are three runs of `bench peak` in the lab on 32 quiet cores, with the firs
 | `three-crash-turn-video` | 681, 683, 674 | 981 | 60, 37.8, 34.2 | 141, 160, 160 | broken in all |
 | `eight-crash-turn` | | | invalid: the machine waited 783 s for its host | | |
 
-Without floating addresses none of the calls hit would have gone on until its client restarted ICE. The causes of the misses were not traced. With video the gaps are short, so frames are lost to load and not to the move.
+Without floating addresses none of the calls hit would have gone on until its client restarted ICE. [The causes](../clients/floating-addresses-at-the-peak.md) were traced later.
 
 ## Two parties at one address
 
