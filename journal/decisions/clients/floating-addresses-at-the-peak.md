@@ -61,7 +61,7 @@ With this and the horizon, four drains within 0.4 s spoil no call. They were not
 
 | step | why | gain by itself |
 |---|---|---|
-| TURN's tables count from the end of the range of ports, and not from 65,535 | An heir built 10 MB of them for each address | Page faults in its first turn fell from about 5,500 to 3,400, on a shared machine |
+| TURN's tables count from the end of the range of ports, and not from 65,535 | An heir built 8 MB of them for each address | Page faults in its first turn fell from about 5,500 to 3,400, on a shared machine |
 | The heir sends a loop just when the holder has been silent for 40 ms | At its next tick it was up to 10 ms later, which lost a third frame | 5 ms on average, by calculation. A stall of 30 to 40 ms now moves an address more often |
 | A holder that sheds calls gives addresses back at once | In one run the host stalled while a relay was away, one relay took all three relays' clients, and every call was silent for 2 s | Only a story shows it. That run's logs were not kept, so the overload is inferred |
 | An heir takes the former holder's nonce for an Allocate | A tester found that pion gives up on a 438: 7 of 40 calls that began within 200 ms of a move | A story shows it. Other requests still get a new nonce, which times the client |
@@ -89,7 +89,7 @@ What still broke promise 4 had nothing to do with the crash. When a server answe
 
 ## The histories
 
-After the title, 5,000 histories broke no promise. After the horizon and the next heir, 10,000 new ones with 70,237 inherited terms broke none.
+After the title, 5,000 histories broke no promise. After the horizon and the next heir, 10,000 new ones with 70,237 inherited terms broke none, and nor did 10,000 more, with 71,651, after the smaller steps. No history has a holder that sheds.
 
 ## Not built: forwarding by a living host
 
