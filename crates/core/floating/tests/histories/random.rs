@@ -98,7 +98,7 @@ fn history(seed: u64, without: Option<Without>) -> (Vec<Broken>, u64) {
 }
 
 fn seeds() -> Range<u64> {
-    let given = std::env::var("SEEDS").unwrap_or("0..30".into());
+    let given = std::env::var("SEEDS").unwrap_or("0..40".into());
     let (first, end) = given.split_once("..").expect("SEEDS is written 0..100");
     first.parse().unwrap()..end.parse().unwrap()
 }
