@@ -70,7 +70,7 @@ These gaps are from a very busy machine with no added delay, in libwebrtc under 
 |---|---|
 | all along | 115 to 284, in over 40 trials |
 | since later, and the app has called `networkChanged()` | 160 to 276, in 3 |
-| since later, and it has not | 963 to 1,099, in 5 |
+| since later, and it has not | 936 to 1,120, in 17. In one more it was 3,030, over the test's limit of 3,000, while other browsers shared its four cores. That was not traced |
 | only then | 1,111 to 2,027, in 5 |
 
 **What failed.** After a restart, libwebrtc paired its new sockets with all the old candidates, and took 0.7 s to check the edge from the new interface. We guessed that those pairs were in the way, and put one new candidate in the description so that it drops them. It did, and the gap was 1,042 to 1,126 ms, against 963 to 1,099. So that was taken out again. It seems to check slowly while it takes its old pair for good.

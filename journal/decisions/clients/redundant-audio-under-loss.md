@@ -63,3 +63,10 @@ That trial first had two edges at each site, and G.711 was then refused at 0.24 
 
 **A rate in the token was not built.** So calls of G.711 that come within a second, or muted, can still overbook a link, and a backup has no room for the excess.
 Reserving a little video in its place does not work for a WebRTC party, whose edge releases unused video after 15 s.
+
+## What is left
+
+A reader found that RED loosens a page's own check of age in two ways. The edges' check is not changed.
+
+- A page with an earlier package looks only at plain Opus. While a newer page sends it RED, it drops neither late audio nor late video. The cure is to send RED only to a page that says it checks that.
+- A frame that was dropped as late can be played from the next packet, one packet's time over the deadline. The cure is to take a late copy out of its packet.
