@@ -116,3 +116,26 @@ The two largest causes are as above, and neither is mended. Seeds 112, 166, 221,
 ## By cause again
 
 At `a121cd83`, 22 of 300 WebRTC seeds from 99,200,000 failed in the built-in world, and 49 of the next 300 with measured round trips. None delivered a packet late or twice.
+The 22 were sorted by their faults, and by the ages at which edges dropped packets. Those in bold were traced.
+
+| cause | seeds | |
+|---|---|---|
+| The only path is within the last edge's margins | 7 | 010 011 029 099 112 137 239 |
+| Parties are away from home, or on their way back | 6 | 013 105 115 235 240 274 |
+| A link is congested, with no way round | 4 | **127** 145 **187** 286 |
+| A party's own last mile narrows | 4 | 027 111 147 171 |
+| [A false alarm drew both parties away](../bugs/failover/bug-a-false-alarm-silenced-calls-within-a-site.md) | 1 | **085** |
+
+**The margins were left alone.** In the first row the dropped packets were mostly counted as 315 to 375 ms old at the last edge, which adds the last mile's RTT and up to 50 ms for a stall.
+The only slack is that a young party's handshake counts as stalls. By those ages, forgetting that would save one seed of the seven, and it would let late packets through on a host that has yet to stall.
+
+**The shaper made packets late.** In 187, packets from a radio were 100 ms old at their first edge, and the shaper held them as long as fresh ones. Their age now counts against the wait.
+On a halved link between two radios, three paired seeds each delivered about a point more of their video: 66% became 67%. Neither 127 nor 187 passes for it, since their frames also wait for the link.
+Where a link hardly holds its audio, [audio still comes before a frame a second](../decisions/one-hop/what-a-full-link-sends.md), and the judge counts that against promise 1.
+
+| the 300 seeds with measured round trips | seeds that fail | promise 1 | promise 4 | usable, of the calls hit | admitted |
+|---|---|---|---|---|---|
+| `a121cd83` | 49 | 33 | 27 | 45.6% | 10,010 |
+| with those two mends, copies of video, and that day's other changes | 47 | 28 | 27 | 46.9% | 10,013 |
+
+Five seeds no longer fail, two of them for the false alarm, and three fail anew. So the aim of half as many is missed again. The sweep by TURN was not run.

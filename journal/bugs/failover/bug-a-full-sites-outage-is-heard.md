@@ -71,6 +71,17 @@ It now needs room only for the minimum, and gets the rest when there is time. In
 
 The first row has no video, so its gain is the search's alone. The neighbour's own calls all stay usable.
 
+These are three runs of `b28e3c43` on 32 EPYC cores, with no other program in turn. `sites-restart` was not run.
+
+| | calls | usable of those hit, % | longest gap, ms |
+|---|---|---|---|
+| `sites-dark` | 1,525 to 1,788 | 100, 100, 100 | 185, 174, 175 |
+| `neighbour-dark` | 1,222 to 1,374 | 100, 100, 100 | 182, 163, 197 |
+| `sites-dark-webrtc` | 1,137 to 1,222 | 100, 100, 100 | 154, 168, 154 |
+| `neighbour-dark-webrtc` | 1,176 to 1,340 | **0, 0, 0** | **1,985**, 915, 608 |
+
+The neighbour's own calls stayed usable in all. In the last row it is 70% busy, and takes as many calls again, which can't bundle their audio. Its first run broke promise 1.
+
 **A third change was too wide.** "Let a full neighbour take a dark site's callers sooner, and spare one that has no time" also stopped sending mere acknowledgements to any party's standby.
 `relays_keep_the_time_to_take_over_from_a_sibling_and_refuse_the_rest` then admitted 63 calls on its third seed, where it needs 65, and all three were taken out for a while.
 Over 14 seeds it admitted 63 to 82, with a mean of 73.9, against 68 to 78 and 72.7. That world has no guest. Only the rule for acknowledgements acted in it, by changing the timing of every call's set-up.

@@ -59,6 +59,19 @@ At a relay's peak there are therefore no copies, and the freeze is back. With re
 
 **A copy that comes first** takes its original's place. At first both went down a library caller's last mile whenever the backup was the quicker path, since a best-effort packet was not recorded as delivered.
 
+**As it was merged,** at `b28e3c43`:
+
+| | without copies | with |
+|---|---|---|
+| the one link, on its own seed and five fresh ones: usable | 38% on its own | 100% on all six; no call refused, and no needless move |
+| the same on real processes, with 32 quiet cores | | 100%, and a longest gap of 81 ms |
+| twenty sites for 80 s with no fault: bytes | 1.67 | 1.78 |
+
+So the budget is kept, with 6.6%. But with its faults that world now sends 1.81, and misses [the earlier aim of 1.7](bytes-between-sites.md).
+
+On a busy machine, relays of `6a4c57e6` kept 38% on real processes, and these 100% of the calls hit. That run broke promise 4 for one call, ten seconds before the cut, when every relay was held up for 20 to 60 ms.
+Ten calls each by the library, ICE and TURN all stayed usable there.
+
 ## Two smaller changes
 
 We had taken the table's failures for the floor's. But Los Angeles to New York failed too, with an RTT of 65 ms. Its backup went by London, 70 ms longer, since the quick way by Miami was reserved for others.
@@ -85,7 +98,7 @@ Without one it drops all until the far edge has heard of the takeover: an RTT of
 
 ## What is left
 
-- The fault table's row for a cut of one way gains only by the first frame's shortcut.
+- The fault table's row for a cut of one way gains only by the first frame's shortcut: on two seeds, its video went from 58 to 61% usable, which is within chance. So the table's aim of 96% is far off.
 - After a failover the copies stop until the call has a new backup.
 - A copy is sent even if a later link of the backup drops it.
 - The fluid model of [millions of calls](../../../docs/test/simulator.md#millions-of-calls) leaves the copies out, as does `meshline plan`.
