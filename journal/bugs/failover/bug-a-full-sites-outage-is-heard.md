@@ -71,7 +71,7 @@ It now needs room only for the minimum, and gets the rest when there is time. In
 
 The first row has no video, so its gain is the search's alone. The neighbour's own calls all stay usable.
 
-These are three runs of `b28e3c43` on 32 EPYC cores, with no other program in turn. `sites-restart` was not run.
+These are three runs of `b28e3c43` on 32 EPYC cores, with no other program in turn. `sites-restart` was only simulated, once: 100% stayed usable, and 91% with WebRTC.
 
 | | calls | usable of those hit, % | longest gap, ms |
 |---|---|---|---|
