@@ -290,8 +290,9 @@ impl Session {
                 self.sample_turn = shared.sample_budget.spend(now, shared.stall.patience(now));
             }
         } else if ack_now && is_bare && self.local_loss.probe_spacing(now).is_some() {
-            self.sample_turn =
-                shared.local_sample_budget.spend(now, super::probe_budget::LOCAL_SAMPLE_SPACING);
+            // A late host discards these samples, so its doubt would never end, and its probes would keep it late.
+            let spacing = super::probe_budget::LOCAL_SAMPLE_SPACING + shared.stall.patience(now);
+            self.sample_turn = shared.local_sample_budget.spend(now, spacing);
         }
         let header = SessionHeader {
             purpose,
