@@ -11,3 +11,5 @@
 Five and ten hosts answered the first: a host of eight cores carries a site of 60 with a few hundred parties, and not with 800. So the second is asked with fewer calls first, and then with more.
 
 With 35 hosts the runs were valid, but the hosts were still 50 to 85% busy, and calls failed where a hypervisor held one back. So the second question needs the same relays and calls on four times the hosts. Those also answer the third.
+
+At 8,400 relays half of the sites latched into a storm of probes. Whether its cure holds there is a question for 140 hosts again.
