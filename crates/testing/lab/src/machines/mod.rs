@@ -160,7 +160,7 @@ impl Stage<'_> {
             |relay| Client::new(&format!("http://{}", self.layout.relay(relay).admin), None).is_ready();
         let gate = |node| self.layout.store(node, Service::StartupGate).to_string();
         while time::now() < limit && self.account.ready_after.is_none() {
-            for relay in relays.extract_if(.., |relay| is_ready(*relay)) {
+            for relay in relays.extract_if(.., |relay| time::now() < limit && is_ready(*relay)) {
                 self.account
                     .relays_ready_after
                     .insert(self.scenario.world.relay_name(relay), time::now() - began);
