@@ -291,3 +291,20 @@ fn a_trunk_sends_few_probes_while_an_answer_is_held_up_in_a_queue() {
     }
     assert!(worst.iter().all(|&probes| probes < 2_000), "most probes from a relay and a caller: {worst:?}");
 }
+
+/// Its samples would be discarded, and its probes would keep a site whose relays share cores late.
+#[test]
+fn a_late_host_sends_few_probes_to_measure_loss_inside_its_site() {
+    let probes = |stall_ms| {
+        let mut rig = Rig::relays(Conditions { loss: 0.02, ..path(1) }, 1);
+        rig.start_calls(1, 0);
+        let before = rig.ends[NEAR].endpoint.counters().probes;
+        for _ in 0..100 {
+            [NEAR, FAR].into_iter().for_each(|end| rig.pause(end, ms(stall_ms)));
+            rig.run(ms(200));
+        }
+        (rig.ends[NEAR].endpoint.counters().probes - before) / 20
+    };
+    let (punctual, late) = (probes(0), probes(30));
+    assert!(punctual > 500 && late < punctual / 5, "probes a second: {punctual} on time, and {late} if late");
+}
