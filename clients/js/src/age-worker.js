@@ -23,7 +23,7 @@ function audio(frame, step) {
   if (!opus.includes(payloadType) && !red.includes(payloadType)) return true;
   const change = (/** @type {Uint8Array<ArrayBuffer>} */ packet) => ages[step](packet, now(), synchronizationSource);
   const data = new Uint8Array(frame.data);
-  const packet = opus.includes(payloadType) ? change(data) : withLatestFrame(data, opus, change);
+  const packet = opus.includes(payloadType) ? change(data) : withLatestFrame(data, opus, change, step === "accept" ? () => ages.slackMs : undefined);
   if (packet) frame.data = packet.buffer;
   return packet !== undefined;
 }

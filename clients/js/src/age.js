@@ -17,6 +17,8 @@ const BESIDE_MS = 100;
  */
 const [STAMP_BYTES, ONE_PADDED_FRAME, UNKNOWN] = [9, 0x41, -(2 ** 31)];
 
+const OPUS_TICKS_PER_MS = 48;
+
 /** So many sources of audio are told apart. */
 const MOST_SOURCES = 16;
 
@@ -44,6 +46,8 @@ class Least {
 
 export class Ages {
   deadlineMs = USUAL_DEADLINE_MS;
+  /** How much later the last packet could have come. */
+  slackMs = Infinity;
   /**
    * For each source, since a party that joins again may have another clock. The one that was heard last is last.
    * A delay is arrival less stamp, and so includes the difference of the two clocks. The base is half of the quickest round trip.
@@ -73,6 +77,7 @@ export class Ages {
    * @param {number} source Its SSRC.
    */
   accept(packet, now, source = 0) {
+    this.slackMs = Infinity;
     const end = packet.length - STAMP_BYTES;
     const isStamped = (packet[0] & 3) === 3 && packet[1] === ONE_PADDED_FRAME && packet[2] === STAMP_BYTES;
     if (!isStamped || end < 3 || packet[end] !== 0) return packet;
@@ -83,7 +88,8 @@ export class Ages {
     bases.add(back === UNKNOWN ? Infinity : ((delays.value + back) | 0) / 2, now);
     const base = bases.value === Infinity ? 0 : Math.max(bases.value, 0);
     [this.#heardAt, this.#leastDelay] = [now, delays.value];
-    if (delay - delays.value + base > this.deadlineMs) return void (this.#lateAt = now);
+    this.slackMs = this.deadlineMs - (delay - delays.value + base);
+    if (this.slackMs < 0) return void (this.#lateAt = now);
     const plain = packet.slice(2, end);
     plain[0] = packet[0] & ~3;
     return plain;
@@ -114,14 +120,17 @@ export class Ages {
  * @param {Uint8Array<ArrayBuffer>} packet
  * @param {number[]} opus The payload types of the frames that may be changed.
  * @param {(frame: Uint8Array<ArrayBuffer>) => Uint8Array<ArrayBuffer> | undefined} change
+ * @param {() => number} slackMs After the change: how much older than that frame the copies may be. Otherwise they are taken out.
  */
-export function withLatestFrame(packet, opus, change) {
+export function withLatestFrame(packet, opus, change, slackMs = () => Infinity) {
   let [header, earlierBytes] = [0, 0];
   for (; packet[header] & 0x80; header += 4) earlierBytes += ((packet[header + 2] & 3) << 8) | packet[header + 3];
   const start = header + 1 + earlierBytes;
   if (start >= packet.length || !opus.includes(packet[header])) return packet;
   const frame = change(packet.subarray(start));
   if (!frame) return undefined;
+  const oldestMs = header > 0 ? ((packet[1] << 6) | (packet[2] >> 2)) / OPUS_TICKS_PER_MS : 0;
+  if (oldestMs > slackMs()) return Uint8Array.of(packet[header], ...frame);
   const changed = new Uint8Array(start + frame.length);
   changed.set(packet.subarray(0, start));
   changed.set(frame, start);

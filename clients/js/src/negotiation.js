@@ -8,7 +8,7 @@ import { Redundancy } from "./redundancy.js";
 
 /**
  * A description. It is for one incarnation of the other page, and useless to a later one.
- * @typedef {{to: string, type: "offer" | "answer", sdp: string, twoWay?: string[]}} Signal
+ * @typedef {{to: string, type: "offer" | "answer", sdp: string, twoWay?: string[], takesRed?: boolean}} Signal
  */
 
 /** Time for libwebrtc to check one edge from two interfaces. */
@@ -107,11 +107,12 @@ export class Negotiation {
   }
 
   /** @param {Signal} signal */
-  handle({ to, type, sdp, twoWay = [] }) {
+  handle({ to, type, sdp, twoWay = [], takesRed = false }) {
     this.hasDescription ||= to === this.#incarnation.id;
     this.#queue(async () => {
       if (to !== this.#incarnation.id) return;
       this.#noteTwoWay(twoWay);
+      this.#redundancy.isWelcome = takesRed;
       const isOffering = this.#isWithdrawn || this.#peer.signalingState === "have-local-offer";
       if (type === "offer" && isOffering && this.#credential.party === "a") return;
       const [proposal, isWithdrawn] = [this.#proposal, this.#isWithdrawn];
@@ -258,7 +259,7 @@ export class Negotiation {
     // The first offer is party A's, whose edge learns first that the call is admitted. So A begins DTLS.
     const setup = this.#peer.remoteDescription || IS_FIREFOX ? "$&" : "a=setup:active";
     const told = this.#redundancy.outgoing(withoutCandidates(sdp)).replaceAll("a=setup:actpass", setup);
-    this.#send({ to: this.#peerIncarnation, type, sdp: told, twoWay: this.twoWay });
+    this.#send({ to: this.#peerIncarnation, type, sdp: told, twoWay: this.twoWay, takesRed: true });
   }
 
   /** @param {"offer" | "answer"} type @param {string} sdp */

@@ -35,6 +35,8 @@ function prefer(sdp, codec) {
 /** A sender uses the first codec of the other party's description. So this edits that, and the other party need not take part. */
 export class Redundancy {
   isOn = false;
+  /** A page with an earlier package checks the age of plain Opus only, and RED would turn that check off. */
+  isWelcome = true;
   /** It has been on, so this connection's descriptions may have RED first. */
   #hasEdited = false;
   /** @type {number[]} The loss in the latest reports since the last change. */
@@ -53,7 +55,7 @@ export class Redundancy {
 
   /** The other party's description, as it must be set. @param {string} sdp */
   incoming(sdp) {
-    return this.#hasEdited ? prefer(sdp, this.isOn ? "red" : "opus") : sdp;
+    return this.#hasEdited ? prefer(sdp, this.isOn && this.isWelcome ? "red" : "opus") : sdp;
   }
 
   /** This party's, as it must be sent. It would otherwise ask the other party for RED too. @param {string} sdp */
@@ -89,7 +91,7 @@ export class Redundancy {
       return true;
     }
     const sections = sectionsOf(remote).filter((it) => it.startsWith("m=audio"));
-    if (sections.length === 0 || !sections.every(isPlain) || this.#peer.getSenders().some(hasOwnRate)) return false;
+    if (!this.isWelcome || sections.length === 0 || !sections.every(isPlain) || this.#peer.getSenders().some(hasOwnRate)) return false;
     [this.isOn, this.#hasEdited, this.#lossBefore] = [true, true, loss];
     return true;
   }

@@ -72,7 +72,7 @@ export class SignalledCall {
       return this.#emit("error", { message: "`handle` takes an object with the `type` offer or answer, and an `sdp`" });
     }
     if (type === "answer") this.#outbox = [];
-    this.#transport.negotiation.handle({ to: "", type, sdp });
+    this.#transport.negotiation.handle({ to: "", type, sdp, takesRed: true });
   }
 
   /**

@@ -51,15 +51,22 @@ test("a party without RED, and an app's own codec or rate, are left alone", () =
   }
 });
 
+test("a page that does not check the age of RED is sent none", () => {
+  const { it, after } = start();
+  it.isWelcome = false;
+  assert.equal(after(10, 10, 10, 10), "----");
+});
+
 test("a packet of RED is stamped in its latest frame, and is dropped if that is late", () => {
   const packet = Uint8Array.of(0x80 | 111, 15, 0, 3, 111, 0x78, 1, 2, 0x78, 3, 4);
   const [sender, receiver] = [new Ages(), new Ages()];
   const pass = (sent, came) => {
     const stamped = withLatestFrame(packet, [111], (it) => sender.stamp(it, sent));
     assert.deepEqual([stamped.length, stamped.slice(0, 8)], [packet.length + 11, packet.slice(0, 8)]);
-    return withLatestFrame(stamped, [111], (it) => receiver.accept(it, came));
+    return withLatestFrame(stamped, [111], (it) => receiver.accept(it, came), () => receiver.slackMs);
   };
   assert.deepEqual([pass(0, 10), pass(20, 500)], [packet, undefined]);
+  assert.deepEqual([pass(40, 425), pass(60, 460)], [packet, Uint8Array.of(111, 0x78, 3, 4)], "a late copy is taken out");
   for (const bad of [[], [0x80], [0xef, 0, 3, 255, 111, 1], [0, 1, 2], Array(40).fill(255)].map((it) => Uint8Array.from(it))) {
     assert.equal(withLatestFrame(bad, [111], assert.fail), bad);
   }
