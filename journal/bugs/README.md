@@ -9,7 +9,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
-| [Failover](failover/README.md) | 1 | 15 | 0 | 31 |
+| [Failover](failover/README.md) | 1 | 15 | 0 | 32 |
 | [Mailbox](mailbox/README.md) | 0 | 2 | 4 | 121 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 3 | 4 | 6 | 130 |

@@ -50,6 +50,7 @@
 - [Link state fed on itself, and a short pause left a half-idle fleet collapsed](bug-link-state-storm.md)
 - [One repeated packet makes a later failover last over a second](bug-one-repeat-slows-a-later-failover.md)
 - [When a site's private network failed, its calls went silent and its mail was cut off](bug-private-network-fails.md)
+- [Probes for loss kept a site late](bug-probes-for-loss-kept-a-site-late.md)
 - [A relay that had lost the other relays kept its callers, in silence](bug-relay-cut-off-from-relays.md)
 - [Callers with slow last miles turned to a site from which they were not heard](bug-silent-at-a-fallback-site.md)
 - [A hang of a thread that serves TCP went unseen](bug-threads-that-serve-tcp-were-not-watched.md)
