@@ -103,3 +103,80 @@ In transit the 26% is the 40 ms in which the first rerouted packets cross the li
 1. **The lanes are busy, so give each less to do.** At an edge they compute for 44 µs a party before the 90%, media included. There are 1.5 page faults for each party.
 2. **The tail is the library's callers, who wait for an answer.** The standby has its verdict long before they do, and should tell them.
 3. **In transit the sibling is given more than it can do:** the live packets and the replay together, on cold memory.
+
+## After the changes
+
+They are [a report to wired callers, reviews that wait](../decisions/admission/telling-wired-callers-and-putting-off-reviews.md), and [warm memory](../decisions/speed/a-takeover-on-warm-memory.md). The runs were not in turn with the first ones, and each group had another machine of the same kind.
+
+| | first table | with the reserve's first form | at the end |
+|---|---|---|---|
+| site of four: usable, % | 97.45, 93.12 | 97.99, 99.92, 95.52 | 99.90, 99.95 |
+| its 90%, ms | 182, 186 | 171, 159, 178 | 146, 154 |
+| site of two, `--admit-all` | 97.79 | 99.96, 99.96 | |
+| its 90% | 171 | 130, 146 | |
+| transit | 79.33, 0 | 67.06, 91.13, 72.88 | 91.51 |
+| its longest gap, s | 0.62, 3.4 | 2.3, 0.57, 2.3 | 0.52 |
+
+Two more runs of an edge were invalid, since the host took 9 and 12 cores. In one of them most parties detected the death only after 245 ms, which was not traced. Without `--admit-all` a site of two admitted 19,338 calls, and all stayed usable.
+
+### The site of four
+
+127 / 146 / 3,545, so the 90% is **2.1 times the limit.** This is the worse of the first two runs.
+
+| | detected | taken over | heard | backlog gone |
+|---|---|---|---|---|
+| 18 lanes | 79 / 102 / 102 | 122 / 134 / 136 | 430 / 2,286 / 3,545 | 569 / 2,286 / 3,635 |
+| WebRTC audio | 65 / 84 / 92 | 93 / 117 / 131 | 131 / 147 / 189 | 135 / 187 / 206 |
+| its delay | 50 / 73 | 46 / 96 | 32 / 62 | 23 / 50 |
+| WebRTC video | 65 / 84 / 92 | the same | 138 / 158 / 195 | 143 / 188 / 206 |
+| its delay | 56 / 74 | 51 / 102 | 32 / 68 | 22 / 46 |
+| library audio | 65 / 80 / 102 | 86 / 106 / 136 | 96 / 122 / 3,545 | 501 / 569 / 3,635 |
+| its delay | 69 / 120 | 74 / 121 | 71 / 120 | 41 / 113 |
+| library video | 64 / 76 / 86 | the same | 102 / 144 / 2,286 | 446 / 745 / 3,552 |
+| its delay | 71 / 168 | 53 / 83 | 40 / 69 | 22 / 53 |
+
+The library's late times are no long silences: its audio's longest gap was 152 ms. The first gap is now so short that a later one can be longer. That is probably [bundling](../decisions/admission/bundling-under-overload.md), which also makes packets wait 40 ms.
+
+### Transit
+
+190 / 219 / 1,421, which is 1.9 times the limit.
+
+| | detected | rerouted | heard | backlog gone |
+|---|---|---|---|---|
+| 6 lanes | 73 / 74 / 74 | 112 / 118 / 118 | 401 / 1,421 / 1,421 | 530 / 1,421 / 1,421 |
+| embedded audio | 72 / 73 / 74 | | 190 / 218 / 256 | 427 / 481 / 503 |
+| its delay | 219 / 366 | | 130 / 184 | 98 / 168 |
+| embedded video | 72 / 73 / 74 | | 200 / 239 / 457 | 436 / 495 / 503 |
+| its delay | 217 / 400 | | 136 / 286 | 95 / 207 |
+| library audio | 72 / 73 / 74 | | 201 / 233 / 264 | 468 / 517 / 577 |
+| its delay | 219 / 327 | | 150 / 205 | 107 / 177 |
+
+| | ms | computing | kernel: receiving; sending | rings | disk | waiting: for input | for a core | for anything else | page faults |
+|---|---|---|---|---|---|---|---|---|---|
+| site of four | 0 to 43 | 24 | 0; 0 | 0 | 0 | **69** | 4 | 0 | 10,108 |
+| | 43 to 146 | **72** | 0; 1 | 1 | 0 | 22 | 1 | 0 | 11,108 |
+| transit | 0 to 69 | 2 | 0; 0 | 0 | 0 | **94** | 2 | 0 | 4 |
+| | 69 to 219 | **43** | 4; 7 | 0 | 0 | 32 | 12 | 0 | 21,060 |
+
+At the edge a party now takes 30 µs of computing before the 90%, media included, against 44. Of the last 1%, 73% were on one lane, whose backlog reached 33 ms against the median lane's 21. In transit 40% were on one lane, with 62 ms against 41.
+
+## What stands in the way
+
+**In transit, mostly the rig.** Its 21 threads are full in the burst. With 26,667 calls and four lanes at the sibling, each of those has as many calls as before, and the rig has time: 100% stayed usable, and the 90% was 179 ms.
+Two trials were not kept. Their runs vary more than they differ.
+
+| trial | usable at 40,000, % | |
+|---|---|---|
+| none | 91.5 | |
+| an unmeasured trunk sends no parity beyond 64 kB in flight | 95.0, 77.0 | parity was 6% of the sibling's time in the burst. With 26,667 calls the 90% was 177 ms |
+| that, and the rig's edges say when they are 5 ms behind, as a real lane does | 93.3, 98.2 | a truer rig, and worth a second look |
+
+The gaps of seconds in transit were all video's, in runs whose backlog lasted to the end while the sibling had 39% of its time to spare. So the rig's edges were behind. That their lateness was taken for congestion is a guess.
+
+**For both parties of 40,000 calls at one edge, the cores.** One run with the reserve's first form, in a site of four, kept 11.6%, and had gaps of 3 s before the kill. The victim took 16 cores, the rig 8 and the idle siblings 3.7.
+After the kill the siblings' 18 lanes computed for 90% of the next six seconds, and 12 of them suspended calls. So they lack the time for the media alone, and no quicker takeover would help.
+It would take about 32 lanes at the siblings and 14 threads for the rig, so some 52 cores. The takeover of that many fits a lane that has the time: on a loaded machine, in a site of two, one lane took 4,444 parties, and the longest gap was 153 ms.
+
+**At the edge, what is left of twice the limit** is the verdict (43 ms, where the limit has 20), the rig's own time to answer 40,000 bids (the last party turns 35 ms after the first), and 50 ms of takeovers with a flat profile. A takeover still allocates, and its cost alone was not measured again.
+
+**The gap of 2.3 s** that an earlier run in a site of four had did not come again in a valid run of that size, so it is still untraced. In one invalid run all gaps over 1 s were video's, which an overloaded lane drops first.
