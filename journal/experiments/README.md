@@ -3,6 +3,7 @@
 - [`61ee3f41` at peak load](61ee3f41-at-peak-load.md)
 - [A fleet's record under faults, after packed mail and moves between sites](a-fleets-record-after-packing-and-moves.md)
 - [A fleet's record under faults, while its relays refuse calls](a-fleets-record-at-capacity.md)
+- [A herd on real processes](a-herd-on-real-processes.md)
 - [Why a page's first audio was late](a-pages-first-audio.md)
 - [A thousand relays on one machine](a-thousand-relays-on-one-machine.md)
 - [A thousand relays](a-thousand-relays.md)
