@@ -52,7 +52,7 @@ If the loss then grows by half and five points, RED may be the cause, so it ends
 
 Native libwebrtc with the package, behind 10% loss both ways, sent RED to a page and to a TURN user without the package, and none to pion, which does not offer it. That was one run of 45 s, with no error and no gap over 120 ms.
 
-A page's check of late packets looked only at plain Opus, so RED would have turned it off. It now stamps the latest frame of a RED packet. The earlier frame in a packet that is just in time can be 20 ms over the deadline.
+A page's check of late packets looked only at plain Opus, so RED would have turned it off. It now stamps the latest frame of a RED packet.
 
 ## Admission
 
@@ -64,9 +64,11 @@ That trial first had two edges at each site, and G.711 was then refused at 0.24 
 **A rate in the token was not built.** So calls of G.711 that come within a second, or muted, can still overbook a link, and a backup has no room for the excess.
 Reserving a little video in its place does not work for a WebRTC party, whose edge releases unused video after 15 s.
 
-## What is left
+## Two holes in the check of age
 
-A reader found that RED loosens a page's own check of age in two ways. The edges' check is not changed.
+A reader found that the first version loosened a page's own check in two ways. Both fixes have tests in `redundancy.test.mjs`.
 
-- A page with an earlier package looks only at plain Opus. While a newer page sends it RED, it drops neither late audio nor late video. The cure is to send RED only to a page that says it checks that.
-- A frame that was dropped as late can be played from the next packet, one packet's time over the deadline. The cure is to take a late copy out of its packet.
+- A page with an earlier package looks only at plain Opus, so it dropped nothing while it was sent RED. Descriptions that go by messages now say `takesRed`, and a page without that is sent none.
+- A frame that was dropped as late could be played from the next packet. A page now takes a late copy out. A party that has only its edge's check can still play a copy that is one packet's time over the deadline.
+
+The trials above were made before these fixes.
