@@ -73,3 +73,11 @@ Twice `6a4c57e6` would be 350 calls a core, which is 1.28 times today's. Lanes a
 | runs of video that stay whole | | a frame that arrives within one beat already leaves as one run |
 
 The first three multiply to 1.27, and each is paid for in robustness or in a second statement of the rules.
+
+## The other ways in
+
+They were not tuned, and have no quiet figures. On four cores of a crowded Xeon, `bench peak one-steady` and its stock rows admitted 1,120 to 1,130 calls of the library, 669 to 798 by ICE, and 754 to 898 by TURN on UDP, in two runs each.
+Two of those six were invalid, and two valid ones broke promise 4, which was not traced.
+
+TURN on TCP gave one run, also invalid, since the callers fell behind. Its lane was 26% busy with 937 calls, while the relays used 0.66 of a core.
+That suggests that the thread which reads the connections is the limit there, and that admission does not see it. It should be measured first.
