@@ -87,6 +87,25 @@ What still broke promise 4 had nothing to do with the crash. When a server answe
 | A first frame is lost, which is often a key frame | It was held until the next packet of its stream could date it, and that went by the other pair | After 50 ms it gets the earliest date that is possible, if that leaves it time |
 | Part of a key frame is lost | Only 24 kB could wait for admission | A call that begins with video may keep two key frames more |
 
+## Afterwards: still a miss
+
+These are runs of `0af355d7` on 24 cores, two rows at a time. The machine waited 300 s for its host, most of it probably during the first two rows.
+
+| row, with `-floating` | calls admitted | by ICE, with none | usable of those hit, % | before | promises |
+|---|---|---|---|---|---|
+| `two-crash-turn` | 532, 454, 494 | 623, 719, 672, at the same time | 98.7, 100, 99.4 | 96.4, 98, 83.2 | **the first broke once** |
+| `three-pause-turn` | 838, 987 | 1,283 | 100, 100. The third run was cut short | 86.9, 99.2, 99.5 | held |
+| `three-crash-turn-video` | 559, 561 | 946 | invalid, **44.2,** 98.6 | 60, 37.8, 34.2 | **the first broke once** |
+| `eight-crash-turn` | 2,042, 2,029, 2,360 | 3,259, on another machine | 100, 97.4, 100 | 43.5 | held |
+
+The rows admit 59 to 85% of ICE's calls, where the aim is 80. With video, ICE itself kept 98.5%. The calls that are left mostly lose a key frame.
+
+**The two runs that broke promise 1 are not traced.** In one, half of the calls hit were silent from the crash for 3.5 to 6 s, which fits one of the two addresses. No other call suffered, and two terms began, as they should.
+So either one heir had no whole copy and began with none, or it resumed no call. In the other run about three calls were silent, for 1.2 to 6 s. The logs were not kept.
+None of the six runs before the last three of the smaller steps had that after the fault, so suspect those first. The simulator and the histories do not show it.
+
+With no fault, two lanes served 400 calls for 7 minutes on a shared machine, each held to about 70% of the time that it was left. **Both addresses of one relay moved once,** which cost gaps of up to 210 ms. The hour on a quiet machine was not run.
+
 ## The histories
 
 After the title, 5,000 histories broke no promise. After the horizon and the next heir, 10,000 new ones with 70,237 inherited terms broke none, and nor did 10,000 more, with 71,651, after the smaller steps. No history has a holder that sheds.
