@@ -8,15 +8,18 @@ The link from the first relay to one edge is narrowed, both ways, to half of wha
 | calls | machine | legs that moved | moved again | the link's load afterwards, % | usable, % | longest gap, s | |
 |---|---|---|---|---|---|---|---|
 | 3,000 | 4 cores of a loaded one | 56.8% | none | 48 to 51 | 99.67 | 0.25 | valid, met |
-| 20,000 | 32 quiet cores | all | all | 24 to 65 | 0 | 7.1 | invalid |
+| 10,000 | 32 quiet cores | 59.7% | **9.7%** | **39 to 51** | 99.97 | 0.21 | valid, missed |
+| 20,000 | the same | all | all | 24 to 65 | 0 | 7.1 | invalid |
+| 20,000, with edges that say when they are behind | the same | 95% | 93% | 17 to 78 | 0 | 5.9 | invalid |
 | 28,000 | the same | 97% | 95% | 19 to 56 | 0 | 11 | invalid |
 | 40,000 | the same | 99% | 57% | 21 to 64 | 0 | 12 | invalid |
 
-**It is not shown at 40,000 calls.** In the three large runs the machine had no idle cores left, and the rig fell 0.9 to 1.8 s behind and lost datagrams.
+**It is not shown at 40,000 calls.** In the four large runs the machine had too few idle cores, and the rig fell 0.9 to 1.8 s behind.
+With 10,000 the load fell from 50 to 39% in the sixth second and came back, and the rig went from 7.5 cores to 16.4 in the burst. That swing was not traced.
 
 That is not only the rig's fault. With 3,000 calls its edges and parties went from 0.8 cores to 1.3 in the burst, and stayed about 15% higher, and the first relay went from 0.2 to 0.5.
 With 20,000 they went from 12.1 cores to all 22, and the first relay from 2.1 to 5.1. The profile of that growth is flat: more packets are switched and opened, and each leg asks for a reservation.
-**A relay keeps time for a sibling's death, and none for this.** Whether real edges would also go to and fro is open, since the rig's edges never learn that they are behind, and so take their own lateness for the link's.
+**A relay keeps time for a sibling's death, and none for this.** Whether real edges would also go to and fro is open. The rig's edges never learn that they are behind, but telling them did not help.
 
 ## In the simulator
 

@@ -110,18 +110,18 @@ They are [a report to wired callers, reviews that wait](../decisions/admission/t
 
 | | first table | with the reserve's first form | at the end |
 |---|---|---|---|
-| site of four: usable, % | 97.45, 93.12 | 97.99, 99.92, 95.52 | 99.90, 99.95 |
-| its 90%, ms | 182, 186 | 171, 159, 178 | 146, 154 |
-| site of two, `--admit-all` | 97.79 | 99.96, 99.96 | |
-| its 90% | 171 | 130, 146 | |
-| transit | 79.33, 0 | 67.06, 91.13, 72.88 | 91.51 |
-| its longest gap, s | 0.62, 3.4 | 2.3, 0.57, 2.3 | 0.52 |
+| site of four: usable, % | 97.45, 93.12 | 97.99, 99.92, 95.52 | 99.90, 99.95, 99.82, 99.94 |
+| its 90%, ms | 182, 186 | 171, 159, 178 | 146, 154, 172, 154 |
+| site of two, `--admit-all` | 97.79 | 99.96, 99.96 | 99.95, 99.96, 99.97 |
+| its 90% | 171 | 130, 146 | 143, 144, 139 |
+| transit | 79.33, 0 | 67.06, 91.13, 72.88 | 91.51, 78.06 |
+| its longest gap, s | 0.62, 3.4 | 2.3, 0.57, 2.3 | 0.52, 0.70 |
 
-Two more runs of an edge were invalid, since the host took 9 and 12 cores. In one of them most parties detected the death only after 245 ms, which was not traced. Without `--admit-all` a site of two admitted 19,338 calls, and all stayed usable.
+One more in transit had too few idle cores, and kept 79.5%. Three of an edge were invalid, since the host took 3, 9 and 12 cores. They kept 98.6, 11.9 and 99.9%. In the second most parties detected the death only after 245 ms, which was not traced. Without `--admit-all` a site of two admitted 19,338 calls, and all stayed usable.
 
 ### The site of four
 
-127 / 146 / 3,545, so the 90% is **2.1 times the limit.** This is the worse of the first two runs.
+127 / 146 / 3,545, so the 90% is **2.1 times the limit.** This is the first of the four runs. The worst had 137 / 172 / 875, or 2.5 times.
 
 | | detected | taken over | heard | backlog gone |
 |---|---|---|---|---|
