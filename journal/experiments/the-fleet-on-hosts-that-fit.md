@@ -122,7 +122,8 @@ Of 981 calls with a gap of a second, 460 had a party on one of the 36 hosts that
 ## Still open
 
 - **The cut took twice as long in the last two runs.** Its median gap was 97 to 123 ms in four runs, and then 242 and 241, on other hosts and with newer code. In run 12 New York's host lost a fifth of its time just then, and trunks that had been silent a moment before took 230 to 400 ms to fall silent again.
-  That may be their wider margins, but **a regression is not ruled out.** Check it first.
+  That may be their wider margins. On one machine the programs of runs 10 and 11 do not differ: with 240 real relays and those 200 calls, their median gaps were 82, 88 and 86 ms, and 84, 88 and 83, in turn.
+  Nor does the simulator show a change, with 360 relays: 83 to 84 against 77 to 83 ms on three seeds, and 89 to 99 against 88 to 98 on six with stalls of 50 ms.
 - **A policer costs more than 1% of calls, even in the simulator.** With 200 calls on a link of 96 ms that falls from 30 to 14 Mbit/s, three seeds kept 97, 99 and 99.5%. Video stops for 210 to 260 ms at the onset, and again about 2.3 s later, when the estimator probes up to 20 Mbit/s. No test pins this yet.
 - **A new directory fills a host of 60 relays** for a second or more, and bystanders then fell to 91% usable in runs 9 and 12. Favouring the lanes did not cure it. Two of run 12's six long gaps began then, and two others at one site in the first 12 s. The rest were not traced.
 - **A library caller's packet can be judged up to 5 ms late,** where the estimates of two hosts' clocks disagree by 7 to 22 ms. We can't tell which is wrong.

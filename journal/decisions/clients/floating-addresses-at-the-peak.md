@@ -102,7 +102,16 @@ The rows admit 59 to 85% of ICE's calls, where the aim is 80. With video, ICE it
 
 **The two runs that broke promise 1 are not traced.** In one, half of the calls hit were silent from the crash for 3.5 to 6 s, which fits one of the two addresses. No other call suffered, and two terms began, as they should.
 So either one heir had no whole copy and began with none, or it resumed no call. In the other run about three calls were silent, for 1.2 to 6 s. The logs were not kept.
-None of the six runs before the last three of the smaller steps had that after the fault, so suspect those first. The simulator and the histories do not show it.
+None of the six runs before the last three of the smaller steps had that, so we first suspected those. But eight more runs of the video row on a quiet machine all held, with 97.5 to 99.7% usable and no gap over 166 ms. Four of them were not at the peak.
+
+The simulator shows the same gaps, of 3.6 and 6 s, once relays stall. With 60 such calls, and each relay stopped about once a second:
+
+| seeds of 100 with a gap over 1.5 s | before these changes | after |
+|---|---|---|
+| stalls of up to 150 ms | 50 | 3 |
+| up to 300 ms | 57 | 3 |
+
+So the changes mended most of it, and what is left takes a stall beside the crash. Which rule then loses the calls is not traced. `known_issue_a_crash_among_stalling_relays_can_silence_turn_calls` finds such a seed.
 
 With no fault, two lanes served 400 calls for 7 minutes on a shared machine, each held to about 70% of the time that it was left. **Both addresses of one relay moved once,** which cost gaps of up to 210 ms. The hour on a quiet machine was not run.
 

@@ -106,3 +106,21 @@ fn four_drains_in_half_a_second_spoil_no_call() {
         assert_carried(&run(client, "paris", THREE, 20, &["london", "paris"].map(faults).join(",")), 300.0);
     }
 }
+
+/// About one seed in thirty shows it, so the search outlasts a change of timing.
+#[test]
+#[should_panic(expected = "calls fell silent")]
+fn known_issue_a_crash_among_stalling_relays_can_silence_turn_calls() {
+    for seed in 1..400 {
+        let text = format!(
+            "seed = {seed}\nduration_s = 9\nfault = [{{ at_s = 6, kind = 'crash', target = 'london/0' }}]
+            stall = [{{ of = 'relay', every_s = 1, longest_ms = 300 }}]
+            world = {{ sites = ['london', 'paris'], relays_per_site = 3, floating_addresses = 2 }}
+            [[calls]]\nname = 'all'\ncount = 12\nfrom = 'london'\nto = 'london'\nramp_s = 1\nclient = 'turn'"
+        );
+        let scenario = Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap();
+        let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+        let gap = check::judge(&run, &recordings).get("gap_ms.max").unwrap().as_f64().unwrap_or(0.0);
+        assert!(gap < 2_000.0, "calls fell silent for {gap} ms on seed {seed}");
+    }
+}

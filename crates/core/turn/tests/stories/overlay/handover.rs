@@ -91,7 +91,7 @@ fn crash(world: &mut World, call: &mut Conversation) {
 
 #[test]
 fn a_call_outlives_its_server_with_its_video_and_its_reservation() {
-    for far in [NEW_YORK, LONDON] {
+    for (far, gap_ms) in [(NEW_YORK, 180), (LONDON, 110)] {
         let mut world = floating_world(Rules::default());
         let mut call = Conversation::open(&mut world, [LONDON, far], 1).unwrap();
         assert_eq!(call.parties[0].relayed.ip(), floating_address(LONDON));
@@ -100,7 +100,7 @@ fn a_call_outlives_its_server_with_its_video_and_its_reservation() {
         call.talk(&mut world, &[AUDIO, VIDEO], 3);
         assert_eq!((calls(&world), cameras(&world)), (1, 2));
         let [audio, video] = call.fates(&mut world, [AUDIO, VIDEO]);
-        assert!(audio.longest_gap_ms < 200 && video.longest_gap_ms < 200 && audio.lost <= 5);
+        assert!(audio.longest_gap_ms < gap_ms && video.longest_gap_ms < gap_ms && audio.lost <= 5);
         assert_eq!(world.host(HEIR).server.counters().calls_admitted, 0, "it was admitted again");
     }
 }
