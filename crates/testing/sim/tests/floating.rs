@@ -115,7 +115,8 @@ fn known_issue_a_crash_among_stalling_relays_can_silence_turn_calls() {
         let text = format!(
             "seed = {seed}\nduration_s = 9\nfault = [{{ at_s = 6, kind = 'crash', target = 'london/0' }}]
             stall = [{{ of = 'relay', every_s = 1, longest_ms = 300 }}]
-            world = {{ sites = ['london', 'paris'], relays_per_site = 3, floating_addresses = 2 }}
+            world.sites = ['london', 'paris']\nworld.relays_per_site = 3\nworld.floating_addresses = 2
+            world.relay_mbps = 1000\nworld.link_mbps = 1000
             [[calls]]\nname = 'all'\ncount = 12\nfrom = 'london'\nto = 'london'\nramp_s = 1\nclient = 'turn'"
         );
         let scenario = Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap();
