@@ -17,3 +17,15 @@ In the first three pairs the machine waited 12 to 21 s for its host in four runs
 That change alone had cost 4% in the row with video. It was not run alone in the other two.
 
 **A wrong guess.** The first three pairs made us look for a regression in video. Six seeds of the row in the simulator gave the same usable shares for both programs, and the five later pairs went the other way.
+
+## After the cheaper packet
+
+These are runs of `46cde0e6`, in turn with `6a4c57e6`. They show no gain. The host took cores in five runs of the six, so a difference of a quarter may be noise. Only `two-crash-webrtc` was run again, four times on a quiet host.
+
+| row | calls admitted | before | usable of those hit, % | before |
+|---|---|---|---|---|
+| `two-crash` | 773, 709, 752 | 704, 699, 949 | 100 in all | 100 in all |
+| `two-crash-webrtc` | 684, 669, 653, 661 | 771, 644, 714, 621 | 100 in all | 100 in all |
+| `two-crash-webrtc-video` | 421, 393, 446 | 368, 354, 462 | 98.5, 98.9, 100 | 98.9, 94.7, 97.7 |
+
+[The manual](../../docs/test/performance.md#failures-at-peak-load) has the later runs of `f72fc086`. Our limit of 110 s for each cut off the row with video in all six, and one run of `6a4c57e6`'s WebRTC row.
