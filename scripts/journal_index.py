@@ -10,6 +10,11 @@ JOURNAL = Path(__file__).resolve().parents[1] / "journal"
 STATUSES = ("open", "partly mended", "no fix is possible", "mended")
 NOTICE = "<!-- Written by scripts/journal_index.py. -->"
 LIMIT = "**Closed** as a true limit"
+FULL_LIST = (
+    "Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.",
+    "[Some finds have no entry](../experiments/open-finds-without-an-entry.md). [The known issues](../../docs/known-issues.md) are the short list for users,",
+    "and [the limits](../../docs/limits.md) have what no design can mend.",
+)
 NAMES = {"webrtc": "WebRTC", "turn": "TURN", "connect": "`meshline connect`"}
 
 
@@ -30,6 +35,11 @@ def status(bug: Path) -> str:
     if not found:
         sys.exit(f"{bug} needs a line `Status: ` with one of: {', '.join(STATUSES)}")
     return found[1]
+
+
+def is_still_met(bug: Path) -> bool:
+    """Whether it belongs in the full list. A true limit has its sentence in docs/limits.md instead."""
+    return status(bug) != "mended" and LIMIT not in bug.read_text("utf-8")
 
 
 def section(heading: str, listed: list[Path], folder: Path) -> list[str]:
@@ -53,8 +63,10 @@ def index_of_bugs(folder: Path) -> list[str]:
         found = [status(bug) for bug in entries(topic)]
         counts = " | ".join(str(found.count(wanted)) for wanted in STATUSES)
         lines.append(f"| [{name(topic)}]({topic.name}/README.md) | {counts} |")
-    still_open = [bug for topic in topics(folder) for bug in entries(topic) if status(bug) == "open"]
-    return [*lines, "", *section("## Open", still_open, folder)]
+    lines += ["", *FULL_LIST, ""]
+    for topic in topics(folder):
+        lines += section(f"## {name(topic)}", [bug for bug in entries(topic) if is_still_met(bug)], folder)
+    return lines
 
 
 def index_of_decisions(folder: Path) -> list[str]:
@@ -71,13 +83,6 @@ def indexes() -> dict[Path, str]:
     return {folder / "README.md": "\n".join([*lines, NOTICE, ""]) for folder, lines in pages.items()}
 
 
-def unlisted_bugs() -> list[Path]:
-    """Bugs that the manual should name. A true limit has its sentence in docs/limits.md instead."""
-    listed = (JOURNAL.parent / "docs/known-issues.md").read_text("utf-8")
-    bugs = (bug for topic in topics(JOURNAL / "bugs") for bug in entries(topic) if status(bug) != "mended")
-    return [bug for bug in bugs if f"/{bug.name}" not in listed and LIMIT not in bug.read_text("utf-8")]
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--check", action="store_true", help="write nothing, and fail if an index is out of date")
@@ -89,8 +94,6 @@ def main() -> None:
             path.write_text(text, "utf-8")
         elif not path.exists() or path.read_text("utf-8") != text:
             sys.exit(f"{path} is out of date: run scripts/journal_index.py")
-    if unlisted := unlisted_bugs():
-        sys.exit("\n".join(f"{bug} is not mended, and has no line in docs/known-issues.md" for bug in unlisted))
 
 
 if __name__ == "__main__":

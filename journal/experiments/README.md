@@ -17,6 +17,7 @@
 - [Large sites under faults, checked from outside](large-sites-under-faults.md)
 - [The later mechanisms, switched off](later-mechanisms-switched-off.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
+- [Open finds that have no entry of their own](open-finds-without-an-entry.md)
 - [Peak load after the wrong answers were mended](peak-load-after-the-wrong-answers.md)
 - [Failures at peak load, at 0.2.0](peak-load-at-0-2-0.md)
 - [Failures at peak load, before and after the redesign](peak-load-before-and-after.md)
