@@ -14,7 +14,7 @@ Most open bugs have [an entry](../bugs/README.md). These were found in a trial, 
 - **A halved link under busy edges.** For a moment the edges need up to twice the processor time. With 10,000 calls a tenth of the legs moved more than once. In [runs with 20,000 calls or more](a-herd-on-real-processes.md) the test machine did not have that, and calls went to and fro with gaps of seconds. `meshline bench big herd` shows it.
 - It carries two-party calls, and only their packets and messages: no codecs or mixing. A conference needs an SFU with [a sidecar](../../docs/use/sidecar.md).
 - A stock WebRTC client loses the packets that it sends to a dead edge, and an edge can [only predict](../decisions/clients/a-packets-age-for-a-stock-client.md) the age of its packets.
-- On a [last mile](../../docs/design/last-mile.md) that often carries under 100 kbit/s, a call without video loses 3 to 4 points more than plain UDP would, and on the worst trace 11.
+- On a [last mile](../history/paths-and-hops-in-full.md#the-last-mile) that often carries under 100 kbit/s, a call without video loses 3 to 4 points more than plain UDP would, and on the worst trace 11.
 - Callers hear the loss of a whole site if the next site or the other party is far: for up to half a second with the library, and a second with WebRTC. A WebRTC call loses about six packets each way even if it is near. Video stutters when a link of over about 130 ms there and back is cut in one direction only, unless it is [copied](../../docs/design/routing.md#video-on-a-long-link).
 - With its faults, a world of twenty sites [sends 1.81 bytes between sites for each of payload](../decisions/failover/video-on-a-link-too-long-for-repair.md), where the aim is 1.7. Copies of video are nearly all of the excess.
 - Congestion is handled roughly when calls are few. Where 8 calls of 40 had to leave a link, from 8 to 21 did.
@@ -49,7 +49,7 @@ Most open bugs have [an entry](../bugs/README.md). These were found in a trial, 
 
 ## Admission
 
-- **For lack of CPU time:** after [two edges fail](../bugs/failover/bug-a-big-edge-fails.md), with [an unequal share of one's callers](../bugs/admission/bug-no-time-for-a-dead-siblings-calls.md), or [after a lull](../bugs/admission/bug-admitted-between-two-overloads.md). A full site has time for [only some of a dark neighbour's video or WebRTC calls](../../docs/design/takeover.md#who-else-may-come), and one that has slowed [often harms its own calls](../bugs/admission/bug-a-slowed-neighbours-own-calls-often-suffer.md) as it takes them. A starved lane [keeps few WebRTC calls](../decisions/admission/the-first-moments-of-an-overload.md#what-is-left).
+- **For lack of CPU time:** after [two edges fail](../bugs/failover/bug-a-big-edge-fails.md), with [an unequal share of one's callers](../bugs/admission/bug-no-time-for-a-dead-siblings-calls.md), or [after a lull](../bugs/admission/bug-admitted-between-two-overloads.md). A full site has time for [only some of a dark neighbour's video or WebRTC calls](../history/takeovers-in-full.md#who-else-may-come), and one that has slowed [often harms its own calls](../bugs/admission/bug-a-slowed-neighbours-own-calls-often-suffer.md) as it takes them. A starved lane [keeps few WebRTC calls](../decisions/admission/the-first-moments-of-an-overload.md#what-is-left).
 - **For reasons not all traced:** in [one sweep world in 45 to 140](../bugs/admission/bug-what-still-degrades-admitted-calls.md), [one in eleven with WebRTC](what-the-sweeps-still-find.md), and pinned worlds: [two](../bugs/tests/bug-worlds-that-longer-notes-flipped.md), [four](../bugs/tests/bug-worlds-that-more-signals-flipped.md) and [three](../bugs/tests/bug-worlds-that-fewer-signals-flipped.md).
 
 ## What is reported

@@ -437,7 +437,7 @@ The fixes below change some other formats, and name them. A rolling upgrade acro
 - Stock WebRTC clients outlive their edge, with [one edit of the session description](../../docs/use/webrtc.md) and no library.
 - [`clients/js`](../../clients/js/README.md) gives web pages call control, new standbys and reports of interruptions.
 - A call [raises and lowers its video rate](../../docs/use/clients.md), and the app is told how much to send and why.
-- [Audio goes first on the last mile](../../docs/design/last-mile.md). 40 kbit/s of it take 70, where they took 79.
+- [Audio goes first on the last mile](paths-and-hops-in-full.md#the-last-mile). 40 kbit/s of it take 70, where they took 79.
 - Callers find their nearest site, the path's MTU, and [a way through](../../docs/use/networks.md) over IPv6 or TLS.
 
 ### For operators

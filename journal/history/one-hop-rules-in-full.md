@@ -1,6 +1,6 @@
 # One hop's rules in full
 
-*Moved here from the manual at `6e0b1b14`, with the rare conditions that [trunks](../../docs/design/trunk.md), [the last mile](../../docs/design/last-mile.md) and
+*Moved here from the manual at `6e0b1b14`, with the rare conditions that [trunks](../../docs/design/trunk.md), [the last mile](paths-and-hops-in-full.md#the-last-mile) and
 [the protocol](../../docs/design/protocol.md) now leave out. The code decides where they differ.*
 
 ## Trunks
@@ -113,7 +113,7 @@ Repair and probes share a budget. Probes are never refused, and retransmissions 
 | against bursts | 65%, plus the same |
 | while either end is overloaded | 10%, and no parity |
 
-Within that, repair gets only what the scheduler of its [link](../../docs/design/congestion.md) or [last mile](../../docs/design/last-mile.md) has left for its class.
+Within that, repair gets only what the scheduler of its [link](../../docs/design/congestion.md) or [last mile](paths-and-hops-in-full.md#the-last-mile) has left for its class.
 
 ### Congestion
 

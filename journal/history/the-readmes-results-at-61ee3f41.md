@@ -45,7 +45,7 @@ Each page says at which commit its figures were taken, and gives the worse runs 
 - It carries two-party calls, and only their packets and messages: no codecs, mixing or conferences.
 - A [stock WebRTC client](../../docs/use/webrtc.md) gets no repair on its last mile, and loses the packets that it sends to a dead edge. Through TURN it has no standby either.
 - **For stock WebRTC clients the second promise is not exact.** Before the fixes, one of 2,000 random worlds delivered packets after 400 ms, and so did [a run on a small machine](the-lab-beside-the-simulator.md#the-harder-networks). [An edge can only predict their age](../decisions/clients/a-packets-age-for-a-stock-client.md). At `6e28a7f` none of 5,000 did, but 771 broke the first or the fourth, or overbooked a ledger ([the sweeps](../../docs/test/simulator.md#the-sweep)).
-- On a [last mile](../../docs/design/last-mile.md) that often carries under 100 kbit/s, a call without video loses 3 to 4 points more than plain UDP would, and on the worst trace 11.
+- On a [last mile](paths-and-hops-in-full.md#the-last-mile) that often carries under 100 kbit/s, a call without video loses 3 to 4 points more than plain UDP would, and on the worst trace 11.
   No recorded mobile network has been tried since that leg was rebuilt.
 - Callers hear the loss of a whole site, as a gap of a quarter to half a second. Video also stutters when a long link (over about
   130 ms there and back) is cut in one direction only.

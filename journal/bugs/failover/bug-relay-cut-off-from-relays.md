@@ -7,7 +7,7 @@ Cuts from only its siblings, only the other sites, or in one direction gave gaps
 
 **Cause.** A caller moved only when its own edge was silent or lossy. A gateway handed packets to a sibling only once its trunks were down, after 2 s. And a relay had one way to each sibling.
 
-**Fix.** A relay with a silent trunk probes others as witnesses, and tells its callers if it has lost them all ([the rules](../../../docs/design/last-mile.md#an-edge-that-has-lost-the-other-relays)).
+**Fix.** A relay with a silent trunk probes others as witnesses, and tells its callers if it has lost them all ([the rules](../../history/paths-and-hops-in-full.md#an-edge-that-has-lost-the-other-relays)).
 They move to a relay that still answers, and `/readyz` fails. A gateway whose link is cut, although its site says that the link works, hands its packets to another.
 A packet for a sibling that has been given up goes by way of a third.
 

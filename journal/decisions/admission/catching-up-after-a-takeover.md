@@ -1,6 +1,6 @@
 # Catching up after a takeover
 
-Code: `ice/election/succession.rs`. [The design](../../../docs/design/takeover.md#webrtc-parties) says what it does. It follows [bidding for all parties at once](bidding-for-all-parties-at-once.md).
+Code: `ice/election/succession.rs`. [The design](../../history/takeovers-in-full.md#webrtc-parties) says what it does. It follows [bidding for all parties at once](bidding-for-all-parties-at-once.md).
 
 ## The problem
 

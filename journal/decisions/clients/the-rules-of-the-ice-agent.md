@@ -29,7 +29,7 @@ Candidates work each other out from the directory. If that has changed since the
 | the edge restarts before it is missed | the standby, as soon as its trunk shows the restart |
 | the edge drains, or has more than its share | a successor that [has room](moving-a-browser-between-sites.md), at the next site if need be. The old edge carries the party's media until it has moved, so nothing is lost. After 0.3 s that is best effort, as it is at once after any other move. It ends after 8 s, or a pause of 0.9 s |
 | a relay that loses packets takes its healthy sibling for dead | that relay; and 150 ms later the sibling, which takes the party back |
-| a relay [has lost the others](../../../docs/design/last-mile.md#an-edge-that-has-lost-the-other-relays), and takes them for dead | that relay, until it knows. Then it bids no more, and asks a candidate every 100 ms to take each party that still sends to it |
+| a relay [has lost the others](../../history/paths-and-hops-in-full.md#an-edge-that-has-lost-the-other-relays), and takes them for dead | that relay, until it knows. Then it bids no more, and asks a candidate every 100 ms to take each party that still sends to it |
 | the party moves by itself | the candidate that it sends to, once the edge has lost it; if the party has never stayed there, only once in 8 s after three times |
 
 A party forgets a candidate that has not answered for 15 s. If a NAT gives it a new port, the edge knows it by its audio, or else its video, and challenges the new address at once, unless another party there uses the same SSRC. It also tells its first successors, which can then bid there unless the NAT filters them out.

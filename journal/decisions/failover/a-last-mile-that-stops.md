@@ -13,7 +13,7 @@
 
 Longer stops showed one more fault. After 2 s without the uplink, the edge stopped sending on a downlink that worked.
 
-**The choice.** Each of those is mended, and audio is [held while its way is known to be blocked](../../../docs/design/last-mile.md#when-it-stops).
+**The choice.** Each of those is mended, and audio is [held while its way is known to be blocked](../../history/paths-and-hops-in-full.md#when-it-stops).
 Points against plain UDP, as the mean and (the worst) of six fresh pairs of traces, each with 16 calls of 60 s. Stops last 0.5 to 3 s, and come about every 14 s.
 
 | the uplink, in Mbit/s | up, before | up, now | down, before | down, now |

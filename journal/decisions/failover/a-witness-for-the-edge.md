@@ -5,7 +5,7 @@
 **The problem.** A caller left its edge at the first silence. On a radio that is mostly its own stall, so it learned a wide margin, and was then slow when the edge
 really died. In `last-mile.toml` 89% and 86% of the calls hit stayed usable, and `narrow-uplink.toml` had about 700 needless changes of edge.
 
-**The choice.** A caller moves only on [a second opinion](../../../docs/design/last-mile.md#whose-fault-is-it).
+**The choice.** A caller moves only on [a second opinion](../../history/paths-and-hops-in-full.md#whose-fault-is-it).
 
 | how the standby learns of the edge's death | |
 |---|---|

@@ -5,7 +5,7 @@
 **The problem.** Behind a narrow uplink with a deep buffer, the library did worse than plain UDP. It saw the congestion and ignored it,
 audio waited behind video, and the app was told nothing. `narrow-uplink.toml` had gaps of 15 s.
 
-**The choice.** Each direction gets the links' estimator and queues ([how](../../../docs/design/last-mile.md)). That replaced the repair budget's
+**The choice.** Each direction gets the links' estimator and queues ([how](../../history/paths-and-hops-in-full.md#the-last-mile)). That replaced the repair budget's
 own idea of congestion, and the caller's trickle. Audio is never queued, so a wrong estimate can cost only video.
 
 Audio delivered in time, in percent, with Meshline / as plain UDP (`crates/testing/sim/tests/never_worse.rs`, 8 calls of 40 s for each cell):

@@ -26,7 +26,7 @@ On real processes at the peak, the first two brought the median gap from 517 and
 
 ## The design
 
-[The manual](../../../docs/design/sites.md#a-dark-site) has the rules. Each answers a way in which a quick verdict goes wrong.
+[The manual](../../history/takeovers-in-full.md#a-dark-site) has the rules. Each answers a way in which a quick verdict goes wrong.
 
 | danger | answer |
 |---|---|

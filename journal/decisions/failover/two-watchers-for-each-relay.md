@@ -15,7 +15,7 @@ Link state had a like fault: with 140 sites on late hosts some link always had n
 | send the verdict only as a hint | each standby's trunk then needs its own 27 ms |
 | **a ring, with the hint sent at the first missed round, and counted by the trunk** | taken |
 
-None of the first five was built. [The manual](../../../docs/design/probing.md) has the rules. The trunk stays the one detector, and the ring only decides whom to probe. The ICE agent's own timer for probes is gone.
+None of the first five was built. [The manual](../../history/paths-and-hops-in-full.md#probing) has the rules. The trunk stays the one detector, and the ring only decides whom to probe. The ICE agent's own timer for probes is gone.
 
 A verdict took a mean of 10 ms for the next probe, and 27.5 for the trunk. Now it is 6.7 for the first of two watchers, 20 for the round, and 9.2 for the standby's two probes.
 
