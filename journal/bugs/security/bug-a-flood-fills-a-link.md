@@ -6,6 +6,6 @@ Status: no fix is possible in a relay
 
 **Cause.** The junk has used the link before a relay sees it. The same holds for a flood that fills a network card, or the core of a lane or a TURN worker.
 
-**Fix.** Only the network in front can drop it. [SECURITY.md](../../../SECURITY.md#floods) says which floods a relay withstands.
+**Fix.** Only the network in front can drop it. [SECURITY.md](../../../SECURITY.md#floods-that-were-measured) says which floods a relay withstands.
 
 **Test.** `known_issue_a_strangers_flood_fills_a_link`, in `crates/core/relay/tests/stories/abuse.rs`.
