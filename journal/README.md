@@ -8,7 +8,9 @@ The figures are those of the day, and are not measured again. [The README](../RE
 | [decisions](decisions/README.md) | why each mechanism is as it is, by topic |
 | [experiments](experiments/README.md) | measurements and trials, and what they found |
 | [bugs](bugs/README.md) | each bug, by topic. Its `Status:` line says whether it is open, partly mended or mended, or that no fix is possible |
-| [history](history/README.md) | older changelogs and results |
+| [history](history/README.md) | older changelogs and results, and the finer rules that the manual leaves out |
+
+Entries name releases by commit. [The changelog](../CHANGELOG.md#which-build-is-which) has their numbers.
 
 After you add an entry or change a status, run `scripts/journal_index.py`.
 
