@@ -56,6 +56,8 @@ pub struct Args {
 enum Fault {
     /// The leader's etcd is killed, and its store starts it again
     Crash,
+    /// A follower is killed, and starts again with an empty disk
+    EmptyDisk,
     /// Each sync of the leader takes 0.5 s. It needs strace
     SlowLeader,
     /// The same, of a follower
@@ -69,20 +71,21 @@ impl Args {
         let allowed = sched_getaffinity(Pid::from_raw(0)).map_err(io::Error::from)?;
         let cores: Vec<_> = (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect();
         let (for_cell, others) = cores.split_at(cores.len().min(self.cores.into()));
-        run_on(for_cell)?;
-        (0..3).try_for_each(|place| cell.start(place))?;
-        run_on(if others.is_empty() { for_cell } else { others })?;
+        let cores = Cores { for_cell, for_load: if others.is_empty() { for_cell } else { others } };
+        (0..3).try_for_each(|place| cores.start(&mut cell, place))?;
         cell.settle(Duration::from_secs(60))?;
         let bytes = self.invitation.into();
         let fill = |hours| bench::fill(&cell, self.rate, Duration::from_hours(hours), bytes);
         let missed = self.held.map(fill).transpose()?.unwrap_or_default();
 
         let (stretches, (sender, samples)) = (self.stretches(), mpsc::channel());
-        let (verdict, whole) = thread::scope(|scope| {
-            let watcher = scope.spawn(|| self.watch(&cell, samples));
-            let verdict =
-                bench::run(&cell, &stretches, (bytes, missed), move |sample| _ = sender.send(sample));
-            (verdict, watcher.join().expect("watching does not panic"))
+        let endpoints = [0, 1, 2].map(|place| cell.endpoints(place));
+        // A store dies with the thread that started it, so this one causes the fault.
+        let (whole, verdict) = thread::scope(|scope| {
+            let load = scope.spawn(|| {
+                bench::run(&endpoints, &stretches, (bytes, missed), move |sample| _ = sender.send(sample))
+            });
+            (self.watch(&mut cell, cores, samples), load.join().expect("the load does not panic"))
         });
         let Verdict { done, turned_away, abandoned, wrong, read_back } = verdict?;
         println!(
@@ -107,7 +110,12 @@ impl Args {
     }
 
     /// Prints each of the `samples`, causes the fault, and returns all samples as one.
-    fn watch(&self, cell: &LocalCell, samples: mpsc::Receiver<Option<Sample>>) -> io::Result<Sample> {
+    fn watch(
+        &self,
+        cell: &mut LocalCell,
+        shares: Cores,
+        samples: mpsc::Receiver<Option<Sample>>,
+    ) -> io::Result<Sample> {
         println!("  time  calls/s  p50 ms  p99 ms  max ms  put p99  cores  db MB  heap MB  up");
         let (mut all, mut meter, mut cores, mut _tracer) = (Vec::new(), Meter::read(cell), 0.0, None);
         for sample in samples {
@@ -120,13 +128,29 @@ impl Args {
             if let Some(fault) =
                 self.fault.filter(|_| at == TROUBLE_AT_S + self.surge.map_or(0, |_| SURGE_S + TROUBLE_AT_S))
             {
-                _tracer = fault.strike(cell)?;
+                _tracer = fault.strike(cell, shares)?;
             }
         }
         let cores = cores / all.len() as f64;
         let whole = all.into_iter().reduce(Sample::join).ok_or(io::Error::other("nothing was measured"))?;
         row("all", &whole, cores, cell);
         Ok(whole)
+    }
+}
+
+/// How the machine's cores are shared.
+#[derive(Clone, Copy)]
+struct Cores<'a> {
+    for_cell: &'a [usize],
+    for_load: &'a [usize],
+}
+
+impl Cores<'_> {
+    /// Starts the store at `place` on the cell's cores, and leaves this thread on the load's.
+    fn start(self, cell: &mut LocalCell, place: usize) -> io::Result<()> {
+        run_on(self.for_cell)?;
+        cell.start(place)?;
+        run_on(self.for_load)
     }
 }
 
@@ -188,8 +212,14 @@ impl Drop for Tracer {
 }
 
 impl Fault {
-    fn strike(self, cell: &LocalCell) -> io::Result<Option<Tracer>> {
-        let place = (cell.settle(Duration::from_secs(10))? + usize::from(self == Self::SlowFollower)) % 3;
+    fn strike(self, cell: &mut LocalCell, cores: Cores) -> io::Result<Option<Tracer>> {
+        let spares_leader = matches!(self, Self::EmptyDisk | Self::SlowFollower);
+        let place = (cell.settle(Duration::from_secs(10))? + usize::from(spares_leader)) % 3;
+        if self == Self::EmptyDisk {
+            cell.crash(place);
+            std::fs::remove_dir_all(&cell.config(place).data_dir)?;
+            return cores.start(cell, place).map(|()| None);
+        }
         let etcd = cell.etcd(place).ok_or(io::Error::other("a store has no etcd"))?;
         if self == Self::Crash {
             kill(etcd, Signal::SIGKILL)?;

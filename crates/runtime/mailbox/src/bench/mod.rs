@@ -19,7 +19,6 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep_until};
 use wire::CallId;
 
-use crate::store::LocalCell;
 use crate::{Config, Error, Mailbox};
 
 /// The time before the first sample, in which the first calls run to their end.
@@ -103,17 +102,17 @@ struct Score {
     begun: Vec<Call>,
 }
 
-/// Offers `cell`, which must be serving, each of the `stretches` in turn.
+/// Offers a cell, which must be serving, each of the `stretches` in turn, through a proxy for each list of `endpoints`.
 ///
 /// Each call's invitation has so many `bytes`. The callees of the `missed` calls that the cell was filled with come afterwards.
 /// `watch` is called as the first begins, and with the sample of each as it ends.
 pub fn run(
-    cell: &LocalCell,
+    endpoints: &[Vec<String>; 3],
     stretches: &[Stretch],
     (bytes, missed): (usize, Vec<CallId>),
     watch: impl FnMut(Option<Sample>),
 ) -> Result<Verdict, Error> {
-    let open = |place| Mailbox::open(&Config::etcd(cell.endpoints(place)));
+    let open = |place: usize| Mailbox::open(&Config::etcd(endpoints[place].clone()));
     let micros = [(); 2].map(|()| Histogram::new(3).expect("three figures are allowed"));
     let begun = missed.into_iter().map(|call| Call::missed(Script { call, bytes })).collect();
     let score = Mutex::new(Score { micros, verdict: Verdict::default(), begun });
