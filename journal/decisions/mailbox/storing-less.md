@@ -61,7 +61,7 @@ The stores shared four cores of a quiet EPYC, and one virtual disk. A fill takes
 After the crash all three stores served again within 25 s. An empty disk was not tried at this size, nor was a comparison of the databases.
 The fill's ended calls are unknown to the stores' guards, which by arithmetic would take 0.6 GB more.
 
-**So a cell holds 170 calls a second within its quota and heap. It misses the p99 of 150 ms, and the minute at three times its rate.** The aim of 400 would need 12 GB.
+**So that cell held 170 calls a second within its quota and heap, but missed the p99 of 150 ms, and the minute at three times its rate.** [Smaller batches of compaction](#compaction) mended both. The aim of 400 would need 12 GB.
 With first messages of 4 kB, the day's missed calls alone would be 18 GB at 170 a second, in any engine.
 
 ## Compaction
@@ -73,7 +73,18 @@ Every long wait came with a compaction. etcd applies no write during one of its 
 | Fewer compactions, in the commit "Compact a cell that is over half full less often" | Worse. For 85 s the p99 was 43 to 99 ms, and then one compaction halved the rate for 15 s, with a p99 of 1.7 s. We had guessed that their number mattered, and not their size |
 | Batches of 500 keys | Kept. In a cell of 1.8 GB on a busy machine, a batch took 3.7 ms and not 27. A put's p99 stayed under 110 ms through a compaction. Those took about four times as long |
 
-The small batches have not been measured in a full cell. That run is next, and decides whether [the other engine](openraft-and-fjall.md) is needed.
+The small batches were then measured in a full cell, with `da657ad9`, on the same kind of machine. Nothing else that the cell does had changed. Each row is one run.
+
+| run | calls a second | a put's p99 | database | heap of a store |
+|---|---|---|---|---|
+| steady, 150 s | 170, and none turned away | 69 ms (251 before). The worst 5 s had 147 | 4.9 to 5.3 GB | 5.9 GB after the fill, and 1.0 to 1.2 from 75 s on |
+| 510 for a minute | 494 to 525, and none turned away (63 at worst before, and 2,076) | 84 to 202 ms, by stretches of 5 s | 5.6 GB | 6.0 GB after the fill, and 2.3 at the surge's end |
+| the leader's crash, 10 s after that surge | 155 for 5 s | 1.3 s for 5 s, and then 160 to 240 ms. The longest wait was 1.86 s | | 2.2 GB |
+
+All three stores served again within 30 s of the crash. No answer was wrong, and 92,937 calls were read back.
+The fill writes two days of calls in three minutes, and Go returns that heap over a minute. A cell that fills in real time has not been seen.
+
+**So storing less reaches the figure, and [the other engine](openraft-and-fjall.md) is not needed for it.** Only the aim of 400 would need more.
 
 ## Earlier programs
 
