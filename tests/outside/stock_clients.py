@@ -231,7 +231,13 @@ class Turn(Client):
         return code
 
     async def bind(self, peer, channel=OUR_CHANNEL):
-        return (await self.ask(CHANNEL_BIND, attribute(CHANNEL, struct.pack("!HH", channel, 0)) + attribute(PEER, peer)))[0]
+        """A server that doubts its first round trip asks for one more with 438, which every client repeats (RFC 8489, 9.2.5)."""
+        body = attribute(CHANNEL, struct.pack("!HH", channel, 0)) + attribute(PEER, peer)
+        code, answer = await self.ask(CHANNEL_BIND, body)
+        if code == 438:
+            self.challenge = answer
+            code, _ = await self.ask(CHANNEL_BIND, body)
+        return code
 
     def put(self, data, channel=OUR_CHANNEL):
         self.send(struct.pack("!HH", channel, len(data)) + data + bytes(-len(data) % 4), self.server)

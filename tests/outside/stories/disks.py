@@ -10,6 +10,8 @@ from host import copy
 from stories.messages import collect, come_and_go, leave_messages
 from world import Fault
 
+DATABASE = "member/snap/db"  # The one in use. For some seconds after a recovery there is another in `aside`.
+
 
 def overwrite(file, at, content):
     with open(file, "r+b") as opened:
@@ -36,13 +38,13 @@ def cut_log(disk, _):
 
 
 def garble_database(disk, dice):
-    [database] = disk.rglob("db")
+    database = disk / DATABASE
     overwrite(database, 8192, dice.randbytes(written(database) - 8192))  # All but its two headers.
 
 
 def rot_fragments(disk, _):
     """Flips a bit in the middle of each stored piece of a long message, which is the only thing there that looks random."""
-    [database] = disk.rglob("db")
+    database = disk / DATABASE
     content = database.read_bytes()
     sealed = [at for at in range(256, len(content), 512) if len(set(content[at - 256 : at + 256])) > 212 and len(set(content[at - 32 : at + 32])) > 54]
     assert sealed, "no fragments were found"
@@ -51,7 +53,7 @@ def rot_fragments(disk, _):
 
 
 def lose_database(disk, _):
-    [database] = disk.rglob("db")
+    database = disk / DATABASE
     database.unlink()
 
 
