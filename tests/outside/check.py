@@ -20,7 +20,7 @@ from pathlib import Path
 from judge import Verdicts
 from saboteur import blind_spots, sabotage
 from testbed import Testbed, with_one_file
-from stories import abuse, ages, admission, choices, commands, details, disks, failures, floods, hostile, lanes, library, limits, mayhem, memory, messages, networks, operators
+from stories import abuse, ages, admission, choices, commands, details, disks, failures, floods, hostile, lanes, last_release, library, limits, mayhem, memory, messages, networks, operators
 from stories import overload, pages, partial, power, publishing, quorums, rates, readers, records, replacing, runbook, shedding, starving, states, stock, storms, strangers, tls, turn, upgrade
 from world import Skipped, clock
 
@@ -29,7 +29,7 @@ BY_CORES = {
     0: [details.patience, memory.kept_while_the_token_is_good, records.alerts],
     4: [storms.link_state_storm],
     2.1: [failures.one_at_a_time, overload.full_links, overload.full_relays, mayhem.mayhem, messages.parties, readers.slow_readers, messages.stores],
-    1.3: [upgrade.whole_upgrade, failures.late_or_twice, stock.stock_one_at_a_time, starving.starved, pages.pages, states.state_files, failures.edge_gone, readers.cut_lines, shedding.way_round],
+    1.3: [last_release.there_and_back, upgrade.whole_upgrade, failures.late_or_twice, stock.stock_one_at_a_time, starving.starved, pages.pages, states.state_files, failures.edge_gone, readers.cut_lines, shedding.way_round],
     0.9: [
         networks.real_queues, shedding.only_link, failures.stopped_while_writing,
         admission.full_fleet_restarts, admission.leaders_cut_off, admission.full_site_splits, strangers.strangers, abuse.turn_churn, shedding.one_gateway,

@@ -28,6 +28,8 @@ WEB_PORT = 7443
 class ReleasedFleet(Loopback):
     """Its relays serve pages. Its backend is the release's example, which fetches the directory from the relays."""
 
+    release = RELEASED
+
     def enlist(self, name, line):
         super().enlist(name, line)
         address, _ = self.hosts[name]
@@ -36,9 +38,9 @@ class ReleasedFleet(Loopback):
 
     def unpack_release(self):
         modules = ROOT / "examples/javascript/node_modules"
-        files = subprocess.run(["git", "-C", ROOT, "archive", RELEASED, "clients/js", "examples/javascript"], capture_output=True)
+        files = subprocess.run(["git", "-C", ROOT, "archive", self.release, "clients/js", "examples"], capture_output=True)
         if files.returncode or not modules.exists():
-            raise Skipped(f"it needs commit {RELEASED}, and `npm ci` in examples/javascript")
+            raise Skipped(f"it needs commit {self.release}, and `npm ci` in examples/javascript")
         self.source = self.folder / "release"
         self.source.mkdir()
         subprocess.run(["tar", "x", "-C", self.source], input=files.stdout, check=True)
