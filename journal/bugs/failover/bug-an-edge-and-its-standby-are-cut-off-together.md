@@ -10,6 +10,19 @@ Status: partly mended
 
 **Fix.** A relay that is no gateway, and hears none of its site's, tells its callers that it is isolated.
 
-**What is left.** On real processes such a party still hears nothing for 3 to 6 s, also with 0.2.0. The case allows 5 s, and [failed in three runs of three](../../experiments/the-whole-suites-after-0-2-0.md). That has not been traced.
+**What is left.** Callers go back to the pair while it is still cut off, and then hear nothing. This was long taken for a gap of 3 to 6 s, which was only the time until the case ended.
 
-**Tests.** `a_caller_leaves_an_edge_and_a_standby_that_together_have_lost_the_gateways`. Among [the findings' cases](../../../tests/outside/findings/README.md): `relays/split_site.py split low both`.
+| seconds after the cut | what happens |
+|---|---|
+| 0.3 | the callers have moved to a sound relay |
+| 0.9 | the pair elects a leader of its own |
+| 2.6 | it stands in for the gateways, with trunks to the far site. So it is a gateway, and the fix above no longer applies |
+| 4 | the callers take it as their standby |
+| 10 to 13 | they go home to it. The other party still hears them, and they hear nothing |
+
+The times of the callers are from `da657ad9`, and those of the pair from `6a4c57e6`, which does the same. Probably the far site still sends to the usual gateways, which can't reach the pair. That was not checked.
+The simulated test ends after 8 s, before anyone goes home.
+
+A mesh does not have the bug, since every relay has trunks to the far edges: the longest gap was 0.18 s. It remains on narrower links, and at sites of over 16 relays.
+
+**Tests.** `a_caller_leaves_an_edge_and_a_standby_that_together_have_lost_the_gateways`. Among [the findings' cases](../../../tests/outside/findings/README.md): `relays/split_site.py split low both`, and with `narrow`, which is open.

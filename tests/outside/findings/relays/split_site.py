@@ -1,11 +1,14 @@
 """London has 8 relays, Paris 3, and with `three` Berlin 3. Eight calls London-Paris run. Cases:
 split:  two London relays that are no gateways to Paris lose the rest of London, but no other site (--control: no cut).
+        With `narrow` the link is no mesh, so that it has only four gateways, and the calls are watched for 10 s more.
 leader: London's leader loses only the gateways to Paris.
 churn:  London's leader is paused or restarted, several times."""
 import time, signal
 from rig.relays import *
+def narrow(directory: str) -> str:
+    return directory.replace("link_mbps = 1000.0", "link_mbps = 100.0")
 def story():
-    fleet = Fleet(["london"] * 8 + ["paris"] * 3 + ["berlin"] * 3 * ("three" in WORDS))
+    fleet = Fleet(["london"] * 8 + ["paris"] * 3 + ["berlin"] * 3 * ("three" in WORDS), edit=narrow if "narrow" in WORDS else None)
     time.sleep(4)
     L = fleet.at("london"); leader = fleet.leader("london")
     say(leader, {n: len(fleet.ask(n)["trunks"]) for n in L})
@@ -33,7 +36,7 @@ def story():
             if how: fleet.signal(leader, signal.SIGSTOP); time.sleep(how); fleet.signal(leader, signal.SIGCONT)
             else: fleet.kill(leader); fleet.start(leader)
             time.sleep(4)
-    time.sleep(5)
+    time.sleep(15 if "narrow" in WORDS else 5)
     new = [fleet.call("london", "paris") for _ in range(4)] + [fleet.call("paris", "paris") for _ in range(2)]; time.sleep(10)
     gaps = [(e, a.got('admitted')[0].get('standby'), a.edge(), a.gap(t), b.gap(t), round(min(a.hears(t), b.hears(t)) / (time.time() - t) / 50, 2)) for e, (a, b) in zip(edges, calls)]
     if WORDS[0] == "split":
