@@ -225,6 +225,7 @@ async def stores_out_of_reach(testbed):
             await it.talk(life := await it.join(A), 3)
             await life.kill()
         pausing = asyncio.create_task(fleet.pause(fleet.stores, 65))
+        await until(lambda: any(fault.what.startswith("SIGSTOP") for fault in fleet.faults), 10)  # It first looks for the stores' children.
         await asyncio.sleep(0.3)
         second, receiver, leaver = await overtaken.join(A), await overtaken.join(B, True), await lingering.join(B, True)
         _, *last = await asyncio.gather(overtaken.talk(second, 3, due=False), direct.talk(a, 5, due=False), direct.talk(b, 5, due=False))
