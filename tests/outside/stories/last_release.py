@@ -119,6 +119,8 @@ class Rollout(Upgrade):
         hold("P95 P96: an upgrade leaves the files of records whole", cut, len(self.files))
         for call, before in self.records.items():
             after = await trace(self.fleet, call)
+            if after and self.fleet.program == self.old and abs(after["seconds"] - before["seconds"]) == 1:
+                after["seconds"] = before["seconds"]  # The release's `trace` subtracts two dates, each in whole seconds.
             hold("P95 P96: a record reads the same after an upgrade", [f"{call.name}: {it}" for it in changes(before, after)])
         for call in self.denied_calls:
             call.a.events.clear()
