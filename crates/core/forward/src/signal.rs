@@ -303,7 +303,7 @@ mod tests {
         );
     }
 
-    /// `attack/src/targets/overlay.rs` writes signals by their numbers.
+    /// `targets/src/overlay.rs` writes signals by their numbers.
     #[test]
     fn the_fuzzer_can_spell_every_signal() {
         assert_eq!(Signal::SignedLsa { lsa: vec![], signature: vec![] }.variant(), 2);

@@ -4,8 +4,9 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use daemon::fleet::joining::{Registrar, Token};
-use daemon::{Problem, publish, secrets};
+use daemon::{Problem, secrets};
+use operator::fleet::joining::{Registrar, Token};
+use operator::publish;
 use tracing::{info, warn};
 
 use crate::{Exit, Outcome, fleet};

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use daemon::fleet::{self, Options, Written};
+use operator::fleet::{self, Options, Written};
 use wire::Rate;
 
 use crate::{Exit, Outcome};

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use daemon::fleet::joining::{Wishes, join};
+use operator::fleet::joining::{Wishes, join};
 use wire::Secret;
 
 use crate::{Exit, Outcome};

@@ -15,7 +15,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        daemon::fleet::joining::leave(&self.config, self.url)?;
+        operator::fleet::joining::leave(&self.config, self.url)?;
         eprintln!("This relay has left the fleet, and its key is refused from now on. Stop it.");
         Ok(Exit::OK)
     }

@@ -80,7 +80,7 @@ impl Args {
         let reports = console.map(|it| it.ask_all(&[], Client::status)).unwrap_or_default();
         let running = |id| reports.get(&id)?.as_ref().ok()?.price_ms;
         let written = |id| {
-            Some(Config::read(&daemon::fleet::folder(&out, directory, id).join("relay.toml")).ok()?.policy)
+            Some(Config::read(&operator::fleet::folder(&out, directory, id).join("relay.toml")).ok()?.policy)
         };
         let of_site = |&site: &SiteId| {
             let price_ms = self.price_ms.or_else(|| directory.relays_at(site).find_map(running));

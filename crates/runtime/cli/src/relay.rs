@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use daemon::Problem;
-use daemon::fleet::joining::{Wishes, is_unanswered, join, own_address};
+use operator::fleet::joining::{Wishes, is_unanswered, join, own_address};
 
 use crate::{Exit, Outcome};
 
@@ -53,7 +53,7 @@ impl Args {
         if self.check {
             daemon::check(&config)?;
         } else if self.compact {
-            daemon::Config::compact_directory(&config)?;
+            daemon::disk::compact_directory(&config)?;
         } else {
             daemon::run(&config)?;
         }

@@ -6,8 +6,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use daemon::admin::{Client, Console, Report};
-use daemon::publish::{Change, Edition, last_valid};
 use daemon::{CellEpoch, Problem};
+use operator::publish::{Change, Edition, last_valid};
 use tracing::{info, warn};
 use wire::{CellId, Directory, Renewal};
 
@@ -96,7 +96,7 @@ pub fn keep_renewing(path: &Path) -> ! {
         let failure =
             reports.first().and_then(|it| it.clone().err()).filter(|_| reports.iter().all(Result::is_err));
         let seen = Vec::from_iter(reports.into_iter().flatten().flat_map(|it| it.epochs));
-        let (first, epochs) = (daemon::fleet::unrecorded_epochs(&own.file, &seen), in_doubt(seen));
+        let (first, epochs) = (operator::fleet::unrecorded_epochs(&own.file, &seen), in_doubt(seen));
         let first = Some(first).filter(|it| epochs.is_empty() && !it.is_empty() && *it != recorded);
         if let Some(first) = first.filter(|it| record_unattended(path, own, it).is_ok()) {
             recorded = first;
@@ -116,8 +116,8 @@ pub fn keep_renewing(path: &Path) -> ! {
 
 /// Has the directory record these `epochs`, in which cells have begun to serve.
 fn record_unattended(path: &Path, own: &Edition, epochs: &BTreeMap<CellId, u64>) -> Result<(), Problem> {
-    let _lock = daemon::publish::lock(path)?;
-    let (amendment, epochs): (daemon::publish::Amendment, _) = (&|_, _| Ok(()), epochs.clone());
+    let _lock = operator::publish::lock(path)?;
+    let (amendment, epochs): (operator::publish::Amendment, _) = (&|_, _| Ok(()), epochs.clone());
     let change = Change {
         amendment: Some(amendment),
         last_valid_file: Some(own),
@@ -125,7 +125,7 @@ fn record_unattended(path: &Path, own: &Edition, epochs: &BTreeMap<CellId, u64>)
         is_enrolment: true,
         ..Change::default()
     };
-    daemon::fleet::note_published(path, &daemon::publish::publish(path, &change)??.file)
+    operator::fleet::note_published(path, &operator::publish::publish(path, &change)??.file)
 }
 
 /// Publishes a number for each of these `epochs`, unless the `fleet` has them all. A number for an epoch that is over does
@@ -140,15 +140,15 @@ fn renew_unattended(
     if renewed(fleet, epochs, seed) == fleet.renewals {
         return Ok(());
     }
-    let _lock = daemon::publish::lock(path)?;
-    let amendment: daemon::publish::Amendment = &|fleet, listing| {
+    let _lock = operator::publish::lock(path)?;
+    let amendment: operator::publish::Amendment = &|fleet, listing| {
         listing.directory.renewals = renewed(&fleet.listing.directory, epochs, seed);
         Ok(())
     };
     let change = Change { amendment: Some(amendment), last_valid_file: Some(own), ..Change::default() };
-    let confirmed = daemon::publish::publish(path, &change)??;
+    let confirmed = operator::publish::publish(path, &change)??;
     info!(cells = ?epochs.keys(), "renewed what may have lost mail, so new calls are acknowledged again");
-    daemon::fleet::note_published(path, &confirmed.file)
+    operator::fleet::note_published(path, &confirmed.file)
 }
 
 /// The latest of each cell's readings.

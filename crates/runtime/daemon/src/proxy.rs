@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use wire::CellId;
 
 use crate::Problem;
-use crate::config::Proxy;
-use crate::publish::preamble;
 use crate::settings::Settings;
 use crate::spread::disk::mark_file;
+use config::Proxy;
+use config::preamble;
 
 /// What a proxy sees of a cell's losses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub(crate) fn role(settings: &Settings, cell: CellId) -> Role {
     // A revocation is for good, and a draft's removals may never be published.
     let is_published = settings.is_whole && settings.signed.version().serial > 0;
     let removed =
-        if is_published { crate::fleet::removed_relays(top, directory) } else { Default::default() };
+        if is_published { config::record::removed_relays(top, directory) } else { Default::default() };
     let roster = listed.map(|cell| Roster {
         own: tenant(&directory.unique_name(settings.id)),
         proxies: cell.proxies.iter().map(|&it| tenant(&directory.unique_name(it))).collect(),
@@ -67,7 +67,7 @@ pub(crate) fn role(settings: &Settings, cell: CellId) -> Role {
 }
 
 /// How cells know the relay with this [unique name](wire::Directory::unique_name).
-pub(crate) fn tenant(unique_name: &str) -> Tenant {
+pub fn tenant(unique_name: &str) -> Tenant {
     let hash = digest(&SHA256, unique_name.as_bytes());
     Tenant(u64::from_be_bytes(*hash.as_ref().first_chunk().expect("32 bytes")))
 }

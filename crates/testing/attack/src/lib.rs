@@ -1,8 +1,7 @@
-//! Attack tests and fuzz targets, in virtual time.
+//! Attack tests, in virtual time.
 //!
 //! A [`World`] is a few real relays and callers, plus [`Rogue`]s: hosts that follow the trunk protocol but send
-//! arbitrary payloads over it. The relay's attack tests run in such a world. So do the [`TARGETS`], which `tests/fuzz/`
-//! drives with libFuzzer and this crate's tests replay.
+//! arbitrary payloads over it. The relay's attack tests run in such a world. So do the fuzzers' targets.
 
 mod browser;
 mod fleet;
@@ -11,7 +10,6 @@ mod phone;
 mod replicas;
 mod rogue;
 mod sidecar;
-mod targets;
 mod world;
 
 pub use self::sidecar::SidecarHost;
@@ -20,5 +18,4 @@ pub use fleet::*;
 pub use phone::Phone;
 pub use replicas::{Replicas, publisher, replica, signed};
 pub use rogue::Rogue;
-pub use targets::{TARGETS, Target};
 pub use world::{Handle, World};

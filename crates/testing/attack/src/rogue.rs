@@ -14,22 +14,26 @@ pub struct Rogue {
     pub access: Option<Peer>,
     /// Every payload that has come.
     pub heard: Vec<Vec<u8>>,
-    pub(crate) now: Instant,
+    /// The time at which it sends.
+    pub now: Instant,
     pub(crate) epoch: Epoch,
 }
 
 impl Rogue {
-    pub(crate) fn new(now: Instant, endpoint: Endpoint, access: Option<Peer>, incarnation: u32) -> Self {
+    /// One that is in no [`World`](crate::World), so its owner must drive it.
+    pub fn new(now: Instant, endpoint: Endpoint, access: Option<Peer>, incarnation: u32) -> Self {
         Self { endpoint, access, heard: Vec::new(), now, epoch: Epoch { incarnation, moves: 0 } }
     }
 
-    pub(crate) fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+    /// Takes a datagram, and keeps its payloads.
+    pub fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         let mut payloads = Payloads::default();
         self.endpoint.handle_datagram(now, from, datagram, &mut payloads);
         self.heard.extend(payloads.iter().map(|(_, payload)| payload.to_vec()));
     }
 
-    pub(crate) fn advance(&mut self, now: Instant, out: &mut Outbox) {
+    /// Runs its timers.
+    pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
         self.endpoint.advance(now, out);
         while let Some(event) = self.endpoint.poll_event() {
             if let Event::Greeted { id, .. } = event {

@@ -373,7 +373,7 @@ impl World {
     }
 
     /// Notes that a stolen relay has sent on some `sealed` audio for `to` as if it were new.
-    pub(crate) fn note_lie(&mut self, to: Leg, sealed: &[u8]) {
+    pub fn note_lie(&mut self, to: Leg, sealed: &[u8]) {
         for host in self.hosts.values_mut() {
             if let Host::Phone(phone) = host {
                 phone.note_lie(self.now, to, sealed);

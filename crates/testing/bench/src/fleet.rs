@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use daemon::admin::Client;
-use daemon::{Listing, publish, secrets};
+use daemon::{Listing, secrets};
+use operator::publish;
 use tempfile::TempDir;
 use wire::{
     Credential, Directory, IceKey, Identity, Invitation, Issuer, Member, Rate, RelayId, Secret, Site, SiteId,

@@ -9,9 +9,10 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use daemon::{Listing, publish, secrets};
+use daemon::{Listing, secrets};
 use nix::time::ClockId;
 use nix::unistd::Pid;
+use operator::publish;
 use serde_json::json;
 use ureq::RequestBuilder;
 use ureq::typestate::WithBody;

@@ -279,7 +279,7 @@ fn remove_a_host_and_drop_the_record() -> (Deployment, String) {
     fleet.run("fleet hosts");
     let text: String = file(&fleet).split_inclusive('\n').filter(|it| !it.starts_with("# ")).collect();
     fs::write(fleet.shared("directory.toml"), text).unwrap();
-    let signed = daemon::publish::sign(&fleet.shared("directory.toml"), Some(9)).unwrap();
+    let signed = operator::publish::sign(&fleet.shared("directory.toml"), Some(9)).unwrap();
     fleet.admin("london/0").publish(&signed.file()).unwrap().unwrap();
     eventually("it is in force", || fleet.names().iter().all(|it| in_force(&fleet, it) == signed.file()));
     (fleet, line)

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
-use daemon::publish;
+use operator::publish;
 use wire::{Cell, CellId, Claims, Floating, IceKey, Identity, Invitation, Issuer, Member, Rate, VideoRate};
 
 use crate::conversation::Conversation;

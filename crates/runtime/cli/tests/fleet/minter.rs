@@ -285,7 +285,7 @@ fn closed_fleet() -> Deployment {
     let fleet = Deployment::plan(&["london", "paris"], ipv4, "");
     let file = fleet.shared("directory.toml");
     daemon::Listing { admin: Default::default(), ..fleet.listing() }.write(&file).unwrap();
-    daemon::publish::sign(&file, None).unwrap();
+    operator::publish::sign(&file, None).unwrap();
     fleet
 }
 
@@ -332,7 +332,7 @@ fn a_newcomer_gets_a_call_with_each_member_until_the_room_is_full() {
 #[test]
 fn a_thiefs_directory_is_dropped_with_the_key_that_signed_it() {
     let fleet = closed_fleet();
-    let sign = |serial| daemon::publish::sign(&fleet.shared("directory.toml"), Some(serial)).unwrap();
+    let sign = |serial| operator::publish::sign(&fleet.shared("directory.toml"), Some(serial)).unwrap();
     sign(1_000_000);
     let minter = Minter::start(&fleet, "");
     let readiness = || minter.ask("get", "/readyz", "");

@@ -277,7 +277,7 @@ fn a_former_host_casts_no_vote_for_the_relay_that_has_its_number() {
     *rome = wire::Member { generation: 1, ..wire::Member::new(address, &keys, rome.rate) };
     listing.admin.insert(id, format!("http://{}:9400", address.ip()));
     listing.write(&fleet.shared("directory.toml")).unwrap();
-    let next = daemon::publish::sign(&fleet.shared("directory.toml"), None).unwrap().file();
+    let next = operator::publish::sign(&fleet.shared("directory.toml"), None).unwrap().file();
     fleet.admin("london/0").publish(&next).unwrap().unwrap();
     eventually("it is in force", || in_force(&fleet, "paris/0") == next);
     fleet.stop("paris/0", SIGKILL);

@@ -267,7 +267,7 @@ fn a_denial_under_a_serial_that_was_used_twice_outlasts_an_overruling() {
     let mut fleet = start(&["london", "paris", "rome"]);
     copy_the_folder(&fleet, "other");
     // As if the relays' disks had gone back from this one.
-    daemon::publish::sign(&fleet.shared("directory.toml"), Some(7)).unwrap();
+    operator::publish::sign(&fleet.shared("directory.toml"), Some(7)).unwrap();
     fleet.stop("rome/0", SIGKILL);
     fleet.run("deny --user mallory --directory other/directory.toml");
     fleet.stop("london/0", SIGKILL);
@@ -286,7 +286,7 @@ fn a_merge_shuts_out_a_removed_relay_though_it_is_a_cells_only_proxy() {
     let mut fleet = start(&["oslo", "london", "paris"]);
     let (mut listing, id) = (fleet.listing(), fleet.listing().relay("oslo/0").unwrap());
     copy_the_folder(&fleet, "other");
-    daemon::publish::sign(&fleet.shared("../other/directory.toml"), Some(50)).unwrap();
+    operator::publish::sign(&fleet.shared("../other/directory.toml"), Some(50)).unwrap();
     listing.directory.retiring.insert(wire::CellId(0));
     fleet.publish(&listing);
     (listing.directory.cells, listing.directory.retiring, listing.directory.one_file) = Default::default();

@@ -214,7 +214,7 @@ fn more_hosts_can_wait_to_join_than_an_admin_port_takes() {
     const HOSTS: usize = 140;
     let fleet = Deployment::plan(&["london"], ipv4, "");
     let (registrar, lock) =
-        (Registrar::with(&fleet, ""), daemon::publish::lock(&fleet.shared("directory.toml")));
+        (Registrar::with(&fleet, ""), operator::publish::lock(&fleet.shared("directory.toml")));
     let join = |number| {
         let mut command = fleet.command(&format!("{} --out host-{number} {} paris", registrar.1, ipv4()));
         command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()

@@ -177,7 +177,7 @@ fn a_relay_whose_directory_names_no_neighbour_that_is_left_asks_its_seeds() {
     let member = listing.directory.sites.get_mut(&paris).unwrap().relays.get_mut(&0).unwrap();
     (member.exchange_key, member.signing_key) = (identity.exchange_key(), identity.signing_key());
     listing.write(&fleet.shared("directory.toml")).unwrap();
-    let next = daemon::publish::sign(&fleet.shared("directory.toml"), None).unwrap();
+    let next = operator::publish::sign(&fleet.shared("directory.toml"), None).unwrap();
     fs::write(fleet.file("paris/0", "directory.toml"), next.file()).unwrap();
     fleet.configure("paris/0", |config| config.key_file = key);
 

@@ -111,7 +111,7 @@ fn the_directory_shows_a_cell_that_is_founded_again_from_its_first_files() {
         }
         let has_epoch = |relay| fetch("GET", &format!("{}/v1/directory", fleet.url(relay))).contains("epoch");
         eventually("its epoch is published", || ["london/0", "london/1"].into_iter().all(has_epoch));
-        drop((daemon::publish::lock(&fleet.shared("directory.toml")), registrar));
+        drop((operator::publish::lock(&fleet.shared("directory.toml")), registrar));
         assert_eq!(ring(&fleet), (0, true));
 
         for name in fleet.names() {
@@ -199,7 +199,7 @@ fn the_registrar_renews_a_cell_while_the_operators_file_has_a_typo() {
     let _registrar = Registrar::with(&fleet, "");
     eventually("a renewal", || urls.iter().all(|it| fetch("GET", it) != first));
     // The registrar holds this until it has finished.
-    drop(daemon::publish::lock(&path).unwrap());
+    drop(operator::publish::lock(&path).unwrap());
     assert_eq!(file(&fleet), mistaken);
     std::fs::write(path, fetch("GET", &urls[0])).unwrap();
     assert!(ring(&fleet).1, "a new call is acknowledged");

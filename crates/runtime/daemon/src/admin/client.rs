@@ -157,12 +157,12 @@ impl Client {
     }
 
     /// The file of the newest directory that the relay has, even if that is not in force.
-    pub(crate) fn newest_directory(&self) -> Result<String, Problem> {
+    pub fn newest_directory(&self) -> Result<String, Problem> {
         self.file("/v1/directory/newest")
     }
 
     /// That of a directory which was overruled without being seen. It is empty if the relay has kept none.
-    pub(crate) fn overruled_directory(&self) -> Result<String, Problem> {
+    pub fn overruled_directory(&self) -> Result<String, Problem> {
         self.file("/v1/directory/overruled")
     }
 
@@ -184,7 +184,7 @@ impl Client {
     }
 
     /// The same, unless the relay has forgotten that it promised this version.
-    pub(crate) fn publish_as_promised(&self, file: &str) -> Result<Result<(), Problem>, Problem> {
+    pub fn publish_as_promised(&self, file: &str) -> Result<Result<(), Problem>, Problem> {
         self.put_directory(file, &format!("?{}", publication::PROMISED))
     }
 

@@ -15,8 +15,8 @@ use wire::{RelayId, Secret, SiteId};
 
 use super::{Client, token_of};
 use crate::document::Document;
-use crate::publish::{self, Edition};
 use crate::{Listing, Problem, secrets};
+use config::Edition;
 
 /// Most concurrent requests. At 300 ms each, 8,400 relays take 20 s.
 const AT_ONCE: usize = 128;
@@ -128,7 +128,7 @@ impl Console {
 
     /// The same, if that file is the operator's `own`.
     pub fn catch_up_from(&mut self, path: &Path, own: &Edition) -> Result<bool, Problem> {
-        let key = publish::public_key(path);
+        let key = config::public_key(path);
         let mut urls = Vec::from_iter(&self.listing.admin);
         urls.sort_by_key(|(relay, _)| relay.index);
         let clients = urls
@@ -248,7 +248,7 @@ fn secret_file(directory: &Path, token_file: Option<&Path>) -> Option<PathBuf> {
 /// have put a tunnel in its place, which is good while the relay keeps its address.
 fn moved(path: &Path, own: &Edition, newer: &Edition) -> BTreeSet<RelayId> {
     let (old, new) = (&own.listing, &newer.listing);
-    let is_edited = Signed::open(&own.file, publish::public_key(path).as_slice()).is_err();
+    let is_edited = Signed::open(&own.file, config::public_key(path).as_slice()).is_err();
     let has_moved = |id: RelayId| {
         let known = old.counterpart(&new.directory, id)?;
         let url = old.admin.get(&known).filter(|&url| new.admin.get(&id) != Some(url))?;

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Report;
 use crate::Settings;
-use crate::publish::preamble::short_hash;
-use crate::publish::rotation::PUBLISHERS;
+use config::preamble::PUBLISHERS;
+use config::preamble::short_hash;
 
 /// Those of the secrets that a relay has in force, by the name of their file in the operator's folder.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,7 +46,8 @@ pub(crate) fn for_a_vote(settings: &Settings) -> directory::Fingerprints {
     Fingerprints::of(settings).0.into_iter().chain(token).chain([publishers]).collect()
 }
 
-pub(crate) fn fingerprint(secret: &str) -> String {
+/// What a relay shows of a `secret`, so that it can be compared with others'.
+pub fn fingerprint(secret: &str) -> String {
     short_hash(&format!("meshline fingerprint {secret}"))
 }
 

@@ -15,6 +15,7 @@ mod voting;
 
 pub use client::Client;
 pub use console::{Console, in_parallel};
+pub use fingerprints::fingerprint;
 pub use guard::{is_loopback, token_of};
 pub use listener::{serve, serve_at_most, serve_each, serve_privately};
 pub use metrics::Page as MetricsPage;

@@ -100,9 +100,6 @@ mod tests {
     /// Operators keep copies, and some clients take only the very same bytes.
     #[test]
     fn a_tokens_certificate_never_changes() {
-        assert_eq!(
-            crate::publish::preamble::short_hash(&certificate_of(&Secret([7; 32]))),
-            "eab8d22d944a5be8"
-        );
+        assert_eq!(config::preamble::short_hash(&certificate_of(&Secret([7; 32]))), "eab8d22d944a5be8");
     }
 }

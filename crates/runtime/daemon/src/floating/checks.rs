@@ -9,7 +9,7 @@ use super::link::Link;
 use crate::{Problem, Settings};
 
 /// The remedy for a relay that lacks its capabilities.
-pub(crate) const RIGHTS: &str =
+pub const RIGHTS: &str =
     "give it CAP_NET_ADMIN and CAP_NET_RAW, and restart it: see docs/operate/floating-addresses.md";
 
 /// The host's address in each family.

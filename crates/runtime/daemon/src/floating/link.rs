@@ -8,7 +8,7 @@ use std::sync::Arc;
 use floating::Transmit;
 use net::{Heard, Macs, Segment};
 
-use super::config::Emulated;
+use config::Emulated;
 
 pub(super) enum Link {
     Segment(Arc<Segment>),

@@ -9,7 +9,6 @@
 //! None of it runs until a directory gives the relay a floating address.
 
 mod checks;
-mod config;
 mod conflicts;
 mod driver;
 mod feed;
@@ -29,8 +28,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
 use wire::Floating;
 
-pub(crate) use self::checks::RIGHTS;
-pub use self::config::{Emulated, FloatingConfig};
+pub use self::checks::RIGHTS;
 use self::driver::{Driver, Remote, Surroundings};
 pub(crate) use self::feed::{Feed, News};
 use self::hook::Hook;
@@ -39,6 +37,7 @@ use self::upkeep::Wanted;
 use crate::clock::next_period;
 use crate::node::Node;
 use crate::{Problem, Settings, secrets};
+pub use config::{Emulated, FloatingConfig};
 
 /// How often the driver is told whether the relay can take clients.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);

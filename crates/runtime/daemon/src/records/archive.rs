@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, ErrorKind};
-use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -36,22 +35,6 @@ pub(crate) const SEARCH_LIMIT: Duration = Duration::from_secs(30);
 
 /// A search waits this long at most for the latest lines to be written.
 const FLUSH_LIMIT: Duration = Duration::from_secs(5);
-
-/// Where call records are kept, and how many.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct RecordsConfig {
-    /// The folder. By default it is `records`, beside the directory.
-    pub folder: Option<PathBuf>,
-    /// The most that its files may hold. With 0, none are written.
-    pub keep_mib: u32,
-}
-
-impl Default for RecordsConfig {
-    fn default() -> Self {
-        Self { folder: None, keep_mib: 1_024 }
-    }
-}
 
 /// One relay's answer to a [`Query`].
 #[derive(Debug, Serialize, Deserialize)]

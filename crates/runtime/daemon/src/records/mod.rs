@@ -22,7 +22,9 @@ use relay::{AdmissionRecord, Blame, Line, RefusalRecord, Stretch};
 use serde::Serialize;
 
 use self::archive::Archive;
-pub use self::archive::{Found, RecordsConfig};
+pub use config::RecordsConfig;
+
+pub use self::archive::Found;
 pub(crate) use self::archive::{SEARCH_LIMIT, search};
 pub(crate) use self::halves::log_halves;
 pub(crate) use self::histograms::Histograms;

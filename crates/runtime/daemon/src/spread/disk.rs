@@ -12,11 +12,11 @@ use directory::{Ballot, Head, Signed, Version};
 use wire::{CellId, PublicKey};
 
 use super::Published;
-use crate::config::DIRECTORY_FILE;
 use crate::document::{self, Document};
-use crate::publish::{eras, preamble};
 use crate::reload::{Stamp, stamp};
 use crate::{Config, Problem};
+use config::DIRECTORY_FILE;
+use config::{eras, preamble};
 
 /// What `meshline join` leaves beside the configuration if the fleet has yet to confirm the directory that lists the host.
 pub const PROVISIONAL_FILE: &str = "provisional.toml";
@@ -134,17 +134,15 @@ pub fn write(config: &Config, next: &Published, known: Known) -> Result<Known, P
     Ok(Known { stamps: [known.stamps[0], stamp(&file)], ..known })
 }
 
-impl Config {
-    /// Does for the stopped relay whose file is at `path` what it does as it stops, unless it is killed: joins its directory's two files.
-    pub fn compact_directory(path: &Path) -> Result<(), Problem> {
-        let config = Self::read(path)?.anchored(path);
-        // A relay that runs could store a later patch meanwhile. None can start while this has its port.
-        match UdpSocket::bind(config.listen) {
-            Err(error) if error.kind() == ErrorKind::AddrInUse => {
-                Err(Problem::new(format!("a relay is running at {}", config.listen), "stop it first"))
-            }
-            _port => check(&config).and_then(|()| compact(&config)),
+/// Does for the stopped relay whose file is at `path` what it does as it stops, unless it is killed: joins its directory's two files.
+pub fn compact_directory(path: &Path) -> Result<(), Problem> {
+    let config = Config::read(path)?.anchored(path);
+    // A relay that runs could store a later patch meanwhile. None can start while this has its port.
+    match UdpSocket::bind(config.listen) {
+        Err(error) if error.kind() == ErrorKind::AddrInUse => {
+            Err(Problem::new(format!("a relay is running at {}", config.listen), "stop it first"))
         }
+        _port => check(&config).and_then(|()| compact(&config)),
     }
 }
 

@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 use axum::body::Bytes;
 use directory::{Head, Signed, Voters};
 
-use crate::publish::preamble;
 use crate::{Listing, Problem, listing};
+use config::preamble;
 
 /// A signed directory that has been found valid.
 #[derive(Debug)]

@@ -16,7 +16,7 @@ use crate::admin::Client;
 use crate::clock::next_period;
 use crate::node::Node;
 use crate::problem::off_thread;
-use crate::publish::{eras, preamble};
+use config::{eras, preamble};
 
 /// How often it looks for neighbours that are waiting.
 const LOOK_EVERY: Duration = Duration::from_secs(1);

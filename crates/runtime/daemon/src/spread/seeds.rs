@@ -17,11 +17,11 @@ use wire::RelayId;
 use super::{disk, rescue};
 use crate::admin::{self, Client};
 use crate::clock::next_period;
-use crate::config::DIRECTORY_FILE;
 use crate::document::Document;
 use crate::node::Node;
 use crate::problem::off_thread;
 use crate::{Config, Listing, secrets};
+use config::DIRECTORY_FILE;
 
 /// How long a seed has to send the whole directory.
 const TIMEOUT: Duration = Duration::from_secs(5);

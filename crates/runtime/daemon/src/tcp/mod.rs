@@ -2,7 +2,6 @@
 //!
 //! - `acceptor` accepts connections, does their TLS handshakes, and tells their protocols apart
 //! - `arrival` dates what is read from a connection
-//! - `config` is the `[tcp]` table
 //! - `proxy_protocol` reads the client's address from a proxy
 //! - `rate_limit` bounds how often one address may connect
 //! - `socket` bounds what the kernel holds unsent
@@ -11,7 +10,6 @@
 
 mod acceptor;
 mod arrival;
-mod config;
 mod proxy_protocol;
 mod rate_limit;
 mod socket;
@@ -26,10 +24,10 @@ use tokio::net::{TcpListener, TcpStream};
 
 pub(crate) use self::acceptor::{Accepted, Acceptor, Protocol, Service, Stream, Tls, listen};
 pub(crate) use self::arrival::Arrival;
-pub use self::config::{Certificate, TcpConfig, self_signed};
 pub(crate) use self::socket::Expiry;
 pub(crate) use self::tasks::BoundedTasks;
 use crate::Problem;
+pub use config::{Certificate, TcpConfig, self_signed};
 
 /// The pause after a failed accept, which means that descriptors have run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);

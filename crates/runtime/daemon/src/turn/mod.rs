@@ -7,7 +7,6 @@
 //! - `streams` reads and writes TCP and TLS connections, once an acceptor has done their handshakes
 
 mod allocates;
-mod config;
 mod floating;
 mod queues;
 mod sockets;
@@ -25,7 +24,6 @@ use tokio::sync::{mpsc, oneshot, watch};
 use turn::{Commons, Counters, Population, Server};
 use wire::Instant;
 
-pub use self::config::{Keys, TurnConfig};
 pub(crate) use self::floating::check_floating;
 use self::floating::{AllCommons, FloatingServers};
 use self::queues::OtherLanes;
@@ -35,6 +33,7 @@ use crate::clock::Clock;
 use crate::lanes::{LaneHandle, Lanes};
 use crate::tcp::{Service, Tls};
 use crate::{Problem, Settings, secrets};
+pub use config::{TurnConfig, TurnKeys as Keys};
 
 /// Length of a worker's order queue. Most orders are messages from connections, which stop reading when it is full.
 const WAITING_ORDERS: usize = 1_024;

@@ -9,10 +9,11 @@ use std::{fs, io};
 
 use anyhow::{Context, Result};
 use daemon::admin::token_of;
-use daemon::{Config, Listing, Proxy, TcpConfig, publish, secrets};
+use daemon::{Config, Listing, Proxy, TcpConfig, secrets};
 use emulation::{Fleet, StoreNode};
 use mailbox::store::{self, Listen, Node};
 use mailbox::{Backend, FileStore};
+use operator::publish;
 use scenario::Scenario;
 use wire::{CellId, Directory, Identity, RelayId, Secret, SiteId};
 

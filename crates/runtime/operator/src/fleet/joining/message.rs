@@ -1,0 +1,135 @@
+//! The two messages of a join: JSON, sealed with AES-256-GCM under a key that is derived from the token.
+//!
+//! The answer holds the fleet's secrets, so its key also depends on an ephemeral X25519 exchange (RFC 7748). A token
+//! that leaks later does not open a recording of it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
+use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use wire::{PublicKey, Secret};
+
+/// What a host asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Application {
+    /// Where others will reach it.
+    pub address: SocketAddr,
+    /// The rest of its line in the list of hosts: its site, and then any options.
+    pub words: Vec<String>,
+    /// Its keys for handshakes and for link state.
+    pub keys: [PublicKey; 2],
+    /// Its folder for the files that the relay writes.
+    pub state: Option<PathBuf>,
+    /// Whether it may take the place of a relay that is listed at that address with other keys.
+    pub replaces: bool,
+    /// Whether its own files show that a published directory has listed those keys.
+    #[serde(default)]
+    pub was_published: bool,
+    /// Whether it is to leave when it stops, or has been silent for long.
+    #[serde(default)]
+    pub is_ephemeral: bool,
+    /// What the registrar has just given it, to show that this request is no recording.
+    #[serde(default)]
+    pub challenge: Vec<u8>,
+    /// The public half of its ephemeral key.
+    pub ephemeral: PublicKey,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Answer {
+    /// The relay's name, and the files of its folder by name.
+    Admitted {
+        name: String,
+        files: BTreeMap<String, String>,
+        is_published: bool,
+    },
+    Refused {
+        what: String,
+        remedy: String,
+    },
+}
+
+/// A key for one join.
+pub(super) struct Ephemeral(PrivateKey);
+
+impl Ephemeral {
+    pub fn new() -> Self {
+        Self(PrivateKey::generate(&X25519).expect("the operating system has randomness"))
+    }
+
+    pub fn public(&self) -> PublicKey {
+        let public = self.0.compute_public_key().expect("the key is valid");
+        PublicKey(public.as_ref().try_into().expect("it has 32 bytes"))
+    }
+
+    /// What the answer is sealed with, unless `theirs` is no valid key.
+    pub fn mix(&self, token: &Secret, theirs: PublicKey) -> Option<Secret> {
+        agree(&self.0, UnparsedPublicKey::new(&X25519, theirs.0), (), |shared| Ok(token.derive(shared))).ok()
+    }
+
+    /// Opens an answer, which begins with the registrar's ephemeral key.
+    pub fn open(&self, token: &Secret, request: &[u8], answer: &[u8]) -> Option<Answer> {
+        let (theirs, sealed) = answer.split_first_chunk()?;
+        open(&self.mix(token, PublicKey(*theirs))?, request, sealed)
+    }
+}
+
+/// Seals `message` under a fresh nonce, which leads the result. An answer is sealed `in_reply_to` its request, so that
+/// it can be taken for no other, nor for a request.
+pub fn seal(token: &Secret, in_reply_to: &[u8], mut message: Vec<u8>) -> Vec<u8> {
+    let nonce = key(token).seal_in_place_append_tag(Aad::from(in_reply_to), &mut message);
+    [&nonce.expect("the operating system has randomness").as_ref()[..], &message].concat()
+}
+
+/// The inverse of [`seal`], for a message in JSON.
+pub(super) fn open<T: DeserializeOwned>(token: &Secret, in_reply_to: &[u8], sealed: &[u8]) -> Option<T> {
+    let (nonce, rest) = sealed.split_first_chunk::<NONCE_LEN>()?;
+    let mut rest = rest.to_vec();
+    let message = key(token).open_in_place(Nonce::from(nonce), Aad::from(in_reply_to), &mut rest).ok()?;
+    serde_json::from_slice(message).ok()
+}
+
+fn key(token: &Secret) -> RandomizedNonceKey {
+    RandomizedNonceKey::new(&AES_256_GCM, &token.derive(b"meshline join").0).expect("the key has 32 bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fleet::joining::Registrar;
+
+    #[test]
+    fn the_token_alone_opens_no_recorded_answer() {
+        let (folder, token, own) = (tempfile::tempdir().unwrap(), Secret([5; 32]), Ephemeral::new());
+        let (list, out, options) =
+            (folder.path().join("hosts"), folder.path().join("fleet"), Default::default());
+        let registrar = Registrar {
+            list,
+            out,
+            options,
+            token: super::super::Token::Fixed(token),
+            publish: |_, _| Ok(None),
+            log: |_| {},
+        };
+        let application = Application {
+            address: ([192, 0, 2, 1], 7_400).into(),
+            words: vec!["london".into()],
+            keys: [own.public(); 2],
+            state: None,
+            replaces: false,
+            is_ephemeral: false,
+            was_published: false,
+            challenge: Vec::new(),
+            ephemeral: own.public(),
+        };
+        let request = seal(&token, &[], serde_json::to_vec(&application).unwrap());
+        let answer = registrar.answer(&request).unwrap();
+        assert!((0..64).all(|start| open::<Answer>(&token, &request, &answer[start..]).is_none()));
+        assert!(Ephemeral::new().open(&token, &request, &answer).is_none());
+        assert!(matches!(own.open(&token, &request, &answer), Some(Answer::Admitted { .. })));
+    }
+}

@@ -1,0 +1,105 @@
+//! Asks a fleet's relays for their votes, over HTTP.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use directory::{Ballot, Version, Votes};
+use wire::RelayId;
+
+use crate::Problem;
+use crate::admin::{Client, in_parallel};
+
+/// Relays whose answers take about as long, by this measure, count as equally near.
+const DISTANCE_STEP: Duration = Duration::from_millis(100);
+
+/// Where the relays can be asked.
+#[derive(Clone)]
+pub(super) struct Urls {
+    /// Those that a directory lists. Each speaks only for itself, since it may be stolen.
+    pub listed: BTreeMap<RelayId, String>,
+    /// Those that the operator named. One that is not listed, such as a tunnel, also asks its neighbours.
+    pub named: Vec<String>,
+}
+
+/// The answers to one ballot.
+#[derive(Default)]
+pub(super) struct Answers {
+    pub votes: Votes,
+    /// The URL by which each came.
+    pub urls: BTreeMap<RelayId, String>,
+    /// How far away each is, by the time that it took. A large directory takes seconds to cross an ocean.
+    pub distances: BTreeMap<RelayId, u128>,
+    /// Why one of the others did not.
+    pub problem: Option<Problem>,
+}
+
+/// Asks the relays which directory they have in force. That takes no token.
+pub struct Poll {
+    pub(super) urls: Urls,
+    pub(super) ballot: Ballot,
+    pub(super) timeout: Duration,
+}
+
+impl Poll {
+    /// The answers of those that answer now.
+    pub fn in_force(&self) -> BTreeMap<RelayId, Version> {
+        self.urls
+            .ask(&self.ballot, self.timeout)
+            .votes
+            .iter()
+            .map(|vote| (vote.relay, vote.in_force))
+            .collect()
+    }
+}
+
+impl Urls {
+    pub fn ask(&self, ballot: &Ballot, timeout: Duration) -> Answers {
+        let unlisted = self.named.iter().filter(|&url| !self.listed.values().any(|it| it == url));
+        let listed = self.listed.iter().map(|(&relay, url)| (Some(relay), url));
+        let mut answers =
+            in_parallel(unlisted.map(|url| (None, url)).chain(listed).collect(), |(relay, url)| {
+                let timeout = timeout + if relay.is_none() { daemon::GATHERING } else { Duration::ZERO };
+                let began = Instant::now();
+                let answer = Client::new(url, None).with_timeout(timeout).vote(ballot, relay.is_none());
+                (relay, url, answer, began.elapsed().as_millis() / DISTANCE_STEP.as_millis())
+            });
+        // What a relay says itself comes last, and so replaces what was passed on.
+        answers.sort_by_key(|&(relay, ..)| relay);
+        let mut all = Answers::default();
+        for (relay, url, answer, distance) in answers {
+            match answer {
+                Ok(votes) => {
+                    for vote in votes.into_iter().filter(|vote| relay.is_none_or(|it| it == vote.relay)) {
+                        all.urls.insert(vote.relay, url.clone());
+                        all.distances.insert(vote.relay, distance);
+                        all.votes.insert(vote);
+                    }
+                }
+                Err(problem) => drop(all.problem.get_or_insert(problem)),
+            }
+        }
+        all
+    }
+
+    /// Those of these `relays`, and those that the operator named.
+    pub fn only(&self, relays: &BTreeSet<RelayId>) -> Self {
+        let listed = self.listed.iter().filter(|(id, url)| relays.contains(id) || self.named.contains(url));
+        Self { listed: listed.map(|(&id, url)| (id, url.clone())).collect(), named: self.named.clone() }
+    }
+}
+
+impl Answers {
+    /// Drops that of `relay`.
+    pub fn remove(&mut self, relay: RelayId) {
+        self.votes = self.votes.iter().filter(|vote| vote.relay != relay).cloned().collect();
+        self.urls.remove(&relay);
+    }
+
+    /// Adds `more`.
+    pub fn extend(&mut self, more: Self) {
+        more.votes.iter().for_each(|vote| self.votes.insert(vote.clone()));
+        self.urls.extend(more.urls);
+        self.distances.extend(more.distances);
+        self.problem = self.problem.take().or(more.problem);
+    }
+}
