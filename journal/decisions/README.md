@@ -156,6 +156,7 @@
 - [Spreading the directory](operations/spreading-the-directory.md)
 - [The switches that are off by default](operations/switches-that-are-off.md)
 - [Denials and drains are a list at the top of the directory](operations/the-list-at-the-top-of-the-directory.md)
+- [Three crates for the daemon](operations/three-crates-for-the-daemon.md)
 - [Upgrade only from 0.2.0](operations/upgrade-only-from-0-2-0.md)
 - [Whatever renews a lease names the directory](operations/what-renews-a-lease-names-the-directory.md)
 

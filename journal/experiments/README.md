@@ -49,6 +49,7 @@
 - [Two runs of the benchmark](two-runs-of-the-benchmark.md)
 - [Void tokens, marks and stores, tried from outside](void-tokens-and-stores-tried-from-outside.md)
 - [What breaks the first promise in the sweeps](what-breaks-the-first-promise-in-the-sweeps.md)
+- [What each new constant and flag buys](what-each-new-constant-and-flag-buys.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [What the check from outside found](what-the-outside-check-found.md)
 - [What only the full size showed](what-the-planet-found.md)
