@@ -1,6 +1,6 @@
 # A step of the edges' clocks goes into a call's recorded length
 
-Status: mended, but for a party that is admitted again or loses its site
+Status: mended. For a party that is admitted again or loses its site no fix is possible, and the record says so
 
 **Found by** a tester, on real processes. `cc437d93` has it too.
 
@@ -14,6 +14,7 @@ Status: mended, but for a party that is admitted again or loses its site
 No relay knows another site's date. So the merge adds up the stretches on both sides of a planned move to another site, and otherwise takes the other party's leg, if both ended by a hang-up.
 Carrying the elapsed time itself in the ticket would not do: a ticket can be 30 s old, and only its writer's clock can say how old.
 
-**What is left.** Two edges' dates still count if a party is admitted again without a ticket, or if it loses its site and the other leg can't stand in.
+**What is left.** Two edges' dates still count if a party is admitted again without a ticket, or if it loses its site and the other leg can't stand in. No one clock saw both ends of that time, and a wrong date leaves the same lines as a longer absence.
+Such a record used to state its length like any other. It now has `is_length_by_dates`, and `trace` and the dashboard say that in words.
 
-**Tests.** `a_step_of_the_edges_clocks_is_no_part_of_a_calls_length` and `a_move_to_an_edge_whose_clock_is_wrong_is_no_part_of_a_calls_length` (relay stories). The case is `time/record_length.py`.
+**Tests.** `a_length_that_goes_by_two_relays_dates_is_marked`, `a_step_of_the_edges_clocks_is_no_part_of_a_calls_length` and `a_move_to_an_edge_whose_clock_is_wrong_is_no_part_of_a_calls_length` (relay stories). The case is `time/record_length.py`.

@@ -26,9 +26,29 @@ That also guards against an honest browser that takes a leap in sequence numbers
 A page lost 8.3% on its downlink, and was reloaded once. The record blamed the *other* party, for a gap of 426 ms at that party's edge. There were two causes:
 
 - One gap anywhere hid any loss on the downlink. Now the part that added the most harm is blamed, as for the library. So a liar can draw the blame to itself, which the library always could.
-- The gap was the reload's. The other browser numbers its packets and sends none while it makes a new DTLS handshake, which looks just like an outage of its uplink. That was so before, too. A second load in the reports now explains such a gap.
+- The gap was the reload's. The other browser numbers its packets and sends none while it makes a new DTLS handshake, which looks just like an outage of its uplink. That was so before, too. A second load in the reports then explained such a gap.
 
-A reload of a party that sends no reports is still blamed on the other.
+## A reload with no report
+
+That left the other party blamed whenever the page sent no reports, as the package of `6a4c57e6` does not. It was a guess in two more ways. A real outage of the sender passed for a reload that had cost it nothing.
+And in a long call the sender's ordinary loss was more than one reload explains, so it was blamed again.
+
+| option | why or why not |
+|---|---|
+| `unknown` for every gap before the edge, unless the receiver reports | No stock client's uplink could be blamed for an outage again |
+| Count the receiver's ufrags | They also change at each ICE restart, which an outage of the sender brings on |
+| Let the meters skip a handshake | The call would be usable, though its user heard the gap |
+| **The sender's edge keeps apart the loss and the gap that span a DTLS handshake of that sender** | It sees that in any client, and a handshake's first byte is not encrypted |
+
+The totals still include them. The line adds `besides_handshakes`, which is what the sender's uplink did at all other times.
+
+| the harm before the sender's edge | the receiver's reports | blame |
+|---|---|---|
+| is unusable even without the handshakes | any | the sender's last mile |
+| is only around handshakes | show a second load | the receiver |
+| the same | do not | `unknown`, with `"handshake"` among what was `not_measured` |
+
+A handshake alone does not blame the receiver, since a sender could then blame anyone. An edge of `6a4c57e6` writes no such field, so its lines still blame the sender.
 
 ## Trials
 

@@ -55,6 +55,30 @@ test("a record's loss is within a point of the browser's own, through a reload, 
   assert.deepEqual([ada.blame, ada.not_measured], [{ "last-mile": "a" }, undefined]);
 });
 
+for (const reports of [true, false]) {
+  test(`the gap of a reload is not blamed on the other party, if the page sends ${reports ? "reports" : "none"}`, async (context) => {
+    const [lab, browser] = await Promise.all([Lab.start(context), Browser.start(context)]);
+    const [a, b] = await Promise.all((await lab.call("london", "new-york")).map((it) => browser.party(it)));
+    // The package of `6a4c57e6` asks for a status with no report.
+    const withhold = () => {
+      const { send } = WebSocket.prototype;
+      WebSocket.prototype.send = function (text) {
+        send.call(this, text.startsWith('{"type":"status"') ? JSON.stringify({ ...JSON.parse(text), report: undefined }) : text);
+      };
+    };
+    if (!reports) await Promise.all([a.page.evaluate(withhold), a.page.evaluateOnNewDocument(withhold)]);
+    await Promise.all([a.join(), b.join()]);
+    await a.hears();
+    await sleep(5000);
+    await a.reload();
+    await a.hears();
+    await sleep(5000);
+    const [ada] = (await finish(context, lab, a)).parties;
+    assert(ada.at_far_edge.audio.lost > 5 && Boolean(ada.reported) === reports, JSON.stringify(ada));
+    assert(reports ? ada.blame["last-mile"] === "a" : ada.blame === "unknown" || ada.blame["last-mile"] === "a", JSON.stringify(ada));
+  });
+}
+
 /** The next seconds of a party's audio: its rate in kbit/s, and the percentage that was concealed. */
 async function listen(party, seconds) {
   const read = () =>

@@ -360,6 +360,7 @@ impl CallLeg {
             deadline: self.pass.deadline,
             round_trips: recorder.round_trips.totals(),
             carried,
+            besides_handshakes: self.uplink(cx.flows).and_then(|it| it.meter.besides_handshakes()),
             reports: recorder.reports.clone(),
             at_party: recorder.at_party.map(|it| wire::reception::Reception { final_silence_ms: 0, ..it }),
             ..Stretch::of_history(self.pass.leg, self.epoch, &recorder.history, end, directory)

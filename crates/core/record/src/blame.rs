@@ -70,8 +70,18 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     let [least, blame, most] = estimates.map(|it| blame_of((&receiver, sender), at_far_edge, it, at_party));
     let at_edge = estimates[1];
     let (downlink, reported, is_covered) = weigh_downlink(&receiver, at_edge);
-    let blame = match (if least.is_some() == most.is_some() { blame } else { Some(Blame::Unknown) }, downlink)
-    {
+    let blame = if least.is_some() == most.is_some() { blame } else { Some(Blame::Unknown) };
+
+    // A browser sends nothing while it makes a new handshake, which it does when the other page is reloaded. That page is
+    // blamed only if it says so too, since any sender can send a handshake.
+    let is_senders = blame == Some(Blame::LastMile(last.party.other()));
+    let is_handshakes = is_senders && sender.is_some_and(|it| it.is_harmed_only_by_handshakes);
+    let blame = match is_handshakes {
+        true if receiver.reports.has_reloaded() => Some(Blame::LastMile(last.party)),
+        true => Some(Blame::Unknown),
+        false => blame,
+    };
+    let blame = match (blame, downlink) {
         // A failed edge misses echoes too, so as with the library its party's last mile is not blamed.
         (None | Some(Blame::Unknown), Downlink::Unusable) if receiver.has_lost_edge => Some(Blame::Overlay),
         (None | Some(Blame::Unknown), Downlink::Unusable) => Some(Blame::LastMile(last.party)),
@@ -80,16 +90,18 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     };
     // A party's word can move the blame only to itself.
     let has_most_harm = !receiver.has_lost_edge && reported.is_some_and(|it| it.has_most_harm(at_edge));
-    let has_reloaded = at_far_edge.is_some_and(|it| receiver.reports.reloads_explain(it.audio));
     let blame = match blame {
         Some(_) if has_most_harm && downlink == Downlink::Unusable => Some(Blame::LastMile(last.party)),
-        Some(Blame::LastMile(_)) if has_reloaded => Some(Blame::LastMile(last.party)),
         blame => blame,
     };
     let blame =
         doubt_beside_failed_edges(blame, (&receiver, sender), receiver.in_full(at_edge, at_far_edge).audio);
     let is_unseen = is_stock && !is_covered;
-    let unmeasured = [is_unseen.then_some(Unmeasured::Downlink), is_estimate.then_some(Unmeasured::Failover)];
+    let unmeasured = [
+        is_unseen.then_some(Unmeasured::Downlink),
+        is_estimate.then_some(Unmeasured::Failover),
+        (is_handshakes && blame == Some(Blame::Unknown)).then_some(Unmeasured::Handshake),
+    ];
     PartyRecord {
         party: last.party,
         user: receiver.user.cloned(),

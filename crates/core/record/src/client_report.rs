@@ -4,7 +4,7 @@
 //! packets that its edges passed on. See journal/decisions/operations/a-clients-own-report.md.
 
 use serde::{Deserialize, Serialize};
-use wire::reception::{PACKET_MS, Reception, TOLERABLE_LOSS, Tally};
+use wire::reception::{Reception, Tally};
 
 use crate::Downlink;
 
@@ -14,9 +14,6 @@ const MOST_LOADS: usize = 8;
 /// A client reports each second, and misses what comes while it connects. So a report covers a call if it lacks no more
 /// than so many packets of audio, or this share of them.
 const MAY_LACK: (u32, f64) = (150, 0.1);
-
-/// A page gives a DTLS handshake up after this long.
-const LONGEST_HANDSHAKE_MS: u32 = 6_000;
 
 /// A browser's `packetsReceived` and `packetsLost`, over all streams of one kind. They count from end to end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,12 +73,9 @@ impl ClientReports {
         loads
     }
 
-    /// Whether the party's reloads account for all the loss of this `audio` at its sender's edge. A browser goes on numbering
-    /// its packets, and sends none, while it makes a new DTLS handshake.
-    pub(super) fn reloads_explain(&self, audio: Tally) -> bool {
-        let reloads = self.0.len().saturating_sub(1) as u32;
-        let most_lost = reloads.saturating_mul(audio.worst_gap_ms / PACKET_MS).saturating_add(TOLERABLE_LOSS);
-        reloads > 0 && (1..=most_lost).contains(&audio.lost) && audio.worst_gap_ms <= LONGEST_HANDSHAKE_MS
+    /// Whether the party says that it was loaded more than once.
+    pub(super) fn has_reloaded(&self) -> bool {
+        self.0.len() > 1
     }
 
     /// The sum over the loads.

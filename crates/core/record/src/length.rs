@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Cause, Ending, Stretch};
 
 /// Two reckonings of one moment may differ by this much, since dates are whole seconds and a move takes a while.
-const ROUNDING_MS: u64 = 3_000;
+pub(super) const ROUNDING_MS: u64 = 3_000;
 
 /// A stretch's place in its leg.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -52,6 +52,9 @@ pub struct CallRecord {
     pub began: u64,
     /// From then until the first party left for good. It is the least that it can be, unless the record is complete.
     pub seconds: u64,
+    /// No monotonic clock measured all of that time. So it goes by two relays' dates, and may have their difference in it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_length_by_dates: bool,
     /// Both parties are known to have left. Otherwise the call may go on, or a stretch is missing.
     #[serde(default)]
     pub is_complete: bool,
@@ -110,6 +113,8 @@ pub enum Unmeasured {
     Downlink,
     /// From the failure of a stock client's edge until the next had taken over. That gap and loss are estimates.
     Failover,
+    /// Why the sender made a new DTLS handshake, in which it sent nothing. As a rule this party's page was reloaded.
+    Handshake,
 }
 
 impl PartyRecord {

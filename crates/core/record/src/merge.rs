@@ -9,7 +9,7 @@ use wire::{Party, Span};
 
 use super::blame::{judge, packets, was_silenced};
 use super::failover::Pace;
-use super::length::Length;
+use super::length::{Length, ROUNDING_MS};
 use super::partial::doubt_what_is_partial;
 use super::{CallRecord, Cause, Failovers, Media, Placement, RoundTrips, Stretch, Unheard};
 use crate::{ClientReports, Ending};
@@ -52,10 +52,12 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
     let (legs, parties): (Vec<_>, Vec<_>) = directions
         .filter_map(|(own, other)| own.as_ref().map(|own| (own, judge(own.clone(), other.as_ref()))))
         .unzip();
+    let (seconds, is_length_by_dates) = seconds(&legs, began);
     CallRecord {
         call: stretches[0].call.clone(),
         began,
-        seconds: seconds(&legs, began),
+        seconds,
+        is_length_by_dates,
         is_complete: legs.iter().filter(|it| it.last.ending.is_final()).count() == 2,
         is_hit: legs.iter().zip(&parties).any(|(leg, party)| leg.is_hit || was_silenced(leg, party)),
         blame: parties.iter().filter_map(|party| party.blame).min(),
@@ -64,18 +66,24 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
     }
 }
 
-/// From when a call `began` until the first of its `legs` had left for good.
-fn seconds(legs: &[&LegTotals], began: u64) -> u64 {
-    let until = |it: &&LegTotals| it.last.admitted.saturating_sub(began).saturating_add(it.length.seconds);
+/// From when a call `began` until the first of its `legs` had left for good, and whether that goes by two relays' dates.
+fn seconds(legs: &[&LegTotals], began: u64) -> (u64, bool) {
+    let later = |it: &&LegTotals| it.last.admitted.saturating_sub(began);
+    let until = |it: &&LegTotals| later(it).saturating_add(it.length.seconds);
+    let is_by_dates =
+        |it: &&LegTotals| later(it) > ROUNDING_MS / 1_000 || !it.length.is_sure && it.has_changed_edge;
     // A hang-up ends both legs at once, so the one that is better known serves for both.
     if let [a, b] = legs
         && a.length.is_sure != b.length.is_sure
         && legs.iter().all(|it| it.last.ending == Ending::HungUp && it.admissions == 1)
     {
-        return if a.length.is_sure { a } else { b }.length.seconds;
+        return (if a.length.is_sure { a } else { b }.length.seconds, false);
     }
     let finals = legs.iter().filter(|it| it.last.ending.is_final());
-    finals.map(until).min().or(legs.iter().map(until).max()).unwrap_or_default()
+    (
+        finals.map(until).min().or(legs.iter().map(until).max()).unwrap_or_default(),
+        legs.iter().any(is_by_dates),
+    )
 }
 
 /// The stretches of one `party` that tell something new, earliest first.
@@ -126,6 +134,8 @@ pub(super) struct LegTotals<'a> {
     pub media: Media,
     pub at_party: Option<Reception>,
     pub reports: ClientReports,
+    /// It made a new handshake, and what it sent at all other times was usable at its edges.
+    pub is_harmed_only_by_handshakes: bool,
     /// What came for it between a crash and its next run.
     pub lost_while_down: Reception,
     /// The time between two packets of its audio.
@@ -169,6 +179,8 @@ impl<'a> LegTotals<'a> {
         let is_whole = matches!(stretches, [only] if only.cause == Cause::Admitted && only.timing.is_some() && only.written_by.is_none());
         let left_for_failure = stretches.windows(2).filter(|it| it[1].cause == Cause::EdgeFailed);
         let has_paused = stretches.iter().any(|it| it.has_paused);
+        let sent = stretches.iter().map(|it| it.besides_handshakes.unwrap_or(it.carried.from_party));
+        let is_sound = absence == 0 && sent.fold(Reception::default(), Reception::then).harm() < 1.0;
         Some(Self {
             last: latest.last()?,
             user: stretches.iter().rev().find_map(|it| it.user.as_ref()),
@@ -176,6 +188,8 @@ impl<'a> LegTotals<'a> {
             media: admissions().map(media_of).fold(Media::default(), Media::then),
             at_party: accounts.reduce(Reception::then),
             reports: ClientReports::merged(stretches.iter().map(|it| &it.reports)),
+            is_harmed_only_by_handshakes: is_sound
+                && stretches.iter().any(|it| it.besides_handshakes.is_some()),
             lost_while_down: lost_while_down(stretches),
             packet_ms: stretches.iter().filter_map(|it| it.packet_ms).fold(PACKET_MS, u32::max),
             has_changed_edge: stretches.iter().any(|it| it.cause.is_of_edge()),

@@ -76,6 +76,7 @@ impl AdmissionRecord {
             call: self.call.clone(),
             began: self.at,
             seconds: 0,
+            is_length_by_dates: false,
             is_complete: false,
             is_hit: false,
             blame: Some(Blame::Unknown),

@@ -101,6 +101,9 @@ pub struct Stretch {
     pub before: Media,
     /// What this edge has measured.
     pub carried: Media,
+    /// If a WebRTC party made a new DTLS handshake: what it has sent here, without the loss and the gap around that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub besides_handshakes: Option<Reception>,
     /// What the party says has reached it since its admission. Only the library does.
     pub at_party: Option<Reception>,
     /// What a WebRTC party has told this edge instead, if it has `clients/js`.
@@ -191,6 +194,7 @@ impl Stretch {
             round_trips: None,
             before: history.media(),
             carried: Media::default(),
+            besides_handshakes: None,
             at_party: None,
             reports: ClientReports::default(),
         }

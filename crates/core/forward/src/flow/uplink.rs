@@ -109,6 +109,10 @@ impl Flow {
         match (sample, &mut uplink.meter) {
             (Some(sample), meter) if is_on_time => _ = meter.note(now, self.deadline.for_meter(sample)),
             (Some(_), meter) => meter.skip(),
+            // A call's first handshake comes before its media.
+            (None, meter) if self.access == Access::Ice && uplink.packets > 0 && rtp::is_handshake(body) => {
+                meter.note_handshake(now);
+            }
             (None, _) => {}
         }
         let marked = self.mark(now, packet, view, counters);

@@ -188,23 +188,45 @@ fn the_reports_of_a_pages_loads_add_up_and_one_of_a_part_of_the_call_clears_nobo
 #[test]
 fn a_gap_at_the_senders_edge_is_the_senders_unless_the_receiver_was_reloaded_or_lost_far_more() {
     let [a, b] = [Party::A, Party::B].map(|it| Some(Blame::LastMile(it)));
-    for (loads, own_loss, blame) in [(1, 0, b), (1, 10, b), (1, 150, a), (2, 0, a)] {
+    let unknown = Some(Blame::Unknown);
+    // In each of its gaps the sender either makes a new handshake, as for a reload, or has an outage.
+    let (handshake, outage) = (true, false);
+    for (loads, own_loss, gaps, blame) in [
+        (1, 0, &[outage][..], b),
+        (1, 10, &[outage], b),
+        (1, 150, &[outage], a),
+        (2, 0, &[handshake], a),
+        (2, 0, &[outage], b),
+        (0, 0, &[outage], b),
+        (0, 0, &[handshake], unknown),
+        (0, 0, &[handshake, handshake], unknown),
+        (0, 0, &[handshake, outage], b),
+        (1, 0, &[handshake], unknown),
+    ] {
         let mut world = fleet(2, 20);
         let credentials = world.mint_ice(VideoRate::NONE, [0, 1]);
         let leg = wire::Claims::peek(&credentials[0].token).unwrap().leg();
         let parties @ [page, sender] = credentials.map(|it| world.browse(&it));
         world.run(Span::from_secs(10));
-        world.broken_paths.extend(world.directory.clone().relays().map(|it| [sender, address(it)]));
-        world.run(Span::from_millis(300));
-        world.broken_paths.clear();
-        world.run(Span::from_secs(20));
+        for (number, &is_handshake) in (0..).zip(gaps) {
+            let edge = address(edge_of(&mut world, sender));
+            world.broken_paths.extend(world.directory.clone().relays().map(|it| [sender, address(it)]));
+            world.run(Span::from_millis(300));
+            world.broken_paths.clear();
+            if is_handshake {
+                world.inject(sender, edge, &[22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, number, 0, 1, 1]);
+            }
+            world.run(Span::from_secs(20));
+        }
         let (edge, now, heard) = (edge_of(&mut world, page), world.now, world.browser(page).heard[0] as u32);
         for load in 0..loads {
             let audio = Packets { received: (heard - own_loss) / loads, lost: (15 + own_loss) / loads };
             let packets = Reported { audio, ..Reported::default() };
             world.relay(edge).note_page_report(now, leg, ClientReport { load, packets });
         }
-        assert_eq!(record(world, parties).parties[0].blame, blame, "{loads} loads, and {own_loss} lost");
+        let party = &record(world, parties).parties[0];
+        assert_eq!(party.blame, blame, "{loads} loads, {own_loss} lost, and gaps {gaps:?}");
+        assert_eq!(party.not_measured.contains(&Unmeasured::Handshake), blame == unknown);
     }
 }
 
@@ -262,5 +284,27 @@ fn a_move_to_an_edge_whose_clock_is_wrong_is_no_part_of_a_calls_length() {
             record.parties[0].moves > 0 && record.seconds.abs_diff(58) <= 2,
             "{fault} {error_s}: {record:#?}"
         );
+    }
+}
+
+#[test]
+fn a_length_that_goes_by_two_relays_dates_is_marked() {
+    for is_admitted_again in [false, true] {
+        let mut world = World::new(directory(&[2, 2], 100.0));
+        let credentials = world.mint_ice(VideoRate::NONE, [0, 1]);
+        let mut parties = credentials.each_ref().map(|it| world.browse(it));
+        world.run(Span::from_secs(10));
+        if is_admitted_again {
+            parties.into_iter().for_each(|it| world.kill(it));
+            for relay in world.directory.clone().relays() {
+                let (now, date) = (world.now, world.unix_time());
+                world.relay(relay).set_wall_clock(now, date + 40);
+            }
+            world.run(Span::from_secs(30));
+            parties = credentials.each_ref().map(|it| world.browse(it));
+            world.run(Span::from_secs(10));
+        }
+        let record = record(world, parties);
+        assert_eq!(record.is_length_by_dates, is_admitted_again, "{record:#?}");
     }
 }

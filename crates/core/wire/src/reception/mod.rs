@@ -213,6 +213,15 @@ pub struct Meter {
     has_paused: bool,
     /// See [`Self::of_held`].
     was_held: bool,
+    /// See [`Self::note_handshake`].
+    handshakes: Option<Box<Handshakes>>,
+}
+
+/// The loss and the gaps, of audio and of video, across a sender's handshakes; and when the latest packet of one came.
+#[derive(Debug, Default)]
+struct Handshakes {
+    tallies: [Tally; 2],
+    latest: Instant,
 }
 
 impl Meter {
@@ -235,8 +244,13 @@ impl Meter {
         let (kind, is_followed) = (usize::from(sample.is_video()), self.turn_to_series_of(now, &sample));
         let is_probe = self.is_probe(kind, &sample);
         let (tally, mut unweighed) = (&mut self.tallies[kind], Tally::default());
-        if is_followed && !self.latest[kind].note(now, &sample, if is_probe { &mut unweighed } else { tally })
-        {
+        let series = &mut self.latest[kind];
+        let harmed = match &mut self.handshakes {
+            _ if is_probe => &mut unweighed,
+            Some(handshakes) if series.arrived <= handshakes.latest => &mut handshakes.tallies[kind],
+            _ => &mut *tally,
+        };
+        if is_followed && !series.note(now, &sample, harmed) {
             return false;
         }
         if !sample.is_video() && now >= std::mem::replace(&mut self.last_audio, now) + PAUSE {
@@ -293,6 +307,18 @@ impl Meter {
         self.others.clear();
     }
 
+    /// Notes a packet of a DTLS handshake from the sender. A browser goes on numbering its packets, and sends none, while
+    /// it makes a new one. So a gap around it says nothing of the way to this meter.
+    pub fn note_handshake(&mut self, now: Instant) {
+        self.handshakes.get_or_insert_default().latest = now;
+    }
+
+    /// The totals without the loss and the gaps around handshakes, if there has been one.
+    pub fn besides_handshakes(&self) -> Option<Reception> {
+        let [audio, video] = self.tallies;
+        self.handshakes.is_some().then_some(Reception { audio, video, final_silence_ms: 0 })
+    }
+
     /// Notes a silence that lasted until the call ended.
     pub fn note_silence(&mut self, silence: Span) {
         self.final_silence = silence;
@@ -329,7 +355,8 @@ impl Meter {
 
     /// The totals so far.
     pub fn reception(&self) -> Reception {
-        let [audio, video] = self.tallies;
+        let around = self.handshakes.as_ref().map(|it| it.tallies).unwrap_or_default();
+        let [audio, video] = [0, 1].map(|kind| self.tallies[kind].then(around[kind]));
         let mut totals = Reception { audio, video, final_silence_ms: 0 };
         totals.note_silence(self.final_silence);
         totals

@@ -79,6 +79,11 @@ fn verdict(record: &CallRecord) -> String {
         Some(Blame::Unknown) if record.parties.iter().all(|it| it.blame.is_none()) => {
             "usable as far as is known, but a stretch is missing".into()
         }
+        Some(Blame::Unknown)
+            if record.parties.iter().any(|it| it.not_measured.contains(&Unmeasured::Handshake)) =>
+        {
+            "unusable during a new handshake, as when a page is reloaded".into()
+        }
         Some(Blame::Unknown) if record.parties.iter().any(is_surely_unusable) => {
             "unusable because of the overlay, or of the sender's own network".into()
         }
@@ -86,8 +91,9 @@ fn verdict(record: &CallRecord) -> String {
     };
     let at_least = if record.parties.iter().any(|it| it.ending.is_final()) { "" } else { "at least " };
     format!(
-        "{at_least}{} s, {outcome}{}",
+        "{at_least}{} s{}, {outcome}{}",
         record.seconds,
+        if record.is_length_by_dates { " if its relays' clocks agree" } else { "" },
         if record.is_hit { "; a failure hit it" } else { "" }
     )
 }
@@ -118,7 +124,11 @@ fn not_measured(party: &PartyRecord) -> impl Iterator<Item = String> {
     let what = if party.not_measured.contains(&Unmeasured::Downlink) { "" } else { "gaps and delay on " };
     let downlink = party.at_party.is_none().then(|| format!("{what}its downlink; {}", answers(party.echoes)));
     let failover = party.not_measured.contains(&Unmeasured::Failover);
-    downlink.into_iter().chain(failover.then(|| "its edge's failure; that gap and loss are estimates".into()))
+    let failover = failover.then(|| "its edge's failure; that gap and loss are estimates".into());
+    let handshake = party.not_measured.contains(&Unmeasured::Handshake);
+    let handshake = handshake
+        .then(|| "why the sender stopped for a new handshake; this party may have been reloaded".into());
+    [downlink, failover, handshake].into_iter().flatten()
 }
 
 /// How a stock client has answered its edges' challenges.

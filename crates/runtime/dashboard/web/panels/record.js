@@ -21,6 +21,7 @@ export function recordPanel(record) {
       verdict(record),
       is_hit && " A failure hit it.",
       !is_complete && " The call goes on, or a party's last edge has not reported.",
+      record.is_length_by_dates && " Its length goes by two relays' clocks, and is off by as much as those differ.",
     ),
     tiles({ seconds: (is_complete ? "" : "≥ ") + count(seconds), MB: (bytes / 1e6).toFixed(2), moves: count(sum((it) => it.moves)) }),
     parties.map((party) => [
@@ -30,6 +31,7 @@ export function recordPanel(record) {
         receptionRow("at the sender's edge", party.at_far_edge),
         receptionRow("at its own edge", party.at_edge),
         party.not_measured?.includes("failover") && h("p", "Its edge failed. That gap and loss are estimates."),
+        party.not_measured?.includes("handshake") && h("p", "The sender stopped for a new handshake. This party may have been reloaded."),
         party.reported ? receptionRow("by its own report", party.reported) : receptionRow("at the party", party.at_party),
         party.reported && h("p", `${party.not_measured?.includes("downlink") ? "That covers only a part of the call. " : ""}Gaps and delay at the party are not measured.`),
         !party.at_party && h("p", `Of its downlink ${party.reported ? "this is known too" : "only this is known"}: ${challenges(party.echoes)}.`),
