@@ -59,6 +59,7 @@
 - [What the sweep with TURN callers still finds](what-the-turn-sweep-still-finds.md)
 - [Where a big relay's recovery goes](where-a-big-relays-recovery-goes.md)
 - [Where a packet's time goes, at the load where calls are refused](where-a-packets-time-goes.md)
+- [Where a stalling host makes packets late](where-a-stalling-host-makes-packets-late.md)
 - [Who held the late packets](who-held-the-late-packets.md)
 - [Whole calls beside coturn, over veth](whole-calls-beside-coturn-over-veth.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)

@@ -6,7 +6,7 @@ Most open bugs have [an entry](../bugs/README.md). These were found in a trial, 
 ## Scope and scale
 
 - **A large fleet [may never become ready](a-thousand-relays-on-one-machine.md#the-cause)** if all its traffic shares one queue that is seconds long.
-- **No [run of thousands of real relays](../../docs/test/scale.md#on-separate-machines) has kept every promise.** Where a site's relays share a host that is nearly full, calls have gaps of seconds. WebRTC packets came up to 1.1 s late there, and a cut [took twice as long](the-fleet-on-hosts-that-fit.md#still-open). A policer stops some video for 0.25 s.
+- **No [run of thousands of real relays](../../docs/test/scale.md#on-separate-machines) has kept every promise.** Where a site's relays share a host that is nearly full, calls have gaps of seconds. There a cut [took twice as long](the-fleet-on-hosts-that-fit.md#still-open). A policer stops some video for 0.25 s.
 - **At peak load,** an edge's crash [degrades some WebRTC video](../../docs/test/performance.md#failures-at-peak-load). A site's restart, a lone relay's stall, or a crash on AF_XDP [can be heard](../decisions/admission/own-calls-before-guests.md#what-is-left).
 - **In a full site with floating addresses,** a crash [left TURN calls silent for up to 6 s in 2 runs of 10](../decisions/clients/floating-addresses-at-the-peak.md#afterwards-still-a-miss): once half of those that it hit, and once about three. Their hosts stalled, and with stalls the simulator does the same on 3 seeds of 100. Such a site admits 59 to 85% of the calls that it does by ICE without them.
 - A lane with twice the work that it can do delivered an eighth of its TURN packets, in two runs on a shared machine. It sheds calls only after the TURN server has read them.

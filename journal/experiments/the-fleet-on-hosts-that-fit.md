@@ -118,6 +118,7 @@ Of 981 calls with a gap of a second, 460 had a party on one of the 36 hosts that
 - **[A false alarm at the next site](../bugs/failover/bug-a-false-alarm-silenced-calls-within-a-site.md)** gave one WebRTC call in seven within a site a gap of 1.1 s, in run 8. We first blamed the edge's lease, whose waiver also lasts a second.
   With the nudge, such calls still lose packets at each alarm, and a fifth were unusable in run 10. Not attracting a party early when both are at one site should end that, at the price of a round trip in a real outage. That was not built.
 - **The rig:** asking 60 slow relays whether they were ready could outlast the warm-up, which is why five hosts gave up. It now stops asking in time. That change has not been run.
+- **The late packets,** which took up to 1.1 s, were [traced later on one machine](where-a-stalling-host-makes-packets-late.md). There a tunnel held them after their last edge.
 
 ## Still open
 

@@ -79,7 +79,7 @@ Tests: `a_call_goes_on_at_a_site_that_is_cut_off_and_a_wait_for_its_denial_fails
 ### Late where no relay sees
 
 Two runs are the same at every relay. In one, the packet waited before the first relay or after the last, or one way of a link was slower by just the clocks' error. A relay acts alike in both, so it delivers late in one or silences the other.
-Tests: `of_the_frames_that_straggle_beside_audio_only_the_last_of_a_stream_can_come_late` and `a_clock_that_was_right_only_before_this_session_flatters_by_its_error_at_most`.
+Tests: `stalls_of_a_second_make_packets_late_only_if_they_are_a_stock_receivers_own`, `of_the_frames_that_straggle_beside_audio_only_the_last_of_a_stream_can_come_late` and `a_clock_that_was_right_only_before_this_session_flatters_by_its_error_at_most`.
 
 ### What is not media
 

@@ -91,6 +91,28 @@ fn a_packet_that_is_held_up_after_the_last_edge_is_late_only_for_a_stock_client(
     assert_eq!(library.all.media.late_delivered, 0, "{library}");
 }
 
+/// A relay that stalls knows how long each packet has waited for it. It can't know how long one will wait for its party.
+#[test]
+fn stalls_of_a_second_make_packets_late_only_if_they_are_a_stock_receivers_own() {
+    for (stalled, client, is_late) in
+        [("relay", "webrtc", false), ("callers", "webrtc", true), ("callers", "library", false)]
+    {
+        let report = run(&format!(
+            r#"
+seed = 1
+duration_s = 14
+calls = [{{ name = "calls", count = 6, from = "paris", to = "new-york", ramp_s = 1, client = "{client}" }}]
+fault = [{{ at_s = 3, kind = "outage", target = "paris", for_s = 10 }}]
+stall = [{{ of = "{stalled}", every_s = 2.5, longest_ms = 1200 }}]
+world = {{ sites = ["london", "paris", "new-york"], relays_per_site = 2, relay_mbps = 1000, link_mbps = 1000 }}
+"#
+        ));
+        let media = report.all.media;
+        assert!(media.delivered > 3_000 && media.lost > 100, "the stalls must be felt: {report}");
+        assert_eq!(media.late_delivered > 0, is_late, "{stalled} {client}: {report}");
+    }
+}
+
 /// The only path left is in time by less than the margin that the last edge keeps for a stock client.
 #[test]
 #[should_panic(expected = "media did not flow again within a second")]
