@@ -68,20 +68,10 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         false => [at_edge; 3],
     };
     let [least, blame, most] = estimates.map(|it| blame_of((&receiver, sender), at_far_edge, it, at_party));
-    let at_edge = estimates[1];
-    let (downlink, reported, is_covered) = weigh_downlink(&receiver, at_edge);
+    let (at_edge, (downlink, reported, is_covered)) = (estimates[1], weigh_downlink(&receiver, estimates[1]));
     let blame = if least.is_some() == most.is_some() { blame } else { Some(Blame::Unknown) };
-
-    // A browser sends nothing while it makes a new handshake, which it does when the other page is reloaded. That page is
-    // blamed only if it says so too, since any sender can send a handshake.
-    let is_senders = blame == Some(Blame::LastMile(last.party.other()));
-    let is_handshakes = is_senders && sender.is_some_and(|it| it.is_harmed_only_by_handshakes);
-    let blame = match is_handshakes {
-        true if receiver.reports.has_reloaded() => Some(Blame::LastMile(last.party)),
-        true => Some(Blame::Unknown),
-        false => blame,
-    };
-    let blame = match (blame, downlink) {
+    let of_handshakes = blame_for_handshakes(blame, &receiver, sender);
+    let blame = match (of_handshakes.or(blame), downlink) {
         // A failed edge misses echoes too, so as with the library its party's last mile is not blamed.
         (None | Some(Blame::Unknown), Downlink::Unusable) if receiver.has_lost_edge => Some(Blame::Overlay),
         (None | Some(Blame::Unknown), Downlink::Unusable) => Some(Blame::LastMile(last.party)),
@@ -96,11 +86,10 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     };
     let blame =
         doubt_beside_failed_edges(blame, (&receiver, sender), receiver.in_full(at_edge, at_far_edge).audio);
-    let is_unseen = is_stock && !is_covered;
     let unmeasured = [
-        is_unseen.then_some(Unmeasured::Downlink),
+        (is_stock && !is_covered).then_some(Unmeasured::Downlink),
         is_estimate.then_some(Unmeasured::Failover),
-        (is_handshakes && blame == Some(Blame::Unknown)).then_some(Unmeasured::Handshake),
+        of_handshakes.filter(|_| blame == Some(Blame::Unknown)).map(|_| Unmeasured::Handshake),
     ];
     PartyRecord {
         party: last.party,
@@ -117,6 +106,17 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         not_measured: unmeasured.into_iter().flatten().collect(),
         blame,
     }
+}
+
+/// What replaces a `blame` of the `sender`, if that only stopped for new handshakes. A browser makes one when the other page
+/// is reloaded. That page is blamed only if it says so too, since any sender can send a handshake.
+fn blame_for_handshakes(
+    blame: Option<Blame>,
+    receiver: &LegTotals,
+    sender: Option<&LegTotals>,
+) -> Option<Blame> {
+    sender.filter(|it| it.is_harmed_only_by_handshakes && blame == Some(Blame::LastMile(it.last.party)))?;
+    Some(if receiver.reports.has_reloaded() { Blame::LastMile(receiver.last.party) } else { Blame::Unknown })
 }
 
 /// The verdict on the downlink of a stock `receiver`; its own counts, as far as they can be believed; and whether those cover the call.
