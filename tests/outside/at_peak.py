@@ -17,13 +17,15 @@ from pathlib import Path
 from check import own_network
 from judge import Verdicts
 from peak.doctor import judge_doctored
+from peak.evidence import evidence
 from peak.play import play
 from peak.record import Run
-from peak.rigs import RIGS
+from peak.rigs import ROOMY, FullCores, FullLinks, FullRelays
+from peak.segment import Floating
 from peak.verdict import judge_run, list_gaps, summary
 
-CORES = 7
-TURNS = [{"cores": slice(0, 7)}, {"links": slice(0, 4), "relays": slice(4, 7)}]  # Worlds that run together, and their cores.
+RIGS = {"cores": FullCores, "floating": Floating, "links": FullLinks, "relays": FullRelays}
+CORES = 5
 
 
 def record(name: str, cores: list[int], args: argparse.Namespace) -> None:
@@ -41,9 +43,11 @@ def record_all(args: argparse.Namespace) -> None:
     if len(cores := sorted(os.sched_getaffinity(0))) < CORES:
         sys.exit(f"it needs {CORES} cores, and has {len(cores)}")
     print(f"seed {args.seed}; the records and logs are in {args.out}", flush=True)
-    for turn in TURNS:
+    cores = cores[:ROOMY]
+    labs = {"links": cores[:4], "relays": cores[4:]} if len(cores) == ROOMY else {"links": cores, "relays": cores}
+    for turn in {"cores": cores}, {"floating": cores}, labs:  # Worlds that run together, and their cores.
         names = [name for name in turn if name in args.worlds]
-        players = [multiprocessing.Process(target=record, args=(name, cores[turn[name]], args)) for name in names]
+        players = [multiprocessing.Process(target=record, args=(name, turn[name], args)) for name in names]
         for player in players:
             player.start()
         for player in players:
@@ -60,7 +64,7 @@ def judge_folder(folder: Path) -> Verdicts:
         judge_doctored(run, verdicts)
         (folder / "gaps.txt").write_text("".join(f"{line}\n" for line in list_gaps(run)))
         failures = [(claim, it, place) for claim, all in verdicts.broken.items() for place, it in enumerate(all)]
-        (folder / "broken.txt").write_text("".join(f"{claim}: {it}\n" for claim, it, _ in failures))
+        (folder / "broken.txt").write_text("".join(f"{claim}: {it}\n    {evidence(run, it)}\n" for claim, it, _ in failures))
         print("\n".join([*summary(run), *(f"BROKEN {claim}: {it}" for claim, it, place in failures if place < 3)]), flush=True)
     return verdicts
 
@@ -74,7 +78,7 @@ def main() -> int:
     parser.add_argument("--program", type=path, default=path(__file__).parents[2] / "target/release/meshline")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--out", type=path, default=Path(tempfile.gettempdir()) / f"at-peak-{int(time.time())}")
-    for option, choices in (("--fault", RIGS["cores"].troubles), ("--store-fault", RIGS["cores"].store_troubles)):
+    for option, choices in (("--fault", FullCores.troubles + FullRelays.troubles), ("--store-fault", FullCores.store_troubles)):
         parser.add_argument(
             option, action="append", default=[], choices=sorted(set(choices)), help="only these, to trace a failure"
         )

@@ -15,11 +15,10 @@ from stock_clients import Client, stun
 from turn_client import COOKIE, attribute
 
 from peak.record import CallRecord, Event, PartyRecord, title
-from peak.rigs import Rig
+from peak.rigs import Address, Rig
 
 XOR_MAPPED_ADDRESS = 0x20
 THINKS_S = [0] * 40 + [0.02] * 9 + [0.3]  # Before it gives a receipt.
-Address = tuple[str, int]
 
 
 class App(Party, PromptReader):

@@ -67,7 +67,7 @@ def watching_cores(rig: Rig, stalls: dict[str, list[Span]]) -> Iterator[None]:
 
 @contextlib.contextmanager
 def noting(rig: Rig, faults: list[Fault], what: str) -> Iterator[None]:
-    faults.append(fault := Fault(what, time.time(), float("inf"), single=not what.startswith("theft")))
+    faults.append(fault := Fault(what, time.time(), float("inf"), single=not what.startswith(("theft", "dark"))))
     print(clock(fault.start), f"{rig.folder.name}: {what}", flush=True)
     yield
     fault.end = time.time()
@@ -109,7 +109,8 @@ async def try_denied(traffic: Traffic, call: AppCall, relay: str) -> None:
 async def strike_relays(rig: Rig, traffic: Traffic, dice: random.Random, denied: list[AppCall]) -> None:
     for trouble in dice.sample(rig.troubles, len(rig.troubles)):
         relay = dice.choice(rig.edges)
-        with noting(rig, rig.faults, f"{trouble}: {f'{HOME} to {rig.destinations[-1]}' if trouble == 'cut' else relay}"):
+        struck = " ".join(rig.edges) if trouble.endswith("site") else relay
+        with noting(rig, rig.faults, f"{trouble}: {f'{HOME} to {rig.destinations[-1]}' if trouble == 'cut' else struck}"):
             await rig.strike(trouble, relay)
         if loses_disk(trouble):
             traffic.lines.append(asyncio.create_task(try_denied(traffic, denied.pop(), relay)))
@@ -146,7 +147,20 @@ async def traced(rig: Rig, *words: object) -> list[Event]:
 async def users_calls(rig: Rig, traffic: Traffic) -> dict[str, list[str]]:
     await asyncio.sleep(1)  # For the last records to reach their files.
     users = [call.parties[0].name for call in traffic.records if call.kind == "library" and call.since]
-    return {user: [it["call"] for it in await traced(rig, "--user", user, "--json", *rig.operator)] for user in users}
+    turns = asyncio.Semaphore(4)
+
+    async def find(user: str) -> list[str]:
+        async with turns:
+            return [it["call"] for it in await traced(rig, "--user", user, "--json", *rig.operator)]
+
+    return dict(zip(users, await asyncio.gather(*map(find, users)), strict=True))
+
+
+def go_first() -> None:
+    """A stall of this thread is a gap in every call. So it runs before all that it starts, if the user may ask for that."""
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_OTHER | os.SCHED_RESET_ON_FORK, os.sched_param(0))
+        os.nice(-15)
 
 
 async def play(rig: Rig, seed: int) -> None:
@@ -154,6 +168,7 @@ async def play(rig: Rig, seed: int) -> None:
     samples: list[Event] = []
     stalls: dict[str, list[Span]] = {}
     gc.disable()  # A collection would stall us for tens of milliseconds.
+    go_first()
     async with rig.running():
         with watching_cores(rig, stalls):
             traffic = Traffic(rig, dice)
@@ -173,6 +188,7 @@ async def play(rig: Rig, seed: int) -> None:
             relief = asyncio.get_running_loop().call_later(READY_S, rig.stop_load)
             await traffic.finish()
             relief.cancel()
+            rig.stop_load()
             history = await users_calls(rig, traffic) if getattr(rig.world, "minter_token", "") else {}
             for sampler in samplers:
                 sampler.cancel()

@@ -35,12 +35,12 @@ class PartyRecord:
 @dataclass
 class CallRecord:
     name: str
-    kind: str  # "library", "restarting", "mail", "denied", "probe", "webrtc", "sidecar" or "turn".
+    kind: str  # "library", "restarting", "mail", "denied", "probe", "webrtc", "misplaced", "sidecar", "room" or "turn".
     parties: list[PartyRecord]
     placed: float
     since: float | None  # From when both were admitted,
     until: float | None  # until the first hang-up.
-    away: list[Span] = field(default_factory=list)  # While we had killed a party.
+    away: list[Span] = field(default_factory=list)  # While we had killed a party, or it was between two networks.
     id: str = ""  # As in the relays' logs.
     follows_rate: bool = False
     world: Any = None  # Its run, where `judge.py` looks for the faults.

@@ -1,6 +1,7 @@
 """The worlds: what is full in each, and how its relays, links and stores are struck."""
 
 import asyncio
+import base64
 import contextlib
 import json
 import os
@@ -25,8 +26,10 @@ HOME = "london"  # Of every call's party A, and of the relays that are struck.
 DOWN_S, LONGEST_S = 3, 480  # Of a fault, and of all of them together.
 PAUSES_S = {"hiccup": 0.15, "pause": 0.6, "long pause": DOWN_S}
 MINTER = "127.0.0.1", 9402
+ROOMY = 7  # With fewer cores the load and the checker have none of their own, and the stores go where there is time.
 THIEVES = 3  # Busy loops, which leave a relay a quarter of its core.
 KEPT_FILES = ("relay.toml", "store.toml")  # With the keys, they are what a host with an empty disk is given.
+Address = tuple[str, int]
 
 
 class Rig(ABC):
@@ -40,6 +43,8 @@ class Rig(ABC):
     troubles: list[str]
     store_troubles: list[str]
     operator: list[Any]  # How a command finds the fleet.
+    networks = "127.0.0.1", "127.0.0.2"  # Our stock clients' address, and the one that a TURN user changes to.
+    floating: dict[str, str] = {}  # The relay that each floating address belongs to.
 
     def __init__(self, program: Path, folder: Path, cores: list[int]) -> None:
         self.program, self.folder, self.cores, self.sidecar = program, folder, cores, folder / "sidecar"
@@ -50,7 +55,7 @@ class Rig(ABC):
         # `61ee3f41` is run to show that the check can fail. It has no minter, sidecar, `drain`, windows, receipts or history.
         self.is_current = "minter" in subprocess.check_output([program, "--help"], text=True)
         if not self.is_current:
-            self.lines, self.troubles = self.lines | {"sidecar": 0}, [it for it in self.troubles if it != "drain"]
+            self.lines, self.troubles = self.lines | {"sidecar": 0, "room": 0}, [it for it in self.troubles if "drain" not in it]
 
     @contextlib.asynccontextmanager
     async def running(self) -> AsyncIterator[None]:
@@ -71,13 +76,22 @@ class Rig(ABC):
             self.helpers[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def stop_load(self) -> None:
-        if load := self.helpers.pop("load", None):
-            load.kill()
+        if (load := self.helpers.get("load")) and load.poll() is None:
+            self.helpers.pop("load").kill()
             load.wait()
+
+    async def drain(self, *what: str) -> None:
+        await self.world.run("drain", *what, *self.operator)
+        await asyncio.sleep(DOWN_S)
+        await self.world.run("drain", "--undo", *what, *self.operator)
 
     def deaths(self) -> list[str]:
         ended = [f"{name} exited with {it.returncode}" for name, it in self.helpers.items() if it.poll() is not None]
         return [*self.world.deaths(), *ended]
+
+    async def is_shelved(self, call: str) -> bool:
+        """Whether party A's ledger has left its own key in etcd, for a shelf."""
+        return False
 
     @abstractmethod
     async def start(self) -> None: ...
@@ -102,6 +116,9 @@ class SpreadCell(Loopback):
 
     def enlist(self, name: str, line: str) -> None:
         super().enlist(name, f"{self.sites[int(name[-1])]} store=0" if name.startswith("store") else line)
+        if not name.startswith("store"):
+            address = self.hosts[name][0]
+            self.hosts[name] = address, f"{line} tcp=8443 web=ws://{address}:8443"
 
     async def mint(self, *words: Any) -> None:
         """Takes the words of `meshline mint`. Each party's user is named after its file."""
@@ -122,6 +139,7 @@ class FullCores(Rig):
     SITES = [HOME, "frankfurt", "paris"]
     OFFERED = {"library": 1000, "webrtc": 500}
     MBPS = 20_000  # So that bandwidth refuses nothing.
+    CELL, FLAGS = SpreadCell, ()
 
     edges, destinations, stock_length_s = [f"{HOME}/0", f"{HOME}/1"], [HOME, "paris"], 30
     lines = {
@@ -133,6 +151,9 @@ class FullCores(Rig):
         "webrtc_video": 2,
         "sidecar": 2,
         "turn": 2,
+        "roaming": 2,
+        "misplaced": 1,
+        "room": 1,
         "probe": 3,
     }
     troubles = ["kill, kept", "kill, old", "kill, empty", *PAUSES_S, "isolate", "sever", "cut", "SIGTERM", "drain", "theft"]
@@ -142,18 +163,25 @@ class FullCores(Rig):
         super().__init__(program, folder, cores)
         rates = "--relay-mbps", str(self.MBPS), "--link-mbps", str(self.MBPS)
         settings = {"sites": self.SITES, "relays_per_site": 2, "stores": 3}
-        self.world = SpreadCell(program, folder, settings, "--turn", *["--unsigned-names"] * self.is_current, *rates)
+        flags = "--turn", *["--unsigned-names"] * self.is_current, *self.FLAGS, *rates
+        self.world = self.CELL(program, folder, settings, *flags)
         self.operator = ["--directory", folder / "fleet/directory.toml"]
 
     def core(self, name: str) -> int:
         return self.cores[self.edges.index(name) if name in self.edges else 2]
 
     def launch(self, name: str) -> None:
-        self.world.start(name, "taskset", "-c", str(self.core(name)))
+        if name in self.world.stores and len(self.cores) < ROOMY:
+            self.world.start(name, "taskset", "-c", ",".join(map(str, self.cores[2:])), "nice", "-n5")
+        else:
+            self.world.start(name, "taskset", "-c", str(self.core(name)))
 
     async def start(self) -> None:
-        os.sched_setaffinity(0, self.cores[5:])
+        os.sched_setaffinity(0, self.cores[-2:])
         self.world.configure(self.edges, drain_s=0)  # Or on SIGTERM they would serve TURN for an hour.
+        if self.is_current:
+            for file in map(self.world.configuration, self.world.stores):
+                file.write_text(f"shelve_above = 0\n{file.read_text()}")  # The cell is crowded from its first call.
         for name in self.world.hosts:
             self.launch(name)
         await self.world.start_all()
@@ -170,6 +198,14 @@ class FullCores(Rig):
                 await self.world.mint("--from", HOME, "--to", HOME, os.devnull, os.devnull)
                 return
             await asyncio.sleep(0.1)
+
+    async def is_shelved(self, call: str) -> bool:
+        body = {"key": base64.b64encode(b"m" + bytes.fromhex(call) + b"\0").decode(), "keys_only": True}
+        for store in self.world.stores if not self.world.tls else ():
+            with contextlib.suppress(OSError, RuntimeError, ValueError):
+                connection = asyncio.open_connection(self.world.hosts[store][0], 2379)
+                return "kvs" not in await asyncio.wait_for(ask(connection, "POST /v3/kv/range", body), 1)
+        return False
 
     def backup(self, name: str) -> Path:
         return self.folder / "old" / name.replace("/", "-")
@@ -220,9 +256,7 @@ class FullCores(Rig):
             spin = "timeout", str(DOWN_S), "taskset", "-c", str(self.core(relay)), "sh", "-c", "while :; do :; done"
             await asyncio.gather(*(asyncio.to_thread(subprocess.run, spin) for _ in range(THIEVES)))
         elif trouble == "drain":
-            await self.world.run("drain", "--relay", relay, *self.operator)
-            await asyncio.sleep(DOWN_S)
-            await self.world.run("drain", "--undo", "--relay", relay, *self.operator)
+            await self.drain("--relay", relay)
         else:
             ends = [self.addresses(HOME), self.addresses(self.destinations[-1])]
             cuts = {
@@ -246,7 +280,7 @@ def empty(home: Path) -> None:
     for file in home.iterdir():
         if file.is_dir():
             shutil.rmtree(file)
-        elif file.name not in KEPT_FILES and file.suffix not in (".key", ".secret"):
+        elif file.name not in KEPT_FILES and file.suffix not in (".key", ".secret", ".pem"):
             file.unlink()
 
 
@@ -263,6 +297,7 @@ class FullLinks(Rig):
         "webrtc_video": 1,
         "sidecar": 1,
         "turn": 1,
+        "roaming": 1,
         "audio": 2,
         "restarting": 2,
         "mail": 2,
@@ -287,8 +322,11 @@ class FullLinks(Rig):
         await asyncio.sleep(6)
 
     async def strike(self, trouble: str, relay: str) -> None:
+        if trouble.startswith("drain"):
+            await self.drain("--site", HOME)
+            return
         for_s = PAUSES_S.get(trouble, DOWN_S)
-        target = [HOME, self.destinations[-1]] if trouble == "cut" else relay
+        target = {"cut": [HOME, self.destinations[-1]], "dark site": HOME}.get(trouble, relay)
         await self.world.fault(for_s=for_s, target=target, **lab_keys(trouble))
         await asyncio.sleep(for_s)
 
@@ -301,13 +339,12 @@ class FullLinks(Rig):
 def lab_keys(trouble: str) -> dict[str, str]:
     if trouble.startswith("kill, "):
         return {"kind": "crash", "disk": trouble.removeprefix("kill, ")}
-    return {"kind": "pause" if trouble in PAUSES_S else trouble}
+    return {"kind": "pause" if trouble in PAUSES_S else "outage" if trouble == "dark site" else trouble}
 
 
 class FullRelays(FullLinks):
-    """The same, but it is the relays' own bandwidth that is full."""
+    """The same, but it is the relays' own bandwidth that is full. The other sites have room for London's callers."""
 
     CAPACITY = {"relays_per_site": 2, "relay_mbps": 30, "link_mbps": 200}
 
-
-RIGS: dict[str, type[Rig]] = {"cores": FullCores, "links": FullLinks, "relays": FullRelays}
+    troubles = [*FullLinks.troubles, "drain site", "dark site"]

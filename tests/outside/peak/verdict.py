@@ -21,10 +21,13 @@ from stories.overload import CENSUS_S
 from world import Fault, clock
 
 from peak.messages import judge_messages, told
-from peak.record import CallRecord, Event, Run, Span
+from peak.record import CallRecord, Event, Run, Span, title
+from peak.rigs import HOME
 
-BY_ICE = ("webrtc", "sidecar")
-STOCK = (*BY_ICE, "turn")
+BY_ICE = ("webrtc", "misplaced", "sidecar")
+STOCK = (*BY_ICE, "room", "turn")
+SHORT_OF_TIME = ("cores", "floating")  # The other worlds are short of bandwidth.
+HOMING_S = 5  # With no fault, a party has this long to reach a nearer site.
 LATELY_S = 6  # A world is at its peak if it has refused calls within this time.
 PLAIN_GAP_S = 0.3  # A record only estimates some gaps, so one near 200 ms may fall on either side.
 BUSY, RESERVED = 0.35, 0.5  # A lane with one sibling refuses at 44%. Bandwidth is not full while under half is reserved.
@@ -49,8 +52,15 @@ NO_DOUBT = "P163 P164: one bad disk, or a crash that the proxies outlive, puts n
 ONE_RECORD = "P96 P230: each admitted library call has one record"
 TRUE_RECORD = "P231: no call with a gap of 300 ms is recorded as usable"
 HISTORY = "P243: `trace --user` finds just that user's call, unless a crash or a lost disk took its record"
+FLOATS = "P246: a stock call at a floating address outlives its relay, within the second"
+ROAMS = "P285: with no fault, a TURN call that changes network keeps its place, however full the fleet"
+NEARER = "P262: a WebRTC party that is nearer to another site moves there"
+DARK = "P29 P264: a dark site's callers are heard again within the second"
+ROOM = "P277 P278: a call in a room ends only when one of its two people leaves, or is turned away as it enters"
+SHELVED = "P269: packed mail is collected whole, with no error"
 AT_PEAK = "own: just before each fault, calls were refused for lack of what should be full"
 EXERCISED = "own: each fault met admitted library and WebRTC calls, and most messages were acknowledged"
+NOVEL = "own: each of a world's special kinds of call was admitted, and did what it is there for"
 
 
 def judge_run(run: Run, verdicts: Verdicts) -> None:
@@ -67,10 +77,15 @@ def judge_call(run: Run, call: CallRecord, verdicts: Verdicts) -> None:
     for party in call.parties:
         for stream in party.streams:
             judge_media(party, stream, verdicts)
-    if call.kind not in (*STOCK, "probe"):
+    if call.kind == "room" or call.kind not in (*STOCK, "probe"):
         for sender, receiver in (call.parties, call.parties[::-1]):
             judge_messages(sender, receiver, verdicts)
-        judge_ending(call, verdicts)
+        (judge_room if call.kind == "room" else judge_ending)(call, verdicts)
+    judge_moves(run, call, verdicts)
+    if call.saw("shelved"):
+        sender, receiver = call.parties
+        is_whole = set(told(sender, "acked")) <= {title(it["body"]) for it in receiver.saw("control")}
+        verdicts.expect(SHELVED, is_whole and not receiver.saw("error"), f"{call.name}: {receiver.saw('error', 'ended')}")
     if call.kind == "denied":
         judge_denial(run, call, verdicts)
     elif call.kind != "mail":
@@ -87,9 +102,36 @@ def window(fault: Fault) -> Span:
     return fault.start - LATE_S, fault.end + AFTERMATH_S
 
 
+def is_calm(run: Run, span: Span) -> bool:
+    return not overlap(span, map(window, run.faults))
+
+
+def judge_room(call: CallRecord, verdicts: Verdicts) -> None:
+    if call.since and call.until:
+        wrong = [it for it in call.saw("ending") if "hung_up" not in it["reason"] or it["at"] < call.until]
+        verdicts.hold(ROOM, [f"{call.name} at {clock(it['at'])}: {it}" for it in call.saw("refused") + wrong][:1])
+    for party in call.parties:
+        story = f"{party.name}: {[(clock(it['at']), it) for it in party.saw('ending', 'ended', 'error')]}"
+        verdicts.expect(ENDS, party.saw("ended"), story)
+
+
+def judge_moves(run: Run, call: CallRecord, verdicts: Verdicts) -> None:
+    for move in call.saw("moved"):
+        if is_calm(run, (move["left"], move["at"] + RECOVERY_S)):
+            verdicts.expect(ROAMS, move["codes"] == [0, 0, 0], f"{call.name} at {clock(move['at'])}: {move}")
+    if call.kind == "misplaced" and call.since:
+        for calm in outside([*map(window, run.faults), (float("inf"), float("inf"))]):
+            for start, end in lived(call, calm):
+                if end - start >= HOMING_S:
+                    choice = [it["what"] for it in call.parties[0].saw("ice") if "selects" in it["what"] and it["at"] < end][-1]
+                    verdicts.expect(NEARER, HOME not in choice, f"{call.name}, {call.id}, until {clock(end)}: {choice}")
+
+
 def judge_admission(run: Run, call: CallRecord, verdicts: Verdicts) -> None:
     where = f"{call.name}, placed at {clock(call.placed)}"
-    if not overlap((call.placed, call.placed + AFTERMATH_S), map(window, run.faults)):
+    # A newcomer who is turned away hangs up its other calls, answered or not.
+    is_withdrawn = call.kind == "room" and call.until and call.until < call.placed + AFTERMATH_S
+    if is_calm(run, (call.placed, call.placed + AFTERMATH_S)) and not is_withdrawn:
         verdicts.expect(ANSWERED, call.since or call.saw("refused"), where)
     if call.kind in BY_ICE and any(stream.numbers for stream in call.streams()):
         verdicts.expect(CONNECTED, call.since, where)
@@ -166,10 +208,15 @@ def judge_quality(run: Run, call: CallRecord, verdicts: Verdicts) -> None:
     for fault in run.faults:
         if fault.what.startswith(("SIGTERM", "drain")):
             hold(GENTLE, window(fault), f"in {fault.what}")
-        elif not fault.single:
+        elif fault.what.startswith("theft"):
             hold(RECOVERS, (fault.end + RECOVERY_S, window(fault)[1]), f"after {fault.what}")
-        else:
+        elif fault.single:
             hold(AFTER, (fault.start + CENSUS_S + RECOVERY_S, window(fault)[1]), f"after {fault.what}")
+        silences = [gap for gap in noticed if gap[1] - gap[0] >= RECOVERY_S and overlap(gap, [window(fault)])]
+        if fault.what.startswith("dark") and is_up(call, fault):
+            verdicts.hold(DARK, [f"{call.name}: {describe(run, gap)}" for gap in silences[:1]])
+        if run.name == "floating" and call.kind in STOCK and is_up(call, fault):
+            verdicts.hold(FLOATS, [f"{call.name}: {describe(run, gap)}" for gap in silences[:1]])
         if fault.what.startswith("kill") and is_up(call, fault):
             felt = [gap for gap in noticed if overlap(gap, [(fault.start, fault.start + CENSUS_S + RECOVERY_S)])]
             verdicts.hold(TAKEOVER, [f"{call.name}: {describe(run, gap)}" for gap in felt[:1]])
@@ -199,7 +246,7 @@ def load_before(run: Run, fault: Fault) -> tuple[bool, str]:
         any(it.get("reason") == "capacity" and fault.start - LATELY_S < it["at"] < fault.start for it in call.saw("refused"))
         for call in run.calls
     )
-    is_full = ours and (busy >= BUSY and reserved < RESERVED if run.name == "cores" else reserved >= RESERVED)
+    is_full = ours and (busy >= BUSY and reserved < RESERVED if run.name in SHORT_OF_TIME else reserved >= RESERVED)
     evidence = f"{callers:.0f} callers, {busy:.0%} busy, {reserved:.0%} reserved; {counted:.0f} refusals, and {ours} of our calls"
     return bool(is_full), evidence
 
@@ -213,6 +260,24 @@ def judge_load(run: Run, verdicts: Verdicts) -> None:
     parties = [party for call in run.calls if call.since or call.kind == "mail" for party in call.parties]
     said, acked = sum(len(it.said) for it in parties), sum(len(told(it, "acked")) for it in parties)
     verdicts.expect(EXERCISED, acked > 0.8 * said, f"{acked} of {said} messages were acknowledged")
+    for what, count in novelties(run).items():
+        verdicts.expect(NOVEL, count, f"{run.name} had no {what}")
+
+
+def novelties(run: Run) -> dict[str, int]:
+    """How often each thing happened that this world is meant to try."""
+    admitted = [call for call in run.calls if call.since]
+    counts = {"changes of a TURN user's network": sum(len(call.away) for call in admitted if call.kind == "turn")}
+    if run.name == "cores":
+        counts["calls in a room"] = sum(call.kind == "room" for call in admitted)
+        counts["calls with packed mail"] = sum(bool(call.saw("shelved")) for call in run.calls)
+    if run.name == "floating":
+        struck = [call for call in admitted for it in run.faults if is_up(call, it) and it.what.startswith("kill")]
+        counts["TURN calls that met a kill"] = sum(call.kind == "turn" for call in struck)
+    if run.name != "links":
+        choices = [[it["what"] for it in call.parties[0].saw("ice") if "selects" in it["what"]] for call in admitted]
+        counts["WebRTC parties that moved to another site"] = sum(len({it.split("/")[0] for it in all}) > 1 for all in choices)
+    return counts
 
 
 def describe(run: Run, gap: Span) -> str:
@@ -232,6 +297,7 @@ def summary(run: Run) -> Iterator[str]:
     """A line for each fault: how full the world was, and the longest gap of each kind of call."""
     admitted = collections.Counter(call.kind for call in run.calls if call.since)
     yield f"{run.name}, seed {run.seed}: {len(run.calls)} calls of ours, of which these were admitted: {dict(admitted)}"
+    yield "  " + "; ".join(f"{count} {what}" for what, count in novelties(run).items())
     for fault in run.faults:
         longest: dict[str, list[float]] = collections.defaultdict(list)
         for call in run.calls:
