@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the promises at the load where calls are refused, while relays and stores fail: five minutes on seven cores.
+"""Checks the promises at the load where calls are refused, while relays and stores fail: ten minutes on seven cores.
 
 It exits with 1 if a promise was broken, a world was not full, or a doctored record passed. See peak/README.md.
 """
@@ -20,12 +20,12 @@ from peak.doctor import judge_doctored
 from peak.evidence import evidence
 from peak.play import play
 from peak.record import Run
-from peak.rigs import ROOMY, FullCores, FullLinks, FullRelays
+from peak.rigs import FullCores, FullLinks, FullRelays
 from peak.segment import Floating
 from peak.verdict import judge_run, list_gaps, summary
 
 RIGS = {"cores": FullCores, "floating": Floating, "links": FullLinks, "relays": FullRelays}
-CORES = 5
+CORES, ROOMY = 5, 7  # With fewer than seven, the load and our own parties take time from each other.
 
 
 def record(name: str, cores: list[int], args: argparse.Namespace) -> None:

@@ -130,6 +130,8 @@ async def strike_stores(rig: Rig, dice: random.Random) -> None:
         with noting(rig, rig.store_faults, f"{trouble}: store"):
             await rig.strike_store(trouble, dice)
         await rest
+        if any("store" in it for it in rig.stayed_out):
+            return  # Another fault would be two at once.
 
 
 def loses_disk(trouble: str) -> bool:

@@ -26,7 +26,6 @@ HOME = "london"  # Of every call's party A, and of the relays that are struck.
 DOWN_S, LONGEST_S = 3, 480  # Of a fault, and of all of them together.
 PAUSES_S = {"hiccup": 0.15, "pause": 0.6, "long pause": DOWN_S}
 MINTER = "127.0.0.1", 9402
-ROOMY = 7  # With fewer cores the load and the checker have none of their own, and the stores go where there is time.
 THIEVES = 3  # Busy loops, which leave a relay a quarter of its core.
 KEPT_FILES = ("relay.toml", "store.toml")  # With the keys, they are what a host with an empty disk is given.
 Address = tuple[str, int]
@@ -171,10 +170,9 @@ class FullCores(Rig):
         return self.cores[self.edges.index(name) if name in self.edges else 2]
 
     def launch(self, name: str) -> None:
-        if name in self.world.stores and len(self.cores) < ROOMY:
-            self.world.start(name, "taskset", "-c", ",".join(map(str, self.cores[2:])), "nice", "-n5")
-        else:
-            self.world.start(name, "taskset", "-c", str(self.core(name)))
+        """The load gives the cell over half of the calls that four cores are to take, so the stores go where there is time."""
+        cores = self.cores[2:] if name in self.world.stores else [self.core(name)]
+        self.world.start(name, "taskset", "-c", ",".join(map(str, cores)))
 
     async def start(self) -> None:
         os.sched_setaffinity(0, self.cores[-2:])
