@@ -2,6 +2,7 @@
 
 import copy
 import dataclasses
+import itertools
 from array import array
 from collections.abc import Callable, Iterator
 
@@ -106,6 +107,42 @@ OF_THE_LIBRARY: list[tuple[str, Change]] = [
 ]
 
 
+def calm_moves(run: Run, call: CallRecord) -> list[Event]:
+    return [it for it in call.saw("moved") if verdict.is_calm(run, (it["left"], it["at"] + 1))]
+
+
+def darkenings(run: Run, call: CallRecord) -> list[float]:
+    return [it.start for it in run.faults if it.what.startswith("dark") and verdict.is_up(call, it) and it.end < call.until]
+
+
+def has_talked(_: Run, call: CallRecord) -> bool:
+    return call.kind == "room" and bool(call.since) and len(messages.told(call.parties[0], "acked")) >= 3
+
+
+def stay_in_london(_: Run, call: CallRecord) -> None:
+    for event in call.parties[0].saw("ice"):
+        event["what"] = "selects london/0"
+
+
+def is_turn_call_that_met_a_kill(run: Run, call: CallRecord) -> bool:
+    return run.name == "floating" and call.kind == "turn" and not call.away and bool(kills(run, call))
+
+
+# Not every world has these calls. `verdict.NOVEL` fails one that should, and has none.
+OF_SPECIAL_CALLS: list[tuple[str, Callable[[Run, CallRecord], object], Change]] = [
+    (verdict.FLOATS, is_turn_call_that_met_a_kill, silence(0, 1.01)),
+    ("P2: at most once", lambda _, call: call.kind == "turn" and call.since and call.away, repeat_packet),
+    ("P3: never after 400 ms", lambda _, call: call.kind == "turn" and call.since and call.away, delay_packet),
+    (verdict.ROAMS, calm_moves, lambda run, call: calm_moves(run, call)[0].update(codes=[0, 508, 508])),
+    (verdict.NEARER, verdict.homings, stay_in_london),
+    (verdict.DARK, darkenings, lambda run, call: drop(audio(call), darkenings(run, call)[0], 1.01)),
+    (verdict.ROOM, has_talked, lambda _, call: call.saw("ending")[0].update(at=call.since)),
+    (messages.DELIVERED, has_talked, lambda _, call: call.parties[1].events.remove(message(call, 1))),
+    (messages.ONCE, has_talked, lambda _, call: call.parties[1].events.append(message(call, 1))),
+    (verdict.SHELVED, lambda _, call: call.saw("shelved"), lambda _, call: call.parties[1].events.remove(message(call, 0))),
+]
+
+
 def blames(run: Run, call: CallRecord, claim: str) -> int:
     verdicts = Verdicts(loud=False)
     verdict.judge_call(run, call, verdicts)
@@ -116,8 +153,8 @@ def blames(run: Run, call: CallRecord, claim: str) -> int:
 def trials(run: Run, kind: str, claim: str, change: Change) -> Iterator[bool]:
     """For each call that lived through a kill and kept this promise, the shortest first: whether the change is noticed."""
     for call in sorted((it for it in run.calls if it.kind == kind and kills(run, it)), key=lambda it: len(audio(it).sent)):
-        has_talked = kind != "library" or len(messages.told(call.parties[0], "delivered")) >= 3
-        if has_talked and not blames(run, call, claim):
+        has_messages = kind != "library" or len(messages.told(call.parties[0], "delivered")) >= 3
+        if has_messages and not blames(run, call, claim):
             altered = dataclasses.replace(run), dataclasses.replace(call, parties=copy.deepcopy(call.parties))
             change(*altered)
             yield bool(blames(*altered, claim))
@@ -129,5 +166,10 @@ def judge_doctored(run: Run, verdicts: Verdicts) -> None:
             # With no call left to doctor, the real record must have broken this claim.
             is_noticed = next(trials(run, kind, claim, change), bool(verdicts.broken[claim]))
             verdicts.expect(NOTICES, is_noticed, f"{kind}: {claim}")
+    for claim, is_fit, change in OF_SPECIAL_CALLS:
+        for call in itertools.islice((it for it in run.calls if is_fit(run, it) and not blames(run, it, claim)), 1):
+            altered = dataclasses.replace(run), dataclasses.replace(call, parties=copy.deepcopy(call.parties))
+            change(*altered)
+            verdicts.expect(NOTICES, blames(*altered, claim), f"{call.kind}: {claim}")
     idle = dataclasses.replace(run, calls=[call for call in run.calls if not call.saw("refused")])
     verdicts.expect(NOTICES, not any(verdict.load_before(idle, it)[0] for it in run.faults), verdict.AT_PEAK)

@@ -10,11 +10,11 @@ globalThis.WebSocket = class extends createRequire(PACKAGE)("ws") {
     this.on("error", () => {});
   }
 };
-const { joinRoom } = await import(new URL("src/index.js", PACKAGE));
+const { join, joinRoom } = await import(new URL("src/index.js", PACKAGE));
 
 const SDP = "v=0\r\n";
 const tell = (event, person, peer, fields) => console.log(JSON.stringify({ ...fields, event, person, peer }));
-const rooms = new Map();
+const [rooms, options] = [new Map(), new Map()];
 /** By "PERSON PEER": what that connection has heard. */
 let readings = {};
 
@@ -28,6 +28,7 @@ class Connection extends EventTarget {
   }
 
   getConfiguration = () => ({});
+  setConfiguration() {}
   getTransceivers = () => [];
   getSenders = () => [];
   createOffer = async () => ({ type: "offer", sdp: SDP });
@@ -43,6 +44,10 @@ class Connection extends EventTarget {
     if (this.signalingState === "closed") return;
     if (!this.remoteDescription) tell("connect", this.person, this.peer);
     [this.remoteDescription, this.signalingState] = [description, "stable"];
+  }
+
+  get iceConnectionState() {
+    return readings[`${this.person} ${this.peer}`] ? "connected" : "checking";
   }
 
   async getStats() {
@@ -64,22 +69,32 @@ class Connection extends EventTarget {
   }
 }
 
+function watch(call, person, peer, life) {
+  const on = (name, event, fields) => call.on(name, (it) => tell(event, person, peer, { ...fields(it), life }));
+  const reasonOf = (it) => it.reason.replaceAll("-", "_");
+  for (const name of ["admitted", "route", "acked", "error"]) on(name, name, (it) => it);
+  on("message", "control", ({ stream, seq, body, mayBeRepeat }) => ({ stream, seq, body, may_be_repeat: mayBeRepeat }));
+  on("refused", "refused", (it) => ({ reason: it.reason, retry_after_ms: it.retryAfterMs }));
+  on("ending", "ending", (it) => ({ reason: reasonOf(it) }));
+  on("ended", "ended", (it) => ({ reason: reasonOf(it), settled: it.isSettled }));
+}
+
+/** Joins a call that has ended again, with the same storage, for the rest of its messages. */
+function collect(person, { peer, credential, life }) {
+  const call = join(credential, new Connection(person, peer), options.get(person));
+  watch(call, person, peer, life);
+  call.hangUp();
+}
+
 function enter(person, window) {
   const items = new Map();
   const storage = { getItem: (key) => items.get(key) ?? null, setItem: (key, value) => void items.set(key, value) };
   const room = joinRoom({ newConnection: (peer) => new Connection(person, peer), storage, window });
+  options.set(person, { storage, window });
   room.on("refused", (it) => tell("turned_away", person, it.peer, it));
   room.on("error", (it) => tell("error", person, it.peer, it));
   room.on("ended", () => rooms.delete(person));
-  room.on("call", ({ peer, call }) => {
-    const on = (name, event, fields) => call.on(name, (it) => tell(event, person, peer, fields(it)));
-    const reasonOf = (it) => it.reason.replaceAll("-", "_");
-    for (const name of ["admitted", "route", "acked", "error"]) on(name, name, (it) => it);
-    on("message", "control", ({ stream, seq, body, mayBeRepeat }) => ({ stream, seq, body, may_be_repeat: mayBeRepeat }));
-    on("refused", "refused", (it) => ({ reason: it.reason, retry_after_ms: it.retryAfterMs }));
-    on("ending", "ending", (it) => ({ reason: reasonOf(it) }));
-    on("ended", "ended", (it) => ({ reason: reasonOf(it), settled: it.isSettled }));
-  });
+  room.on("call", ({ peer, call }) => watch(call, person, peer, 0));
   rooms.set(person, room);
 }
 
@@ -97,6 +112,7 @@ for await (const line of readline.createInterface({ input: process.stdin })) {
   if (order === "readings") readings = it.readings;
   else if (order === "enter") enter(person, it.window);
   else if (order === "update") rooms.get(person)?.update(it.entries);
+  else if (order === "collect") collect(person, it);
   else if (order === "say") say(person, it.peer, it.name, it.size);
   else rooms.get(person)?.hangUp();
 }

@@ -17,8 +17,9 @@ from peak.rigs import HOME, MINTER, Rig
 from peak.stock import Browser
 
 SITES = [HOME, "paris", HOME, "frankfurt"]  # Of a full room's people.
-ANSWER_S, ENDS_S = 15, 60
+ANSWER_S, ENDS_S = 15, 90
 SAYS_PER_S = 1
+RERUNS = 4  # Of a page that ended unsettled. Each gives up after 25 s without its mailbox.
 SAME_TURN_S = 0.05  # A page hangs up its calls just before it tells why.
 NUMBERS = itertools.count(1)
 
@@ -68,7 +69,7 @@ class Rooms:
     async def start(self) -> None:
         pipe, script = asyncio.subprocess.PIPE, Path(__file__).with_name("people.mjs")
         with open(self.rig.folder / "people.txt", "w") as log:
-            self.process = await asyncio.create_subprocess_exec("nice", "-n5", "node", script, stdin=pipe, stdout=pipe, stderr=log)
+            self.process = await asyncio.create_subprocess_exec("node", script, stdin=pipe, stdout=pipe, stderr=log)
         self.listener = asyncio.create_task(self.listen())
         self.feeder.others.append(self)
 
@@ -83,7 +84,7 @@ class Rooms:
 
     async def listen(self) -> None:
         async for line in self.process.stdout:
-            event = json.loads(line) | {"at": time.time(), "life": 0}
+            event = {"life": 0} | json.loads(line) | {"at": time.time()}
             person, peer = event.pop("person"), event.pop("peer")
             if event["event"] == "turned_away":
                 self.turned_away.add(person)
@@ -152,6 +153,14 @@ class Rooms:
         if pair.media:
             await pair.media.end()
             self.feeder.others.remove(pair.media)
-        await until(lambda: pair.both_saw("ended"), ENDS_S)
+        await asyncio.gather(*(self.collect(*it) for it in zip(pair.parties, pair.entries, strict=True)))
         self.pairs.remove(pair)
         return pair.record()
+
+    async def collect(self, party: PartyRecord, entry: Event) -> None:
+        while await until(lambda: len(party.saw("ended")) == len(party.exits), ENDS_S):
+            if party.saw("ended")[-1]["settled"] or len(party.exits) > RERUNS:
+                return
+            self.order("collect", entry["user"], peer=entry["peer"], credential=entry["credential"], life=len(party.exits))
+            party.exits.append(0)
+            party.firsts.append(0)

@@ -108,23 +108,28 @@ def is_calm(run: Run, span: Span) -> bool:
 
 def judge_room(call: CallRecord, verdicts: Verdicts) -> None:
     if call.since and call.until:
-        wrong = [it for it in call.saw("ending") if "hung_up" not in it["reason"] or it["at"] < call.until]
-        verdicts.hold(ROOM, [f"{call.name} at {clock(it['at'])}: {it}" for it in call.saw("refused") + wrong][:1])
+        ends = [it for it in call.saw("refused", "ending") if not it["life"]]
+        wrong = [it for it in ends if "hung_up" not in it["reason"] or it["at"] < call.until]
+        verdicts.hold(ROOM, [f"{call.name} at {clock(it['at'])}: {it}" for it in wrong][:1])
     for party in call.parties:
         story = f"{party.name}: {[(clock(it['at']), it) for it in party.saw('ending', 'ended', 'error')]}"
-        verdicts.expect(ENDS, party.saw("ended"), story)
+        verdicts.expect(ENDS, len(party.saw("ended")) == len(party.exits), story)
+        verdicts.expect(SETTLES, any(it["settled"] for it in party.saw("ended")), story)
 
 
 def judge_moves(run: Run, call: CallRecord, verdicts: Verdicts) -> None:
     for move in call.saw("moved"):
         if is_calm(run, (move["left"], move["at"] + RECOVERY_S)):
             verdicts.expect(ROAMS, move["codes"] == [0, 0, 0], f"{call.name} at {clock(move['at'])}: {move}")
-    if call.kind == "misplaced" and call.since:
-        for calm in outside([*map(window, run.faults), (float("inf"), float("inf"))]):
-            for start, end in lived(call, calm):
-                if end - start >= HOMING_S:
-                    choice = [it["what"] for it in call.parties[0].saw("ice") if "selects" in it["what"] and it["at"] < end][-1]
-                    verdicts.expect(NEARER, HOME not in choice, f"{call.name}, {call.id}, until {clock(end)}: {choice}")
+    for end in homings(run, call):
+        choice = [it["what"] for it in call.parties[0].saw("ice") if "selects" in it["what"] and it["at"] < end][-1]
+        verdicts.expect(NEARER, HOME not in choice, f"{call.name}, {call.id}, at {clock(end)}: {choice}")
+
+
+def homings(run: Run, call: CallRecord) -> list[float]:
+    """The moments by which a party that was placed at the wrong site has had time to leave it."""
+    calms = outside([*map(window, run.faults), (float("inf"), float("inf"))]) if call.kind == "misplaced" and call.since else []
+    return [end for calm in calms for start, end in lived(call, calm) if end - start >= HOMING_S]
 
 
 def judge_admission(run: Run, call: CallRecord, verdicts: Verdicts) -> None:
