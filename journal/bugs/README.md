@@ -13,7 +13,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Mailbox](mailbox/README.md) | 0 | 2 | 4 | 121 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 3 | 4 | 6 | 130 |
-| [Records](records/README.md) | 0 | 2 | 1 | 70 |
+| [Records](records/README.md) | 0 | 1 | 1 | 71 |
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
 | [TURN](turn/README.md) | 1 | 5 | 4 | 37 |
@@ -122,7 +122,6 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 
 ## Records
 
-- [A mended link stayed lossy, or on trial, for over a minute](records/bug-a-mended-link-stayed-lossy-or-on-trial.md)
 - [Some stock clients' records disagree with the judge](records/bug-stock-clients-records-disagree-with-the-judge.md)
 
 ## Security

@@ -2,7 +2,6 @@
 
 ## Partly mended
 
-- [A mended link stayed lossy, or on trial, for over a minute](bug-a-mended-link-stayed-lossy-or-on-trial.md)
 - [Some stock clients' records disagree with the judge](bug-stock-clients-records-disagree-with-the-judge.md)
 
 ## No fix is possible
@@ -27,6 +26,7 @@
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
 - [A finished WebRTC call was recorded as `moved`](bug-a-finished-call-was-recorded-as-moved.md)
 - [A link between two dark sites was shown as up](bug-a-link-between-dark-sites-stayed-up.md)
+- [A mended link stayed lossy, or on trial, for over a minute](bug-a-mended-link-stayed-lossy-or-on-trial.md)
 - [A floating address's move lengthened the record of a call of ICE that had ended](bug-a-move-lengthened-a-record.md)
 - [A WebRTC call that failed over past a live sibling was recorded as usable](bug-a-move-past-a-live-sibling-left-no-gap.md)
 - [A muted WebRTC sender was recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)

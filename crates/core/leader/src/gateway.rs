@@ -120,15 +120,20 @@ impl Gateway {
             link.is_limited() || link.is_braking() || cx.view.table.said(far, cx.view.me.site).shed > 0;
         let uncongested = self.reported.get(&far).filter(|before| before.works() && is_congested);
         let bandwidth = link.bandwidth.as_deref();
+        let said =
+            Some(cx.view.table.said(cx.view.me.site, far)).filter(|it| it.works()).map(|it| it.delay());
         let read = |trunk: Quality| {
-            let delay = trunk.rtt / 2 + (trunk.age_error - USUAL_ERROR);
+            let [delay, latest] =
+                [trunk.rtt, trunk.last_rtt].map(|it| it / 2 + (trunk.age_error - USUAL_ERROR));
+            // A trunk whose host stalls takes a rise for that. It has no say against the others until it is quicker again.
+            let risen = said.filter(|&it| (delay + QUICKER..=latest + QUICKER).contains(&it));
             // Congestion can't lower a link's delay, so such a fall is reported even then.
             let mut link_metrics = match uncongested {
                 Some(before) if delay + QUICKER < before.delay() => {
                     LinkMetrics::up(delay, before.loss(), 0.0)
                 }
                 Some(&before) => before,
-                None => LinkMetrics::up(delay, trunk.loss, 0.0),
+                None => LinkMetrics::up(risen.unwrap_or(delay), trunk.loss, 0.0),
             };
             link_metrics.shed = bandwidth.map_or(0, Bandwidth::shed_percent);
             Reading { far, link_metrics, sent: trunk.sent }

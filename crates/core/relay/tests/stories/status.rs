@@ -39,6 +39,35 @@ fn a_link_that_has_grown_slower_is_shown_so_until_it_is_mended() {
 }
 
 #[test]
+fn a_link_that_has_grown_slower_does_not_read_its_old_delay_while_hosts_stall() {
+    for (seed, longest_ms) in [(1, 40), (3, 150)] {
+        let mut world = World::new(directory(&[2, 2, 2], 100.0));
+        world.call(VideoRate::NONE, [0, 1]);
+        let both_ways = link_paths().into_iter().flat_map(|[near, far]| [[near, far], [far, near]]);
+        world.run(Span::from_secs(2));
+        let mut readings = Vec::new();
+        for step in 0..180 {
+            if step == 50 {
+                world.slow_paths.extend(both_ways.clone().map(|it| (it, Span::from_millis(80))));
+            }
+            let dice = wire::mix(seed, step);
+            let (host, stall) =
+                (address(relay(dice as u8 % 2, (dice >> 8) as u8 % 2)), (dice >> 16) % longest_ms);
+            world.pause(host);
+            world.run(Span::from_millis(stall));
+            world.wake(host);
+            world.run(Span::from_millis(200 - stall));
+            readings.push(link(&mut world).slower_ms > 0);
+        }
+        readings.dedup();
+        assert_eq!(readings, [false, true], "with stalls of up to {longest_ms} ms");
+        world.slow_paths.clear();
+        world.run(Span::from_secs(5));
+        assert_eq!(link(&mut world).slower_ms, 0);
+    }
+}
+
+#[test]
 fn an_idle_link_is_seen_to_be_mended_within_half_a_minute() {
     let mut world = World::new(directory(&[2; 12], 100.0));
     // A tenth is lost for 40 s.
