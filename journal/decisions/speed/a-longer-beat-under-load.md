@@ -1,6 +1,6 @@
 # A longer beat under load
 
-**It was built and taken back,** so `daemon/lanes/beat.rs` is as it was. It follows [letting input gather](letting-input-gather.md) and [a flat profile](a-flat-profile.md#the-beat-against-the-delay).
+**It was built and taken back.** [A later form](a-beat-that-fills-a-turn.md) was kept. It follows [letting input gather](letting-input-gather.md) and [a flat profile](a-flat-profile.md#the-beat-against-the-delay).
 
 ## The problem
 
