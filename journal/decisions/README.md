@@ -170,6 +170,7 @@
 
 ## Speed
 
+- [A beat that fills a turn](speed/a-beat-that-fills-a-turn.md)
 - [A budget for the big relay](speed/a-budget-for-the-big-relay.md)
 - [A cheaper load generator](speed/a-cheaper-load-generator.md)
 - [A fair rig over veth](speed/a-fair-rig-over-veth.md)
@@ -186,6 +187,7 @@
 - [Letting input gather](speed/letting-input-gather.md)
 - [Looking for work that need not be done](speed/looking-for-work-that-need-not-be-done.md)
 - [Stalls and storms](speed/stalls-and-storms.md)
+- [The other ways in](speed/the-other-ways-in.md)
 - [The packets of stock clients](speed/the-packets-of-stock-clients.md)
 - [The target's calls in the benchmark](speed/the-targets-calls-in-the-benchmark.md)
 - [TURN on the lanes](speed/turn-on-the-lanes.md)
