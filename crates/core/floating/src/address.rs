@@ -486,7 +486,8 @@ impl Address {
             Role::Holder(holder) => {
                 let is_asked = self.wants_to_leave(now, holder, cx);
                 let is_leased = self.probes.leased_from().is_some() && !holder.is_superseded;
-                Standing::Holder { is_leased, appointment: holder.appointment(now, to, is_asked) }
+                let is_overdue = is_leased && self.siblings.heard(to).is_none_or(|it| !it.is_recent(now));
+                Standing::Holder { is_leased, appointment: holder.appointment(now, to, is_asked, is_overdue) }
             }
         }
     }

@@ -1,11 +1,11 @@
 //! An heir: its copy of the holder's records, and whether it can be sure that the copy is whole.
 //!
-//! A holder answers clients without its heir only after it has told the heir so for a whole [`NOTICE`]. So the copy is whole
-//! for that long after the holder has last confirmed it, and then for as long as the heir would have heard the notice.
+//! A holder answers clients without its heir only a [`GRACE`] after it has last heard it, and gives notice first. So the copy is
+//! whole for that long after the last report that the holder has echoed, and then for as long as the heir would have heard a notice.
 
 use wire::{Instant, RelayId, STALL, Span};
 
-use crate::NOTICE;
+use crate::GRACE;
 use crate::message::{Appointment, Standing};
 use crate::probes::INTERVAL;
 use crate::siblings::Heard;
@@ -18,7 +18,7 @@ pub struct Heir {
     pub term: u64,
     pub appointment: Appointment,
     pub copy: Receiver,
-    /// The holder had not given notice at this time.
+    /// The holder has heard this relay since then.
     confirmed: Instant,
     whole_until: Instant,
     /// When the holder's lease ends, by its last report.
@@ -59,7 +59,10 @@ impl Heir {
 
     pub fn on_confirmed(&mut self, heard: &Heard, appointment: Appointment) {
         (self.appointment, self.confirmed) = (appointment, heard.after);
-        self.whole_until = self.whole_until.max(heard.after + appointment.whole_for.unwrap_or(NOTICE));
+        if appointment.whole_for.is_some() {
+            self.whole_until = self.whole_until.min(heard.after + GRACE);
+        }
+        self.whole_until = self.whole_until.max(heard.after + appointment.whole_for.unwrap_or(GRACE));
         if heard.report.left > Span::ZERO {
             self.holder_until = heard.at + heard.report.left;
         }
@@ -89,7 +92,7 @@ impl Heir {
     pub fn origin(&self) -> Origin {
         let Self { holder, run, term, whole_until, .. } = *self;
         let floors_until =
-            if self.appointment.vouches_for_floors { self.confirmed + NOTICE } else { Instant(0) };
+            if self.appointment.vouches_for_floors { self.confirmed + GRACE } else { Instant(0) };
         Origin {
             holder,
             run,

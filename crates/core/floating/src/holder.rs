@@ -6,9 +6,9 @@ use wire::{Deadline, Instant, RelayId, Span};
 
 use crate::heir::Origin;
 use crate::message::{Appointment, Standing};
-use crate::siblings::{Heard, SILENCE, Siblings};
+use crate::siblings::{Heard, Siblings};
 use crate::stream::{Records, Sender, Stored};
-use crate::{Context, LEASE, NOTICE, Shard, Write};
+use crate::{Context, GRACE, LEASE, Shard, Write};
 
 /// A better relay becomes the heir, and gets the address back, once it has been fit for this long.
 const SETTLED: Span = Span::from_secs(10);
@@ -158,16 +158,16 @@ impl Holder {
         let is_slow = self.unsaved.front().is_some_and(|it| now >= it.at.max(leased_from) + SLOWEST);
         if let Some(heir) = &mut self.heir {
             let heard = siblings.heard(heir.relay).filter(|it| it.run == heir.run);
-            if heir.dismissed.is_none() && (is_slow || heir.should_go(now, leased_from, heard, siblings, cx))
-            {
+            let is_gone = heard.is_none_or(|it| now >= it.at.max(leased_from) + GRACE);
+            if heir.dismissed.is_none() && (is_slow || is_gone || heir.should_go(now, heard, siblings, cx)) {
                 heir.dismissed = Some(now);
                 cx.counters.dismissed += 1;
             }
             let has_left = |since| heard.is_none_or(|it| it.after >= since && heir.progress(it).is_none());
             let is_over = |since: Instant| {
-                heir.filled_at.is_none() || has_left(since) || now >= since.max(leased_from) + NOTICE
+                heir.filled_at.is_none() || has_left(since) || now >= since.max(leased_from) + GRACE
             };
-            if heir.dismissed.is_some_and(is_over) {
+            if is_gone || heir.dismissed.is_some_and(is_over) {
                 self.heir = None;
                 self.unsaved.iter_mut().for_each(|it| it.offset = 0);
             }
@@ -224,8 +224,14 @@ impl Holder {
             && (cx.is_shedding || siblings.heard(heir).is_some_and(is_settled))
     }
 
-    /// What to tell a sibling, if it is the heir.
-    pub fn appointment(&self, now: Instant, to: RelayId, is_asked: bool) -> Option<Appointment> {
+    /// What to tell a sibling, if it is the heir. One that `is_overdue` gets notice, but keeps its copy, since it may only have stalled.
+    pub fn appointment(
+        &self,
+        now: Instant,
+        to: RelayId,
+        is_asked: bool,
+        is_overdue: bool,
+    ) -> Option<Appointment> {
         let heir = self.heir.as_ref().filter(|it| it.relay == to && it.dismissed.is_none())?;
         let is_old = self.from.is_some_and(|from| now > from + Deadline::LONGEST.max_age());
         Some(Appointment {
@@ -238,7 +244,8 @@ impl Holder {
             whole_for: self
                 .origin
                 .filter(|_| self.from.is_none())
-                .map(|it| (it.whole_until - now).min(NOTICE)),
+                .map(|it| (it.whole_until - now).min(GRACE))
+                .or(is_overdue.then_some(GRACE)),
             is_asked,
         })
     }
@@ -255,14 +262,7 @@ impl Appointee {
         }
     }
 
-    fn should_go(
-        &self,
-        now: Instant,
-        leased_from: Instant,
-        heard: Option<&Heard>,
-        siblings: &Siblings,
-        cx: &Context,
-    ) -> bool {
+    fn should_go(&self, now: Instant, heard: Option<&Heard>, siblings: &Siblings, cx: &Context) -> bool {
         let Some(heard) = heard else { return true };
         let has_lost_copy = match self.progress(heard) {
             Some((received, _)) => received < self.stream.acknowledged(),
@@ -276,7 +276,8 @@ impl Appointee {
         };
         let is_displaced = !heard.report.is_claiming
             && better.any(|(relay, it)| is_needed(relay) || now >= it.steady_since + SETTLED);
-        let is_silent = now >= heard.at.max(leased_from) + SILENCE;
-        is_silent || has_lost_copy || is_displaced || !heard.report.is_fit || !siblings.is_listed(self.relay)
+        // An heir that can't claim yet is replaced as soon as it is silent.
+        let is_useless = self.filled_at.is_none() && !heard.is_recent(now);
+        is_useless || has_lost_copy || is_displaced || !heard.report.is_fit || !siblings.is_listed(self.relay)
     }
 }

@@ -316,6 +316,6 @@ impl Addresses {
     }
 }
 
-/// A dismissed heir is told so for this long before its holder answers clients without it. An heir that has not been
-/// confirmed for as long may lack records.
-const NOTICE: Span = Span::from_millis(250);
+/// A holder answers no client without its heir for this long after it has last heard it, unless the heir says that it has left.
+/// For the last 250 ms of that, it gives notice. So an heir may stall for nearly this long, and still take over.
+const GRACE: Span = Span::from_millis(400);

@@ -76,7 +76,8 @@ pub struct Appointment {
     pub needs: Option<u64>,
     /// No packet that may still be on its way was sent under a lower floor than the records have.
     pub vouches_for_floors: bool,
-    /// The holder has had no lease yet, and its own records are surely whole only for this much longer.
+    /// The copy is surely whole only for this long after the echoed report. The holder has had no lease yet, so its own records may
+    /// become old, or it gives notice to an heir that is silent.
     pub whole_for: Option<Span>,
     /// "Take the address now."
     pub is_asked: bool,

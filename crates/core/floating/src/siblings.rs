@@ -7,7 +7,7 @@ use wire::{Instant, RelayId, Span};
 use crate::message::{Report, Stamp};
 
 /// A relay that has not been heard for this long has failed. It outlasts the stalls of a noisy machine.
-pub const SILENCE: Span = Span::from_millis(150);
+const SILENCE: Span = Span::from_millis(150);
 
 /// A new run is believed once it echoes a report that is at most this old. Before that it may be a replay.
 const FRESH: Span = Span::from_secs(1);
