@@ -160,7 +160,7 @@ impl Address {
                 heir.on_confirmed(&heard, it)
             }
             (role, Some(it)) if is_leased || (matches!(role, Role::Spare) && it.whole_for.is_some()) => {
-                (self.role, self.has_news) = (Role::Heir(Heir::new(from, &heard, it)), true);
+                (self.role, self.has_news) = (Role::Heir(Heir::new(from, &heard, it, None)), true);
                 // The address may have been here until a moment ago, and that is no takeover.
                 self.probes.forget(now);
             }
@@ -325,7 +325,12 @@ impl Address {
             is_failover: origin.is_some_and(|it| !it.has_asked),
             records: inherited.collect(),
         }));
-        self.role = Role::Holder(Holder::new(now, number, origin, records));
+        let mut holder = Holder::new(now, number, origin, records);
+        // With a claim under way it needs its heir's word for the lease, which a dead one would never give.
+        if self.claims.over < now {
+            holder.keep_former_holder(now, &self.siblings, cx);
+        }
+        self.role = Role::Holder(holder);
         self.sure_until = now;
         self.siblings.all.values_mut().for_each(|it| it.last_told = None);
     }
@@ -335,6 +340,9 @@ impl Address {
             cx.events.push_back(Event::Ended { address: self.floating.address, number: holder.term });
             cx.counters.ended += 1;
             self.unserved = Span::ZERO;
+            if let Some(heir) = holder.into_heir(cx.run, &self.siblings) {
+                (self.role, self.has_news) = (Role::Heir(heir), true);
+            }
         }
     }
 
@@ -494,7 +502,7 @@ impl Address {
 
     fn send_records(&mut self, now: Instant, cx: &mut Context) {
         let Role::Holder(Holder { heir: Some(heir), .. }) = &mut self.role else { return };
-        let Some(router) = self.probes.working_router(now) else { return };
+        let Some(router) = self.probes.working_router(now).filter(|_| heir.has_answered) else { return };
         while let Some(segment) = heir.stream.poll_segment(now) {
             let message = Message { address: self.floating.address, sent: now, body: Body::Segment(segment) };
             cx.send(router, To::Relay(heir.relay), &message);
@@ -507,7 +515,7 @@ impl Address {
             term: holder.term,
             from: holder.leased_from() - (LEASE - HORIZON),
             until: self.probes.leased_from().map_or(Instant(0), |_| self.probes.until()),
-            heir: holder.heir.as_ref().map(|it| it.relay),
+            heir: holder.standby(),
             trusts_floors: holder.trusts_floors(),
         }
     }

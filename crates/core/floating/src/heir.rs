@@ -9,7 +9,7 @@ use crate::GRACE;
 use crate::message::{Appointment, Standing};
 use crate::probes::INTERVAL;
 use crate::siblings::Heard;
-use crate::stream::Receiver;
+use crate::stream::{Receiver, Records};
 
 pub struct Heir {
     /// Whose heir it is, and in which run and term of that relay.
@@ -18,6 +18,8 @@ pub struct Heir {
     pub term: u64,
     pub appointment: Appointment,
     pub copy: Receiver,
+    /// The copy began as its own records, from when it was the holder.
+    is_former_holder: bool,
     /// The holder has heard this relay since then.
     confirmed: Instant,
     whole_until: Instant,
@@ -41,14 +43,16 @@ pub struct Origin {
 }
 
 impl Heir {
-    pub fn new(holder: RelayId, heard: &Heard, appointment: Appointment) -> Self {
-        let (run, term, copy, time) = (heard.run, heard.report.held, Receiver::default(), Instant(0));
+    /// It has its `own` records if the appointment [continues](Appointment::continues) them.
+    pub fn new(holder: RelayId, heard: &Heard, appointment: Appointment, own: Option<Records>) -> Self {
+        let (run, term, time) = (heard.run, heard.report.held, Instant(0));
         let mut heir = Self {
             holder,
             run,
             term,
             appointment,
-            copy,
+            is_former_holder: own.is_some(),
+            copy: Receiver::over(own.unwrap_or_default()),
             confirmed: time,
             whole_until: time,
             holder_until: time,
@@ -76,7 +80,11 @@ impl Heir {
     }
 
     pub fn is_ready(&self, now: Instant) -> bool {
-        now < self.whole_until && self.appointment.needs.is_some_and(|needs| self.copy.received >= needs)
+        now < self.whole_until && (self.is_former_holder || self.is_filled())
+    }
+
+    fn is_filled(&self) -> bool {
+        self.appointment.needs.is_some_and(|needs| self.copy.received >= needs)
     }
 
     /// Whether the holder has asked it to take over, or had lost its lease when this relay was last `connected`.
@@ -91,8 +99,9 @@ impl Heir {
 
     pub fn origin(&self) -> Origin {
         let Self { holder, run, term, whole_until, .. } = *self;
-        let floors_until =
-            if self.appointment.vouches_for_floors { self.confirmed + GRACE } else { Instant(0) };
+        // Its own records may have floors that the holder never got.
+        let has_floors = self.appointment.vouches_for_floors && self.is_filled();
+        let floors_until = if has_floors { self.confirmed + GRACE } else { Instant(0) };
         Origin {
             holder,
             run,

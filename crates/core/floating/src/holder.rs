@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use wire::{Deadline, Instant, RelayId, Span};
 
-use crate::heir::Origin;
+use crate::heir::{Heir, Origin};
 use crate::message::{Appointment, Standing};
 use crate::siblings::{Heard, Siblings};
 use crate::stream::{Records, Sender, Stored};
-use crate::{Context, GRACE, LEASE, Shard, Write};
+use crate::{Context, GRACE, Key, LEASE, Shard, Write};
 
 /// A better relay becomes the heir, and gets the address back, once it has been fit for this long.
 const SETTLED: Span = Span::from_secs(10);
@@ -44,6 +44,8 @@ struct Unsaved {
     at: Instant,
     /// Where it ends in the heir's stream.
     offset: u64,
+    /// The record that it has made, if there was none.
+    made: Option<Key>,
 }
 
 /// The heir, as its holder knows it.
@@ -54,8 +56,12 @@ pub struct Appointee {
     /// The latest term that it had held when it was appointed.
     held: u64,
     pub stream: Sender,
-    /// Where the stream ended when writes began to wait for it. Before that it may not claim.
+    /// Where the stream ended when it had all the records.
     filled_at: Option<u64>,
+    /// See [`Appointment::continues`].
+    continues: Option<u64>,
+    /// It has accepted the appointment. Before that it would drop the records.
+    pub has_answered: bool,
     is_ready: bool,
     /// When it was first told that it is the heir no longer.
     dismissed: Option<Instant>,
@@ -100,22 +106,47 @@ impl Holder {
     }
 
     pub fn write(&mut self, now: Instant, Write { shard, mark, key, record, .. }: Write) {
-        match record {
+        let before = match record {
             Some(bytes) => {
                 self.records.insert(key, Stored { term: self.term, written: now, bytes: bytes.into() })
             }
             None => self.records.remove(&key),
         };
-        let offset = self.heir.as_mut().filter(|it| it.stream.has_begun()).map_or(0, |heir| {
-            heir.stream.push(now, key, self.records.get(&key));
-            heir.stream.end()
+        let offset =
+            self.heir.as_mut().filter(|it| it.is_bound() || it.stream.has_begun()).map_or(0, |heir| {
+                heir.stream.push(now, key, self.records.get(&key));
+                heir.stream.end()
+            });
+        self.unsaved.push_back(Unsaved {
+            shard,
+            mark,
+            at: now,
+            offset,
+            made: before.is_none().then_some(key),
         });
-        self.unsaved.push_back(Unsaved { shard, mark, at: now, offset });
     }
 
     /// The heir that writes wait for, since it may claim.
     pub fn bound_heir(&self) -> Option<&Appointee> {
-        self.heir.as_ref().filter(|it| it.filled_at.is_some())
+        self.heir.as_ref().filter(|it| it.is_bound())
+    }
+
+    /// The relay to which gateways should turn. A former holder is more likely dead, until it answers.
+    pub fn standby(&self) -> Option<RelayId> {
+        self.heir.as_ref().filter(|it| it.continues.is_none() || it.has_answered).map(|it| it.relay)
+    }
+
+    /// What it becomes when its term ends: the heir of the relay that has taken over, if that has asked it to keep its records.
+    pub fn into_heir(mut self, run: u64, siblings: &Siblings) -> Option<Heir> {
+        let successor = self.heir?;
+        let heard = siblings.heard(successor.relay)?;
+        let Standing::Holder { appointment: Some(appointment), .. } = heard.report.standing else {
+            return None;
+        };
+        // The successor may lack these, and would then never delete them. No client has been answered on them.
+        self.unsaved.iter().filter_map(|it| it.made).for_each(|key| _ = self.records.remove(&key));
+        ((appointment.run, appointment.continues) == (run, Some(successor.stream.id)))
+            .then(|| Heir::new(successor.relay, heard, appointment, Some(self.records)))
     }
 
     /// The heir that has every record.
@@ -136,6 +167,7 @@ impl Holder {
             origin.whole_until = Instant::NEVER;
         }
         let heir = self.heir.as_mut().filter(|it| (it.relay, it.run) == (from, heard.run))?;
+        heir.has_answered |= heir.progress(heard).is_some();
         let (received, is_ready) = heir.progress(heard).unwrap_or_default();
         heir.stream.on_acknowledged(now, received);
         heir.is_ready = is_ready;
@@ -164,9 +196,8 @@ impl Holder {
                 cx.counters.dismissed += 1;
             }
             let has_left = |since| heard.is_none_or(|it| it.after >= since && heir.progress(it).is_none());
-            let is_over = |since: Instant| {
-                heir.filled_at.is_none() || has_left(since) || now >= since.max(leased_from) + GRACE
-            };
+            let is_over =
+                |since: Instant| !heir.is_bound() || has_left(since) || now >= since.max(leased_from) + GRACE;
             if is_gone || heir.dismissed.is_some_and(is_over) {
                 self.heir = None;
                 self.unsaved.iter_mut().for_each(|it| it.offset = 0);
@@ -179,36 +210,53 @@ impl Holder {
         self.from.is_none() && self.origin.is_some_and(|it| now < it.whole_until)
     }
 
+    /// At the start of a term with no sibling free: appoints the former holder, which may only have stalled. It keeps its records,
+    /// so the clients outlive this relay even before they can be copied. The price is that answers wait a [`GRACE`] if it is dead.
+    pub fn keep_former_holder(&mut self, now: Instant, siblings: &Siblings, cx: &mut Context) {
+        if !siblings.fit(now).any(|it| it.1.is_free())
+            && let Some((relay, heard)) = siblings.fit(now).find(|it| self.is_succeeding(now, it.0, it.1))
+        {
+            self.appoint(now, relay, heard, self.origin.map(|it| it.stream), cx);
+        }
+    }
+
+    fn appoint(
+        &mut self,
+        now: Instant,
+        relay: RelayId,
+        heard: &Heard,
+        continues: Option<u64>,
+        cx: &mut Context,
+    ) {
+        self.next_appointment = now + BETWEEN_HEIRS;
+        cx.streams += 1;
+        self.heir = Some(Appointee {
+            relay,
+            run: heard.run,
+            appointed: now,
+            held: heard.report.held,
+            stream: Sender::new(wire::mix(cx.run, cx.streams)),
+            filled_at: None,
+            continues,
+            has_answered: false,
+            is_ready: false,
+            dismissed: None,
+        });
+    }
+
     /// Appoints an heir if it has none, and copies more records to it.
     pub fn fill_heir(&mut self, now: Instant, siblings: &Siblings, cx: &mut Context) {
         // A holder that has asked to be relieved is free in a moment, and would then displace any heir that comes after it.
         let is_leaving =
             |relay| self.from.is_none() && self.origin.is_some_and(|it| it.has_asked && it.holder == relay);
-        let is_free = |it: &(RelayId, &Heard)| !matches!(it.1.report.standing, Standing::Holder { .. });
         if self.heir.is_none()
             && now >= self.next_appointment
             && let Some((relay, heard)) =
-                siblings.fit(now).find(|it| is_free(it) || is_leaving(it.0)).filter(is_free)
+                siblings.fit(now).find(|it| it.1.is_free() || is_leaving(it.0)).filter(|it| it.1.is_free())
         {
-            self.next_appointment = now + BETWEEN_HEIRS;
-            cx.streams += 1;
-            let stream = Sender::new(wire::mix(cx.run, cx.streams));
-            let (run, held) = (heard.run, heard.report.held);
-            self.heir = Some(Appointee {
-                relay,
-                run,
-                appointed: now,
-                held,
-                stream,
-                filled_at: None,
-                is_ready: false,
-                dismissed: None,
-            });
+            self.appoint(now, relay, heard, None, cx);
         }
-        // An heir that has not answered would drop the records, and can't hold up clients.
-        let has_answered =
-            |heir: &Appointee| siblings.heard(heir.relay).is_some_and(|it| heir.progress(it).is_some());
-        if let Some(heir) = self.heir.as_mut().filter(|it| it.dismissed.is_none() && has_answered(it)) {
+        if let Some(heir) = self.heir.as_mut().filter(|it| it.dismissed.is_none() && it.has_answered) {
             heir.stream.fill(now, &self.records);
             if heir.filled_at.is_none() && heir.stream.is_filled() {
                 heir.filled_at = Some(heir.stream.end());
@@ -247,11 +295,17 @@ impl Holder {
                 .map(|it| (it.whole_until - now).min(GRACE))
                 .or(is_overdue.then_some(GRACE)),
             is_asked,
+            continues: heir.continues,
         })
     }
 }
 
 impl Appointee {
+    /// Whether it may claim, so that writes wait for it.
+    fn is_bound(&self) -> bool {
+        self.filled_at.is_some() || self.continues.is_some()
+    }
+
     /// How much of this stream it says that it has, and whether it is ready.
     fn progress(&self, heard: &Heard) -> Option<(u64, bool)> {
         match heard.report.standing {
@@ -277,7 +331,7 @@ impl Appointee {
         let is_displaced = !heard.report.is_claiming
             && better.any(|(relay, it)| is_needed(relay) || now >= it.steady_since + SETTLED);
         // An heir that can't claim yet is replaced as soon as it is silent.
-        let is_useless = self.filled_at.is_none() && !heard.is_recent(now);
+        let is_useless = !self.is_bound() && !heard.is_recent(now);
         is_useless || has_lost_copy || is_displaced || !heard.report.is_fit || !siblings.is_listed(self.relay)
     }
 }

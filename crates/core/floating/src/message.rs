@@ -81,6 +81,9 @@ pub struct Appointment {
     pub whole_for: Option<Span>,
     /// "Take the address now."
     pub is_asked: bool,
+    /// The addressee is the former holder, and had sent this relay that stream. The new one has every change since, so its own
+    /// records are a whole copy to begin with.
+    pub continues: Option<u64>,
 }
 
 /// A piece of a [stream](crate::stream).

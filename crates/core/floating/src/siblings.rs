@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use wire::{Instant, RelayId, Span};
 
-use crate::message::{Report, Stamp};
+use crate::message::{Report, Stamp, Standing};
 
 /// A relay that has not been heard for this long has failed. It outlasts the stalls of a noisy machine.
 const SILENCE: Span = Span::from_millis(150);
@@ -31,6 +31,11 @@ pub struct Heard {
 impl Heard {
     pub fn is_recent(&self, now: Instant) -> bool {
         now < self.at + SILENCE
+    }
+
+    /// Whether it could take an appointment as the heir.
+    pub fn is_free(&self) -> bool {
+        !matches!(self.report.standing, Standing::Holder { .. })
     }
 
     /// A time by this relay's clock that is no earlier than `theirs`, by the sibling's.

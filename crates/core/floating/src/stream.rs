@@ -134,6 +134,11 @@ pub struct Receiver {
 }
 
 impl Receiver {
+    /// One that begins with these `records`.
+    pub fn over(records: Records) -> Self {
+        Self { records, ..Self::default() }
+    }
+
     pub fn on_segment(&mut self, now: Instant, segment: Segment) {
         if segment.offset <= self.received || self.early.len() < MOST_EARLY {
             self.early.insert(segment.offset, segment.bytes);
