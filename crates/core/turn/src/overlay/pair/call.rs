@@ -57,6 +57,8 @@ pub struct Call {
     pub heard: Instant,
     /// When the far server is next sent a note or an invitation.
     next_note: Instant,
+    /// When an admitted call repeats its invitation. It is never once the far server has been heard.
+    pub next_invitation: Instant,
     pub usage: Usage,
     pub tenure: Tenure,
     pub video: Video,
@@ -112,6 +114,7 @@ impl Pair {
             is_admitted: false,
             heard: cx.now,
             next_note: cx.now,
+            next_invitation: cx.now + INVITE_EVERY,
             usage: Usage::new(cx.now),
             tenure: Tenure::default(),
             video: Video::new(cx.now, terms, video_quota),
@@ -225,7 +228,7 @@ impl Pair {
         if let Some(challenge) = self.last_mile.poll_request(cx.now) {
             cx.shared.news.push_back((self.near.port, News::Challenge(self.far.address, challenge)));
         }
-        let held = self.date_overdue(cx).min(self.release_shaped(cx));
+        let held = self.date_overdue(cx).min(self.release_shaped(cx)).min(self.repeat_invitation(cx));
         let next = match &mut self.call {
             None => self.waiting.back().map_or(Instant::NEVER, |it| it.sent_at + max_age),
             Some(call) if cx.now < call.next_note => call.next_note,
@@ -251,6 +254,21 @@ impl Pair {
         };
         self.call.iter_mut().for_each(|call| call.next_note = next);
         self.alarm = next.min(held).min(self.last_mile.deadline()).min(self.end());
+    }
+
+    /// Invites the far server again if that is due, and says when it next is. An edge admits a call on this end's word alone,
+    /// so admission does not show that the invitation has arrived.
+    fn repeat_invitation(&mut self, cx: &mut Context) -> Instant {
+        let is_young = |it: &&mut Box<Call>| it.is_admitted && cx.now < it.heard + UNHEARD;
+        let Some(call) = self.call.as_mut().filter(is_young).filter(|_| self.kept_until.is_none()) else {
+            return Instant::NEVER;
+        };
+        if cx.now < call.next_invitation {
+            return call.next_invitation;
+        }
+        call.next_invitation = cx.now + INVITE_EVERY;
+        self.invite(cx, None);
+        cx.now + INVITE_EVERY
     }
 
     /// The allocation has ended, perhaps because its user `is_denied`.

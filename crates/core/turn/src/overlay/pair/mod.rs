@@ -371,7 +371,7 @@ impl Pair {
             cx.counters.late_dropped += u64::from(packet.kind.is_media());
             return None;
         }
-        call.heard = cx.now;
+        (call.heard, call.next_invitation) = (cx.now, Instant::NEVER);
         if packet.kind.is_media() && !self.has_right_to(cx, arrived, packet, body) {
             return None;
         }
