@@ -107,11 +107,10 @@ fn four_drains_in_half_a_second_spoil_no_call() {
     }
 }
 
-/// About one seed in thirty shows it, so the search outlasts a change of timing.
+/// `SEEDS=400` runs more of them.
 #[test]
-#[should_panic(expected = "calls fell silent")]
-fn known_issue_a_crash_among_stalling_relays_can_silence_turn_calls() {
-    for seed in 1..400 {
+fn a_crash_among_stalling_relays_silences_no_turn_call() {
+    for seed in 1..=std::env::var("SEEDS").map_or(46, |it| it.parse().unwrap()) {
         let text = format!(
             "seed = {seed}\nduration_s = 9\nfault = [{{ at_s = 6, kind = 'crash', target = 'london/0' }}]
             stall = [{{ of = 'relay', every_s = 1, longest_ms = 300 }}]

@@ -102,6 +102,44 @@ fn the_second_heir_takes_over_from_one_that_fails_before_it_has_its_lease() {
 }
 
 #[test]
+fn an_heir_that_stalls_for_300_ms_takes_over_whenever_its_holder_dies() {
+    for (relays, stall_from) in (0..400).step_by(25).flat_map(|it| [(2, it), (3, it)]) {
+        let mut world = running(Plan { relays, ..Plan::default() });
+        let gap = gap_of(&mut world, |world| {
+            for now in 0..1_000 {
+                if now == 340 {
+                    world.begin(Fault::Dead(0));
+                }
+                if now == stall_from {
+                    world.begin(Fault::Paused(1));
+                } else if now == stall_from + 300 {
+                    world.end(Fault::Paused(1));
+                }
+                world.run(ms(1));
+            }
+        });
+        assert!(gap <= ms(480), "{relays} relays, from {stall_from} ms: {gap:?}");
+    }
+}
+
+#[test]
+fn a_holder_that_has_stalled_carries_on_if_its_only_sibling_takes_over_and_dies() {
+    for dies_after in (60..300).step_by(20) {
+        let mut world = running(Plan { relays: 2, ..Plan::default() });
+        let gap = gap_of(&mut world, |world| {
+            world.begin(Fault::Paused(0));
+            world.run(ms(dies_after));
+            assert_eq!(world.counters(1).inherited, 1);
+            world.begin(Fault::Dead(1));
+            world.run(ms(300 - dies_after));
+            world.end(Fault::Paused(0));
+            world.run(ms(700));
+        });
+        assert!(gap <= ms(480) && world.holder(address()) == Some(0), "after {dies_after} ms: {gap:?}");
+    }
+}
+
+#[test]
 fn a_takeover_loses_only_what_came_until_just_after_the_claim_and_a_short_pause_nothing() {
     let lost = |faults: &[Fault], span, phase| {
         let mut world = running(Plan::default());

@@ -109,3 +109,16 @@ pub fn fill(world: &mut World) -> Vec<[User; 2]> {
     assert!(calls.len() < 100, "the link never fills");
     calls
 }
+
+#[test]
+fn an_end_that_is_admitted_repeats_an_invitation_that_was_lost() {
+    let mut world = World::new(100.0, Rules::default());
+    let call = checked_pair(&mut world, USERS, FIRST, 1);
+    world.without_posts = Some(NEW_YORK);
+    call.parties[0].send_on_channel(&mut world, &DATA);
+    world.run(Span::from_millis(400));
+    assert_eq!(FIRST.map(|it| world.host(it).server.counters().calls_admitted), [1, 0]);
+    world.without_posts = None;
+    world.run(Span::from_millis(400));
+    assert!(call.carries(&mut world, 0, &FINISHED));
+}
