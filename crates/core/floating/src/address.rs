@@ -11,7 +11,7 @@ use crate::message::{Body, Message, Report, Segment, Stamp, Standing};
 use crate::probes::{HORIZON, INTERVAL, LEASE, Probes};
 use crate::siblings::{Heard, Siblings};
 use crate::stream::Records;
-use crate::{Context, Event, Lease, Record, Status, Term, To, Write};
+use crate::{Context, Event, Key, Lease, Record, Status, Term, To, Write};
 
 /// How often a report goes to a sibling, unless one of the two is the other's heir.
 const SLOW_INTERVAL: Span = Span::from_millis(40);
@@ -532,10 +532,10 @@ impl Address {
 
     pub fn status(&self, now: Instant, me: RelayId) -> Status {
         let (role, heir, records) = match &self.role {
-            Role::Holder(holder) => (crate::Role::Holder, holder.ready_heir(), holder.records.len()),
-            Role::Heir(heir) if heir.is_ready(now) => (crate::Role::Heir, Some(me), heir.copy.records.len()),
-            Role::Heir(heir) => (crate::Role::Filling, None, heir.copy.records.len()),
-            Role::Spare => (crate::Role::Spare, None, 0),
+            Role::Holder(holder) => (crate::Role::Holder, holder.ready_heir(), &holder.records),
+            Role::Heir(heir) if heir.is_ready(now) => (crate::Role::Heir, Some(me), &heir.copy.records),
+            Role::Heir(heir) => (crate::Role::Filling, None, &heir.copy.records),
+            Role::Spare => (crate::Role::Spare, None, &Records::new()),
         };
         let is_leased =
             |it: &(RelayId, &Heard)| matches!(it.1.report.standing, Standing::Holder { is_leased: true, .. });
@@ -544,6 +544,8 @@ impl Address {
         // A spare sends nothing through them while the address is served.
         let is_probing = role != crate::Role::Spare || other.is_none();
         let silent_routers = self.probes.silent_routers(now).filter(|_| is_probing).collect();
-        Status { floating: self.floating, role, holder, heir, term: self.known, records, silent_routers }
+        let has_allocations = records.range(Key::Allocation(0)..=Key::Allocation(u16::MAX)).next().is_some();
+        let (floating, term, records) = (self.floating, self.known, records.len());
+        Status { floating, role, holder, heir, term, records, has_allocations, silent_routers }
     }
 }

@@ -112,6 +112,8 @@ pub struct Status {
     pub term: u64,
     /// How many records this relay has.
     pub records: usize,
+    /// Some of those are of TURN's allocations.
+    pub has_allocations: bool,
     /// The routers through which this relay does not reach itself.
     pub silent_routers: Vec<IpAddr>,
 }

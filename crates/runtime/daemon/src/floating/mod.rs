@@ -138,9 +138,19 @@ impl Floats {
             )
         };
         let (all, counters, failure) = driver.ask(read).await?;
+        let unserved = all.iter().find(|it| it.has_allocations && settings.config.turn.is_none()).map(|it| {
+            format!(
+                "it would end the TURN calls at {}: give it the same `[turn]` as its siblings",
+                it.floating
+            )
+        });
         let addresses =
             all.into_iter().map(|it| AddressReport::new(it, settings.id, &settings.listing.directory));
-        Some(FloatingReport { addresses: addresses.collect(), problem: problem.or(failure), counters })
+        Some(FloatingReport {
+            addresses: addresses.collect(),
+            problem: problem.or(failure).or(unserved),
+            counters,
+        })
     }
 
     /// Whether clients can be sent to the relay's addresses.

@@ -12,7 +12,7 @@ use wire::{Directory, Floating, RelayId};
 pub struct FloatingReport {
     /// Each that it may hold.
     pub addresses: Vec<AddressReport>,
-    /// Why it can hold none.
+    /// Why it can't serve one of them, or any.
     pub problem: Option<String>,
     /// What has happened to them so far.
     pub counters: FloatingCounters,
