@@ -145,6 +145,10 @@ impl Holder {
         };
         // The successor may lack these, and would then never delete them. No client has been answered on them.
         self.unsaved.iter().filter_map(|it| it.made).for_each(|key| _ = self.records.remove(&key));
+        // Its successor's records may become old only if this relay goes on, or one before it that it has not yet outlasted.
+        let whole_for =
+            if self.from.is_some() { appointment.whole_for.map(|_| GRACE) } else { appointment.whole_for };
+        let appointment = Appointment { whole_for, ..appointment };
         ((appointment.run, appointment.continues) == (run, Some(successor.stream.id)))
             .then(|| Heir::new(successor.relay, heard, appointment, Some(self.records)))
     }
