@@ -57,6 +57,7 @@
 - [Admitting a TURN call when it is used](clients/admitting-a-turn-call-when-it-is-used.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
 - [Feedback in place of heartbeats](clients/feedback-in-place-of-heartbeats.md)
+- [Floating addresses among stalls](clients/floating-addresses-among-stalls.md)
 - [Floating addresses at the peak](clients/floating-addresses-at-the-peak.md)
 - [Floating addresses](clients/floating-addresses.md)
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)

@@ -113,11 +113,12 @@ pub fn fill(world: &mut World) -> Vec<[User; 2]> {
 #[test]
 fn an_end_that_is_admitted_repeats_an_invitation_that_was_lost() {
     let mut world = World::new(100.0, Rules::default());
-    let call = checked_pair(&mut world, USERS, FIRST, 1);
-    world.without_posts = Some(NEW_YORK);
+    let servers = [LONDON, SECOND[0]];
+    let call = checked_pair(&mut world, USERS, servers, 1);
+    world.without_posts = Some(servers[1]);
     call.parties[0].send_on_channel(&mut world, &DATA);
     world.run(Span::from_millis(400));
-    assert_eq!(FIRST.map(|it| world.host(it).server.counters().calls_admitted), [1, 0]);
+    assert_eq!(servers.map(|it| world.host(it).server.counters().calls_admitted), [1, 0]);
     world.without_posts = None;
     world.run(Span::from_millis(400));
     assert!(call.carries(&mut world, 0, &FINISHED));
