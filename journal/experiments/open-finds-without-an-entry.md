@@ -42,7 +42,7 @@ Most open bugs have [an entry](../bugs/README.md). These were found in a trial, 
 
 ## Recovery for WebRTC and TURN
 
-- Nothing notices an heir whose [firewall drops its sibling's floating address](../decisions/operations/floating-addresses-on-a-host.md#fitness), or that lacks its `[turn]`. The calls that it takes over end.
+- Nothing notices an heir whose [firewall drops its sibling's floating address](../decisions/operations/floating-addresses-on-a-host.md#fitness). The calls that it takes over end.
 - A TURN user name that [states no video](../../docs/use/turn.md#setting-up) is admitted as audio, so on a full link its call can connect and get no video. A refused call's `iceConnectionState`, unlike its `connectionState`, is `connected` until its checks fail.
 - With TURN callers, [a third of sweep worlds](what-the-turn-sweep-still-finds.md) break a promise, most often the first. Half of those have no relay that fails, and not all are traced.
 - About one TURN call in a thousand, at a site of one relay, [stays at its user's second site](turn-at-peak-load.md#afterwards), and stops for 6 s if the link between the two is cut.

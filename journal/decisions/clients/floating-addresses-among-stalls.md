@@ -11,7 +11,7 @@ We printed each relay's role for each address in the seeds that failed. There we
 |---|---|---|
 | The heir stalled for about 200 ms as its holder died. Its copy was complete, but it could no longer be sure of that | three: 46, 55, 107. Two: 46 | every call at the address |
 | An heir took over from a holder that had stalled, and died before it had an heir itself. The holder woke, read that it had been replaced, and threw its records away | two: 15, 69, 84, 87 | every call at the address |
-| An invitation was lost as a call began. Its sender was admitted all the same, and so did not repeat it | three, with 60 calls: 21 | that call, until ICE restarted |
+| An invitation was lost as a young call changed pair. Its sender was admitted all the same, and so did not repeat it | three, with 60 calls: 21 | that call, until ICE restarted |
 
 The first two fit the real run in which half of the calls hit were silent, and the third fits the run with about three. Those runs' logs were not kept, so this is inferred.
 
@@ -42,7 +42,7 @@ A successor whose hook is still running does not do this, because it would need 
 
 ## A lost invitation
 
-Within a site, an edge admits a TURN call on one end's word. That end then stopped inviting, until it had heard nothing for 3 s, and each move began those 3 s again. Posts are best effort, so any loss could cause this, with or without floating addresses.
+When ICE moves to a better pair, the first end inherits the call's place and is admitted without the second. It then invited again only with its claims, which a move of the address ends, or after 3 s of silence, which each move began anew.
 An end that has never heard the other now repeats its invitation every 250 ms.
 
 The first guess was that a record's time drifts when the heir stalls, so that an allocation seems too young for a letter. A trace showed no such letter.

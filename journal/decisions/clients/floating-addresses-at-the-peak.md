@@ -111,7 +111,7 @@ The simulator shows the same gaps, of 3.6 and 6 s, once relays stall. With 60 su
 | stalls of up to 150 ms | 50 | 3 |
 | up to 300 ms | 57 | 3 |
 
-So the changes mended most of it, and what is left takes a stall beside the crash. Which rule then loses the calls is not traced. `known_issue_a_crash_among_stalling_relays_can_silence_turn_calls` finds such a seed.
+So the changes mended most of it, and what is left takes a stall beside the crash. [The next entry](floating-addresses-among-stalls.md) traces and mends it.
 
 With no fault, two lanes served 400 calls for 7 minutes on a shared machine, each held to about 70% of the time that it was left. **Both addresses of one relay moved once,** which cost gaps of up to 210 ms. The hour on a quiet machine was not run.
 

@@ -256,8 +256,8 @@ impl Pair {
         self.alarm = next.min(held).min(self.last_mile.deadline()).min(self.end());
     }
 
-    /// Invites the far server again if that is due, and says when it next is. Within a site a call is admitted on this end's word,
-    /// so admission does not show that the invitation has arrived.
+    /// Invites the far server again if that is due, and says when it next is. A call that inherits another pair's place is admitted
+    /// at once, so admission does not show that the invitation has arrived.
     fn repeat_invitation(&mut self, cx: &mut Context) -> Instant {
         let is_young = |it: &&mut Box<Call>| it.is_admitted && cx.now < it.heard + UNHEARD;
         let Some(call) = self.call.as_mut().filter(is_young).filter(|_| self.kept_until.is_none()) else {

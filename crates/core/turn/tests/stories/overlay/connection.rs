@@ -110,16 +110,19 @@ pub fn fill(world: &mut World) -> Vec<[User; 2]> {
     calls
 }
 
+/// The new pair inherits the old one's place, so its first end is admitted without the second.
 #[test]
 fn an_end_that_is_admitted_repeats_an_invitation_that_was_lost() {
-    let mut world = World::new(100.0, Rules::default());
-    let servers = [LONDON, SECOND[0]];
-    let call = checked_pair(&mut world, USERS, servers, 1);
-    world.without_posts = Some(servers[1]);
+    let (mut world, _) = connected(100.0);
+    world.run(Span::from_millis(200));
+    let call = checked_pair(&mut world, USERS, FIRST, 1);
+    let admitted = |world: &mut World| FIRST.map(|it| world.host(it).server.counters().calls_admitted);
+    world.without_posts = Some(NEW_YORK);
     call.parties[0].send_on_channel(&mut world, &DATA);
     world.run(Span::from_millis(400));
-    assert_eq!(servers.map(|it| world.host(it).server.counters().calls_admitted), [1, 0]);
+    assert_eq!(admitted(&mut world), [2, 1]);
     world.without_posts = None;
     world.run(Span::from_millis(400));
+    assert_eq!(admitted(&mut world), [2, 2]);
     assert!(call.carries(&mut world, 0, &FINISHED));
 }
