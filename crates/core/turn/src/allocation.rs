@@ -43,6 +43,8 @@ pub struct Allocation {
     is_timed_again: bool,
     /// When its client was sent a new nonce because it seemed to wait, until it has used that.
     pub asked: Option<Instant>,
+    /// Its client has been sent a new nonce in answer to a signed request, and has made no other since.
+    pub owes_retry: bool,
     /// Its client has gone unheard, with nothing but a nonce to time it by.
     pub has_lagged: bool,
     pub expires: Instant,
@@ -91,6 +93,7 @@ impl Allocation {
             round_trip: Span::ZERO,
             is_timed_again: false,
             asked: None,
+            owes_retry: false,
             has_lagged: false,
             expires: now,
             made_at: now,
@@ -134,6 +137,7 @@ impl Allocation {
         self.is_in_doubt = !is_own && self.client.connection.is_none();
         if is_own {
             self.presence.on_heard(now);
+            self.owes_retry = false;
         }
     }
 

@@ -11,7 +11,7 @@ use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
 use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
-use turn_types::message::ALLOCATE;
+use turn_types::message::{ALLOCATE, CHANNEL_BIND, CREATE_PERMISSION};
 use wire::access::Reason;
 use wire::{Bucket, Directory, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
@@ -20,6 +20,10 @@ use crate::{Settings, Terms, terms};
 
 /// A nonce is valid for between one and two of these periods. RFC 8656 asks for a new one at least every hour.
 const NONCE_PERIOD: Span = Span::from_secs(1_800);
+
+/// It goes stale this much sooner for a permission or a channel, which clients renew at least so often. So the next nonce
+/// seldom comes with a Refresh. werift can't repeat one, and would lose its allocation.
+const SOONER: Span = Span::from_secs(600);
 
 /// A nonce ends in this many hexadecimal digits: when it was issued, in ms. A client that alters them misjudges only
 /// its own last mile.
@@ -164,7 +168,9 @@ impl Authenticator {
         else {
             return Err(Denial::Incomplete);
         };
-        let (period, (proof, is_own, _)) = (self.period(now), self.split(nonce.nonce()));
+        let is_for_peer = [CREATE_PERMISSION, CHANNEL_BIND].contains(&request.method());
+        let period = self.period(if is_for_peer { now + SOONER } else { now });
+        let (proof, is_own, _) = self.split(nonce.nonce());
         let is_nonce_of = |period| {
             let ours = self.nonce(period, from);
             constant_time::verify_slices_are_equal(ours.as_bytes(), proof).is_ok()

@@ -225,7 +225,7 @@ impl Server {
                 // responses.
                 _ => {}
             },
-            _ => self.counters.malformed += 1,
+            _ => self.handle_malformed(client, bytes, sockets),
         }
     }
 

@@ -105,6 +105,14 @@ impl Question {
         Self { method: request.method(), transaction: request.transaction_id(), has_fingerprint }
     }
 
+    /// That of a request of which only the header can be read.
+    pub fn of_malformed(bytes: &[u8]) -> Option<Self> {
+        let header = MessageHeader::from_bytes(bytes).ok()?;
+        let (kind, transaction) = (header.get_type(), header.transaction_id());
+        let question = Self { method: kind.method(), transaction, has_fingerprint: true };
+        kind.has_class(MessageClass::Request).then_some(question)
+    }
+
     pub fn success(self) -> Answer {
         self.answer(MessageClass::Success)
     }

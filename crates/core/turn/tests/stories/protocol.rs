@@ -303,3 +303,48 @@ fn a_stale_nonce_is_reported_with_a_signature_but_only_to_the_allocations_owner(
     });
     assert_eq!(is_signed, [true, false]);
 }
+
+/// werift repeats a request with its old signature and fingerprint, and holds its media until that is answered.
+#[test]
+fn a_spoilt_retry_after_a_stale_nonce_is_refused_at_once_and_changes_nothing() {
+    let mut world = World::lone(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let release = |user: &mut User| {
+        let lifetime = turn_types::attribute::Lifetime::new(0);
+        user.write(MessageClass::Request, turn_types::message::REFRESH, &[&lifetime], &[])
+    };
+    let spoilt = |user: &mut User| {
+        let mut request = [&release(user)[..], &[0x80, 0x28, 0, 4, 1, 2, 3, 4]].concat();
+        let length = request.len() as u16 - 20;
+        request[2..4].copy_from_slice(&length.to_be_bytes());
+        request
+    };
+    let is_ignored = |user: &mut User, world: &mut World| {
+        world.client_sends(user.client, LONDON, &spoilt(user));
+        user.collect(world).is_empty()
+    };
+    assert!(is_ignored(&mut user, &mut world));
+    user.nonce = Some("stale".into());
+    let request = release(&mut user);
+    assert_eq!(user.exchange(&mut world, &request), Err(438));
+    let request = spoilt(&mut user);
+    assert_eq!(user.exchange(&mut world, &request), Err(400));
+    assert!(is_ignored(&mut user, &mut world));
+    assert_eq!(user.refresh(&mut world, 600), Ok(600));
+}
+
+/// werift renews both every 500 s, and would not repeat a Refresh before its allocation had expired.
+#[test]
+fn a_client_that_renews_its_channel_never_has_a_refresh_challenged() {
+    let mut world = World::lone(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    let mut nonces = std::collections::BTreeSet::new();
+    for _ in 0..30 {
+        let nonce = user.nonce.clone();
+        assert_eq!((user.refresh(&mut world, 600), &user.nonce), (Ok(600), &nonce));
+        assert_eq!(user.bind(&mut world, CHANNEL, peer()), Ok(()));
+        nonces.insert(nonce);
+        world.now += Span::from_secs(500);
+    }
+    assert!(nonces.len() > 4, "a nonce lasts under an hour: {nonces:?}");
+}
