@@ -1,7 +1,8 @@
 //! Puts each edge's refreshes back in the order in which they were sent.
 //!
 //! A refresh lists the grants that it replaces. If it overtook an earlier one that was retransmitted, the legs which
-//! the earlier one settles would be counted twice, and the earlier one would then overwrite it.
+//! the earlier one settles would be counted twice, and the earlier one would then overwrite it. A retransmission may
+//! also bring a refresh a second time, which would do the same.
 
 use std::collections::BTreeMap;
 
@@ -24,12 +25,20 @@ pub(crate) struct Sequence(BTreeMap<LaneId, FromEdge>);
 #[derive(Debug, Default)]
 struct FromEdge {
     next: u32,
+    /// Which of the numbers before that have been released. The lowest bit is for the latest.
+    released: u32,
     /// When a refresh was last released, or the first of the `early` ones arrived.
     since: Instant,
     early: BTreeMap<u32, Refresh>,
 }
 
 impl FromEdge {
+    /// Whether this `number` has just been released. An edge that starts again begins at zero, or after a pause.
+    fn is_duplicate(&self, now: Instant, number: u32) -> bool {
+        let place = self.next.wrapping_sub(number).wrapping_sub(1);
+        number != 0 && now < self.since + REORDER_TIMEOUT && self.released.unbounded_shr(place) & 1 == 1
+    }
+
     fn pass(&mut self, now: Instant, refresh: Refresh) -> Vec<Refresh> {
         let mut in_order = vec![refresh];
         while let Some(last) = in_order.last()
@@ -37,7 +46,11 @@ impl FromEdge {
         {
             in_order.push(next);
         }
-        (self.next, self.since) = (in_order[in_order.len() - 1].number.wrapping_add(1), now);
+        for next in in_order.iter().map(|it| it.number.wrapping_add(1)) {
+            self.released = self.released.unbounded_shl(next.wrapping_sub(self.next)) | 1;
+            self.next = next;
+        }
+        self.since = now;
         in_order
     }
 }
@@ -46,6 +59,9 @@ impl Sequence {
     /// Takes a refresh, and returns those that can now be recorded, in order.
     pub fn take(&mut self, now: Instant, edge: LaneId, refresh: Refresh) -> Vec<Refresh> {
         let from = self.0.entry(edge).or_default();
+        if from.is_duplicate(now, refresh.number) {
+            return Vec::new();
+        }
         if !(1..=WINDOW).contains(&refresh.number.wrapping_sub(from.next))
             || from.early.len() >= WINDOW as usize
         {
@@ -92,5 +108,17 @@ mod tests {
             [Span::ZERO, REORDER_TIMEOUT].map(|wait| sequence.overdue(Instant(0) + wait).len()),
             [0, 1]
         );
+    }
+
+    #[test]
+    fn a_refresh_that_comes_twice_is_recorded_once_but_an_edge_may_start_again() {
+        let (mut sequence, edge) = (Sequence::default(), wire::RelayId { site: SiteId(0), index: 0 }.into());
+        let mut take = |(ms, number)| {
+            let now = Instant(0) + Span::from_millis(ms);
+            sequence.take(now, edge, Refresh { number, ..Refresh::default() }).len()
+        };
+        assert_eq!([(0, 0), (0, 1), (0, 2), (100, 1), (100, 2), (100, 3)].map(&mut take), [1, 1, 1, 0, 0, 1]);
+        assert_eq!([(200, 0), (200, 1), (200, 2)].map(&mut take), [1; 3]);
+        assert_eq!(take((1_200, 1)), 1, "it started again, and its first was lost");
     }
 }
