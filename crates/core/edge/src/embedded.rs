@@ -8,7 +8,7 @@ use wire::{Deadline, Instant, Kind, Leg, Location, RelayId, Span, VideoRate};
 
 use super::client::Stay;
 use super::pass::Pass;
-use super::phase::Tenure;
+use super::phase::{Prospect, Tenure};
 use super::route_state::RouteState;
 use super::{CallLeg, ClientSession, Context, Edge};
 use forward::flow::{Access, FromParty, Grade};
@@ -87,6 +87,7 @@ impl CallLeg {
         }
         reservations.hand_over(heir, held);
         self.tenure = Tenure::Lapsed;
+        self.prospect = Prospect::Homecoming;
         self.stop_refreshing(cx);
         self.set_route_state(cx, Some(RouteState { is_reserved: false, ..route_state }));
         // The site leaders must hear of this before anything that the heir's edge says of it.

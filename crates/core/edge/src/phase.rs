@@ -60,8 +60,9 @@ impl Tenure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Prospect {
     Unknown,
-    /// A party has just gone home, which frees what it had of the link to its fallback site. So until this leg has an
-    /// answer of its own, it does not give up its video because others were denied.
+    /// A party has just gone home, which frees what it had of the link to its fallback site. Or the leg has yielded to another
+    /// pair, whose bandwidth is unused while the client still sends here. So until this leg has an answer of its own, it does not
+    /// give up its video because others were denied.
     Homecoming,
     /// The path was found full.
     Denied,

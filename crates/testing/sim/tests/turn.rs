@@ -124,9 +124,9 @@ fn a_full_link_admits_as_many_as_of_the_library_and_each_outlives_a_change_of_ne
 }
 
 /// Rome has one relay, so its users' second server is at Paris. Calls that began there and moved overbooked
-/// a ledger in five runs of six. About one run in twelve does so with no move.
+/// a ledger in five runs of six.
 #[test]
-fn turn_calls_with_a_server_at_another_site_seldom_overbook_a_ledger() {
+fn turn_calls_with_a_server_at_another_site_overbook_no_ledger() {
     let text = "seed = 1106\nduration_s = 4
         stall = [{ of = 'everything', every_s = 0.5, longest_ms = 49.41 }]
         [world]\nsites = ['baghdad', 'rome', 'paris']\nrelays_per_site = 1\nrelay_mbps = 21.82\nlink_mbps = 100
@@ -139,5 +139,5 @@ fn turn_calls_with_a_server_at_another_site_seldom_overbook_a_ledger() {
         trial.failures.iter().any(|it| it.contains("overbooked"))
     };
     let overbooked: Vec<_> = (0..12).filter(is_overbooked).collect();
-    assert!(overbooked.len() <= 3, "a ledger is overbooked in runs {overbooked:?}");
+    assert!(overbooked.is_empty(), "a ledger is overbooked in runs {overbooked:?}");
 }

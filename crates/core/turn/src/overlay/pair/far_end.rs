@@ -160,7 +160,9 @@ impl Pair {
     /// Yields to a `claim` of its own user's from `relay`, if that is for this call. Says whether it has.
     pub fn on_claim(&mut self, cx: &mut Context, relay: RelayId, claim: &Claim) -> bool {
         let is_of_its_users = self.far_end.is_some_and(|(_, far)| far.owner == claim.owners[1]);
-        let ice = (self.last_mile.is_ice(), self.session);
+        // Its own client may only have answered checks here.
+        let far_session = self.far_check.map(|(check, _)| check.session);
+        let ice = (self.last_mile.is_ice(), self.session.or(far_session));
         let Some(call) = self.call.as_mut().filter(|call| {
             is_of_its_users
                 && self.leg.call != claim.heir.call

@@ -229,3 +229,30 @@ fn a_call_whose_parties_each_leave_for_another_pair_is_never_counted_twice() {
     });
     assert!(counts.fold(0.0, f64::max) < 1.1, "a call is counted twice");
 }
+
+/// A controlled agent may never check a pair on which its peer has begun the handshake.
+#[test]
+fn an_end_whose_client_has_sent_no_check_yields_too() {
+    let mut world = World::new(100.0, Rules::default());
+    let [mut a, mut b] = [0, 1].map(|side| allocate(&mut world, USERS[side], FIRST[side]));
+    a.permit(&mut world, b.relayed).unwrap();
+    b.permit(&mut world, a.relayed).unwrap();
+    check(&mut world, &mut a, &b, 1);
+    let mut second = checked_pair(&mut world, USERS, SECOND, 1);
+    a.send(&mut world, b.relayed, &CLIENT_HELLO);
+    world.run(Span::from_millis(200));
+    second.talk(&mut world, &[AUDIO], 1);
+    assert_eq!(yielded(&world), 2);
+}
+
+/// A client may send a packet or two on another pair, and go on where it was.
+#[test]
+fn a_stray_packet_on_another_pair_costs_a_call_on_a_full_link_no_video() {
+    let (mut world, mut call) = connected(3.0);
+    let (video, stray) = (Flow { every_ms: 10, ..VIDEO }, checked_pair(&mut world, USERS, SECOND, 1));
+    call.loses(&mut world, [AUDIO, video], 1);
+    fill(&mut world);
+    stray.parties.iter().for_each(|it| it.send_on_channel(&mut world, &DATA));
+    assert_eq!(call.loses(&mut world, [AUDIO, video], 3), 0);
+    assert!(yielded(&world) >= 2);
+}
