@@ -70,6 +70,9 @@ pub struct Counters {
     /// Packets not sent from a floating address, for want of its lease or because a former holder may have sent them.
     #[serde(default)]
     pub unleased: u64,
+    /// Packets from clients that an overloaded lane dropped at once: they had waited too long, or their call is suspended.
+    #[serde(default)]
+    pub shed: u64,
 }
 
 /// What a server holds at one moment.

@@ -44,7 +44,7 @@ use turn_types::message::SEND;
 use wire::access::Down;
 use wire::embedded::{Batch, Item, ToEdge};
 use wire::prefetch::{Pass, Pipeline, Way};
-use wire::{Instant, WallClock};
+use wire::{CallId, Instant, Span, WallClock};
 
 use crate::allocation::Allocations;
 pub use crate::authenticator::password;
@@ -182,17 +182,26 @@ impl Server {
     }
 
     /// Takes datagrams from clients on UDP, each with when it arrived. That is quicker than [one by one](Self::handle_client).
+    ///
+    /// While its lane is overloaded there is a `gate`, which says whether to drop a packet of a call that has waited so long.
     pub fn handle_datagrams<'a>(
         &mut self,
         now: Instant,
         datagrams: impl Iterator<Item = (Instant, SocketAddr, &'a mut [u8])>,
+        gate: Option<&impl Fn(CallId, Span) -> bool>,
         sockets: &mut dyn Sockets,
     ) {
         let client = |address| Client { address, connection: None };
         let find = |server: &Self, &(_, from, _): &(_, _, _)| server.allocations.port_of(client(from));
+        self.overlay.set_overloaded(gate.is_some());
         FROM_CLIENTS.run(self, datagrams, find, Self::prefetch, |server, (arrived, from, bytes)| {
-            server.handle_client(now, arrived, client(from), bytes, sockets)
+            if !gate
+                .is_some_and(|gate| server.sheds(now, client(from), bytes, |call| gate(call, now - arrived)))
+            {
+                server.handle_client(now, arrived, client(from), bytes, sockets)
+            }
         });
+        self.overlay.set_overloaded(false);
     }
 
     /// Takes a datagram from a client, or one message cut from its stream by [`framed_length`].

@@ -7,7 +7,7 @@ use stun_types::message::Message;
 use turn_types::attribute::Data;
 use turn_types::channel::ChannelData;
 use wire::embedded::{self, Postmark};
-use wire::{IP_UDP_OVERHEAD, Instant, Kind, Rate};
+use wire::{CallId, IP_UDP_OVERHEAD, Instant, Kind, Rate};
 
 use crate::direct::BURST;
 use crate::message::{self, MAX_PAYLOAD};
@@ -34,6 +34,32 @@ impl Server {
             }
             None => self.counters.unpermitted += 1,
         }
+    }
+
+    /// Drops a `datagram` if it is RTP or RTCP of a call that `is_shed`. That costs far less than dating it would.
+    pub(crate) fn sheds(
+        &mut self,
+        now: Instant,
+        client: Client,
+        datagram: &[u8],
+        is_shed: impl Fn(CallId) -> bool,
+    ) -> bool {
+        if let Ok(data) = ChannelData::parse(datagram)
+            && matches!(data.data(), [128..=191, ..])
+            && let Some(allocation) = self.allocations.of(client)
+            && let Some(peer) = allocation.peers.peer_of(now, data.id())
+            && self.overlay.sheds(
+                now,
+                (allocation.grant.port, self.peers.canonical(peer)),
+                data.data(),
+                is_shed,
+            )
+        {
+            allocation.presence.on_heard(now);
+            self.counters.shed += 1;
+            return true;
+        }
+        false
     }
 
     pub(crate) fn handle_send(

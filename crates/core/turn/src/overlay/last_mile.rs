@@ -224,14 +224,14 @@ impl LastMile {
         self.measured.uplink.time_between(earlier, packet)
     }
 
-    /// The earliest that a `packet` which `arrived` then was sent, and the request that the client is due, if any.
+    /// The earliest that a `packet` which `arrived` then was sent, and whether it seems to have met a queue.
     pub fn on_packet(
         &mut self,
         now: Instant,
         arrived: Instant,
         packet: &[u8],
         kind: Kind,
-    ) -> (Instant, Option<Vec<u8>>) {
+    ) -> (Instant, bool) {
         let (least, protocol) = (self.least(), Protocol::of(packet));
         self.data_since = self.data_since.or(is_data(packet).then_some(now));
         let is_overdue = self
@@ -297,7 +297,19 @@ impl LastMile {
         }
         self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
         self.has_sent_data |= is_data(packet);
-        (sent, self.has_sent_data.then(|| self.request(now, seems_to_wait || self.has_queue())).flatten())
+        (sent, seems_to_wait || self.has_queue())
+    }
+
+    /// The request that a client which sends data is due, if any. They come more often while it `seems_to_wait`.
+    pub fn ask(&mut self, now: Instant, seems_to_wait: bool) -> Option<Vec<u8>> {
+        self.has_sent_data.then(|| self.request(now, seems_to_wait))?
+    }
+
+    /// Notes a `packet` that is dropped undated. A client whose RTP still comes needs no more challenges.
+    pub fn on_shed(&mut self, now: Instant, packet: &[u8]) {
+        if rtp::Header::of(packet).is_some() {
+            self.last_rtp = now;
+        }
     }
 
     /// A challenge, or a check of its peer's, if one is due.

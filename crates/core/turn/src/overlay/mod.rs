@@ -151,6 +151,8 @@ struct SharedState {
     commons: Arc<Commons>,
     news: VecDeque<(u16, News)>,
     worker: u8,
+    /// The packets that it is reading have waited for an overloaded lane.
+    is_overloaded: bool,
     /// One for each lane.
     outboxes: Vec<Batch<ToEdge>>,
     refusals_told: Bucket,
@@ -199,6 +201,7 @@ impl Overlay {
             commons,
             news: VecDeque::new(),
             worker: 0,
+            is_overloaded: false,
             outboxes: Vec::new(),
             refusals_told: Bucket::default(),
             refusals: Refusals::default(),
@@ -300,6 +303,22 @@ impl Overlay {
         });
         counters.unadmitted += u64::from(request.is_none());
         request?
+    }
+
+    /// Whether a pair's call `is_shed`, in which case its client's `packet` goes no further.
+    pub fn sheds(
+        &mut self,
+        now: Instant,
+        (port, peer): PairId,
+        packet: &[u8],
+        is_shed: impl Fn(CallId) -> bool,
+    ) -> bool {
+        let pair = self.pairs.get_mut(port).and_then(|it| it.iter_mut().rfind(|it| it.far.address == peer));
+        pair.filter(|it| is_shed(it.leg.call)).is_some_and(|it| it.shed(now, packet))
+    }
+
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.shared.is_overloaded = is_overloaded;
     }
 
     /// Joins the call that `far` has opened, if `datagram` is a valid hello for this allocation.

@@ -205,11 +205,17 @@ impl Worker {
             let mut count = |(arrived, _, datagram): &(Instant, _, &mut [u8])| {
                 (received, bytes, wait) = (received + 1, bytes + datagram.len(), wait.max(read - *arrived))
             };
+            let gate = relay.embedded_gate(read);
             if let Some(batch) = &mut spooled {
                 let (to, mut allocates) = (batch.to, std::mem::take(&mut self.allocates));
                 if let Some((server, sockets)) = self.server_at(to) {
                     let all = batch.datagrams().inspect(count);
-                    server.handle_datagrams(read, all.filter(|it| allocates.passes(to, it)), sockets);
+                    server.handle_datagrams(
+                        read,
+                        all.filter(|it| allocates.passes(to, it)),
+                        gate.as_ref(),
+                        sockets,
+                    );
                 }
                 self.allocates = allocates;
             } else {
@@ -218,6 +224,7 @@ impl Worker {
                 self.server.handle_datagrams(
                     read,
                     own.filter(|it| self.allocates.passes(None, it)),
+                    gate.as_ref(),
                     &mut self.sockets,
                 );
                 for Served { floating, server, sockets, .. } in self.floating.iter_mut() {
@@ -225,10 +232,12 @@ impl Worker {
                     server.handle_datagrams(
                         read,
                         its.filter(|it| self.allocates.passes(Some(floating.address), it)),
+                        gate.as_ref(),
                         sockets,
                     );
                 }
             }
+            drop(gate);
             let (now, others) = (clock.now(), received - (self.total(of_calls) - before).min(received));
             let (is_empty, is_flood) = (spooled.is_none() && !inbox.is_full(), others > received / 2);
             if !is_empty && now < began + MAX_READ_TIME && !(is_flood && received >= FLOOD) {
@@ -372,7 +381,11 @@ impl Worker {
 
 /// The packets that clients have sent to their peers, whether or not they were in time.
 fn of_calls(counters: Counters) -> u64 {
-    counters.sent_overlay + counters.sent_unreserved + counters.sent_direct + counters.late_dropped
+    counters.sent_overlay
+        + counters.sent_unreserved
+        + counters.sent_direct
+        + counters.late_dropped
+        + counters.shed
 }
 
 fn is_at(floating: wire::Floating, to: Option<IpAddr>) -> bool {

@@ -4,12 +4,19 @@
 //! its age and its call are known.
 
 use ice::Source;
-use wire::{Instant, Purpose, Span};
+use wire::{CallId, Instant, Purpose, Span};
 
 use super::CpuOverload;
 use super::backlog::TOO_OLD;
 use super::suspension::{KEEPALIVE, TOLD_FOR, WEBRTC_KEEPALIVE};
 use crate::parts::Parts;
+
+impl CpuOverload {
+    /// Whether this lane, if it is overloaded, has no time for an embedded party's packet of `call` that has had this `wait`.
+    pub fn turns_away(&self, call: CallId, wait: Span) -> bool {
+        wait >= TOO_OLD || self.suspension.has_call(call)
+    }
+}
 
 impl Parts {
     /// Measures a datagram's wait, and says whether this lane has no time to read it.

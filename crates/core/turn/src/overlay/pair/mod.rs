@@ -158,6 +158,15 @@ impl Pair {
         request
     }
 
+    /// Notes a `packet` from the client that there is no time for. Returns false if that must be read, since it opens a call.
+    pub fn shed(&mut self, now: Instant, packet: &[u8]) -> bool {
+        if self.is_admitted() {
+            self.last_mile.on_shed(now, packet);
+            self.note_use(now, Side::Near, packet);
+        }
+        self.is_admitted()
+    }
+
     fn date_and_pass_on(
         &mut self,
         cx: &mut Context,
@@ -174,7 +183,9 @@ impl Pair {
         let (sent_at, is_dated, request) = match self.last_mile.doubt(cx.now, payload) {
             Some(request) => (arrived - self.last_mile.least(), false, request),
             None => {
-                let (sent_at, request) = self.last_mile.on_packet(cx.now, arrived, payload, kind);
+                let (sent_at, is_in_doubt) = self.last_mile.on_packet(cx.now, arrived, payload, kind);
+                // A wait may be this lane's own, and to ask every client about it would add half to its work.
+                let request = self.last_mile.ask(cx.now, is_in_doubt && !cx.shared.is_overloaded);
                 if self.waiting.iter().any(|it| !it.is_dated) {
                     self.date_waiting(cx, sent_at, payload);
                 }

@@ -248,8 +248,10 @@ fn an_end_whose_client_has_sent_no_check_yields_too() {
 /// A client may send a packet or two on another pair, and go on where it was.
 #[test]
 fn a_stray_packet_on_another_pair_costs_a_call_on_a_full_link_no_video() {
-    let (mut world, mut call) = connected(3.0);
-    let (video, stray) = (Flow { every_ms: 10, ..VIDEO }, checked_pair(&mut world, USERS, SECOND, 1));
+    let mut world = World::new(3.0, Rules::default());
+    let [mut call, stray] = [SECOND, FIRST].map(|servers| checked_pair(&mut world, USERS, servers, 1));
+    assert!(call.connects(&mut world));
+    let video = Flow { every_ms: 10, ..VIDEO };
     call.loses(&mut world, [AUDIO, video], 1);
     fill(&mut world);
     stray.parties.iter().for_each(|it| it.send_on_channel(&mut world, &DATA));
