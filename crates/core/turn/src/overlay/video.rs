@@ -82,43 +82,36 @@ impl Video {
         self.permit.is_some()
     }
 
-    /// Counts a `packet` on an admitted call, and says whether there is a new request. Those that have waited come all at once, so
-    /// it goes by when each was `sent`.
-    pub fn on_packet(&mut self, now: Instant, sent: Instant, packet: &[u8]) -> bool {
-        let has_asked = self.follow(now, sent, packet);
+    /// Counts a `packet` on an admitted call, and says whether there is a new request.
+    pub fn on_packet(&mut self, now: Instant, packet: &[u8]) -> bool {
+        let has_asked = self.follow(now, packet);
         if has_asked {
             self.asked = now;
         }
         has_asked
     }
 
-    fn follow(&mut self, now: Instant, sent: Instant, packet: &[u8]) -> bool {
+    fn follow(&mut self, now: Instant, packet: &[u8]) -> bool {
         let bytes = packet.len();
         // The usual limit is the same for every client, so it is no guess at the first rate.
         if self.reserved < VideoRate::LEAST {
             return self.follower.on_packet(now, bytes, false, self.terms.video.unwrap_or(VideoRate::USUAL));
         }
         let burst = if rtp::Header::of(packet).is_some() { LONGEST_BURST } else { LONGEST_BURST_OF_DATA };
-        let has_outgrown = !self.ahead.take(sent, bytes, self.reserved.payload(), burst);
+        let has_outgrown = !self.ahead.take(now, bytes, self.reserved.payload(), burst);
         self.follower.on_packet(now, bytes, has_outgrown, self.terms.video_limit())
     }
 
-    /// Whether a `packet` is RTP, and its first reservation is being asked for. As by ICE, it does not begin without that: a
-    /// refusal would leave its first frames frozen.
-    pub fn awaits_first_answer(&self, packet: &[u8]) -> bool {
-        !self.reserved.is_some() && self.follower.is_asking() && rtp::Header::of(packet).is_some()
-    }
-
-    /// Whether a `packet` should wait for the answer to a request: for that reason, since the edge would drop it now, or since it
+    /// Whether a packet of so many `bytes` should wait for the answer to a request, since the edge would drop it now, or since it
     /// `is_behind` one that waits.
-    pub fn must_wait(&mut self, now: Instant, packet: &[u8], is_behind: bool) -> bool {
+    pub fn must_wait(&mut self, now: Instant, bytes: usize, is_behind: bool) -> bool {
         let rate = self.reserved.payload().max(TOLERATED.0);
         let is_asking = self.follower.is_asking() && now < self.asked + LONGEST_WAIT;
-        let fits = !(is_asking && is_behind) && self.passed.take(now, packet.len(), rate, TOLERATED.1);
-        (is_asking && !fits) || self.awaits_first_answer(packet)
+        let fits = !(is_asking && is_behind) && self.passed.take(now, bytes, rate, TOLERATED.1);
+        is_asking && !fits
     }
 
-    /// Whether video is dropped. Other data than RTP is sent before the first answer, and the edge carries it as best effort.
+    /// Whether video is dropped. Before the first answer it is sent, and the edge carries it as best effort.
     pub fn is_refused(&self) -> bool {
         self.follower.is_refused() && !self.reserved.is_some()
     }

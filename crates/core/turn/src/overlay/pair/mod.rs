@@ -250,16 +250,12 @@ impl Pair {
     fn forward(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {
         if let Some(call) = self.call.as_mut().filter(|_| kind == Kind::Video) {
             let is_behind = self.waiting.back().is_some_and(|it| it.is_dated);
-            if call.video.must_wait(cx.now, payload, is_behind) {
+            if call.video.must_wait(cx.now, payload.len(), is_behind) {
                 return self.wait(cx, Waiting { sent_at, is_dated: true, kind, payload: payload.into() });
             }
-            let has_asked = call.video.on_packet(cx.now, sent_at, payload);
-            let (is_refused, is_first) = (call.video.is_refused(), call.video.awaits_first_answer(payload));
+            let (has_asked, is_refused) = (call.video.on_packet(cx.now, payload), call.video.is_refused());
             if has_asked {
                 self.attach(cx, false);
-            }
-            if is_first {
-                return self.wait(cx, Waiting { sent_at, is_dated: true, kind, payload: payload.into() });
             }
             if is_refused {
                 return cx.counters.unadmitted += 1;

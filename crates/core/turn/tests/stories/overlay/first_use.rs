@@ -172,14 +172,6 @@ fn a_first_key_frame_waits_whole_for_video_that_no_user_name_states() {
     assert_eq!(call.loses(&mut world, [VIDEO], 0), 0);
 }
 
-#[test]
-fn video_that_is_refused_does_not_begin_and_then_freeze() {
-    let (mut world, mut call) = connected(1.0);
-    call.talk(&mut world, &[VIDEO], 2);
-    let heard = call.parties[1].collect(&mut world);
-    assert_eq!(heard.iter().filter(|it| it.payload.len() == VIDEO.bytes).count(), 0);
-}
-
 /// The link has room for 1.5 Mbit/s of video and no more, and frames of eight packets come at 2.4.
 #[test]
 fn video_that_is_refused_more_loses_whole_frames_and_not_a_part_of_each() {
