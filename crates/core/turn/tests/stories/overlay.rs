@@ -5,6 +5,7 @@ mod connection;
 mod first_packets;
 mod first_use;
 pub mod handover;
+mod overload;
 mod readmission;
 mod rich_audio;
 mod takeover;

@@ -1,0 +1,33 @@
+//! What a server leaves undone while its lane is overloaded.
+
+use wire::{CallId, Span};
+
+use super::AUDIO;
+use super::connection::*;
+use crate::client::{CHANNEL, User};
+use crate::last_mile::rtp;
+use crate::world::{Host, World};
+
+/// Has the server of `user` read a `payload` from it, with a gate that `sheds` every call or none.
+fn send_under_overload(world: &mut World, user: &User, payload: &[u8], sheds: bool) {
+    let head = [CHANNEL, payload.len() as u16].map(u16::to_be_bytes);
+    let mut datagram = [head.as_flattened(), payload].concat();
+    let (now, Host { server, wires, .. }) = (world.now, world.host(user.server));
+    let datagrams = [(now, user.client.address, &mut datagram[..])].into_iter();
+    server.handle_datagrams(now, datagrams, Some(&|_: CallId, _: Span| sheds), wires);
+}
+
+#[test]
+fn only_the_media_of_a_suspended_call_is_dropped_unread_and_it_goes_on_afterwards() {
+    let (mut world, mut call) = connected(100.0);
+    let [a, b] = call.parties.clone();
+    let mut passes = |payload: &[u8], sheds| {
+        send_under_overload(&mut world, &a, payload, sheds);
+        b.collect_after(&mut world, Span::from_millis(100)).iter().any(|it| it.payload == payload)
+    };
+    assert!(passes(&rtp(0, 7, 1, 0, 100), false));
+    assert!(!passes(&rtp(1, 7, 2, 4_800, 100), true));
+    assert!(passes(&DATA, true));
+    assert_eq!(world.host(a.server).server.counters().shed, 1);
+    assert_eq!(call.loses(&mut world, [AUDIO], 1), 0);
+}
