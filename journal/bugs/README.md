@@ -4,7 +4,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 4 | 12 | 1 | 40 |
+| [Admission](admission/README.md) | 4 | 12 | 1 | 41 |
 | [Call control](call-control/README.md) | 5 | 3 | 6 | 115 |
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
@@ -16,7 +16,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Records](records/README.md) | 0 | 1 | 1 | 71 |
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
-| [TURN](turn/README.md) | 1 | 5 | 4 | 37 |
+| [TURN](turn/README.md) | 1 | 5 | 4 | 38 |
 | [WebRTC](webrtc/README.md) | 4 | 11 | 8 | 51 |
 
 Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.

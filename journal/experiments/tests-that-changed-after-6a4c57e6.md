@@ -68,7 +68,7 @@ Another tester, who wrote none of these changes, read each change to an existing
 | `the_record_shows_the_gap_of_a_party_whose_site_went_dark` | the other sites are 50 ms farther from the parties | As strict. It needs a gap that is heard, and its assertions are the same. `a_dark_sites_parties_are_heard_again_in_under_200_ms` has the near case |
 | the watchdog's test, and the story `stuck_threads` | no longer stop the thread `turn` | As strict, since the lanes now do that thread's work. The story had been overlooked, and crashed until it was changed |
 | `a_young_browser_leaves_a_dark_site_within_a_second`, and `young-in-an-outage` | no longer expected to fail | Stricter |
-| `turn_calls_with_a_server_at_another_site_seldom_overbook_a_ledger` | was an expected failure that asked for no overbooked run in 12. Now it allows 3 | It guards more than before, when 10 of 12 failed. But one run still fails, and no test now asks for none |
+| `turn_calls_with_a_server_at_another_site_seldom_overbook_a_ledger` | was an expected failure that asked for no overbooked run in 12. Now it allows 3 | It guards more than before, when 10 of 12 failed. But one run still failed. It has since been restored to none in 12, as `…_overbook_no_ledger` |
 | `known_issue_whole_frames_cross_a_link_with_a_policer` | tries 200 seeds, and not 24 | The same bug, which needs more seeds to show. It guards nothing either way |
 | the stores in both clients' histories | drop collected mail at once | Stricter. The library's model does not drop while it is in doubt, though a cell's sweep does. It never dropped in the histories before |
 | `a_denied_user_may_replace_…` | expects `Void`, and not `Barred` | As strict: both refuse the write. A new story shows what the party is told |

@@ -40,6 +40,7 @@
 - [A user's name within the stated limit was refused](bug-a-name-within-the-limit-was-refused.md)
 - [A leader that knows only some reservations lets a full link be overbooked](bug-a-partial-list-overbooks-a-link.md)
 - [A plan counted on dead links and drained sites](bug-a-plan-counted-on-dead-links.md)
+- [A site leader recorded a refresh twice, over a later one](bug-a-refresh-was-recorded-twice.md)
 - [A renewal took another call's secret](bug-a-renewal-took-any-secret.md)
 - [A rollback, or a crash during an upgrade, overbooks a full link](bug-a-rollback-overbooked-a-link.md)
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)

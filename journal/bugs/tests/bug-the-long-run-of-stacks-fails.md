@@ -1,6 +1,6 @@
 # The long run of real stacks has not passed
 
-Status: partly mended. One call of 23 fails, by a bug of werift.
+Status: partly mended. The 23 calls have not been run together for the hour.
 
 **How it showed.** `tests/stacks/run --way ice --way turn --long 2160` failed for 5 calls of 17. aiortc and werift closed their connections or had gaps of up to 29 s, and libdatachannel had one of 12.5 s.
 
@@ -16,9 +16,17 @@ The GStreamer party also had a race in its bindings, which lost its video.
 | GStreamer by ICE, only listening, or with only data and signed echoes | 11 | 2 of 2 | 0.06 s |
 | with only data, unsigned | 11 | 1 of 1 | 4.3 s. That was luck, and led to [another fix](../webrtc/bug-a-party-without-checks-was-dropped.md). Six such calls then had 0.05 s in 12 minutes |
 
-**What is left.** werift 0.24.4 stops for 6.4 s when its nonce goes stale, every 30 to 60 minutes. After error 438 it signs its request again without removing the old signature and fingerprint, and its own parser rejects the result.
+**werift.** Version 0.24.4 stopped for 6.4 s when its nonce goes stale, every 30 to 60 minutes. After error 438 it signs its request again without removing the old signature and fingerprint, and its own parser rejects the result.
 The server drops that as malformed, as RFC 8489 asks: it counted 14, which is seven tries by each party. werift holds its media until that ChannelBind times out, after 6.35 s, and then succeeds with the new nonce. The moment of the gap was not recorded.
 
-The server could answer a request with a bad fingerprint from an allocation's address with a signed error. That was not built.
+Its code shows a worse case. If the Refresh meets the new nonce first, it is not tried again for 500 s, and the allocation expires.
+
+| option | |
+|---|---|
+| a nonce lasts as long as its allocation | Mends both. But a request could be replayed for a day, and the server also sends 438 to time a client |
+| **one spoilt request after a signed 438 gets a signed 400** | Chosen. werift then goes on at once, and binds again with the new nonce |
+| **and a nonce goes stale ten minutes sooner for permissions and channels** | Chosen. They are renewed more often than that, so the next nonce does not come with a Refresh |
+
+The tests are `a_spoilt_retry_after_a_stale_nonce_is_refused_at_once_and_changes_nothing` and `a_client_that_renews_its_channel_never_has_a_refresh_challenged`.
 
 **What to do.** Run all 23 calls together for the hour, on eight idle cores.

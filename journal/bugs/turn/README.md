@@ -21,6 +21,7 @@
 
 ## Mended
 
+- [While ICE chose its pair, a call lost its video, or was reserved twice](bug-a-call-was-reserved-twice-or-not-at-all-as-ice-chose.md)
 - [A TURN client whose peer was silent stayed unheard after a queue](bug-a-client-with-a-silent-peer-stayed-unheard.md)
 - [A congested uplink, or timestamps that lagged, ended a TURN call](bug-a-congested-uplink-ended-a-turn-call.md)
 - [A drained relay still makes TURN allocations](bug-a-drained-relay-makes-allocations.md)

@@ -23,4 +23,10 @@ The new pair inherits the reservation, whose route leads to the other site. Its 
 One of those 12 runs was still overbooked, by about one stream of video, 0.6 s after its calls were admitted. That is when their edges begin to refresh. A guess is a grant that was counted beside its refresh, which would harm no call. It was not traced.
 Admitted calls lost packets in 3 of the 12, as they do with the library and by ICE.
 
-**Tests.** `turn_calls_with_a_server_at_another_site_seldom_overbook_a_ledger` (simulator), and `a_peers_best_site_has_a_head_start` (TURN stories).
+**Later.** None of 60 runs was overbooked, before any change for it, so the test again allows none. Two causes of such a double count have since been mended: [an end that did not yield](bug-a-call-was-reserved-twice-or-not-at-all-as-ice-chose.md), and [a refresh that came twice](../admission/bug-a-refresh-was-recorded-twice.md).
+
+The move itself is not mended. In 1 of 200 fresh worlds (`meshline sim sweep --realistic --turn --seeds 1 --first 3051`) calls began with both parties at their common second site, whose checks cross no link and so come first. A link was then 1% over its capacity.
+The call that [stays at its second site](../../experiments/turn-at-peak-load.md#afterwards) probably begins in the same way, and is then refused at its first.
+The next thing to try is to hold a site's incoming checks while one that the client checked earlier has sent none. It was not built: a wrong guess costs a round of checks, about 0.8 s.
+
+**Tests.** `turn_calls_with_a_server_at_another_site_overbook_no_ledger` (simulator), and `a_peers_best_site_has_a_head_start` (TURN stories).
