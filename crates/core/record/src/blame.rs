@@ -196,6 +196,15 @@ fn note_loss_between_edges(sender: &LegTotals, at_far_edge: &mut Tally, at_edge:
     }
 }
 
+/// The `party`, which is not said to have had a usable call if its video may have frozen.
+pub(super) fn doubt_freeze(mut party: PartyRecord) -> PartyRecord {
+    if party.blame.is_none() && party.received().possible_freeze_ms.is_some() {
+        party.blame = Some(Blame::Unknown);
+        party.not_measured.push(Unmeasured::Freeze);
+    }
+    party
+}
+
 /// Whether the overlay silenced the party until the call ended.
 pub(super) fn was_silenced(receiver: &LegTotals, record: &PartyRecord) -> bool {
     Span::from_millis(receiver.last.missed_at_edge_ms.into()) >= STALL && record.blame == Some(Blame::Overlay)

@@ -115,6 +115,8 @@ pub enum Unmeasured {
     Failover,
     /// Why the sender made a new DTLS handshake, in which it sent nothing. As a rule this party's page was reloaded.
     Handshake,
+    /// Whether its video froze or only paused. See [`Reception::possible_freeze_ms`].
+    Freeze,
 }
 
 impl PartyRecord {

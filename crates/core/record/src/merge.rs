@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use wire::reception::{PACKET_MS, Reception, Tally};
 use wire::{Party, Span};
 
-use super::blame::{judge, packets, was_silenced};
+use super::blame::{doubt_freeze, judge, packets, was_silenced};
 use super::failover::Pace;
 use super::length::{Length, ROUNDING_MS};
 use super::partial::doubt_what_is_partial;
@@ -50,7 +50,9 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
     let [a, b] = legs;
     let directions = [(&a, &b), (&b, &a)].into_iter();
     let (legs, parties): (Vec<_>, Vec<_>) = directions
-        .filter_map(|(own, other)| own.as_ref().map(|own| (own, judge(own.clone(), other.as_ref()))))
+        .filter_map(|(own, other)| {
+            own.as_ref().map(|own| (own, doubt_freeze(judge(own.clone(), other.as_ref()))))
+        })
         .unzip();
     let (seconds, is_length_by_dates) = seconds(&legs, began);
     CallRecord {
@@ -259,6 +261,7 @@ fn media_of(stretches: &[&Stretch]) -> Media {
     let fuller = |known: Reception, ticket: Reception| {
         let mut fuller = if packets(ticket) >= packets(known) { ticket } else { known };
         fuller.audio.worst_gap_ms = known.audio.worst_gap_ms.max(ticket.audio.worst_gap_ms);
+        fuller.possible_freeze_ms = known.possible_freeze_ms.max(ticket.possible_freeze_ms);
         fuller
     };
     let mut total = Media::default();

@@ -231,6 +231,35 @@ fn a_gap_at_the_senders_edge_is_the_senders_unless_the_receiver_was_reloaded_or_
 }
 
 #[test]
+fn a_call_whose_slow_video_lost_a_few_packets_in_a_long_silence_is_not_recorded_as_usable() {
+    for (is_lost, blame) in [(false, None), (true, Some(Blame::Unknown))] {
+        let mut world = fleet(2, 20);
+        let parties @ [_, sender] =
+            world.mint_ice(VideoRate(1_000), [0, 1]).map(|it| world.browse(&it));
+        let film = |world: &mut World, packets: usize, ms: u64| {
+            world.browser(sender).video_packets = packets;
+            world.run(Span::from_millis(ms));
+        };
+        film(&mut world, 1, 8_000);
+        let uplinks = Vec::from_iter(world.directory.relays().map(|it| [sender, address(it)]));
+        for _ in 0..3 {
+            film(&mut world, 0, 180);
+            world.broken_paths.extend(uplinks.iter().filter(|_| is_lost));
+            film(&mut world, 1, 20);
+            world.broken_paths.clear();
+        }
+        film(&mut world, 1, 8_000);
+        let party = &record(world, parties).parties[0];
+        assert!(party.at_edge.video.received > 500 && party.at_edge.harm() < 1.0, "{party:?}");
+        assert_eq!(
+            (party.blame, party.not_measured.contains(&Unmeasured::Freeze)),
+            (blame, is_lost),
+            "{party:?}"
+        );
+    }
+}
+
+#[test]
 fn a_page_that_lies_blames_only_itself_and_for_no_more_than_it_was_sent() {
     let (record, _) =
         with_reports((0, 1), |second, _| Some((second as u32, Packets { received: 1, lost: u32::MAX })));

@@ -5,6 +5,7 @@
 mod echoes;
 mod series;
 
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,10 @@ pub struct Reception {
     /// For how long nothing had come when the call ended. Only [`Packed`] carries it.
     #[serde(skip)]
     pub final_silence_ms: u32,
+    /// The longest audible time without video in which packets were lost, too few to explain it. The rest was either a pause,
+    /// or the pace of a sender that had slowed, and then the picture froze.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub possible_freeze_ms: Option<NonZeroU32>,
 }
 
 impl Reception {
@@ -94,7 +99,13 @@ impl Reception {
 
     /// The total of this period and a `later` one.
     pub fn then(self, later: Self) -> Self {
-        Self { audio: self.audio.then(later.audio), video: self.video.then(later.video), ..later }
+        let (audio, video) = (self.audio.then(later.audio), self.video.then(later.video));
+        Self {
+            audio,
+            video,
+            possible_freeze_ms: self.possible_freeze_ms.max(later.possible_freeze_ms),
+            ..later
+        }
     }
 
     /// Notes a silence that lasted until the call ended.
@@ -115,12 +126,12 @@ impl Reception {
 pub struct Packed(pub Reception);
 
 impl From<Packed> for Vec<u64> {
-    fn from(Packed(Reception { audio, video, final_silence_ms }): Packed) -> Self {
+    fn from(Packed(Reception { audio, video, final_silence_ms, possible_freeze_ms }): Packed) -> Self {
         let pack = |it: Tally| {
             [it.bytes, it.received.into(), it.worst_gap_ms.into(), it.lost.into(), it.slow.into()]
         };
         let mut numbers = [audio, video].map(pack).concat();
-        numbers.push(final_silence_ms.into());
+        numbers.extend([final_silence_ms, possible_freeze_ms.map_or(0, NonZeroU32::get)].map(u64::from));
         while numbers.pop_if(|last| *last == 0).is_some() {}
         numbers
     }
@@ -133,7 +144,8 @@ impl From<Vec<u64>> for Packed {
             let [received, worst_gap_ms, lost, slow] = rest.map(|number| number as u32);
             Tally { bytes, received, lost, slow, worst_gap_ms }
         });
-        Self(Reception { audio, video, final_silence_ms: numbers.get(10).map_or(0, |&it| it as u32) })
+        let [final_silence_ms, freeze_ms] = [10, 11].map(|at| numbers.get(at).map_or(0, |&it| it as u32));
+        Self(Reception { audio, video, final_silence_ms, possible_freeze_ms: NonZeroU32::new(freeze_ms) })
     }
 }
 
@@ -213,6 +225,8 @@ pub struct Meter {
     has_paused: bool,
     /// See [`Self::of_held`].
     was_held: bool,
+    /// See [`Reception::possible_freeze_ms`].
+    possible_freeze_ms: Option<NonZeroU32>,
     /// See [`Self::note_handshake`].
     handshakes: Option<Box<Handshakes>>,
 }
@@ -227,7 +241,8 @@ struct Handshakes {
 impl Meter {
     /// A meter that goes on from the totals of an `earlier` one.
     pub fn after(earlier: Reception) -> Self {
-        Self { tallies: [earlier.audio, earlier.video], ..Self::default() }
+        let Reception { audio, video, possible_freeze_ms, .. } = earlier;
+        Self { tallies: [audio, video], possible_freeze_ms, ..Self::default() }
     }
 
     /// A meter for packets that their sender's TURN server has held until the call was admitted. That wait was part of the
@@ -245,6 +260,7 @@ impl Meter {
         let is_probe = self.is_probe(kind, &sample);
         let (tally, mut unweighed) = (&mut self.tallies[kind], Tally::default());
         let series = &mut self.latest[kind];
+        let (lost, silence_ms) = (tally.lost, millis(now - series.arrived));
         let harmed = match &mut self.handshakes {
             _ if is_probe => &mut unweighed,
             Some(handshakes) if series.arrived <= handshakes.latest => &mut handshakes.tallies[kind],
@@ -252,6 +268,9 @@ impl Meter {
         };
         if is_followed && !series.note(now, &sample, harmed) {
             return false;
+        }
+        if tally.lost > lost && sample.is_video() && silence_ms >= AUDIBLE_GAP_MS && series.has_flowed() {
+            self.possible_freeze_ms = self.possible_freeze_ms.max(NonZeroU32::new(silence_ms));
         }
         if !sample.is_video() && now >= std::mem::replace(&mut self.last_audio, now) + PAUSE {
             self.resumed = (now, tally.received);
@@ -316,7 +335,7 @@ impl Meter {
     /// The totals without the loss and the gaps around handshakes, if there has been one.
     pub fn besides_handshakes(&self) -> Option<Reception> {
         let [audio, video] = self.tallies;
-        self.handshakes.is_some().then_some(Reception { audio, video, final_silence_ms: 0 })
+        self.handshakes.is_some().then_some(Reception { audio, video, ..Reception::default() })
     }
 
     /// Notes a silence that lasted until the call ended.
@@ -357,7 +376,8 @@ impl Meter {
     pub fn reception(&self) -> Reception {
         let around = self.handshakes.as_ref().map(|it| it.tallies).unwrap_or_default();
         let [audio, video] = [0, 1].map(|kind| self.tallies[kind].then(around[kind]));
-        let mut totals = Reception { audio, video, final_silence_ms: 0 };
+        let possible_freeze_ms = self.possible_freeze_ms.filter(|_| video.worst_gap_ms < AUDIBLE_GAP_MS);
+        let mut totals = Reception { audio, video, final_silence_ms: 0, possible_freeze_ms };
         totals.note_silence(self.final_silence);
         totals
     }
@@ -465,10 +485,30 @@ mod tests {
     }
 
     #[test]
+    fn a_silence_of_video_that_its_few_losses_do_not_explain_may_be_a_freeze() {
+        let freeze = |before: u32, lost: u32, silence_ms: u64| {
+            let mut meter = Meter::default();
+            let resumed = (0..9).map(|it| (before + lost + it, u64::from(before - 1 + it) * 10 + silence_ms));
+            for (number, sent) in (0..before).map(|it| (it, u64::from(it) * 10)).chain(resumed) {
+                meter.note(at(sent), Sample::numbered(Kind::Video, at(sent), &number.to_be_bytes()).unwrap());
+            }
+            Meter::after(meter.reception()).reception().possible_freeze_ms.map_or(0, NonZeroU32::get)
+        };
+        assert_eq!(freeze(100, 5, 770), 770);
+        // A pause, a short loss, a certain gap, and a burst of probes.
+        assert_eq!(
+            [freeze(100, 0, 770), freeze(100, 5, 190), freeze(100, 50, 770), freeze(20, 5, 770)],
+            [0; 4]
+        );
+    }
+
+    #[test]
     fn packing_loses_nothing() {
         let tally = Tally { bytes: 1, received: 2, lost: 3, slow: 0, worst_gap_ms: 5 };
         for video in [Tally::default(), Tally { slow: 4, ..tally }] {
-            let packed = Packed(Reception { audio: tally, video, final_silence_ms: video.lost });
+            let possible_freeze_ms = NonZeroU32::new(video.slow);
+            let packed =
+                Packed(Reception { audio: tally, video, final_silence_ms: video.lost, possible_freeze_ms });
             assert_eq!(crate::decode(&crate::encode(&packed)), Ok(packed));
         }
     }

@@ -18,6 +18,9 @@ const SHORTEST_PACKET_MS: u32 = 10;
 /// The most audio that a packet holds: Opus's limit (RFC 6716). Packets that are further apart have a pause between them.
 const LONGEST_PACKET_MS: u32 = 120;
 
+/// A browser's probes come in bursts, which in all last less than this.
+const FLOWED_MS: u32 = 500;
+
 /// What a meter remembers of a series. The default one has no packets, and takes none.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Series {
@@ -129,6 +132,11 @@ impl Series {
         self.has_paused |= pause_ms.saturating_add(self.packet_ms()) >= millis(PAUSE);
         self.lasted_ms = self.lasted_ms.saturating_add(idle_ms.saturating_sub(pause_ms));
         true
+    }
+
+    /// Whether it has been sent for long enough to be media.
+    pub fn has_flowed(&self) -> bool {
+        self.lasted_ms >= FLOWED_MS
     }
 
     /// The time between two of its packets while it is being sent.

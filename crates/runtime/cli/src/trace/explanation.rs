@@ -128,7 +128,11 @@ fn not_measured(party: &PartyRecord) -> impl Iterator<Item = String> {
     let handshake = party.not_measured.contains(&Unmeasured::Handshake);
     let handshake = handshake
         .then(|| "why the sender stopped for a new handshake; this party may have been reloaded".into());
-    [downlink, failover, handshake].into_iter().flatten()
+    let freeze =
+        party.received().possible_freeze_ms.filter(|_| party.not_measured.contains(&Unmeasured::Freeze));
+    let freeze = freeze
+        .map(|ms| format!("whether its video froze or paused; none came for {ms} ms, and some was lost"));
+    [downlink, failover, handshake, freeze].into_iter().flatten()
 }
 
 /// How a stock client has answered its edges' challenges.

@@ -32,6 +32,7 @@ export function recordPanel(record) {
         receptionRow("at its own edge", party.at_edge),
         party.not_measured?.includes("failover") && h("p", "Its edge failed. That gap and loss are estimates."),
         party.not_measured?.includes("handshake") && h("p", "The sender stopped for a new handshake. This party may have been reloaded."),
+        party.not_measured?.includes("freeze") && h("p", `No video came for ${(party.at_party ?? party.at_edge).possible_freeze_ms} ms, and some was lost. It may have frozen.`),
         party.reported ? receptionRow("by its own report", party.reported) : receptionRow("at the party", party.at_party),
         party.reported && h("p", `${party.not_measured?.includes("downlink") ? "That covers only a part of the call. " : ""}Gaps and delay at the party are not measured.`),
         !party.at_party && h("p", `Of its downlink ${party.reported ? "this is known too" : "only this is known"}: ${challenges(party.echoes)}.`),
