@@ -31,6 +31,9 @@ const RESTART_MS = 2000;
 /** The same with TURN, whose pairs are checked after all the direct ones. Each restart puts more of those in their way. */
 const TURN_RESTART_MS = 6000;
 
+/** libwebrtc stops checking a pair after 15 s. It calls that a failure only once it has also given up its TURN servers, after 40 s or more. */
+const SEEK_MS = 12_000;
+
 /** A handshake that has not come after a round trip of the longest path may be going to another edge. */
 const SEARCH_MS = 400;
 
@@ -75,6 +78,8 @@ export class Failover {
   #selectedAt = -Infinity;
   /** Since when ICE has been connected, and the edge that it has chosen has not been the party's. */
   #waitsSince = Infinity;
+  /** Since when ICE has had candidates, and no answer, without a restart. */
+  #seeksSince = Infinity;
   #renewedAt = 0;
   #renewals = 0;
   /** ICE has been restarted in this silence, which may only mean that the other party has stopped sending. */
@@ -145,7 +150,9 @@ export class Failover {
     this.isInDoubt = overdueMs > DOUBT_MS && overdueMs < FAR_END_MS;
     this.isBlind = !hasCarried || arrivals.hasStopped || performance.now() < this.#mayHearOthersUntil;
     const isUnanswered = IS_FIREFOX && this.edge === before && waitedMs > UNANSWERED_MS;
-    const isBroken = ["disconnected", "failed"].includes(this.#peer.iceConnectionState);
+    const isSeeking = ["new", "checking"].includes(this.#peer.iceConnectionState) && Boolean(this.#peer.remoteDescription);
+    this.#seeksSince = isSeeking ? Math.min(this.#seeksSince, performance.now()) : Infinity;
+    const isBroken = ["disconnected", "failed"].includes(this.#peer.iceConnectionState) || performance.now() - this.#seeksSince > SEEK_MS;
     this.#hasTried &&= isSilent;
     // A silence that is probably the other party's own is no reason to withdraw an offer.
     if (isSilent && !this.#hasTried && !(isEdgeWell && this.#negotiation.isOffering)) this.#hasTried = this.leave(standbys);
@@ -201,7 +208,7 @@ export class Failover {
   restart(edges = this.#credential.edges) {
     this.restarts++;
     this.#restartedAt = this.#renewedAt = performance.now();
-    [this.#renewals, this.#targets] = [0, edges];
+    [this.#renewals, this.#targets, this.#seeksSince] = [0, edges, Infinity];
     if (IS_FIREFOX && edges.length > 1) this.#mayHearOthersUntil = performance.now() + CONSENT_MS;
     const later = IS_FIREFOX || !this.edge ? [] : edges.filter((edge) => edge !== this.edge);
     const first = edges.filter((edge) => !later.includes(edge));

@@ -99,6 +99,25 @@ test("a restart with TURN is given time to reach the pairs that are checked last
   assert.notEqual(peer.remoteDescription, described);
 });
 
+test("a party that has no way in begins its checks anew before libwebrtc has given them up", async (t) => {
+  const { peer, call, run } = start(t, "shut");
+  peer.iceConnectionState = "checking";
+  await run(30_000);
+  call.handle(OFFER);
+  await run(2000);
+  for (let round = 0; round < 4; round++) {
+    const described = peer.remoteDescription;
+    await run(round === 0 ? 10_000 : 0);
+    assert.equal(peer.remoteDescription, described, "a slow way in has its time");
+    await run(round === 0 ? 3000 : 14_000);
+    assert.notEqual(peer.remoteDescription, described);
+  }
+  [peer.network, peer.iceConnectionState] = ["open", "connected"];
+  const described = peer.remoteDescription;
+  await run(30_000);
+  assert.equal(peer.remoteDescription, described);
+});
+
 for (const [network, servers, why] of [["shut", TURN, /WebSockets/], ["only sockets", TURN, /or TURN/], ["only TURN", [], /has no `iceServers`/]]) {
   test(`a party is told once, within 5 s, if its network is "${network}" and it has ${servers.length} servers`, async (t) => {
     const { call, errors, run } = start(t, network, servers);
