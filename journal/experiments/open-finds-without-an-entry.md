@@ -28,8 +28,6 @@ Most open bugs have [an entry](../bugs/README.md). These were found in a trial, 
 ## Web pages
 
 - A TURN user in unchanged pion [can't use a call's credential](floating-addresses-and-join-as-a-user.md#the-finds): it needs the step that it does by ICE. With floating addresses, `joinServer` of `6a4c57e6` gets no candidate for UDP unless its token has `pages`.
-- A page with its own signalling that had no way in for 45 s [took 23 s more](floating-addresses-and-join-as-a-user.md#the-promises) to connect once there was one.
-- A phone that had not been told of its new network [once took 3.03 s to move](../decisions/clients/one-way-to-join.md), over its test's limit of 3 s.
 
 ## The directory and the operator's procedures
 

@@ -5,6 +5,7 @@ import { IS_FIREFOX } from "./description.js";
 import { Expiry } from "./expiry.js";
 import { Failover } from "./failover.js";
 import { Negotiation } from "./negotiation.js";
+import { Networks } from "./networks.js";
 import { Reach } from "./reach.js";
 import { Received } from "./received.js";
 import { Sockets } from "./sockets.js";
@@ -53,6 +54,7 @@ export class Transport {
   #hooks;
   #reach;
   #received = new Received();
+  #networks = new Networks();
 
   /**
    * @param {import("./credential.js").Credential} credential
@@ -118,6 +120,7 @@ export class Transport {
   /** @param {import("./arrivals.js").Arrivals} arrivals @param {any[]} stats */
   review(arrivals, stats) {
     this.failover.review(arrivals, stats, this.sockets.open, this.sockets.waitedMs(this.failover.edge));
+    if (this.#networks.review(this.peer)) this.failover.restart();
     this.negotiation.review();
     this.negotiation.reviewLoss(stats);
     this.#received.read(stats);

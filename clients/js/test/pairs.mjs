@@ -105,7 +105,7 @@ test("one credential and one `join`", async (suite) => {
       if (IS_LONG) await sleep(15_000);
       // It has no reason to prefer either interface.
       if (phone.latest.from !== phone.wifi.ip) [phone.wifi, phone.cellular] = [phone.cellular, phone.wifi];
-      await outlives(t, parties, "the network changes", /all along|says/.test(when) ? 500 : 3000, async () => {
+      await outlives(t, parties, "the network changes", when === "only then" ? 3000 : 500, async () => {
         phone.wifi[how]();
         if (when === "only then") (phone.findCellular(), await phone.ask("networkChanged"));
         await until("the other network", () => phone.latest.from === phone.cellular.ip);
