@@ -12,8 +12,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Failover](failover/README.md) | 1 | 15 | 0 | 32 |
 | [Mailbox](mailbox/README.md) | 0 | 2 | 4 | 121 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
-| [Pages](pages/README.md) | 3 | 4 | 6 | 130 |
-| [Records](records/README.md) | 0 | 1 | 1 | 71 |
+| [Pages](pages/README.md) | 3 | 4 | 6 | 131 |
+| [Records](records/README.md) | 0 | 1 | 1 | 72 |
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
 | [TURN](turn/README.md) | 1 | 5 | 4 | 38 |

@@ -46,6 +46,7 @@
 
 - [A browser changes its address or its network](clients/a-browser-changes-its-network.md)
 - [A longer deadline for slow last miles](clients/a-longer-deadline-for-slow-last-miles.md)
+- [A network that nobody announced](clients/a-network-that-nobody-announced.md)
 - [A packet's age, for a client that can't tell it](clients/a-packets-age-for-a-stock-client.md)
 - [A page that keeps its own call](clients/a-page-that-keeps-its-own-call.md)
 - [A queue on the uplink must not silence the downlink](clients/a-queue-on-the-uplink.md)

@@ -72,6 +72,7 @@
 - [A page waited for ever for a goodbye that was gone](bug-a-page-waited-for-a-goodbye-that-was-gone.md)
 - [A page's messages waited for ever after its cell was in doubt](bug-a-page-waited-for-a-lost-record.md)
 - [With one file, the other page was not told of a denial](bug-a-page-was-not-told-of-a-denial.md)
+- [A page was slow to find a way in that had opened](bug-a-page-was-slow-to-find-a-way-that-had-opened.md)
 - [After a loss of mail, a page ended `superseded` with no later tab](bug-a-page-was-superseded-by-nobody.md)
 - [A page whose clock was behind had to join three times](bug-a-page-whose-clock-was-behind-joined-three-times.md)
 - [A page whose home site was removed never got its mail](bug-a-page-whose-home-was-removed.md)

@@ -25,6 +25,7 @@
 - [Draining a cell's only proxy paged for a mailbox that worked](bug-a-drained-proxy-raised-an-alert.md)
 - [A silence that lasts until the hang-up is blamed on the listener's last mile](bug-a-final-silence-is-blamed-on-the-last-mile.md)
 - [A finished WebRTC call was recorded as `moved`](bug-a-finished-call-was-recorded-as-moved.md)
+- [A freeze of slow video was recorded as usable](bug-a-freeze-of-slow-video-was-recorded-as-usable.md)
 - [A link between two dark sites was shown as up](bug-a-link-between-dark-sites-stayed-up.md)
 - [A mended link stayed lossy, or on trial, for over a minute](bug-a-mended-link-stayed-lossy-or-on-trial.md)
 - [A floating address's move lengthened the record of a call of ICE that had ended](bug-a-move-lengthened-a-record.md)

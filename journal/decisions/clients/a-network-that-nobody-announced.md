@@ -21,7 +21,7 @@ Pages do not do this. A browser allows a page only so many connections, and may 
 | Wi-Fi goes, and cellular is up | gap in ms, before | now |
 |---|---|---|
 | since later, and the app has not said so | 936 to 1,120, and once 3,030 | 143 to 223, in 4 |
-| only then | 1,111 to 2,027 | 1,051 to 2,081, in 3 |
+| only then | 1,111 to 2,027 | 1,051 to 2,081, in 4 |
 
 **What is left.** The second row misses the aim. On Linux libwebrtc looks for interfaces every 2 s, and no connection can use one sooner. The same goes for a network that came up in the last 4 s.
 
