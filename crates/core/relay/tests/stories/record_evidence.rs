@@ -234,8 +234,7 @@ fn a_gap_at_the_senders_edge_is_the_senders_unless_the_receiver_was_reloaded_or_
 fn a_call_whose_slow_video_lost_a_few_packets_in_a_long_silence_is_not_recorded_as_usable() {
     for (is_lost, blame) in [(false, None), (true, Some(Blame::Unknown))] {
         let mut world = fleet(2, 20);
-        let parties @ [_, sender] =
-            world.mint_ice(VideoRate(1_000), [0, 1]).map(|it| world.browse(&it));
+        let parties @ [_, sender] = world.mint_ice(VideoRate(1_000), [0, 1]).map(|it| world.browse(&it));
         let film = |world: &mut World, packets: usize, ms: u64| {
             world.browser(sender).video_packets = packets;
             world.run(Span::from_millis(ms));
