@@ -347,10 +347,12 @@ The holder sends its heir all the records and then each change, as one acknowled
 
 | if | then |
 |---|---|
-| the heir is silent for 150 ms, or takes 1 s over a write | the holder tells it for 250 ms that it is dismissed. It then answers alone, and fills another if there is one |
-| the heir could not have heard such a notice | its copy may be old, so it does not take over with it |
+| the heir is silent for 150 ms | the holder gives it notice. If it is still silent at 400 ms, the holder answers alone, and fills another if there is one |
+| the heir takes 1 s over a write | it is dismissed |
+| the heir was away for those 400 ms, so could have missed a notice | its copy may be old, so it does not take over with it |
 | nobody serves the address, and nobody has a whole copy | after 2 to 4 s a relay begins with no records. Those calls have ended |
 
+If a new holder has no other sibling free, the former holder is its heir from the start, and keeps its own records as the copy. If that relay is dead, requests wait 400 ms.
 A relay that is drained or stopping is no heir, so in a site of two the other then serves alone. A new holder checks each record against its directory, so a denied user does not come back. A relay whose directory may be old is no heir.
 
 A TURN nonce is made from the fleet secret and the address, so an heir can check one that the former holder gave for an Allocate.
