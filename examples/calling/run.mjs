@@ -72,7 +72,7 @@ async function main() {
   await once(server, "listening").catch((error) => Promise.reject(new Error(`${error.message}. Give another --port.`)));
   const address = /** @type {import("node:net").AddressInfo} */ (server.address());
   console.log(`The app is at http://127.0.0.1:${address.port}
-Open it in three tabs of Chrome or Chromium: one as Ada, and two as Bob. Have Ada call Bob.
+Open it in two windows of Chrome or Chromium, as Ada in London and Bob in New York. Have Ada call Bob.
 
 Kill the call's edge at ${JSON.parse(readFileSync(`${lab}/cluster.json`, "utf8")).dashboard}
 Find it afterwards with: ${meshline} trace --dir ${lab} --user Bob
