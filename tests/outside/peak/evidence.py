@@ -25,7 +25,7 @@ def evidence(run: Run, failure: str) -> str:
         return "; ".join(marks(run, call))
     at = call.placed + (int(stamp[1]) * 3600 + int(stamp[2]) * 60 + float(stamp[3]) - call.placed + 600) % 86400 - 600
     if not call.since:
-        return "; ".join(surroundings(run, call, (at, at)))
+        return "; ".join(surroundings(run, call, (at, call.until or at)))
     if "no media" in failure:
         found = [(it, gap) for it in call.streams() for gap in gaps(call, it) if abs(gap[0] - at) < 0.002]
         stream, span = max(found, key=lambda it: it[1][1] - it[1][0], default=(None, (at, at + NOTICED_S)))

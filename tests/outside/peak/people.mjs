@@ -13,6 +13,7 @@ globalThis.WebSocket = class extends createRequire(PACKAGE)("ws") {
 const { join, joinRoom } = await import(new URL("src/index.js", PACKAGE));
 
 const SDP = "v=0\r\n";
+const [BEAT_MS, STALL_MS] = [20, 100];
 const tell = (event, person, peer, fields) => console.log(JSON.stringify({ ...fields, event, person, peer }));
 const [rooms, options] = [new Map(), new Map()];
 /** By "PERSON PEER": what that connection has heard. */
@@ -106,6 +107,12 @@ function say(person, peer, name, size) {
   call.send(body);
   tell("said", person, peer, { body });
 }
+
+let beat = Date.now();
+setInterval(() => {
+  if (Date.now() > beat + BEAT_MS + STALL_MS) tell("stall", "", "", { span: [(beat + BEAT_MS) / 1000, Date.now() / 1000] });
+  beat = Date.now();
+}, BEAT_MS);
 
 for await (const line of readline.createInterface({ input: process.stdin })) {
   const { order, person, ...it } = JSON.parse(line);

@@ -198,6 +198,8 @@ async def play(rig: Rig, seed: int) -> None:
                     await sampler
             deaths = rig.deaths()
     stalls["checker"] = traffic.feeder.stalls
+    if traffic.rooms:
+        stalls["pages"] = traffic.rooms.stalls
     logged = await traced(rig, "--log", *rig.folder.glob("*.log"), *rig.folder.glob("logs/*")) if rig.is_current else None
     faults = rig.faults, rig.store_faults
     Run(rig.folder.name, seed, traffic.records, *faults, samples, stalls, denial, logged, history, deaths, rig.stayed_out).save(

@@ -171,7 +171,7 @@ class FullCores(Rig):
 
     def launch(self, name: str) -> None:
         """The load gives the cell over half of the calls that four cores are to take, so the stores go where there is time."""
-        cores = self.cores[2:] if name in self.world.stores else [self.core(name)]
+        cores = self.cores[3:] if name in self.world.stores else [self.core(name)]
         self.world.start(name, "taskset", "-c", ",".join(map(str, cores)))
 
     async def start(self) -> None:
@@ -223,7 +223,7 @@ class FullCores(Rig):
             "calls": [group | {"name": client, "client": client, "count": count} for client, count in self.OFFERED.items()],
         }
         (self.folder / "load.toml").write_text(toml(scenario, "\n") + "\n")
-        placing = "taskset", "-c", ",".join(map(str, self.cores[2:5])), "nice"
+        placing = "taskset", "-c", ",".join(map(str, self.cores[3:])), "nice"
         options = "--start", str(int(time.time()) + 3), "--threads", "3", "--out", self.folder / "load", *self.operator
         self.spawn("load", *placing, self.program, "load", self.folder / "load.toml", *options)
         await asyncio.sleep(18)

@@ -11,7 +11,7 @@ from calls import TICK_S, LoadGenerator, until
 from stock_clients import StockCall
 
 from peak.apps import call_id
-from peak.record import CallRecord, Event, PartyRecord
+from peak.record import CallRecord, Event, PartyRecord, Span
 from peak.rest import ask
 from peak.rigs import HOME, MINTER, Rig
 from peak.stock import Browser
@@ -65,6 +65,7 @@ class Rooms:
         self.pairs: list[Pair] = []
         self.windows: dict[str, int] = {}
         self.turned_away: set[str] = set()
+        self.stalls: list[Span] = []  # Of the pages' process.
 
     async def start(self) -> None:
         pipe, script = asyncio.subprocess.PIPE, Path(__file__).with_name("people.mjs")
@@ -86,6 +87,8 @@ class Rooms:
         async for line in self.process.stdout:
             event = {"life": 0} | json.loads(line) | {"at": time.time()}
             person, peer = event.pop("person"), event.pop("peer")
+            if event["event"] == "stall":
+                self.stalls.append(event["span"])
             if event["event"] == "turned_away":
                 self.turned_away.add(person)
                 for pair in self.pairs_of(person):

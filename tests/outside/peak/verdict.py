@@ -69,7 +69,7 @@ def judge_run(run: Run, verdicts: Verdicts) -> None:
     judge_fleet(run, verdicts)
     judge_load(run, verdicts)
     for name, spans in run.stalls.items():
-        what = "the checker's" if name == "checker" else "a core's"
+        what = {"checker": "the checker's", "pages": "the pages'"}.get(name, "a core's")
         verdicts.figures[f"{run.name}: {what} stalls of over 20 ms, in ms"] += [(end - start) * 1e3 for start, end in spans]
 
 
