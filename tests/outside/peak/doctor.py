@@ -154,7 +154,8 @@ def trials(run: Run, kind: str, claim: str, change: Change) -> Iterator[bool]:
     """For each call that lived through a kill and kept this promise, the shortest first: whether the change is noticed."""
     for call in sorted((it for it in run.calls if it.kind == kind and kills(run, it)), key=lambda it: len(audio(it).sent)):
         has_messages = kind != "library" or len(messages.told(call.parties[0], "delivered")) >= 3
-        if has_messages and not blames(run, call, claim):
+        is_unsettled = claim == messages.SETTLED and not any(it["settled"] for it in call.parties[1].saw("ended"))
+        if has_messages and not is_unsettled and not blames(run, call, claim):
             altered = dataclasses.replace(run), dataclasses.replace(call, parties=copy.deepcopy(call.parties))
             change(*altered)
             yield bool(blames(*altered, claim))

@@ -21,8 +21,9 @@ def evidence(run: Run, failure: str) -> str:
     call = next((it for it in run.calls if name and it.name == name[0]), None)
     if not call:
         return ""
-    if not stamp:
-        return "; ".join(marks(run, call))
+    if not stamp or "settled" in failure or "exits" in failure:
+        doubted = any("may have lost" in it["message"] for it in call.saw("error"))
+        return "; ".join([*["the cell was in doubt"] * doubted, *marks(run, call)])
     at = call.placed + (int(stamp[1]) * 3600 + int(stamp[2]) * 60 + float(stamp[3]) - call.placed + 600) % 86400 - 600
     if not call.since:
         return "; ".join(surroundings(run, call, (at, call.until or at)))

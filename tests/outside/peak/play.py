@@ -92,6 +92,14 @@ async def sample(rig: Rig, relay: str, samples: list[Event]) -> None:
         await asyncio.sleep(0.25)
 
 
+async def renew_when_in_doubt(rig: Rig, samples: list[Event]) -> None:
+    """As `meshline enrol` would. The doubt stays on record, and new calls have a mailbox again."""
+    while True:
+        await asyncio.sleep(2)
+        if any(it["in_doubt"] for it in samples[-len(rig.edges) :]):
+            await rig.world.succeeds("renew", "--wait", *rig.operator)
+
+
 async def deny(rig: Rig, calls: list[AppCall]) -> Event:
     await rig.world.run("deny", *(word for call in calls for word in ("--call", call.a.credential()["call"])), *rig.operator)
     at, head = time.time(), await rig.world.admin("paris/0", "/v1/directory")
@@ -179,6 +187,7 @@ async def play(rig: Rig, seed: int) -> None:
             live, *denied = [await traffic.book("denied", traffic.fork(), to=HOME) for _ in range(count)]
             await traffic.dial(live)
             samplers = [asyncio.create_task(sample(rig, relay, samples)) for relay in rig.edges]
+            samplers.append(asyncio.create_task(renew_when_in_doubt(rig, samples)))
             await traffic.begin()
             await rig.fill(seed)
             denial = await deny(rig, [live, *denied])
