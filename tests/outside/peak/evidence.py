@@ -22,7 +22,7 @@ def evidence(run: Run, failure: str) -> str:
     if not call:
         return ""
     if not stamp or "settled" in failure or "exits" in failure:
-        doubted = any("may have lost" in it["message"] for it in call.saw("error"))
+        doubted = any(re.search("may have lost|can't tell what was stored", it["message"]) for it in call.saw("error"))
         return "; ".join([*["the cell was in doubt"] * doubted, *marks(run, call)])
     at = call.placed + (int(stamp[1]) * 3600 + int(stamp[2]) * 60 + float(stamp[3]) - call.placed + 600) % 86400 - 600
     if not call.since:
