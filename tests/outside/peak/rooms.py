@@ -162,7 +162,8 @@ class Rooms:
 
     async def collect(self, party: PartyRecord, entry: Event) -> None:
         while await until(lambda: len(party.saw("ended")) == len(party.exits), ENDS_S):
-            if party.saw("ended")[-1]["settled"] or len(party.exits) > RERUNS:
+            is_hopeless = any(it["life"] and "can't tell" in it["message"] for it in party.saw("error"))  # The cell is in doubt.
+            if party.saw("ended")[-1]["settled"] or is_hopeless or len(party.exits) > RERUNS:
                 return
             self.order("collect", entry["user"], peer=entry["peer"], credential=entry["credential"], life=len(party.exits))
             party.exits.append(0)

@@ -20,6 +20,7 @@ from peak.stock import Browser, TurnUser
 ANSWER_S = 15  # For a call to be admitted or refused.
 MEAN_LENGTH_S, RETRY_S, BURST_EVERY_S = 45, 1.5, 8
 MOST_OPEN = 100  # Calls pile up while the cell is down, and `media.py` has ports for about 300.
+MOST_PAIRS = 12  # So do rooms' calls, whose pages share one thread.
 RERUNS = 2  # Of a party that ended unsettled, to collect the rest of its mail.
 Script = Callable[[random.Random], Awaitable[None]]
 
@@ -251,7 +252,9 @@ class Traffic:
         """People try to enter until there are four. Now and then one of them leaves, and another tries."""
         members: dict[str, str] = {}
         while not self.is_over:
-            if len(members) < len(SITES):
+            if len(self.rooms.pairs) > MOST_PAIRS:
+                await self.wait(RETRY_S)
+            elif len(members) < len(SITES):
                 site = next(it for it in SITES if list(members.values()).count(it) < SITES.count(it))
                 person, has_entered = await self.rooms.enter(members, site)
                 members[person] = site
