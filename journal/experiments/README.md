@@ -12,6 +12,7 @@
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
 - [Each mechanism, switched off](each-mechanism-switched-off.md)
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
+- [Every kind of client at peak load, under faults](every-client-at-peak-load.md)
 - [Finding a browser's dark site sooner](finding-a-browsers-dark-site-sooner.md)
 - [Floating addresses and `join`, as their users meet them](floating-addresses-and-join-as-a-user.md)
 - [Large sites under faults, checked from outside](large-sites-under-faults.md)
