@@ -12,7 +12,8 @@ NOTICE = "<!-- Written by scripts/journal_index.py. -->"
 LIMIT = "**Closed** as a true limit"
 FULL_LIST = (
     "Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.",
-    "[Some finds have no entry](../experiments/open-finds-without-an-entry.md). [The known issues](../../docs/known-issues.md) are the short list for users,",
+    "[Some finds have no open entry](../experiments/open-finds-without-an-entry.md).",
+    "[The known issues](../../docs/known-issues.md) are the short list for users,",
     "and [the limits](../../docs/limits.md) have what no design can mend.",
 )
 NAMES = {"webrtc": "WebRTC", "turn": "TURN", "connect": "`meshline connect`"}

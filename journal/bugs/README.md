@@ -20,7 +20,8 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [WebRTC](webrtc/README.md) | 4 | 11 | 8 | 51 |
 
 Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.
-[Some finds have no entry](../experiments/open-finds-without-an-entry.md). [The known issues](../../docs/known-issues.md) are the short list for users,
+[Some finds have no open entry](../experiments/open-finds-without-an-entry.md).
+[The known issues](../../docs/known-issues.md) are the short list for users,
 and [the limits](../../docs/limits.md) have what no design can mend.
 
 ## Admission

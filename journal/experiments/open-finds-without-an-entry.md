@@ -60,3 +60,28 @@ Most open bugs have [an entry](../bugs/README.md). These were found in a trial, 
 - AF_XDP [has run only over veth](../decisions/speed/af-xdp.md#what-is-left).
 - [Some tests are still looser](tests-that-gave-way-before-0-2-0.md) than they were.
 - [The check from outside](../../tests/outside/README.md#the-verdicts) fails 10 stories of 137, four of them for limits above.
+
+## What is left of bugs that count as mended
+
+The index of bugs leaves these out, since their main case is mended.
+
+- While the mailbox is down, [bursts wait](../bugs/call-control/bug-repeats-around-a-hang-up.md).
+- Messages wait [after a slow receipt](../bugs/call-control/bug-messages-stop-after-a-cut-while-the-cell-is-down.md) with a window of 1 while the cell is down, and [for some seconds](../bugs/call-control/bug-a-suspended-calls-messages-wait.md) in a deep overload.
+- **A flipped bit in a database's index** [puts the cell in doubt](../bugs/mailbox/bug-a-flipped-bit-overruled-two-sound-logs.md) if a second disk is bad too. No mail is lost.
+- **With etcd 3.4.23,** each comparison of a large cell [holds up its writes](../bugs/mailbox/bug-comparisons-stalled-a-large-cell.md) for seconds.
+- **A store that needs a snapshot** [stays out](../bugs/mailbox/bug-a-snapshot-spread-damage.md) while both other databases are damaged.
+- While the mailbox is down, [a page that woke waits](../bugs/pages/bug-a-tab-that-woke-repeated-a-message.md).
+- If most listed relays are stopped, a WebRTC credential that is old, or not from the minting service, can [name only those](../bugs/failover/bug-a-credential-names-only-stopped-relays.md), and its call fails.
+- The minter [may name a relay that serves no TURN](../bugs/turn/bug-the-minter-named-relays-without-turn.md), if that runs 0.2.0 or its admin port is out of reach.
+- A credential is void once [all its relays have left or changed keys](../bugs/failover/bug-a-call-does-not-learn-a-new-key.md), or, for WebRTC, [its fleet secret has gone](../bugs/webrtc/bug-a-credential-dies-with-its-secret.md). No fix is possible.
+- Through TURN without ICE, video alone [with long runs of B-frames](../bugs/packet-age/bug-slow-video-with-long-groups-is-dropped.md) loses frames if the runs vary in length. Use ICE, or fewer B-frames.
+- Through TURN, in a client's own format, [the second round of a cycle of repeats is lost](../bugs/turn/bug-repeats-that-alternated-were-dropped.md). Number your packets.
+- **A party** [can't leave a site that is cut off](../bugs/failover/bug-the-party-that-was-to-move-could-not.md), or [restarts on a slow disk](../bugs/call-control/bug-a-restart-waits-for-the-disk.md). Two of its processes [share the media](../bugs/call-control/bug-two-incarnations-fight-over-the-media.md) while their cell is down.
+- **Messages** [stop audio for 0.6 s at 128 kbit/s](../bugs/congestion/bug-a-long-message-stops-audio.md). They are slow on a thinner link, and stop audio on a thin downlink. [Jitter slows them](../bugs/call-control/bug-jitter-slowed-long-messages.md).
+- A call ends with [its TURN server](../bugs/turn/bug-turn-call-dies-with-its-server.md), or once its candidates [have been down](../bugs/webrtc/bug-webrtc-runs-out-of-candidates.md), are [replaced](../bugs/pages/bug-replacing-hosts-ends-their-calls.md), [restart after its expiry without their disks, or reboot with clocks two minutes ahead](../bugs/webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md), or are [lost at a second offer](../bugs/webrtc/bug-a-second-offer-costs-chromium-its-standby.md).
+- A party waits seconds for its next check if its stream is [transferred](../bugs/webrtc/bug-a-transferred-stream-is-taken-for-a-newcomers.md), [bridged](../bugs/webrtc/bug-a-bridged-stream-is-taken-for-a-newcomers.md) or [shared](../bugs/webrtc/bug-two-calls-with-one-ssrc-were-crossed.md), or its address is [doubted](../bugs/webrtc/bug-a-doubted-party-waits-for-its-check.md) or [new](../bugs/webrtc/bug-a-standby-knew-only-the-old-address.md).
+- By ICE on IPv6, [packets over the path's MTU](../bugs/webrtc/bug-packets-over-the-mtu-were-lost.md) are lost.
+- A TURN call's video after 15 s off, or its audio after a minute, [can be refused](../bugs/turn/bug-a-turn-call-asks-anew-for-what-it-released.md) on a full link.
+- By ICE, if the edge dies while a sender's timestamps are paused, [the gap is up to 0.5 s](../bugs/webrtc/bug-audio-after-a-pause-was-taken-for-repeats.md).
+- **By an overbooked link:** after [a new leader misses refreshes](../bugs/admission/bug-a-partial-list-overbooks-a-link.md), [a WebRTC party returns](../bugs/admission/bug-a-returning-party-had-no-grant.md), [callers flee a stall to a small site](../bugs/admission/bug-callers-fled-a-stall-to-a-small-site.md), or [a lone relay loses packets](../bugs/admission/bug-guests-overbook-a-site.md).
+- **By old tickets:** [lapsed ones](../bugs/admission/bug-a-call-that-gave-way-was-silent.md), [a stepped clock](../bugs/packet-age/bug-a-stepped-clock-makes-tickets-lapse.md), [a lost change of rate](../bugs/failover/bug-word-of-a-lowered-rate-cut-honest-calls.md), or [a call that has hung up](../bugs/failover/bug-tickets-outlive-a-hang-up.md).
