@@ -12,7 +12,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Failover](failover/README.md) | 1 | 15 | 0 | 32 |
 | [Mailbox](mailbox/README.md) | 0 | 2 | 4 | 121 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
-| [Pages](pages/README.md) | 3 | 4 | 6 | 131 |
+| [Pages](pages/README.md) | 4 | 4 | 6 | 131 |
 | [Records](records/README.md) | 0 | 1 | 1 | 72 |
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
@@ -115,6 +115,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
 - [After its token had expired, a page that was away for 25 s never had audio again](pages/bug-a-page-that-was-away-after-its-expiry.md)
+- [A restart on a new network sometimes costs a second or two more](pages/bug-a-restart-on-a-new-network-sometimes-costs-a-second-more.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](pages/bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
 - [A TURN call between Chromium and Firefox can stay silent after a failover](pages/bug-crossed-restarts-leave-a-turn-call-silent.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](pages/bug-page-whose-handshake-fails.md)

@@ -3,6 +3,7 @@
 ## Open
 
 - [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
+- [A restart on a new network sometimes costs a second or two more](bug-a-restart-on-a-new-network-sometimes-costs-a-second-more.md)
 - [A TURN call between Chromium and Firefox can stay silent after a failover](bug-crossed-restarts-leave-a-turn-call-silent.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](bug-turn-failover-needs-a-valid-credential.md)
 

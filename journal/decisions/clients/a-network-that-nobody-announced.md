@@ -3,7 +3,7 @@
 Code: `clients/js/src/networks.js`.
 
 **The problem.** libwebrtc gathers candidates only when ICE begins. A phone whose cellular network came up after that, and whose app did not call `networkChanged()`, lost 0.9 to 1.1 s when its Wi-Fi faded, and [once 3.03 s](one-way-to-join.md#phones). The aim is under 0.5 s.
-The package noticed the silence after 0.27 s, and only then restarted ICE. If that restart did not take, the next came 2 s later. That fits the 3.03 s, and a gap of 2.3 s in these trials, but neither was traced.
+The package noticed the silence after 0.27 s, and only then restarted ICE. We took the longer gaps for a second restart, 2 s later. A capture showed that [the relays add that time](../../bugs/pages/bug-a-restart-on-a-new-network-sometimes-costs-a-second-more.md).
 
 | option | why or why not |
 |---|---|
