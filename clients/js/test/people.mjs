@@ -32,6 +32,17 @@ async function played() {
   return counts;
 }
 
+/** Runs in the page. A line for each connection, which tells a stream that was never agreed from one that does not get through. */
+function described() {
+  const fields = ["type", "kind", "packetsSent", "packetsReceived", "packetsLost", "framesEncoded", "framesDecoded", "pliCount", "targetBitrate"];
+  const line = async (it) => {
+    const streams = [...(await it.getStats()).values()].filter(({ type }) => /^(in|out)bound-rtp$/.test(type));
+    const directions = it.getTransceivers().map(({ mid, direction, currentDirection }) => `${mid}:${direction}:${currentDirection}`);
+    return `${it.signalingState} ${it.connectionState} ${directions} ${JSON.stringify(streams, fields)}`;
+  };
+  return Promise.all(globalThis.connections.filter((it) => it.signalingState !== "closed").map(line));
+}
+
 /** Waits until each has played five more frames, and half a second more of sound, from each other one. */
 export function allHearAndSee(devices, when) {
   return all(devices, async ({ page, name }) => {
@@ -44,7 +55,10 @@ export function allHearAndSee(devices, when) {
       }
       return waiting.size === 0;
     };
-    await until("media", look).catch((error) => assert.fail(`${when}, ${name} lacks ${[...waiting].join(", ")}: ${error.message}`));
+    await until("media", look).catch(async (error) => {
+      const states = await all(devices, async (it) => [it.name, ...(await it.page.evaluate(described))].join("\n  "));
+      assert.fail(`${when}, ${name} lacks ${[...waiting].join(", ")}: ${error.message}\n${states.join("\n")}`);
+    });
   });
 }
 
