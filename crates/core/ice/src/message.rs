@@ -151,6 +151,8 @@ pub enum Message {
         /// The lane that makes this promise.
         lane: Lane,
     },
+    /// To an edge at another site: "I take you for dead, and have drawn your parties." Its link may have failed one way only.
+    Drawn,
 }
 
 /// What an edge knows of where its party is.

@@ -1,6 +1,8 @@
 //! News of the other relays: their agents' messages, and their health.
 
-use wire::{Address, Instant, Lane, LaneId, RelayId, SiteId, Span};
+use std::collections::BTreeSet;
+
+use wire::{Address, Instant, Lane, LaneId, Leg, RelayId, SiteId, Span};
 
 use crate::session::Shared;
 use crate::{Agent, BATCH, Message, Watched, custody};
@@ -57,13 +59,7 @@ impl Agent {
                 self.with(self.sessions.of(leg), |it, _| it.on_absence(now, from, &streams));
                 self.sessions.note_names(leg, true);
             }
-            Message::Streams { leg, streams } => {
-                let is_edge =
-                    |&slot: &usize| self.sessions[slot].election.lead().is_some_and(|it| it.edge == from);
-                if let Some(slot) = self.sessions.of(leg).filter(is_edge) {
-                    self.sessions.set_names(slot, streams);
-                }
-            }
+            Message::Streams { leg, streams } => self.take_streams(from, leg, streams),
             // The party that is known at an address would answer there too.
             Message::Moved { leg, address, .. }
                 if self.sessions.at(address).is_some_and(|slot| Some(slot) != self.sessions.of(leg)) => {}
@@ -92,8 +88,27 @@ impl Agent {
             Message::Waived { asked, idle } => self.take_waiver(now, from, self.lane, asked, idle),
             Message::WaivedInPart { asked, idle, lane } => self.take_waiver(now, from, lane, asked, idle),
             Message::CatchingUp => self.shared.succession.on_message(now, from),
+            Message::Drawn => self.expect_silences(now, from),
             // The relay handles these itself.
             Message::Missed { .. } | Message::Ping(_) | Message::Pong(_) => {}
+        }
+    }
+
+    /// Notes the `streams` of the party of `leg`, if they are named by its edge.
+    fn take_streams(&mut self, from: RelayId, leg: Leg, streams: Vec<u32>) {
+        let is_edge = |&slot: &usize| self.sessions[slot].election.lead().is_some_and(|it| it.edge == from);
+        if let Some(slot) = self.sessions.of(leg).filter(is_edge) {
+            self.sessions.set_names(slot, streams);
+        }
+    }
+
+    /// Has this edge look soon at the calls whose parties a `successor` has both drawn away.
+    fn expect_silences(&mut self, now: Instant, successor: RelayId) {
+        let relays = Some((self.shared.me, successor));
+        for slot in self.sessions.slots() {
+            if self.sessions.get(slot).is_some_and(|it| it.both_may_be_drawn() == relays) {
+                self.with(Some(slot), |it, _| it.expect_silence(now));
+            }
         }
     }
 
@@ -170,6 +185,11 @@ impl Agent {
         if self.shared.liveness.set_failed(target, has_failed) && has_failed {
             self.shared.succession.note_failure(now);
             self.handle_verdict(now, target);
+            let drawn = self.sessions.slots().filter_map(|slot| self.sessions.get(slot)?.both_may_be_drawn());
+            let is_mine =
+                |&(edge, by): &(RelayId, RelayId)| edge.site == target.site() && by == self.shared.me;
+            let edges: BTreeSet<_> = drawn.filter(is_mine).map(|(edge, _)| edge).collect();
+            edges.into_iter().for_each(|edge| self.shared.tell(edge, Message::Drawn));
         }
     }
 

@@ -191,6 +191,7 @@ fn audience_of_ice(message: &Message) -> Audience {
         Message::Ping(_) => Audience::FirstFacing,
         Message::Pong(_)
         | Message::CatchingUp
+        | Message::Drawn
         | Message::Missed { .. }
         | Message::Unheard { .. }
         | Message::Waive { .. }
@@ -216,6 +217,7 @@ fn is_ice_assured(message: &Message) -> bool {
         | Message::Waived { .. }
         | Message::WaivedInPart { .. }
         | Message::CatchingUp
+        | Message::Drawn
         | Message::AudioClock { .. } => true,
     }
 }

@@ -51,8 +51,7 @@ fn calls_within_a_site_go_on_when_the_next_site_stops_hearing_it() {
 }
 
 #[test]
-#[should_panic(expected = "admitted calls suffer")]
-fn known_issue_a_false_alarm_at_the_next_site_costs_calls_some_packets() {
+fn a_false_alarm_at_the_next_site_spoils_no_call() {
     let report = unheard_by_the_next_site();
     assert_eq!(report.broken, [""; 0], "admitted calls suffer: {report}");
 }
