@@ -37,6 +37,9 @@ const FIRST_ANSWER: Span = Span::from_millis(450);
 /// A relay that has restarted is alive, but is nobody's edge. So it counts as failed, for long enough to take over.
 const AMNESIA: Span = Span::from_secs(1);
 
+/// The stall that is allowed a lone relay which has shown none. With much more, its death would be heard.
+const FIRST_STALL: Span = Span::from_millis(40);
+
 /// So many other neighbours are probed, to show that it is not this relay that has been cut off.
 const WITNESSES: usize = 2;
 
@@ -170,9 +173,18 @@ fn way_round(target: Watched, Parts { view, links, .. }: &mut Parts) -> Option<S
     links.way_round(view, target.site(), target.site(), 0).map(|path| view.table.delay(&path) * 2)
 }
 
-/// How long `target` may be silent without having failed. One host may stall, but hardly several at once.
-fn stall(target: Watched, parts: &Parts) -> Span {
-    if trunks(target, &parts.neighbours).count() > 1 { Span::ZERO } else { STALL + PROBE_INTERVAL.0 }
+/// How long `target` may be silent without having failed. One host may stall, but hardly several at once. The only relay of
+/// a site has no sibling to hide its death, so it is given no more than twice its longest recent stall.
+fn stall(target: Watched, Parts { view, neighbours, .. }: &Parts) -> Span {
+    let is_lone = view.directory.relays_at(target.site()).nth(1).is_none();
+    let mut trunks = trunks(target, neighbours);
+    match (trunks.next(), trunks.next()) {
+        (Some(_), Some(_)) => Span::ZERO,
+        (Some((_, only)), None) if is_lone => {
+            (only.false_alarm * 2).clamp(FIRST_STALL, STALL) + PROBE_INTERVAL.0
+        }
+        _ => STALL + PROBE_INTERVAL.0,
+    }
 }
 
 /// Whether `target` is a site whose link is congested. That loses probes and pings alike, but shows that it is alive.
