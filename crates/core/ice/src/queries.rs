@@ -50,6 +50,11 @@ impl Agent {
         self.sessions.of(leg).is_some_and(|slot| self.sessions[slot].is_sidecar)
     }
 
+    /// The most parties that it would take over from one relay that is alone at another site.
+    pub fn most_from_a_lone_edge(&self) -> u64 {
+        self.sessions.most_from_a_lone_edge()
+    }
+
     /// The leg whose party has validated `address`.
     pub fn leg_at(&self, address: SocketAddr) -> Option<Leg> {
         Some(self.sessions[self.sessions.at(address)?].leg())

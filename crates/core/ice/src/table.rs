@@ -3,13 +3,13 @@
 //! To borrow a session for a change voids its record's terms, so no packet is carried on terms that are out of date.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
 use wire::prefetch::{Pass, Way};
-use wire::{Instant, Leg};
+use wire::{Instant, Leg, RelayId};
 
 use crate::Handle;
 use crate::carrier::Carrier;
@@ -48,6 +48,8 @@ pub struct Table {
     by_ssrc: BTreeSet<(u32, usize)>,
     /// All the streams that each session knew when it last heard from its edge.
     by_name: BTreeSet<(u32, usize)>,
+    /// How many parties would come here if each relay that is alone at another site failed.
+    by_lone_edge: BTreeMap<RelayId, u64>,
     alarms: BinaryHeap<Reverse<(Instant, usize)>>,
     /// The records of the sessions on floating addresses that have been removed.
     pub departed: Vec<(IpAddr, Leg)>,
@@ -205,6 +207,7 @@ impl Table {
 
     pub fn remove(&mut self, slot: usize) -> Box<Session> {
         self.set_names(slot, Vec::new());
+        self.count_lone_edge(slot, None);
         let session = self.slots[slot].take().expect("the slot is in use");
         self.by_leg.remove(&session.leg());
         self.departed.extend(session.record_key());
@@ -213,6 +216,23 @@ impl Table {
         self.change_ssrc(slot, session.media.ssrc(), None);
         self.free.push(slot);
         session
+    }
+
+    /// Counts the session in `slot` for this [lone edge](Session::lone_edge), in place of its last.
+    pub fn count_lone_edge(&mut self, slot: usize, edge: Option<RelayId>) {
+        let Some(session) = self.slots[slot].as_deref_mut().filter(|it| it.counted_edge != edge) else {
+            return;
+        };
+        if let Some(before) = std::mem::replace(&mut session.counted_edge, edge) {
+            *self.by_lone_edge.entry(before).or_default() -= 1;
+        }
+        if let Some(edge) = edge {
+            *self.by_lone_edge.entry(edge).or_default() += 1;
+        }
+    }
+
+    pub fn most_from_a_lone_edge(&self) -> u64 {
+        self.by_lone_edge.values().copied().max().unwrap_or(0)
     }
 
     /// Gives the session in `slot` the media from an address that it has validated.

@@ -204,6 +204,19 @@ fn the_callers_of_a_full_site_do_not_hear_its_outage() {
     );
 }
 
+/// Paris had no time for London's parties, and suspended them all for good.
+#[test]
+fn a_full_lone_relay_has_time_for_the_webrtc_calls_of_its_lone_neighbour() {
+    let mut world =
+        two_relays(&[["london"; 2], ["paris"; 2]], "{ at_s = 8, target = 'london', kind = 'outage' }");
+    world.groups.iter_mut().for_each(|group| group.client = scenario::Client::Webrtc);
+    let report = pinned::run(&world);
+    assert!(report.all.calls.refused > 0 && report.all.calls.admitted >= 60, "{report}");
+    assert!(report.broken.is_empty() && figure(&report, "gap_ms.max") < 400.0, "{report}");
+    assert_eq!(figure(&report, "groups.paris.calls.usable_share"), 1.0, "{report}");
+    assert!(figure(&report, "groups.london.gap_ms.p50") < 200.0, "{report}");
+}
+
 /// Suspended callers sent media again whenever their edge wrote to them, which kept it swamped.
 #[test]
 fn messages_flow_while_most_calls_are_suspended() {

@@ -4,7 +4,7 @@
 //! that has been admitted since, so that a surge is refused at the limit, and not a second later.
 
 use rustc_hash::FxHashMap;
-use wire::{Instant, Leg, Span};
+use wire::{Instant, Leg, Span, VideoRate};
 
 use super::Work;
 
@@ -115,6 +115,8 @@ pub struct Processor {
     siblings: (u32, Work),
     /// The share of a sibling's stock clients that would come with floating addresses, if the site has any.
     pub inherited: Option<f64>,
+    /// How many WebRTC parties would come as guests if the only relay of another site failed.
+    pub stock_guests: u64,
     /// The callers for which room is kept, and until when.
     promises: FxHashMap<Leg, (Motive, Work, Instant)>,
     /// Their sum for each motive.
@@ -157,10 +159,17 @@ impl Processor {
         let (busy, (siblings, theirs)) = (self.usual_busy(callers, Reading::at_full_rates), self.siblings);
         let sibling = busy.max(self.least_busy(theirs));
         let part = match siblings {
-            0 => (busy - WAKING) * callers.bundled_share() * FOR_GUESTS,
+            0 => (busy - WAKING) * (callers.bundled_share() * FOR_GUESTS + self.stock_guests_share(callers)),
             _ => (sibling - WAKING) / f64::from(siblings) * self.concentration(callers),
         };
         busy + part.max((busy - WAKING) * LEAST_INHERITED).max(0.0) * BURST
+    }
+
+    /// The audio of its WebRTC guests, which can't be bundled, as a share of these `callers`' work. It counts for no more
+    /// than that work, or a full neighbour could keep this lane from having calls of its own.
+    fn stock_guests_share(&self, callers: Work) -> f64 {
+        let audio = Work::of([VideoRate::NONE; 2], false).packets() * self.stock_guests as f64;
+        (audio / callers.packets().max(FEW_PACKETS)).min(1.0)
     }
 
     /// How many times an equal part of a sibling's callers would come here, if they are like these `callers`.
@@ -237,8 +246,6 @@ impl Processor {
 
 #[cfg(test)]
 mod tests {
-    use wire::VideoRate;
-
     use super::*;
 
     const LEG: Leg = Leg { call: wire::CallId(1), party: wire::Party::A };
@@ -314,6 +321,19 @@ mod tests {
             processor.needed(own) >= 0.9
         };
         assert_eq!([is_full(true, 0.62), is_full(true, 0.63), is_full(false, 0.73)], [false, true, false]);
+    }
+
+    #[test]
+    fn a_lone_relay_keeps_time_for_a_lone_neighbours_parties_but_no_more_than_for_a_siblings() {
+        let limit = |stock_guests, siblings| {
+            (0..100).find(|&percent| {
+                let mut processor = Processor { stock_guests, ..lane([f64::from(percent) / 100.0; RECENT]) };
+                processor.note_siblings(std::iter::repeat_n(callers(100), siblings));
+                processor.needed(callers(100)) >= 0.9
+            })
+        };
+        assert_eq!([0, 20, 50, 100, 900].map(|it| limit(it, 0)), [74, 74, 59, 44, 44].map(Some));
+        assert_eq!(limit(100, 2), limit(0, 2));
     }
 
     #[test]

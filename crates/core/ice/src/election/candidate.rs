@@ -201,6 +201,14 @@ impl Session {
         Some((watched, turn as u64))
     }
 
+    /// The party's edge, if that is its site's only relay and this one would take over a call that has no home here.
+    pub fn lone_edge(&self, shared: &Shared) -> Option<RelayId> {
+        let Shared { me, directory, .. } = shared;
+        let lead = self.election.lead.as_ref().filter(|_| !self.claims.homes.contains(&me.site))?;
+        let is_mine = lead.successors.first() == Some(me) && lead.ticket().is_some();
+        (is_mine && directory.relays_at(lead.edge.site).nth(1).is_none()).then_some(lead.edge)
+    }
+
     /// How long the news takes to come here that the first successor at another site has taken over.
     pub(super) fn news_delay(&self, shared: &Shared) -> Span {
         let lead = self.election.lead.as_ref().filter(|lead| lead.edge.site != shared.me.site);

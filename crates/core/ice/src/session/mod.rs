@@ -183,6 +183,8 @@ pub struct Session {
     pub is_standing_by: bool,
     /// The RTT of the link to its home site, if it is away. Until that is known, all of its path is taken to be the link.
     pub link: Span,
+    /// Its [lone edge](Self::lone_edge), as the table has counted it.
+    pub counted_edge: Option<RelayId>,
     first_answer: FirstAnswer,
     new_streams: Option<Box<NewStreams>>,
     records: RecordNumbers,
@@ -212,6 +214,7 @@ impl Session {
             own_password: None,
             election: Election::default(),
             alarm: Instant::NEVER,
+            counted_edge: None,
             follows_media: false,
             is_sidecar: false,
             is_expired: false,
