@@ -9,7 +9,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Congestion](congestion/README.md) | 6 | 8 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 118 |
-| [Failover](failover/README.md) | 1 | 15 | 0 | 32 |
+| [Failover](failover/README.md) | 2 | 14 | 0 | 33 |
 | [Mailbox](mailbox/README.md) | 0 | 2 | 4 | 121 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
 | [Pages](pages/README.md) | 4 | 4 | 6 | 131 |
@@ -76,7 +76,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 
 - [The loss of a big edge degrades its siblings' own calls](failover/bug-a-big-edge-fails.md)
 - [A caller went back to the lossy edge that it had left](failover/bug-a-caller-went-back-to-a-lossy-edge.md)
-- [A false alarm at the next site silenced calls within a site](failover/bug-a-false-alarm-silenced-calls-within-a-site.md)
+- [When a full hub goes dark, the library's video often freezes, and once for a second](failover/bug-a-dark-hubs-library-video-is-seen.md)
 - [A dark site costs 1.4 s if the fallback site is far, and a relay there has just restarted](failover/bug-a-far-fallback-that-has-restarted.md)
 - [At the peak, nearly all callers of a site that goes dark hear a gap](failover/bug-a-full-sites-outage-is-heard.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](failover/bug-a-lone-lossy-relay-behind-thin-links.md)

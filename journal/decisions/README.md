@@ -25,6 +25,7 @@
 - [Relays with room for only a few calls](admission/small-relays.md)
 - [Telling wired callers, and putting off reviews](admission/telling-wired-callers-and-putting-off-reviews.md)
 - [The first moments of an overload](admission/the-first-moments-of-an-overload.md)
+- [Time for a lone neighbour's WebRTC calls](admission/time-for-a-lone-neighbour.md)
 - [What a lane really inherits](admission/what-a-lane-really-inherits.md)
 - [When the only link overflows](admission/when-the-only-link-overflows.md)
 

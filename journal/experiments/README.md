@@ -10,6 +10,7 @@
 - [Acknowledged and not delivered: slow mail, or lost mail?](acknowledged-and-not-delivered.md)
 - [Checking the promises from outside, at peak load](checking-from-outside-at-peak-load.md)
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
+- [Dark sites, the fault table and the sweeps at 0.3.0](dark-sites-and-the-fault-table-at-0-3-0.md)
 - [Each mechanism, switched off](each-mechanism-switched-off.md)
 - [Earlier runs in the lab](earlier-runs-in-the-lab.md)
 - [Every kind of client at peak load, under faults](every-client-at-peak-load.md)

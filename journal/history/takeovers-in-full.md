@@ -106,6 +106,7 @@ Each lane measures the share of its time for which it is busy, with [the kernel'
 | 3 | half | 59% |
 | 6 and more | a fifth of its own, since a sixth of a site may fail at once | 74% |
 | 1 | the same, or for guests two fifths of its library callers' audio calls | 62 to 74% |
+| 1, beside another such site | also [the audio of the WebRTC guests](../decisions/admission/time-for-a-lone-neighbour.md) that it stands by for, up to as much as its own work | 44% at the least, with only WebRTC calls |
 
 The factor of 1.2 leaves time to catch up. Siblings with more packets count for more. A core's speed varies, so `busy` is the lower quartile of four seconds.
 Each reading is scaled by the packets admitted since, so a surge stops at the limit (`forward/load/processor.rs`). A full gateway has new calls sent another way.
@@ -229,11 +230,12 @@ These are the times for a next site 10 ms away and back, and a last mile of 30 m
 | if no neighbour answers | the watcher itself is cut off |
 | while the link is congested | that loses probes, but shows that the site is alive |
 | for 140 ms, if the site has one gateway | its host may have stalled |
+| for 60 to 140 ms, if it has one relay | the same, by the stalls that it has lately shown |
 | for 300 ms, if the link has a queue or no trunk works | pings are then the only evidence |
 
 The directory spreads a site's calls over its nearest neighbours. A relay that is 90% full says so in its offers, and its share goes to the credential's other site if that is at most 40 ms farther (`ice/election/fallback.rs`).
 
-With no way round, a cut of one way looks like a dark site, and the successors' packets draw the parties away. Their edge's next packet draws them back. If a call falls silent both ways, its edge sends one for that purpose.
+With no way round, a cut of one way looks like a dark site, and the successors' packets draw the parties away. Their edge's next packet draws them back. If a call falls silent both ways, its edge sends one for that purpose. The successors tell it when to look.
 
 A relay whose watcher does not answer, or is shown to be wrong, watches by itself for 20 s.
 

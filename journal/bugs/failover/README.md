@@ -2,13 +2,13 @@
 
 ## Open
 
+- [When a full hub goes dark, the library's video often freezes, and once for a second](bug-a-dark-hubs-library-video-is-seen.md)
 - [A dark site costs 1.4 s if the fallback site is far, and a relay there has just restarted](bug-a-far-fallback-that-has-restarted.md)
 
 ## Partly mended
 
 - [The loss of a big edge degrades its siblings' own calls](bug-a-big-edge-fails.md)
 - [A caller went back to the lossy edge that it had left](bug-a-caller-went-back-to-a-lossy-edge.md)
-- [A false alarm at the next site silenced calls within a site](bug-a-false-alarm-silenced-calls-within-a-site.md)
 - [At the peak, nearly all callers of a site that goes dark hear a gap](bug-a-full-sites-outage-is-heard.md)
 - [Media can stop when a busy site's only relay loses half, and its links are thin](bug-a-lone-lossy-relay-behind-thin-links.md)
 - [Video stops while a site's only relay loses half of its packets](bug-a-lone-relay-loses-half.md)
@@ -32,6 +32,7 @@
 - [A credential names only stopped relays](bug-a-credential-names-only-stopped-relays.md)
 - [A drained relay turned away a party of a call that it was keeping](bug-a-drain-turned-away-a-restarted-party.md)
 - [A caller falls back to a site that has no link to its measured home](bug-a-fallback-site-without-a-link-home.md)
+- [A false alarm at the next site silenced calls within a site](bug-a-false-alarm-silenced-calls-within-a-site.md)
 - [A home that is paused again and again stalls new calls at its fallback site](bug-a-flapping-home-stalls-new-calls.md)
 - [A TURN client that had never met its peer reached the port's next owner](bug-a-hello-reached-a-ports-next-owner.md)
 - [A link that loses all its gateways at both ends stays down](bug-a-link-loses-all-gateways-at-both-ends.md)

@@ -1,6 +1,6 @@
 # A false alarm at the next site silenced calls within a site
 
-Status: partly mended
+Status: mended
 
 **Found by** the WebRTC sweep, on seeds 99200085, 99200342, 99200354 and 99200597.
 
@@ -13,6 +13,15 @@ But both parties of a call within London were drawn at the same moment. On a sho
 
 **Not chosen.** The successor could withhold its packet when no ping can go round the link. But a fleet of two sites would then lose a round trip in every real outage.
 
-**What is left.** The edge looks every 100 ms, so such a call still loses up to eight packets, which the judge counts against promise 4 in a short call.
+**A second fix.** The edge looks only every 100 ms, so such a call still lost up to eight packets, which broke promise 4 in a short call. In a cut of one way the successor can still be heard, so it now tells each edge that it has drawn its parties (`Message::Drawn`).
+The edge then looks as soon as the call can be seen to be silent. A real outage is no slower, and costs one more signal for each pair of relays. An edge of `6a4c57e6` ignores the message.
 
-**Tests.** `calls_within_a_site_go_on_when_the_next_site_stops_hearing_it`, and `known_issue_a_false_alarm_at_the_next_site_costs_calls_some_packets` (simulator).
+| the test's world, with four to six nudges | longest gap, ms | runs that break promise 4 |
+|---|---|---|
+| before | 160 to 180 | 4 of 4 |
+| the edge looks 60 ms after the message | 100 to 140 | 3 of 4 |
+| **it looks 72 ms after the call's last packet** | 100 | 0 of 6 |
+
+The second row suggests that the message sometimes comes late on the silent trunk. Such a call still loses three or four packets, and more if the message is lost.
+
+**Tests.** `calls_within_a_site_go_on_when_the_next_site_stops_hearing_it`, and `a_false_alarm_at_the_next_site_spoils_no_call` (simulator).

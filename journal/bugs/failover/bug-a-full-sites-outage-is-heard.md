@@ -87,4 +87,7 @@ The neighbour's own calls stayed usable in all. In the last row it is 70% busy, 
 Over 14 seeds it admitted 63 to 82, with a mean of 73.9, against 68 to 78 and 72.7. That world has no guest. Only the rule for acknowledgements acted in it, by changing the timing of every call's set-up.
 The rule now holds only for guests and for WebRTC parties, whose takeovers it was made for.
 
+**A lone neighbour's WebRTC calls** are now [kept time for](../../decisions/admission/time-for-a-lone-neighbour.md), at the cost of nearly half of the calls that such a relay admits.
+[The latest runs](../../experiments/dark-sites-and-the-fault-table-at-0-3-0.md) have all six rows. `sites-restart` kept 100% in all three, and `neighbour-dark` only 37 to 97%.
+
 **Test.** `the_callers_of_a_full_site_do_not_hear_its_outage` (simulator).

@@ -72,6 +72,32 @@ So the budget is kept, with 6.6%. But with its faults that world now sends 1.81,
 On a busy machine, relays of `6a4c57e6` kept 38% on real processes, and these 100% of the calls hit. That run broke promise 4 for one call, ten seconds before the cut, when every relay was held up for 20 to 60 ms.
 Ten calls each by the library, ICE and TURN all stayed usable there.
 
+## Trying to get back under 1.7
+
+That world has twenty sites, 400 calls and a fault every four seconds. It sends 1.692 without copies and 1.806 with them, and 99% of its calls stay usable either way. So the aim left almost nothing to spend.
+
+| tried, on its own seed | bytes | usable | |
+|---|---|---|---|
+| plan a copied call by price alone, for both of its paths | 1.805 | 99% | no gain, presumably since its paths were the shortest already |
+| no `long_hop_cost_ms`, and start-up copies of video for 1 s | 1.699 | 98.5% | two more calls unusable, and some for their audio |
+| `price_ms = 100`, and no padding of a batch's last bundle | 1.700 | 98.25% | three more, with gaps of 390 ms |
+| `long_hop_cost_ms = 10`, and no such padding | 1.701 | 98.75% | |
+
+These were tried on only its first seconds, with no fault:
+
+| | bytes saved |
+|---|---|
+| a long trunk gathers packets for up to 4 or 8 ms, and not 1 | 0.01. Its trunks are too thin to have two packets in that time |
+| audio pays video's price for a link | 0.02 |
+| half of that price, and no padding of a batch's last bundle | 0.04 |
+| start-up copies of video for 0.5 s, and not 1.5 | 0.02, when spread over the whole run |
+
+**None was taken, and the aim stays missed.** The small savings add up to about half of the excess. The first table's rows reach it by giving up [short hops](short-hops-against-stretch.md), which protect a call for one more link where copies take two.
+Making no copies on a link that is under 2% full would probably pass both scenarios, but only because one has few calls on each link. It was not built.
+An operator who wants the 6% back sets `video_copies = "never"`.
+
+The largest saving that is left may be the acknowledgements: on so thin a trunk each packet of audio draws one of nearly its own size. Delaying those of mere copies needs a new flag on the wire, and was not tried.
+
 ## Two smaller changes
 
 We had taken the table's failures for the floor's. But Los Angeles to New York failed too, with an RTT of 65 ms. Its backup went by London, 70 ms longer, since the quick way by Miami was reserved for others.
