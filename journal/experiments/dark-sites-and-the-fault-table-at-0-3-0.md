@@ -67,7 +67,7 @@ Only the first two could come under 200 ms. There the watcher waits up to 150 ms
 | WebRTC, at `da657ad9` | 30 | 24 | 12 | 48.2% | 9,898 |
 | WebRTC | 31 | 24 | 13 | 48.2% | 9,896 |
 
-The same 30 fail, and one more. None delivered a packet late or twice. By the sweep's own guess, congestion causes 17 of the 30, and 13 are worlds of two sites, with no way round.
+The same 30 fail, and one more by chance: of six nudges of its world, three failed before and two after. None delivered a packet late or twice. By the sweep's own guess, congestion causes 17 of the 36 broken promises, and 13 of the 30 are worlds of two sites, with no way round.
 That is [the cause that earlier trials did not mend](what-the-sweeps-still-find.md), and nothing more was tried. So the aim of half as many is missed.
 
 ## Four scenarios, on their own seeds and five fresh ones

@@ -19,4 +19,4 @@ The long gaps of seed 8502 were all at Brussels, which took 372 callers where th
 
 **Not tried.** The caller could copy video to the next site while it waits, as it does [audio](../../decisions/failover/audio-through-the-fallback-at-first-suspicion.md). But those frames can't be decoded until the lost ones have been replayed.
 
-**Test.** None shows it: the scenario takes four core-minutes, and the smaller pinned hub judges only the gaps.
+**Test.** `known_issue_the_librarys_video_freezes_when_a_full_hub_goes_dark` (simulator) shows the short gaps.

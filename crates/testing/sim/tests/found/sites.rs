@@ -34,6 +34,16 @@ fn busy_neighbours_take_a_full_sites_parties_over_in_200_ms() {
     assert!(figure(&report, "gap_ms.p50") < 200.0 && figure(&report, "gap_ms.max") < 400.0, "{report}");
 }
 
+#[test]
+#[should_panic(expected = "the library's video freezes")]
+fn known_issue_the_librarys_video_freezes_when_a_full_hub_goes_dark() {
+    let apps = "calls = [\n{ name = 'app', count = 14, from = 'amsterdam', to = ['amsterdam', 'london'], access = 'radio', \
+                video_share = 1, video_mbps = 0.8, ramp_s = 1 },";
+    let report = run(&include_str!("dark-hub.toml").replace("calls = [", apps));
+    assert!(figure(&report, "groups.app.calls.admitted") >= 10.0, "{report}");
+    assert!(figure(&report, "groups.app.calls.usable_share") >= 0.9, "the library's video freezes: {report}");
+}
+
 /// With no way round the link, New York takes London for dark, and draws both parties of each call to itself.
 fn unheard_by_the_next_site() -> Report {
     run("seed = 1
