@@ -31,11 +31,6 @@ impl Relay {
         self.handle_signals(now);
     }
 
-    /// Notes that the lane has served so many `messages` that only set calls up. Admission leaves their time out.
-    pub fn note_set_up(&mut self, messages: u64) {
-        self.parts.load.set_up_messages += messages;
-    }
-
     /// Notes that embedded parties' input has piled up, and waits this long. That counts as this lane's own backlog, so
     /// that their calls are shed in the same order as any others.
     pub fn note_embedded_backlog(&mut self, wait: Span) {

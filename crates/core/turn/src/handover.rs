@@ -187,7 +187,6 @@ impl Server {
         message: Vec<u8>,
         sockets: &mut dyn Sockets,
     ) {
-        self.set_up.0 += 1;
         self.allocations.port_of(client).into_iter().for_each(|port| self.overlay.touch(port));
         self.write_records(now);
         match self.overlay.holding() {

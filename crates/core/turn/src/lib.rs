@@ -126,8 +126,6 @@ pub struct Server {
     current_until: Instant,
     handover: Handover,
     counters: Counters,
-    /// See [`Self::take_set_up_messages`]: how many requests and letters it has served, and how many posts had been sent.
-    set_up: (u64, u64),
     scratch: Vec<u8>,
 }
 
@@ -158,7 +156,6 @@ impl Server {
             current_until: Instant::NEVER,
             handover: Handover::default(),
             counters: Counters::default(),
-            set_up: (0, 0),
             scratch: Vec::new(),
         }
     }
@@ -342,13 +339,6 @@ impl Server {
     /// What has happened so far.
     pub fn counters(&self) -> Counters {
         self.counters
-    }
-
-    /// How many messages it has served outside any call since this was last asked: requests, and checks and handshakes by post,
-    /// in either direction. Each costs at least as much time as taking or sending one packet of a call.
-    pub fn take_set_up_messages(&mut self) -> u64 {
-        let (served, sent_before) = std::mem::replace(&mut self.set_up, (0, self.counters.sent_unreserved));
-        served + self.counters.sent_unreserved - sent_before
     }
 
     /// What it holds now.

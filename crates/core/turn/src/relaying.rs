@@ -220,7 +220,6 @@ impl Server {
         }
         let payload =
             self.overlay.handle_letter(now, near, (relay, far), letter, quotas, &mut self.counters)?;
-        self.set_up.0 += 1;
         Some((near.port, far.address, payload))
     }
 

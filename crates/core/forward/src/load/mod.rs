@@ -58,8 +58,6 @@ pub struct Load {
     pub work: Work,
     /// At the last reading of CPU use: the packets that it had passed to other relays, those of its callers, and `work`.
     counted: (u64, u64, Work),
-    /// The messages since then that only set calls up.
-    pub set_up_messages: u64,
     pub chores: Chores,
     reported: (LoadReport, Instant),
     /// The bytes sent by the last tick, when that was, and the rate over about the last four.
@@ -82,8 +80,6 @@ impl Load {
             reserved: if is_offloaded { 0.0 } else { work.packets().min(self.work.packets()) },
         };
         let was_overloaded = self.cpu_overload.note_busy(share);
-        let set_up = each_second(std::mem::take(&mut self.set_up_messages));
-        let share = if was_overloaded { share } else { packets.part_of(share, set_up) };
         self.processor.note_busy(share, was_overloaded, self.work, packets);
     }
 

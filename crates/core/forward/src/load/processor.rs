@@ -72,15 +72,6 @@ pub struct Packets {
     pub reserved: f64,
 }
 
-impl Packets {
-    /// How busy they alone make a lane that is this `busy` while it also serves so many messages a second of `set_up`.
-    /// That work ends when the calls are up. Each message is taken to cost only as much as a packet, which errs on the safe side.
-    pub fn part_of(self, busy: f64, set_up: f64) -> f64 {
-        let own = (self.forwarded + self.of_callers).max(self.reserved).max(FEW_PACKETS);
-        scaled(busy, own / (own + set_up))
-    }
-}
-
 impl Reading {
     /// By how much the work has grown with these `callers`. Those that came since cost as much for each packet.
     fn growth(self, callers: Work) -> f64 {

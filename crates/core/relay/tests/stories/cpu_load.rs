@@ -38,24 +38,6 @@ fn edges_and_gateways_keep_time_for_the_calls_of_a_sibling_that_may_die() {
 }
 
 #[test]
-fn the_time_that_sets_calls_up_is_not_taken_for_their_load() {
-    for (set_up, expected) in [(0, REFUSED), (300, THROUGH_PARIS)] {
-        let (mut world, both) = (three_sites(100.0), [relay(0, 0), relay(0, 1)]);
-        let read = |world: &mut World| {
-            for id in both {
-                world.relay(id).note_set_up(set_up);
-                world.relay(id).note_busy(0.5);
-            }
-            world.run(BUSY_EVERY);
-        };
-        (0..4).for_each(|_| read(&mut world));
-        let [a, _] = world.mint(VideoRate::NONE, [0, 2]).map(|it| world.join(&it, VideoRate::NONE));
-        (0..12).for_each(|_| read(&mut world));
-        assert_eq!(world.phone(a).placement.as_ref().map(|it| it.path.len()), expected);
-    }
-}
-
-#[test]
 fn neither_a_burst_nor_one_busy_gateway_closes_a_site() {
     assert_eq!(
         path(&mut three_sites(100.0), &[relay(0, 0), relay(0, 1)], &[1.0, 1.0, 1.0, 0.1]),

@@ -112,7 +112,6 @@ impl Worker {
         self.has_more = false;
         let received = self.obey() + self.read_clients(relay, inbox, busy) + self.read_peers(busy);
         self.serve_allocates(busy);
-        relay.note_set_up(self.servers().map(Server::take_set_up_messages).sum());
         let now = self.clock.now();
         self.server.advance(now, &mut self.sockets);
         self.floating.iter_mut().for_each(|it| it.server.advance(now, &mut it.sockets));
