@@ -410,8 +410,7 @@ impl Address {
         }
         let since = *self.claims.lacking_since.get_or_insert(now);
         if now >= self.claims.over + ((now - since) / 4).clamp(INTERVAL, SLOWEST_REPEAT) {
-            self.claims.over = Instant::NEVER;
-            self.probes.on_claim(now);
+            self.probes.on_claim(now, std::mem::replace(&mut self.claims.over, Instant::NEVER));
             cx.counters.claims += 1;
             cx.events.push_back(Event::Claim(self.floating));
         }

@@ -152,9 +152,12 @@ impl Probes {
     /// This relay asks the routers for the address, which could hide a time in which it was another's.
     ///
     /// A router that sends it elsewhere shows when the claim has taken effect. Any other counts only once the claim is over.
-    pub fn on_claim(&mut self, now: Instant) {
+    /// So do all if the `last` claim was over less than a lease ago: that may have worked though its probes were lost, and the
+    /// former holder's lease may still run.
+    pub fn on_claim(&mut self, now: Instant, last: Instant) {
         for router in &mut self.routers {
-            router.counted_from = if router.is_elsewhere(now) { now } else { Instant::NEVER };
+            let shows_effect = router.is_elsewhere(now) && now >= last + LEASE;
+            router.counted_from = if shows_effect { now } else { Instant::NEVER };
             router.probes = None;
         }
     }
@@ -275,7 +278,7 @@ mod tests {
                 .take(if ms < 60 { 1 } else { 2 })
                 .for_each(|it| probes.on_probe(now, it, now));
             if ms == 50 {
-                probes.on_claim(now);
+                probes.on_claim(now, Instant(0));
             }
             if probes.is_undisputed(now) {
                 probes.try_lease(now);

@@ -126,6 +126,12 @@ fn a_removed_relay_that_still_runs_is_no_second_holder_through_a_silent_router()
     assert_eq!(history(5_944, None).0, []);
 }
 
+/// An heir's claim works, but its probes are lost. Its second claim then hides that the holder had the address back for a moment.
+#[test]
+fn a_claim_that_is_repeated_after_lost_probes_makes_no_second_holder() {
+    assert_eq!(history(55_426, None).0, []);
+}
+
 #[track_caller]
 fn assert_caught(without: Without, promises: &[Broken]) {
     for promise in promises {
