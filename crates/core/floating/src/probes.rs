@@ -286,4 +286,27 @@ mod tests {
         }
         assert_eq!(probes.leased_from(), Some(Instant(150_000) + LEASE));
     }
+
+    /// A claim was over at 85 ms, and has worked, but the probes are lost. A second is made at 100, and is over at 150. The router
+    /// turns to the former holder, which renews its lease, and back by that claim, between the probes of 110 and 140.
+    #[test]
+    fn a_claim_that_closely_follows_another_counts_only_once_it_is_over() {
+        let (mut probes, at) = (Probes::default(), |ms| Instant(0) + Span::from_millis(ms));
+        probes.set_routers(ROUTERS.into_iter().take(1));
+        for ms in (0..300).step_by(10) {
+            probes.on_loop(at(ms), ROUTERS[0], at(ms));
+            match ms {
+                100 => probes.on_claim(at(ms), at(85)),
+                150 => probes.on_claimed(at(ms)),
+                _ => {}
+            }
+            if ms == 110 || ms >= 140 {
+                probes.on_probe(at(ms), ROUTERS[0], at(ms));
+            }
+            if probes.is_undisputed(at(ms)) {
+                probes.try_lease(at(ms));
+            }
+        }
+        assert_eq!(probes.leased_from(), Some(at(150) + LEASE));
+    }
 }
