@@ -60,3 +60,12 @@ These are simulated, with one crash, and each relay stalling once a second unles
 With the first two mended, seeds 1 to 110 of the first two rows had none, and seed 21 with 60 calls was unchanged. Those two were not measured apart, but each has a story of its own.
 
 **What is left:** an heir that is away for over about 350 ms when its holder dies can't know that its copy is whole. That is two faults at once, and the calls at that address end.
+
+## The histories: two holders
+
+After these changes, 10,000 new histories with 74,073 inherited terms had **two holders in one,** seed 55426. The rule at fault was older than the changes.
+With 19% loss and a hook of up to 60 ms, an heir's claim worked but its probes were lost, so it claimed again. A router that seems to send the address elsewhere was counted as soon as a probe came back.
+Here that probe was due to the first claim. The holder then took the address back for 18 ms and renewed its lease, and the second claim hid that.
+
+A claim that follows another within a lease now counts only once it is over. To treat every claim so would be simpler, but a hook that lingers would then lengthen every move. Nothing changes with ARP, whose claims are over at once.
+The seed takes another course with the new rule, so a test of the probes alone has the exact case. A story of two relays that fight under 30% loss did not show it in 1,500 seeds, and was dropped.
