@@ -6,6 +6,7 @@ use wire::{RelayId, Span};
 use super::connection::*;
 use super::{AUDIO, Conversation, Flow, VIDEO, calls};
 use crate::client::CHANNEL;
+use crate::last_mile::rtp;
 use crate::world::{LONDON, NEW_YORK, PARIS, World};
 
 const OTHER_AUDIO: Flow = Flow { ssrc: 9, ..AUDIO };
@@ -253,8 +254,21 @@ fn a_stray_packet_on_another_pair_costs_a_call_on_a_full_link_no_video() {
     assert!(call.connects(&mut world));
     let video = Flow { every_ms: 10, ..VIDEO };
     call.loses(&mut world, [AUDIO, video], 1);
-    fill(&mut world);
+    // Its edge has just been told that the link has no room for another call's video.
+    let other = checked_pair(&mut world, ["v1500:carol", "v1500:dave"], SECOND, 2);
+    other.parties[1].send_on_channel(&mut world, &CLIENT_HELLO);
+    world.run(Span::from_millis(300));
+    let before = yielded(&world);
     stray.parties.iter().for_each(|it| it.send_on_channel(&mut world, &DATA));
-    assert_eq!(call.loses(&mut world, [AUDIO, video], 3), 0);
-    assert!(yielded(&world) >= 2);
+    world.run(Span::from_millis(20));
+    assert_eq!(yielded(&world), before + 2);
+    for number in 0..200_u16 {
+        let packet = rtp(number.into(), 7, number, u64::from(number) * 900, VIDEO.bytes);
+        call.parties.iter().for_each(|it| it.send_on_channel(&mut world, &packet));
+        world.run(Span::from_millis(10));
+    }
+    for party in &call.parties {
+        let heard = party.collect(&mut world);
+        assert_eq!(heard.iter().filter(|it| it.payload.len() == VIDEO.bytes).count(), 200);
+    }
 }
