@@ -16,7 +16,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Records](records/README.md) | 0 | 1 | 1 | 72 |
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
 | [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
-| [TURN](turn/README.md) | 1 | 5 | 4 | 38 |
+| [TURN](turn/README.md) | 1 | 6 | 4 | 38 |
 | [WebRTC](webrtc/README.md) | 4 | 11 | 8 | 51 |
 
 Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.
@@ -151,6 +151,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A slow clock silenced a TURN client](turn/bug-a-slow-clock-silenced-a-turn-client.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [A party lost seconds when its edge was also its TURN server](turn/bug-an-edge-that-is-also-the-turn-server.md)
+- [A lane with twice its work lost nearly all its TURN packets](turn/bug-an-overloaded-lane-lost-nearly-all-its-turn-packets.md)
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
 
 ## WebRTC

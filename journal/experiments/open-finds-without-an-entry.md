@@ -9,7 +9,6 @@ Most open bugs have [an entry](../bugs/README.md). These were found in a trial, 
 - **No [run of thousands of real relays](../../docs/test/scale.md#on-separate-machines) has kept every promise.** Where a site's relays share a host that is nearly full, calls have gaps of seconds. There a cut [took twice as long](the-fleet-on-hosts-that-fit.md#still-open). A policer stops some video for 0.25 s.
 - **At peak load,** an edge's crash [degrades some WebRTC video](../../docs/test/performance.md#failures-at-peak-load). A site's restart, a lone relay's stall, or a crash on AF_XDP [can be heard](../decisions/admission/own-calls-before-guests.md#what-is-left).
 - **In a full site with floating addresses,** a crash [left TURN calls silent for up to 6 s in 2 runs of 10](../decisions/clients/floating-addresses-at-the-peak.md#afterwards-still-a-miss): once half of those that it hit, and once about three. Their hosts stalled, and with stalls the simulator does the same on 3 seeds of 100. Such a site admits 59 to 85% of the calls that it does by ICE without them.
-- A lane with twice the work that it can do delivered an eighth of its TURN packets, in two runs on a shared machine. It sheds calls only after the TURN server has read them.
 - When [a relay of 40,000 calls dies](../../docs/test/performance.md#a-relay-of-40000-calls-dies) in transit, up to a third of them hear a gap, in a test whose edges are nearly full. Video has stopped for over 2 s. Siblings that lack the time for an edge's takeover [suspend calls](../decisions/admission/catching-up-after-a-takeover.md#what-each-part-gains), which can break the first promise. A stall of 100 ms can start the same takeover.
 - **A halved link under busy edges.** For a moment the edges need up to twice the processor time. With 10,000 calls a tenth of the legs moved more than once. In [runs with 20,000 calls or more](a-herd-on-real-processes.md) the test machine did not have that, and calls went to and fro with gaps of seconds. `meshline bench big herd` shows it.
 - It carries two-party calls, and only their packets and messages: no codecs or mixing. A conference needs an SFU with [a sidecar](../../docs/use/sidecar.md).

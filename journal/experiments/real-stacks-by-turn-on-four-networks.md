@@ -51,3 +51,7 @@ The median gap was 618 ms, and the longest 976, which is close to the limit of 1
 ## The earlier finds
 
 Ten cases from [the first trials](../decisions/clients/turn-for-every-network.md) all pass, and so do their controls. They cover the default policy, a full link, a strict firewall, 720p, an SFU's key frames and other servers' user names.
+
+## The peak, in the simulator
+
+With the fixes that followed, `bench peak --sim 0.25` kept every call usable and every promise, three times each: `link-cut-turn` with 311 to 315 calls, and `gateway-crash-turn-video` with 160 to 178.

@@ -10,6 +10,7 @@
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
 - [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
 - [A party lost seconds when its edge was also its TURN server](bug-an-edge-that-is-also-the-turn-server.md)
+- [A lane with twice its work lost nearly all its TURN packets](bug-an-overloaded-lane-lost-nearly-all-its-turn-packets.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)
 
 ## No fix is possible
