@@ -48,7 +48,7 @@ Three seeds from 104,000,000. Each cell has clean last miles, and then radios.
 The mean is **93.3%,** and 97.4 without outages. [At 0.2.0](the-fault-table-at-0-2-0.md) it was 93.1, on other seeds. The aim of 96 is missed.
 
 Two cells are much lower than then: WebRTC video on radios at a gateway's crash (100), and the library's clean video in an outage (25). Neither was traced. One call can be counted at each of eight crashes, so the first may be a few calls.
-Promise 1 broke in one run of `one-way-cut`, with a gap of 1,094 ms, and in two of `site-outage`, with 1,004 ms. Promise 4 broke in two of `site-outage`, and one of `relay-loses-30`.
+Promise 1 broke in one run of `one-way-cut`, with a gap of 1,094 ms that `da657ad9` has too, and in two of `site-outage`, with 1,004 ms. Promise 4 broke in two of `site-outage`, and one of `relay-loses-30`.
 
 **Outages alone keep the mean under 96.** They cost 4.3 points. In this world of ten cities the next site is 15 to 110 ms away and back, and a WebRTC party's gaps were these, on one seed:
 
