@@ -31,8 +31,8 @@ They ran on five or six cores of a machine whose load was 120 to 320, with progr
 
 Three finds were the product's:
 
-- **A record called a call usable whose video had frozen for 770 ms.** The sender had been told to send 50 kbit/s, so only 16 packets were lost. The meter counts a gap only as far as lost packets explain it, and read 120 ms. A burst of loss before a mute looks the same to it. The manual now says so.
+- **A record called a call usable whose video had frozen for 770 ms.** The sender had been told to send 50 kbit/s, so only 16 packets were lost. The meter counts a gap only as far as lost packets explain it, and read 120 ms. A burst of loss before a mute looks the same to it, so such a record now says `unknown` (`27bc3487`).
 - **A party that joined again without state was silent for 2.4 s,** until a cut healed. It had dialled the edge that was cut off from other relays, in a full site. That is two faults, and was seen once. On an idle fleet six such rejoins took 0.2 to 0.3 s, so its cause is not known.
-- **A party that was nearer to another site came back to its old edge** as that edge's cut healed, and stayed for 11 s. Two relays then drew it to and fro for 1.4 s. It heard no gap.
+- **A party that was nearer to another site came back to its old edge** as that edge's cut healed, and stayed for 11 s. Two relays then drew it to and fro for 1.4 s. It heard no gap. Another, placed a second after a cut had healed, had not moved 6 s later. The manual gives no time for a move, and the checker allows 5 s.
 
 In four runs a relay restarted while all three stores did, and the cell was in doubt, as [the manual](../../docs/operate/mailbox.md#a-store-that-has-lost-mail) says. It delivered all that it had acknowledged. The checker now renews such a cell.
