@@ -15,7 +15,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Pages](pages/README.md) | 4 | 4 | 6 | 131 |
 | [Records](records/README.md) | 0 | 1 | 1 | 72 |
 | [Security](security/README.md) | 0 | 0 | 9 | 35 |
-| [Tests](tests/README.md) | 5 | 4 | 1 | 27 |
+| [Tests](tests/README.md) | 6 | 4 | 1 | 27 |
 | [TURN](turn/README.md) | 1 | 6 | 4 | 38 |
 | [WebRTC](webrtc/README.md) | 4 | 11 | 8 | 51 |
 
@@ -134,6 +134,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 ## Tests
 
 - [A test's count of copied bytes grows with the machine's load](tests/bug-a-count-of-copied-bytes-grows-with-load.md)
+- [A history at light loss has one mark too many](tests/bug-a-history-at-light-loss-has-one-mark-too-many.md)
 - [A test of a paused store raced another store's verdict](tests/bug-a-test-of-a-paused-store-raced-another-verdict.md)
 - [Pinned worlds broke promises while their tests passed](tests/bug-pinned-worlds-break-promises.md)
 - [The long run of real stacks has not passed](tests/bug-the-long-run-of-stacks-fails.md)

@@ -3,6 +3,7 @@
 ## Open
 
 - [A test's count of copied bytes grows with the machine's load](bug-a-count-of-copied-bytes-grows-with-load.md)
+- [A history at light loss has one mark too many](bug-a-history-at-light-loss-has-one-mark-too-many.md)
 - [Two tests failed on an overloaded machine](bug-two-tests-failed-on-an-overloaded-machine.md)
 - [Pinned worlds flipped when edges stopped sending halves of records](bug-worlds-that-fewer-signals-flipped.md)
 - [Two pinned worlds broke when notes and records grew](bug-worlds-that-longer-notes-flipped.md)
