@@ -16,6 +16,7 @@
 - [Every kind of client at peak load, under faults](every-client-at-peak-load.md)
 - [Finding a browser's dark site sooner](finding-a-browsers-dark-site-sooner.md)
 - [Floating addresses and `join`, as their users meet them](floating-addresses-and-join-as-a-user.md)
+- [Floating addresses, measured](floating-addresses-measured.md)
 - [Large sites under faults, checked from outside](large-sites-under-faults.md)
 - [The later mechanisms, switched off](later-mechanisms-switched-off.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
