@@ -70,4 +70,5 @@ Here that probe was due to the first claim. The holder then took the address bac
 A claim that follows another within a lease now counts only once it is over. To treat every claim so would be simpler, but a hook that lingers would then lengthen every move. Nothing changes with ARP, whose claims are over at once.
 The seed takes another course with the new rule, so a test of the probes alone has the exact case. A story of two relays that fight under 30% loss did not show it in 1,500 seeds, and was dropped.
 
-With the rule, the same 10,000 histories broke no promise, with 74,076 inherited terms. The judge still catches a build with the lease off. [Real processes](../../experiments/floating-addresses-measured.md) were measured just before this last change.
+With the rule, the same 10,000 histories broke no promise, with 74,076 inherited terms, and nor did 10,000 new ones, with 73,633. Another 200 seeds of each of the table's first two rows had no gap over 680 ms.
+The judge still catches a build with the lease off. [Real processes](../../experiments/floating-addresses-measured.md) were measured just before this last change.
