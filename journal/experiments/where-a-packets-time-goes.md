@@ -76,7 +76,7 @@ The first three multiply to 1.27, and each is paid for in robustness or in a sec
 
 ## The other ways in
 
-They were not tuned, and have no quiet figures. On four cores of a crowded Xeon, `bench peak one-steady` and its stock rows admitted 1,120 to 1,130 calls of the library, 669 to 798 by ICE, and 754 to 898 by TURN on UDP, in two runs each.
+[They have since been timed](../decisions/speed/the-other-ways-in.md). At this time they had no figures. On four cores of a crowded Xeon, `bench peak one-steady` and its stock rows admitted 1,120 to 1,130 calls of the library, 669 to 798 by ICE, and 754 to 898 by TURN on UDP, in two runs each.
 Two of those six were invalid, and two valid ones broke promise 4, which was not traced.
 
 TURN on TCP gave one run, also invalid, since the callers fell behind. Its lane was 26% busy with 937 calls, while the relays used 0.66 of a core.

@@ -60,7 +60,7 @@ A turn of 80,000 bytes, with 200 for each datagram's overhead, was tried first. 
 | `two-crash-webrtc` | 673, 707, 732 | 586, 648, 665 | 1.09 | 100 in all | 100 in all |
 | `two-crash-webrtc-video` | 528, 542, 545 | 483, 504, 512 | 1.08 | **97.8, 97.9, 98.5** | 98.4, 98.7, 99.5 |
 
-That last row is why the turn was made smaller. These ran in turn with the old beat, in the same build:
+That last row is why the turn was made smaller. **The smaller turn was not run in these rows.** It should give video about the figures of 1.4 ms above. These ran in turn with the old beat, in the same build:
 
 | | calls admitted | old beat | usable of those hit, % | old beat |
 |---|---|---|---|---|
@@ -81,6 +81,23 @@ One run of `one-double` broke promise 1 with each beat. Both of the last rows ha
 - A packet waits 2 ms on average at a busy relay with audio, and not 0.5. The aim for p99 through two edges is now 12 ms, and not 3.
 - The calls that a core can carry at its limit are the same. The gain is in what was kept in reserve: the survivor of a site of two settles at 77 to 82% with WebRTC audio, where it did at 68 to 76.
 - The simulator's lanes still have no beat. When they had one of 2.5 to 4 ms, [a world of overload with video](a-longer-beat-under-load.md#what-the-simulator-found) made audio late on one seed in ten, and with 1.4 ms on none. Mixed calls now get about 1.5. That model was not run again.
+
+## Where the time goes now
+
+An edge with 500 audio calls, in `meshline bench relay --io loopback --calls 500`. Each column is one profile of 3 s, of the optimised debug build on a crowded host.
+
+| share of the relay's time, % | WebRTC | the library | [TURN on TCP](the-other-ways-in.md), 200 calls |
+|---|---|---|---|
+| kernel: sending, which on loopback includes delivery | 37 | 40 | 28 |
+| kernel: reading | 10 | 12 | 9 |
+| kernel: waking, polling and the rest | 3 | 3 | 9 |
+| AES-GCM | 1 | 4 | not counted apart |
+| our code and its libraries | 49 | 41 | 54 |
+| **µs for a packet at one relay** | **7.0** | **6.1** | **18.7** |
+| times the roofline, which is sending, reading and the cipher | 2.1 | 1.8 | 2.7 |
+| delay through two edges, ms: median; slowest 1% | 5.7; 11.8 | 6.9; 15.7 | 8.6; 17.7 |
+
+Waking is no longer worth mending on UDP. What is left is a system call for each packet to a stock client, and a flat profile. The p99 of 12 ms is still to be shown on a quiet machine.
 
 ## What is left
 
