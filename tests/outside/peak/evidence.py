@@ -62,6 +62,8 @@ def surroundings(run: Run, call: CallRecord, span: Span) -> Iterator[str]:
     rows = [it for it in run.samples if wide[0] < it["at"] < wide[1]]
     if rows:
         yield f"London up to {max(it['busy'] for it in rows):.0%} busy" + " and suspending" * any(it["suspended"] for it in rows)
+    if said := sorted({it["relay"] for it in rows if it["overloaded"] and it["at"] < span[0]}):
+        yield f"just before, {' and '.join(said)} said overloaded"
     for party in call.parties:
         rates = [it for it in party.saw("rate") if it["at"] < wide[1]]
         rates = [it for it in rates if it["at"] > wide[0]] + [it for it in rates if it["at"] <= wide[0]][-1:]
