@@ -29,6 +29,7 @@
 - [Random flips and restores of a cell](random-flips-and-restores.md)
 - [Seven real stacks, beside 0.2.0](real-stacks-beside-0-2-0.md)
 - [Real stacks by TURN, on four kinds of network](real-stacks-by-turn-on-four-networks.md)
+- [Reloads, frozen video and slower links, as a user meets them](reloads-freezes-and-slower-links-as-a-user.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
 - [Tests that changed after 0.2.0](tests-that-changed-after-0-2-0.md)
 - [Are the tests that changed after `6a4c57e6` as strict?](tests-that-changed-after-6a4c57e6.md)
