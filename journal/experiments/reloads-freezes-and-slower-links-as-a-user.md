@@ -33,7 +33,7 @@ These are the first batch of seed 755968: 314 library and WebRTC calls, under 12
 | `87a13d7f` | the next row | 312 | held |
 | before | the row above | 311 | held |
 
-Every disagreement was a WebRTC call. In the first row eight records blamed the overlay and six were `unknown` where the judge found the call usable. Two said usable at gaps of 200 and 222 ms.
+Every disagreement was a WebRTC call. In the first row nine records blamed the overlay and five were `unknown` where the judge found the call usable. Two said usable at gaps of 200 and 222 ms.
 Those were not traced, and the older program was not run under that load. In the other two rows every disagreement was an `unknown`, and all 31 complete records with video were usable.
 No record of the three runs had `"freeze"` among what was not measured.
 
