@@ -1,7 +1,7 @@
 # The checks from outside, before 0.3.0
 
 A tester asked whether a fleet of `6a4c57e6` upgrades with nothing lost, and whether [the stories](../../tests/outside/README.md) and
-[the findings' cases](../../tests/outside/findings/README.md) still hold, 379 commits later. No loss and no regression was found.
+[the findings' cases](../../tests/outside/findings/README.md) still hold, 379 commits later. No loss was found, and one regression: [a party that dials again after a refusal](../bugs/webrtc/bug-a-webrtc-refusal-renewed-itself.md) more often lacks standbys.
 The runs are of `da657ad9`, except in the last section. They had five cores of a machine that builds and simulations kept full.
 
 **A mistake that cost much.** The first runs were started side by side, on the belief that cases mostly wait. But three idle etcds take about a third of a core, and a story took up to twice its planned time.
@@ -36,7 +36,7 @@ Each was run again on the same seed with more room, except `one_at_a_time` and `
 | `only_just` | failed | fails too | [last miles count in full](../bugs/packet-age/bug-silent-on-a-path-just-in-time.md) |
 | `own_turn_server` | not run | failed before | [an allocation can't move](../bugs/turn/bug-turn-call-dies-with-its-server.md) without a floating address |
 | `stores_out_of_reach` | failed | fails too | Messages were acknowledged "while the store was down". The events show that the checker stopped the stores 0.6 to 1 s after it began to talk, so it now waits. In a third run only [the known wait of a burst](../bugs/call-control/bug-repeats-around-a-hang-up.md) was left |
-| `way_round` | failed | fails 1 run of 4 | [more than the excess leaves](../bugs/congestion/bug-more-than-the-excess-leaves.md). 28 of 40 must stay. 27, 27, 30, 19 and 20 did, against 31, 30, 28 and 25 with the release. The checker stalled for up to 2 s in both. **This may be worse than it was** |
+| `way_round` | failed | fails 1 run of 4 | [more than the excess leaves](../bugs/congestion/bug-more-than-the-excess-leaves.md). 28 of 40 must stay. 27, 27, 30, 19 and 20 did, against 31, 30, 28 and 25 with the release. The checker stalled for up to 2 s in both. With more room, in the last run, the two were alike |
 | `details` | failed | held | 17 and 18 reads, where 16 are allowed. Joining takes 2 to 5, by timing. In five more calls each, this version made 16 to 19, and the release 17 to 18 |
 | `hostile_party` | failed otherwise | not run | One packet came after 1.3 s, through a relay of ours that lies about ages. It was among the stream's last, so probably no newer one had come to show its age. The promise needs honest relays |
 | `damaged_disks` | held | not run | the checker: see below |
@@ -54,10 +54,12 @@ Each was run again on the same seed with more room, except `one_at_a_time` and `
 
 ## The findings' cases
 
-CASES
+**Only 379 of 975 were tried:** the first 30, all that are marked as open, and the rest drawn at random. 348 passed, 18 showed their open bugs, 3 showed otherwise, and 4 did not run.
+Six were skipped for lack of a program of 0.2.0 or earlier. These counts leave out the first try of `flapping_home.py`.
 
 | case | what happened | cause |
 |---|---|---|
+| `redial.py full RETRY=1.0` | 3 to 5 calls of 8 died with their edge, in five runs of five. With `6a4c57e6` one did, in one run of four | **a regression, not traced or mended.** [Its bug](../bugs/webrtc/bug-a-webrtc-refusal-renewed-itself.md) was open already |
 | `suspended_messages.py stall` | messages took up to 9.4 s | [a known issue](../bugs/call-control/bug-a-suspended-calls-messages-wait.md), which took 13 s before |
 | `hash_stall.py rejoin` | five messages waited for up to 0.9 s | it was starved: its set-up took 344 s. Both versions passed afterwards |
 | `starved_transit.py audio`, `after_a_loss.py clock` | did not run | they need more cores, and libfaketime |
@@ -75,4 +77,18 @@ The commands of steps 1, 3 and 4 of [deploying](../../docs/operate/deploy.md), `
 
 ## The last run
 
-FINAL
+This was of `87a13d7f`, on eight cores, and had a quarter of an hour.
+
+**`there_and_back` held in full,** on seed 910655. All 22,972 acknowledged messages came once and in order, and no packet of 483,116 came twice or late. The longest gap was 188 ms.
+
+33 other stories ran, and 31 held in their latest run.
+
+| stories | result |
+|---|---|
+| `histories` | failed: four messages came again, as above |
+| `stuck_and_orphaned` | failed: seven restarted parties took 1.2 to 1.6 s to be heard, of which the checker stalled for 0.6 to 1 s. It had held at `da657ad9`, and was **not run again** |
+| `one_at_a_time`, `real_queues`, `full_links` | failed while they shared five full cores, with stalls of the checker of up to 2.5 s. With half as much beside them, on the same seed (746798), they held |
+| `way_round` | held three times: 34, 31 and 28 calls stayed, against 29, 31 and 32 with `6a4c57e6` in turn |
+| `stores`, `mayhem`, `full_relays`, `strangers`, `damaged_disks`, `only_link`, `publishing`, `stopped_while_writing`, `full_fleet_restarts`, `leaders_cut_off`, `turn`, `turn_video`, `turn_drain`, `turn_burst`, `stock_failures`, `stale_standby`, `paused_edges`, `replayed_check`, `address_reused`, `denials`, `denied_webrtc_user`, `power_cuts`, `silent_rot`, `lost_disks`, `restored`, `records`, `blame` | held |
+
+The README's two browsers were in a call within 16 s, and lost 3 packets each at the kill. This program passed the trials of `scripts/check-install`, but the package was not built again.

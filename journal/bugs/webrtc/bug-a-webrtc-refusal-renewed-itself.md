@@ -16,4 +16,8 @@ A third found that they then waited for good after a denial that was undone with
 
 **What is left.** A party gives up each candidate that answers 403. It can so lack some if it dials just as a refusal ends, or if one was paused across the denial. A refusal that named its dial would end that, which has not been tried. Relays of earlier versions still renew refusals.
 
+**It has grown worse since `6a4c57e6`.** In `stock/redial.py full RETRY=1.0`, parties dial again a second after each refusal, and most of them now get in with a single candidate.
+The death of one edge then ended 5, 4 and 3 calls of 8 at `da657ad9`, and 3 and 5 at `0a16e932`. With `6a4c57e6`, run beside four of those, it ended 1, 0, 0 and 0.
+The change that did it has not been found. A party that waits out the refusal's 5 s should not meet it. The case is not marked as open, so it fails the run.
+
 **Tests.** Expected to fail: `stock/heir.py` with `PAUSE`. Its other case, `stock/redial.py`, `the_end_of_a_denied_users_session_does_not_end_her_successors`, `a_party_that_dials_again_and_again_is_admitted_once_there_is_capacity`, `a_users_denial_does_not_refuse_the_successor_who_comes_just_after_it`, and `stock/refusal.py`.
