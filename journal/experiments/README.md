@@ -41,6 +41,7 @@
 - [The hardest rows at peak load, beside the release](the-hardest-rows-beside-the-release.md)
 - [The library on other systems](the-library-on-other-systems.md)
 - [The outside check after the redesigns](the-outside-check-after-the-redesigns.md)
+- [The checks from outside, before 0.3.0](the-outside-suites-before-0-3-0.md)
 - [The planet after the redesigns](the-planet-after-the-redesigns.md)
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
