@@ -1,6 +1,7 @@
 # History
 
 - [A cell in detail](a-cell-in-detail.md)
+- [Benchmarks until 0.3.0](benchmarks-until-0-3-0.md)
 - [Benchmarks until `61ee3f41`](benchmarks-until-61ee3f41.md)
 - [The rules of call control, as the manual had them at `61ee3f41`](call-control-at-61ee3f41.md)
 - [Call control and its clients, with every rare case](call-control-in-full.md)
