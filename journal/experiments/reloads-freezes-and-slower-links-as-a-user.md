@@ -5,7 +5,7 @@ The program was a release build of `87a13d7f`, on three cores of a busy machine.
 
 ## Records that are still wrong
 
-None of these is mended, and none has a test.
+Only the blame on A in the second row has since been mended. The others have no test.
 
 | steps | the record | before |
 |---|---|---|
@@ -15,6 +15,8 @@ None of these is mended, and none has a test.
 
 The blame on A in the second row seems to have come with `81831802`. B changed edge in its outage, so neither of its edges saw that gap.
 `is_harmed_only_by_handshakes` goes by those edges alone, and `note_loss_between_edges` adds the gap later. The other causes were not traced.
+That verdict is now `unknown` if the sender lost packets between two edges, since either could be the cause. Doubting every sender that has changed edge was tried first, and lost a right verdict in another test.
+`a_reloaded_page_is_not_blamed_for_an_outage_that_took_the_sender_to_another_edge` blamed A without that. It was not tried again in a browser.
 
 ## What held
 

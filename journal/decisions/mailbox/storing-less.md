@@ -82,6 +82,10 @@ The small batches were then measured in a full cell, with `da657ad9`, on the sam
 | the leader's crash, 10 s after that surge | 155 for 5 s | 1.3 s for 5 s, and then 160 to 240 ms. The longest wait was 1.86 s | | 2.2 GB |
 
 All three stores served again within 30 s of the crash. No answer was wrong, and 92,937 calls were read back.
+With `0a16e932`, a follower was then killed and given an empty disk (`--fault empty-disk`), in one run. It served again within 30 s, no call was turned away, and no answer was wrong.
+**Requests waited up to 0.6 s as the old disk was deleted, and 1.3 s near the end of the copy,** where the manual says 0.2 for a follower. All three stores shared one disk and four cores, which may be the cause. Over the 140 s a put's p99 was 126 ms.
+The heap fell to 1.4 GB, and had risen steadily to 2.5 when the run ended. That was not traced.
+
 The fill writes two days of calls in three minutes, and Go returns that heap over a minute. A cell that fills in real time has not been seen.
 
 **So storing less reaches the figure, and [the other engine](openraft-and-fjall.md) is not needed for it.** Only the aim of 400 would need more.
@@ -108,3 +112,12 @@ The stores in both clients' random histories now drop collected mail at once.
 | upgraded from `6a4c57e6` under calls, with both versions' pages | 432 calls, of which 254 were missed. None went wrong |
 | eight kills and pauses of stores, four with an empty disk | 293 calls, and none went wrong |
 | a tester's storm of faults, with every kind of client | no message was lost. Its checker failed one page's run, which ended as `lost`, and again in a repeat. There the cell was in doubt, the page was reloaded with unacknowledged messages, and the other had a new storage: [the documented ending](../../../docs/use/pages.md#call-control) |
+
+These ran later on fresh seeds, on a crowded machine. No acknowledged message was lost while a copy was left.
+
+| | result |
+|---|---|
+| the pages' histories, 600 seeds; the stores' random faults, 2 seeds | passed |
+| the library's histories, 2,000 seeds | one had a needless `may_be_repeat`, which its judge does not excuse (8704435) |
+| the tester's storm, seeds 870411 and 870413 | **both failed** on one page's run each, of 219 and 288 runs. Both were that documented ending, after two stores had got old or empty disks |
+| the same with disks lost, 870412 and 870414 | the first passed. **The second failed:** a party that had not yet been admitted restarted after its token of 8 s had expired, and [was refused](../../bugs/call-control/bug-a-ringing-party-that-restarts-is-refused.md) |

@@ -52,6 +52,7 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         at_party.iter_mut().for_each(|it| it.audio.note_gap(missed));
     }
 
+    let seen_by_far_edges = at_far_edge;
     if let Some((sender, at_far_edge)) = sender.zip(at_far_edge.as_mut()) {
         note_loss_between_edges(sender, &mut at_far_edge.audio, at_edge.audio);
         note_loss_between_edges(sender, &mut at_far_edge.video, at_edge.video);
@@ -70,7 +71,10 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     let [least, blame, most] = estimates.map(|it| blame_of((&receiver, sender), at_far_edge, it, at_party));
     let (at_edge, (downlink, reported, is_covered)) = (estimates[1], weigh_downlink(&receiver, estimates[1]));
     let blame = if least.is_some() == most.is_some() { blame } else { Some(Blame::Unknown) };
-    let of_handshakes = blame_for_handshakes(blame, &receiver, sender);
+    let has_lost_between = at_far_edge
+        .zip(seen_by_far_edges)
+        .is_some_and(|(all, seen)| all.audio.lost - seen.audio.lost > TOLERABLE_LOSS);
+    let of_handshakes = blame_for_handshakes(blame, &receiver, sender, has_lost_between);
     let blame = match (of_handshakes.or(blame), downlink) {
         // A failed edge misses echoes too, so as with the library its party's last mile is not blamed.
         (None | Some(Blame::Unknown), Downlink::Unusable) if receiver.has_lost_edge => Some(Blame::Overlay),
@@ -114,9 +118,12 @@ fn blame_for_handshakes(
     blame: Option<Blame>,
     receiver: &LegTotals,
     sender: Option<&LegTotals>,
+    has_lost_between_edges: bool,
 ) -> Option<Blame> {
     sender.filter(|it| it.is_harmed_only_by_handshakes && blame == Some(Blame::LastMile(it.last.party)))?;
-    Some(if receiver.reports.has_reloaded() { Blame::LastMile(receiver.last.party) } else { Blame::Unknown })
+    // No edge sees an outage in which the sender goes from one to another, so that may be the cause instead.
+    let is_reloads = receiver.reports.has_reloaded() && !has_lost_between_edges;
+    Some(if is_reloads { Blame::LastMile(receiver.last.party) } else { Blame::Unknown })
 }
 
 /// The verdict on the downlink of a stock `receiver`; its own counts, as far as they can be believed; and whether those cover the call.

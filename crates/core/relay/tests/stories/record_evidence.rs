@@ -336,3 +336,29 @@ fn a_length_that_goes_by_two_relays_dates_is_marked() {
         assert_eq!(record.is_length_by_dates, is_admitted_again, "{record:#?}");
     }
 }
+
+#[test]
+fn a_reloaded_page_is_not_blamed_for_an_outage_that_took_the_sender_to_another_edge() {
+    let mut world = fleet(2, 20);
+    let credentials = world.mint_ice(VideoRate::NONE, [0, 1]);
+    let leg = wire::Claims::peek(&credentials[0].token).unwrap().leg();
+    let parties @ [page, sender] = credentials.map(|it| world.browse(&it));
+    world.run(Span::from_secs(10));
+    let first = edge_of(&mut world, sender);
+    world.inject(sender, address(first), &[22, 0xfe, 0xfd, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1]);
+    world.run(Span::from_secs(10));
+    world.broken_paths.extend(world.directory.clone().relays().map(|it| [sender, address(it)]));
+    world.run(Span::from_millis(900));
+    world.broken_paths.clear();
+    world.broken_paths.extend([[sender, address(first)]]);
+    world.run(Span::from_secs(20));
+    assert_ne!(edge_of(&mut world, sender), first);
+    let (edge, now, heard) = (edge_of(&mut world, page), world.now, world.browser(page).heard[0] as u32);
+    for load in 0..2 {
+        let audio = Packets { received: heard / 2, lost: 25 };
+        let packets = Reported { audio, ..Reported::default() };
+        world.relay(edge).note_page_report(now, leg, ClientReport { load, packets });
+    }
+    let blame = record(world, parties).parties[0].blame;
+    assert!(blame.is_some_and(|it| it != Blame::LastMile(Party::A)), "{blame:?}");
+}
