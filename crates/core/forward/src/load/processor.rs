@@ -23,7 +23,7 @@ pub const WAKING: f64 = 0.05;
 
 /// Callers that fail over are counted at this many times their steady work. The excess is the time in which the lane
 /// catches up with their replays. See journal/decisions/admission/admitting-against-the-burst.md.
-const BURST: f64 = 1.2;
+static BURST: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("XP_BURST").ok().and_then(|it| it.parse().ok()).unwrap_or(1.2));
 
 /// Every lane keeps time for at least this much more work: a large site may lose a sixth of its relays at once.
 const LEAST_INHERITED: f64 = 0.2;
@@ -160,7 +160,7 @@ impl Processor {
             0 => (busy - WAKING) * callers.bundled_share() * FOR_GUESTS,
             _ => (sibling - WAKING) / f64::from(siblings) * self.concentration(callers),
         };
-        busy + part.max((busy - WAKING) * LEAST_INHERITED).max(0.0) * BURST
+        busy + part.max((busy - WAKING) * LEAST_INHERITED).max(0.0) * *BURST
     }
 
     /// How many times an equal part of a sibling's callers would come here, if they are like these `callers`.

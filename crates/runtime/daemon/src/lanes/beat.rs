@@ -30,8 +30,16 @@ const QUICKEST: Span = Span::from_micros(500);
 /// each datagram waits until the whole batch is processed.
 const FULL_TURN: u64 = 40;
 
+pub(crate) fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
+static LOADED: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("XP_BEAT", 0));
+static CALM: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("XP_CALM", 0));
+
 #[derive(Default)]
 pub(crate) struct Beat {
+    pub busy: f64,
+    pub is_troubled: bool,
     last_turn: Instant,
     last_input: Instant,
     /// The mean lateness of its timers, times `SLEEPS`.
@@ -53,7 +61,12 @@ impl Beat {
         }
         let slowest = SLOWEST_IF_CROWDED.min(SLOWEST + (self.lateness / SLEEPS - USUAL_LATENESS) * GIVE_WAY);
         let is_sparse = began - std::mem::replace(&mut self.last_input, began) > slowest * 2;
-        let until_full = gathered * FULL_TURN / received as u64;
+        let (slowest, full) = match *LOADED {
+            0 => (slowest, FULL_TURN),
+            _ if self.is_troubled && *CALM == 1 => (slowest, 900),
+            loaded => (slowest.max(Span(loaded).scaled((self.busy / 0.2).min(1.0))), 900),
+        };
+        let until_full = gathered * full / received as u64;
         (!is_sparse || received > 1).then(|| began + until_full.clamp(QUICKEST, slowest))
     }
 }

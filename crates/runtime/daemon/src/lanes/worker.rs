@@ -49,6 +49,7 @@ impl Worker {
         let has_rig = self.lanes.iter().any(|(lane, _)| lane.has_rig());
         let longest_sleep = if has_rig { LOOK_AT_RIG.into() } else { LONGEST_SLEEP };
         let mut spare_memory = 0;
+        let counted = super::beat::knob("XP_RECV", 1) as f64;
         loop {
             self.turns.count();
             let began = clock.now();
@@ -61,6 +62,7 @@ impl Worker {
                 self.reserve.release();
             }
             let retry = self.lanes.iter().any(|(lane, _)| lane.has_unsent()).then_some(worked + RETRY_OUTPUT);
+            beat.is_troubled = self.lanes.iter().any(|(lane, _)| lane.relay.is_troubled(worked));
             let due = match beat.next(began, received).into_iter().chain(retry).min() {
                 _ if has_orders || is_behind => worked,
                 Some(next) => {
@@ -91,8 +93,9 @@ impl Worker {
             for (Lane { io, relay, .. }, _) in &mut self.lanes {
                 io.end_turn(slept.into(), &|| relay.pulse(woke));
             }
-            busy.receiving = self.receiving.share();
+            busy.receiving = self.receiving.share() * counted;
             if let Some(share) = busy.note(woke, slept, thread_time) {
+                beat.busy = share;
                 self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(share));
                 let wanted = self.lanes.iter().map(|(lane, _)| lane.relay.memory_for_takeover(woke)).sum();
                 self.reserve.want(std::mem::replace(&mut spare_memory, wanted), wanted);
