@@ -11,7 +11,7 @@ use socket2::{Domain, Socket, Type};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore};
 
-use crate::fleet::{PORT, TURN_PORT};
+use crate::fleet::{TCP_PORT, TURN_PORT};
 
 const SERVER_NAME: &str = "relay.invalid";
 
@@ -101,7 +101,7 @@ impl Connection {
         let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
         socket.bind(&SocketAddr::from((ip, 0)).into())?;
-        if let Err(error) = socket.connect(&SocketAddr::new(server.ip(), PORT).into())
+        if let Err(error) = socket.connect(&SocketAddr::new(server.ip(), TCP_PORT).into())
             && error.raw_os_error() != Some(libc::EINPROGRESS)
         {
             return Err(error);

@@ -21,7 +21,8 @@ use crate::process::Process;
 /// More than any machine can carry, so that the processor is the only limit.
 pub const CAPACITY: Rate = Rate::from_kbps(1_000_000_000);
 
-pub const PORT: u16 = 7_400;
+const PORT: u16 = 7_400;
+pub const TCP_PORT: u16 = 7_443;
 pub const TURN_PORT: u16 = 3_478;
 
 /// When every credential expires: the start of the year 2100, in seconds since 1970.
@@ -35,7 +36,7 @@ pub struct Fleet {
     pub backend: Backend,
     /// Whether its relays run their TURN servers.
     pub serves_turn: bool,
-    /// Whether they take TCP and TLS connections, at the number of their UDP port.
+    /// Whether they take TCP and TLS connections.
     pub serves_tcp: bool,
     /// Whether they refuse calls for lack of processor time. A limit is found by going beyond it, which they would not
     /// let happen.
@@ -165,10 +166,11 @@ impl Fleet {
             text += "is_test_rig = true\npolicy.most_busy = inf\n";
         }
         if self.serves_tcp {
+            let ip = listen.ip();
             let pem = CERTIFICATE.cert.pem() + &CERTIFICATE.signing_key.serialize_pem();
             std::fs::write(self.folder.path().join("tls.pem"), pem)?;
             text += &format!(
-                "tcp.listen = ['{listen}']\ntcp.tls = {{ cert = '../tls.pem', key = '../tls.pem' }}\n"
+                "tcp.listen = ['{ip}:{TCP_PORT}']\ntcp.tls = {{ cert = '../tls.pem', key = '../tls.pem' }}\n"
             );
         }
         if self.serves_turn {

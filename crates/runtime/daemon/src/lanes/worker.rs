@@ -35,6 +35,7 @@ pub(super) struct Worker {
     pub bell: Arc<Bell>,
     pub turns: Turns,
     pub receiving: Arc<Receiving>,
+    pub tcp_threads: crate::tcp::Threads,
     pub reserve: Arc<Reserve>,
     pub clock: Clock,
 }
@@ -91,7 +92,7 @@ impl Worker {
             for (Lane { io, relay, .. }, _) in &mut self.lanes {
                 io.end_turn(slept.into(), &|| relay.pulse(woke));
             }
-            busy.receiving = self.receiving.share();
+            (busy.receiving, busy.connections) = (self.receiving.share(), self.tcp_threads.spent_for_each());
             if let Some(share) = busy.note(woke, slept, thread_time) {
                 self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(share));
                 let wanted = self.lanes.iter().map(|(lane, _)| lane.relay.memory_for_takeover(woke)).sum();

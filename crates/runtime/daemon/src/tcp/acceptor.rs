@@ -12,7 +12,7 @@ use futures_util::future::select_all;
 use ipnet::IpNet;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -87,9 +87,10 @@ pub(crate) struct Service {
     hand_over: mpsc::Sender<Ready>,
 }
 
-/// The service's end: where its thread receives those connections.
+/// The service's end: where one of its threads receives those connections.
 pub(crate) struct Acceptor {
-    ready: mpsc::Receiver<Ready>,
+    /// This lock is fair, so the threads take connections in turn.
+    ready: Arc<Mutex<mpsc::Receiver<Ready>>>,
     heartbeat: Heartbeat,
 }
 
@@ -97,13 +98,22 @@ impl Acceptor {
     pub fn new(protocol: Protocol) -> (Self, Service) {
         // Waiting connections stay in their handshake tasks, where they count against the limit.
         let (hand_over, ready) = mpsc::channel(1);
-        (Self { ready, heartbeat: Heartbeat::default() }, Service { protocol, hand_over })
+        (
+            Self { ready: Arc::new(ready.into()), heartbeat: Heartbeat::default() },
+            Service { protocol, hand_over },
+        )
+    }
+
+    /// One more of the same service, for another thread.
+    pub fn another(&self) -> Self {
+        Self { ready: self.ready.clone(), heartbeat: Heartbeat::default() }
     }
 
     /// The next connection, registered with the runtime that awaits it. `None` once no listener is left.
     pub async fn next(&mut self) -> Option<Accepted> {
         loop {
-            if let Ok(accepted) = self.ready.recv().await?.move_here(&mut self.heartbeat) {
+            let ready = self.ready.lock().await.recv().await?;
+            if let Ok(accepted) = ready.move_here(&mut self.heartbeat) {
                 return Some(accepted);
             }
         }

@@ -116,7 +116,7 @@ impl Turn {
         let service = streams::start(
             config,
             &settings.config.proxy_protocol_from,
-            workers.clone(),
+            (workers.clone(), lanes.tcp_threads()),
             certificates,
             clock,
         )?;
