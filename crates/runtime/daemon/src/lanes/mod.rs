@@ -21,7 +21,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
-pub(crate) use beat::Beat;
+pub(crate) use beat::{Beat, Intake};
 pub(crate) use busy::{Busy, thread_time};
 use futures_util::future::{join_all, select_all};
 use io::Io;

@@ -14,7 +14,7 @@ use wire::{Instant, Span};
 
 use crate::Problem;
 use crate::clock::since_boot;
-use crate::lanes::{Beat, thread_time};
+use crate::lanes::{Beat, Intake, thread_time};
 
 /// A thread reads its CPU time once in so many frames, since that takes a system call.
 const FRAMES_IN_A_READING: u64 = 128;
@@ -71,7 +71,7 @@ impl Threads {
 struct Thread {
     beat: Beat,
     turn_began: Instant,
-    frames_in_turn: usize,
+    turn: Intake,
     meter: Meter,
     spent_micros: Arc<AtomicU64>,
 }
@@ -83,7 +83,7 @@ thread_local! {
 /// Counts a `frame` that this thread has carried.
 pub(crate) fn count(frame: Frame) {
     THIS.with_borrow_mut(|this| {
-        this.frames_in_turn += 1;
+        this.turn.datagrams += 1;
         if let Some(spent) = this.meter.count(frame, thread_time) {
             this.spent_micros.fetch_add(spent.0, Relaxed);
         }
@@ -92,7 +92,7 @@ pub(crate) fn count(frame: Frame) {
 
 /// Runs when no task has anything to do, just before the thread would wait for input.
 fn let_input_gather() {
-    let next = THIS.with_borrow_mut(|it| it.beat.next(it.turn_began, std::mem::take(&mut it.frames_in_turn)));
+    let next = THIS.with_borrow_mut(|it| it.beat.next(it.turn_began, std::mem::take(&mut it.turn)));
     next.into_iter().for_each(|next| std::thread::sleep((next - now()).into()));
 }
 
