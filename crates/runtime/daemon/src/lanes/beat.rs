@@ -90,9 +90,12 @@ impl Beat {
         }
         let for_crowd = SLOWEST_IF_CROWDED.min(LIGHT + (self.lateness / SLEEPS - USUAL_LATENESS) * GIVE_WAY);
         let slowest = for_crowd.max(LOADED.scaled((self.busy / LOADED_FROM).min(1.0)));
+        static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("XP_OLD").is_ok());
+        let slowest = if *OLD { for_crowd } else { slowest };
         let is_sparse = began - std::mem::replace(&mut self.last_input, began) > slowest * 2;
         let until_full =
             (gathered * FULL_TURN / (bytes + datagrams * OVERHEAD)).min(gathered * self.room / datagrams);
+        let until_full = if *OLD { gathered * 40 / datagrams } else { until_full };
         (!is_sparse || datagrams > 1).then(|| began + until_full.clamp(QUICKEST, slowest))
     }
 }
