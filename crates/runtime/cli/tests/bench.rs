@@ -1,7 +1,7 @@
 //! The benchmark's rigs still fit the programs that they measure. How fast those are is not asked here.
 
 use bench::big::{Fault, Setting, Victim};
-use bench::{Access, Media, Rig, Role, Spread, Testbed, Wiring};
+use bench::{Access, LastMile, Media, Rig, Role, Spread, Testbed, Wiring};
 use wire::Span;
 
 #[test]
@@ -20,10 +20,28 @@ fn every_rig_carries_a_few_calls() {
     });
 }
 
+#[test]
+fn so_does_every_last_mile_to_relays_of_two_lanes() {
+    std::thread::scope(|scope| {
+        for (last_mile, access) in
+            [(LastMile::Lossy, Access::Library), (LastMile::Tcp, Access::Ice), (LastMile::Tls, Access::Turn)]
+        {
+            scope.spawn(move || {
+                carries_them_over(last_mile, Wiring::Loopback, Role::Edges(access, Spread::pair(2)))
+            });
+        }
+    });
+}
+
 fn carries_a_few_calls(wiring: Wiring, role: Role) {
+    carries_them_over(LastMile::Udp, wiring, role);
+}
+
+fn carries_them_over(last_mile: LastMile, wiring: Wiring, role: Role) {
     let bed = Testbed {
         program: env!("CARGO_BIN_EXE_meshline").into(),
         wiring,
+        last_mile,
         cores: lab::usable_cores().unwrap(),
     };
     let mut rig = Rig::start(&bed, role, Media::Mixed).unwrap();
@@ -40,6 +58,7 @@ fn two_rigs_that_swap_cores_both_go_on_carrying_their_calls() {
     let [ours, theirs] = [(); 2].map(|()| Testbed {
         program: env!("CARGO_BIN_EXE_meshline").into(),
         wiring: Wiring::Loopback,
+        last_mile: LastMile::Udp,
         cores: cores.by_ref().take(3).collect(),
     });
     let rigs = [(&ours, Role::Edges(Access::Ice, Spread::pair(1))), (&theirs, Role::Coturn(2))];

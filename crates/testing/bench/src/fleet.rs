@@ -15,6 +15,7 @@ use wire::{
     VideoRate,
 };
 
+use crate::connections::CERTIFICATE;
 use crate::network::{Host, Network, VETH_ADDRESSES};
 use crate::process::Process;
 
@@ -22,6 +23,7 @@ use crate::process::Process;
 pub const CAPACITY: Rate = Rate::from_kbps(1_000_000_000);
 
 const PORT: u16 = 7_400;
+pub const TCP_PORT: u16 = 7_443;
 pub const TURN_PORT: u16 = 3_478;
 
 /// When every credential expires: the start of the year 2100, in seconds since 1970.
@@ -35,6 +37,8 @@ pub struct Fleet {
     pub backend: Backend,
     /// Whether its relays run their TURN servers.
     pub serves_turn: bool,
+    /// Whether they take TCP and TLS connections.
+    pub serves_tcp: bool,
     /// Whether they refuse calls for lack of processor time. A limit is found by going beyond it, which they would not
     /// let happen.
     pub refuses_calls: bool,
@@ -115,7 +119,15 @@ impl Fleet {
         secrets::write_private(&folder.path().join("turn.secret"), TURN_SECRET)?;
         let (directory, ice_key) = (Arc::new(directory), IceKey::of_fleet(&root.derive(b"fleet")));
         let backend = Backend { directory: directory.clone(), issuer, ice_key };
-        Ok(Self { directory, backend, serves_turn: false, refuses_calls: false, root, folder })
+        Ok(Self {
+            directory,
+            backend,
+            serves_turn: false,
+            serves_tcp: false,
+            refuses_calls: false,
+            root,
+            folder,
+        })
     }
 
     pub fn identity(&self, relay: RelayId) -> Identity {
@@ -153,6 +165,14 @@ impl Fleet {
         text.extend(xdp_device.map(|device| format!("device = \"{device}\"\n")));
         if !self.refuses_calls {
             text += "is_test_rig = true\npolicy.most_busy = inf\n";
+        }
+        if self.serves_tcp {
+            let ip = listen.ip();
+            let pem = CERTIFICATE.cert.pem() + &CERTIFICATE.signing_key.serialize_pem();
+            std::fs::write(self.folder.path().join("tls.pem"), pem)?;
+            text += &format!(
+                "tcp.listen = ['{ip}:{TCP_PORT}']\ntcp.tls = {{ cert = '../tls.pem', key = '../tls.pem' }}\n"
+            );
         }
         if self.serves_turn {
             // Its ports are below those that Linux gives to the parties' sockets.

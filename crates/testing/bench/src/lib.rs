@@ -19,6 +19,7 @@ pub mod big;
 mod browser;
 mod callers;
 mod compare;
+mod connections;
 mod coturn;
 mod fleet;
 mod load;
@@ -38,7 +39,7 @@ mod trials;
 mod turn_clients;
 
 pub use compare::compare;
-pub use network::Wiring;
+pub use network::{LastMile, Wiring};
 pub use rig::{Access, Reading, Rig, Role, Spread, Testbed};
 pub use talk::{Media, Tally};
 pub use trials::{Burst, burst, crowd, fixed_load, idle, limit};

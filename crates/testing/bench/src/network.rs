@@ -45,8 +45,30 @@ impl Wiring {
     }
 }
 
+/// What lies between the parties and their servers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LastMile {
+    /// UDP, with no loss.
+    #[default]
+    Udp,
+    /// UDP that loses one datagram in twenty, each way.
+    Lossy,
+    /// A TCP connection from each stock client to each of its relays.
+    Tcp,
+    /// The same with TLS.
+    Tls,
+}
+
+impl LastMile {
+    /// Whether it blocks UDP.
+    pub fn has_connections(self) -> bool {
+        matches!(self, Self::Tcp | Self::Tls)
+    }
+}
+
 /// The network of one rig.
 pub struct Network {
+    pub last_mile: LastMile,
     wiring: Wiring,
     router: Option<Namespace>,
     /// Makes its addresses and its devices' names differ from other rigs'.
@@ -78,7 +100,7 @@ impl Network {
             router.shell("ip route add local 198.19.0.0/16 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward")?;
         }
         let [x, y, z, ..] = daemon::secrets::random().0;
-        Ok(Self { wiring, router, salt: [x, y, z], server_cores, party_cores })
+        Ok(Self { last_mile: LastMile::Udp, wiring, router, salt: [x, y, z], server_cores, party_cores })
     }
 
     /// How many servers it has.

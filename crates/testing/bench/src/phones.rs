@@ -3,16 +3,21 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Result;
+use emulation::{Dice, Use};
 use lab::{Arrival, Batch, Ends, Slot, Socket};
 
+use crate::connections::Connections;
 use crate::load::Crew;
-use crate::network::Network;
-use crate::now;
+use crate::network::{LastMile, Network};
 use crate::parties::{Parties, Phone, Uplink};
 use crate::talk::{Talk, Tracks};
+use crate::{now, seed};
 
 /// Output is sent whenever there are so many datagrams, so that a long round does not become one burst.
 const LONGEST_BURST: usize = 32;
+
+/// The share of its datagrams that a lossy last mile loses.
+const LOSS: f64 = 0.05;
 
 /// Makes the two phones of a call, given whether it has video.
 pub type Exchange<P> = Box<dyn FnMut(bool) -> [P; 2] + Send>;
@@ -30,17 +35,32 @@ struct Output {
     /// The address of party 0.
     first_ip: u32,
     batch: Batch,
+    /// They take the place of the socket, if the last mile blocks UDP.
+    connections: Option<Connections>,
+    /// They choose what is lost, if the last mile is lossy.
+    dice: Option<Dice>,
 }
 
 impl<P: Phone> Phones<P> {
     pub fn new(network: &Network, exchange: Exchange<P>) -> Result<Self> {
         let (socket, block) = network.party_socket()?;
-        let output = Output { first_ip: block.to_bits() + 1, batch: Batch::default() };
+        let last_mile = network.last_mile;
+        let connections = last_mile.has_connections().then(|| Connections::new(last_mile == LastMile::Tls));
+        let output = Output {
+            first_ip: block.to_bits() + 1,
+            batch: Batch::default(),
+            connections: connections.transpose()?,
+            dice: (last_mile == LastMile::Lossy).then(|| Dice::new(seed(), Use::LastMile, 0)),
+        };
         Ok(Self { exchange, socket, parties: Parties::new(), output })
     }
 }
 
 impl Output {
+    fn loses(&mut self) -> bool {
+        self.dice.as_mut().is_some_and(|dice| dice.chance(LOSS))
+    }
+
     /// Sends them if there are at `least` so many. One that the kernel refuses shows as lost.
     fn flush(&mut self, socket: &mut Socket, least: usize) {
         if self.batch.len() >= least {
@@ -53,7 +73,12 @@ impl Output {
 impl Uplink for Output {
     fn send(&mut self, party: usize, to: SocketAddr, datagram: &[u8]) {
         let SocketAddr::V4(remote) = to else { unreachable!("the rigs have only IPv4") };
-        self.batch.push(Ends { local: Ipv4Addr::from_bits(self.first_ip + party as u32), remote }, datagram);
+        let local = Ipv4Addr::from_bits(self.first_ip + party as u32);
+        if let Some(connections) = &mut self.connections {
+            connections.send((party, local), to, datagram).ok();
+        } else if !self.loses() {
+            self.batch.push(Ends { local, remote }, datagram);
+        }
     }
 }
 
@@ -84,9 +109,17 @@ impl<P: Phone> Crew for Phones<P> {
         socket.drain(|Arrival { ends, datagrams, .. }| {
             let (now, party) = (now(), ends.local.to_bits().wrapping_sub(output.first_ip) as usize);
             for datagram in datagrams {
-                parties.receive((now, now), (ends.remote.into(), party), datagram, talk, output);
+                if !output.loses() {
+                    parties.receive((now, now), (ends.remote.into(), party), datagram, talk, output);
+                }
             }
         });
+        for (party, server, mut message) in
+            output.connections.as_mut().map(Connections::receive).unwrap_or_default()
+        {
+            let now = now();
+            parties.receive((now, now), (server, party), &mut message, talk, output);
+        }
         let (began, uplink) = (now(), &mut Flushing(output, socket));
         parties.speak(began, talk, |parties, party, said| parties.say(now(), party, said, uplink));
         parties.wake(began, uplink);

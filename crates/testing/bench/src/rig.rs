@@ -9,7 +9,7 @@ use wire::{Instant, LIFETIME, RelayId, SiteId, Span};
 
 use crate::fleet::Fleet;
 use crate::load::{Crew, Load};
-use crate::network::{Network, Wiring};
+use crate::network::{LastMile, Network, Wiring};
 use crate::process::Process;
 use crate::transit::{MIDDLE, Neighbours};
 use crate::{Media, Tally, callers, coturn, now, sidecar, sleep_until, turn_clients};
@@ -43,6 +43,8 @@ pub struct Testbed {
     pub program: PathBuf,
     /// How the servers are connected.
     pub wiring: Wiring,
+    /// How parties reach edges. Those of coturn and of a sidecar always have plain UDP.
+    pub last_mile: LastMile,
     /// Each lane of a server gets one of these, and the parties get the rest.
     pub cores: Vec<usize>,
 }
@@ -178,8 +180,9 @@ pub struct Rig {
 impl Testbed {
     /// A network with a server for every relay of a fleet that has so many `relays` at each site.
     pub(crate) fn fleet(&self, relays: &[u8], lanes: u8) -> Result<(Network, Fleet)> {
-        let network = Network::new(self.wiring, &self.cores, relays.iter().sum::<u8>().into(), lanes)?;
-        let fleet = Fleet::new(relays, lanes, |number| network.server_ip(number))?;
+        let mut network = Network::new(self.wiring, &self.cores, relays.iter().sum::<u8>().into(), lanes)?;
+        let mut fleet = Fleet::new(relays, lanes, |number| network.server_ip(number))?;
+        (network.last_mile, fleet.serves_tcp) = (self.last_mile, self.last_mile.has_connections());
         Ok((network, fleet))
     }
 }

@@ -32,7 +32,7 @@ impl Args {
         let veth = || Wiring::Veth.check().inspect_err(|why| eprintln!("Measuring over loopback: {why:#}"));
         let wiring = if !self.loopback && veth().is_ok() { Wiring::Veth } else { Wiring::Loopback };
         let program = self.program.map_or_else(std::env::current_exe, Ok)?;
-        let bed = Testbed { program, wiring, cores: lab::usable_cores()? };
+        let bed = Testbed { program, wiring, last_mile: Default::default(), cores: lab::usable_cores()? };
         let mut rig = Rig::start(&bed, Role::Sidecar, Media::Audio)?;
         println!("{:26}  legs /core busy% ns/pkt loss% p50ms p99ms", "");
         self.legs.sort_unstable();

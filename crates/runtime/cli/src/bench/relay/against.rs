@@ -61,6 +61,6 @@ impl Bench<'_> {
     }
 }
 
-fn is_coturn(program: &Path) -> bool {
+pub(super) fn is_coturn(program: &Path) -> bool {
     program == Path::new("coturn")
 }

@@ -6,8 +6,8 @@ mod row;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use anyhow::Result;
-use bench::{Access, Media, Reading, Role, Spread, Testbed, Wiring};
+use anyhow::{Result, ensure};
+use bench::{Access, LastMile, Media, Reading, Role, Spread, Testbed, Wiring};
 use clap::{ValueEnum, value_parser};
 use wire::Span;
 
@@ -36,6 +36,9 @@ pub struct Args {
     /// How the relays send and receive [default: sockets and xdp for root, and otherwise loopback]
     #[arg(long, value_delimiter = ',')]
     io: Vec<Io>,
+    /// How parties reach the relays. Any but udp needs --calls, and tcp and tls are for webrtc and turn
+    #[arg(long, default_value = "udp")]
+    last_mile: Way,
     /// Measure at one moderate load instead of finding each limit. No aim for a limit is judged
     #[arg(long)]
     quick: bool,
@@ -83,6 +86,29 @@ enum Io {
     Loopback,
 }
 
+#[derive(Clone, Copy, ValueEnum)]
+enum Way {
+    /// UDP, with no loss
+    Udp,
+    /// UDP that loses 5% of the datagrams each way. Only the library repairs that
+    Lossy,
+    /// A TCP connection to each relay. Its threads share the lane's core, and are counted
+    Tcp,
+    /// The same with TLS
+    Tls,
+}
+
+impl From<Way> for LastMile {
+    fn from(way: Way) -> Self {
+        match way {
+            Way::Udp => Self::Udp,
+            Way::Lossy => Self::Lossy,
+            Way::Tcp => Self::Tcp,
+            Way::Tls => Self::Tls,
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Trial {
     /// Calls for each core with the library, against coturn's, and the delay at half the limit
@@ -120,6 +146,7 @@ impl Args {
     pub fn run(self) -> Outcome {
         let program = self.program.clone().map_or_else(std::env::current_exe, Ok)?;
         let trials = if self.trials.is_empty() { Trial::value_variants() } else { &self.trials };
+        self.check_last_mile(trials)?;
         let mut bench = Bench {
             args: &self,
             program,
@@ -151,6 +178,20 @@ impl Args {
             }
         }
         Ok(Exit::passed(bench.all_met))
+    }
+
+    fn check_last_mile(&self, trials: &[Trial]) -> Result<()> {
+        let last_mile = LastMile::from(self.last_mile);
+        let can_use = |trial: &Trial| {
+            trial.access().is_some_and(|it| it != Access::Library || !last_mile.has_connections())
+        };
+        let is_beside_coturn =
+            self.calls.is_none() || self.against.as_deref().is_some_and(against::is_coturn);
+        ensure!(
+            last_mile == LastMile::Udp || !is_beside_coturn && trials.iter().all(can_use),
+            "this --last-mile needs --calls and no coturn. Lossy is for library, webrtc and turn; tcp and tls for the last two"
+        );
+        Ok(())
     }
 
     fn wirings(&self) -> Result<Vec<Wiring>> {
@@ -343,7 +384,12 @@ impl Bench<'_> {
     }
 
     fn testbed(&self, wiring: Wiring, cores: &[usize]) -> Testbed {
-        Testbed { program: self.program.clone(), wiring, cores: cores.to_vec() }
+        Testbed {
+            program: self.program.clone(),
+            wiring,
+            last_mile: self.args.last_mile.into(),
+            cores: cores.to_vec(),
+        }
     }
 
     fn judge_delay(&mut self, found: &Found) {
