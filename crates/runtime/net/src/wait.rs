@@ -2,6 +2,8 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -30,27 +32,53 @@ impl<'a> Waiter<'a> {
 
 /// An `eventfd` with which one thread wakes another.
 #[derive(Debug)]
-pub struct Bell(EventFd);
+pub struct Bell {
+    event: EventFd,
+    /// It has been rung since it was last hushed, so that ringing again would be a system call for nothing.
+    is_rung: AtomicBool,
+}
 
 impl Bell {
     /// A bell that has not been rung.
     pub fn new() -> io::Result<Self> {
-        Ok(Self(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?))
+        let event = EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?;
+        Ok(Self { event, is_rung: false.into() })
     }
 
     /// Makes the bell readable until [`Self::hush`].
     pub fn ring(&self) {
-        self.0.write(1).ok();
+        if !self.is_rung.swap(true, SeqCst) {
+            self.event.write(1).ok();
+        }
     }
 
     /// Resets the bell. Do this before looking for the work that it announced, or a wake-up may be missed.
     pub fn hush(&self) {
-        self.0.read().ok();
+        self.event.read().ok();
+        self.is_rung.swap(false, SeqCst);
     }
 }
 
 impl AsFd for Bell {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.event.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bell_stays_readable_until_it_is_hushed_and_can_then_be_rung_again() {
+        let bell = Bell::new().unwrap();
+        let steps: [fn(&Bell); 6] = [Bell::ring, Bell::ring, Bell::hush, Bell::hush, Bell::ring, Bell::hush];
+        let is_readable = steps.map(|step| {
+            step(&bell);
+            let mut waiter = Waiter::new([bell.as_fd()]);
+            waiter.wait(Duration::ZERO);
+            waiter.has_input(0)
+        });
+        assert_eq!(is_readable, [true, true, false, false, true, false]);
     }
 }
