@@ -33,7 +33,16 @@ pub(crate) fn spawn<T: Future<Output = ()> + Send + 'static>(
     name: &str,
     made: impl FnOnce() -> io::Result<T>,
 ) -> Result<(), Problem> {
-    let runtime = runtime::Builder::new_current_thread().enable_all().build().map_err(Problem::exhausted)?;
+    spawn_with(runtime::Builder::new_current_thread(), name, made)
+}
+
+/// The same, with a `builder` of the runtime that has been given hooks.
+pub(crate) fn spawn_with<T: Future<Output = ()> + Send + 'static>(
+    mut builder: runtime::Builder,
+    name: &str,
+    made: impl FnOnce() -> io::Result<T>,
+) -> Result<(), Problem> {
+    let runtime = builder.enable_all().build().map_err(Problem::exhausted)?;
     let task = {
         let _inside = runtime.enter();
         made().map_err(Problem::exhausted)?

@@ -105,6 +105,13 @@ impl LaneIo {
         self.floating = addresses;
     }
 
+    /// The size of the smaller of its socket's two buffers, as Linux counts their contents. AF_XDP's rings hold at least
+    /// 1,024 frames.
+    pub fn buffer_bytes(&self) -> usize {
+        let socket = socket2::SockRef::from(&self.socket);
+        socket.recv_buffer_size().unwrap_or(0).min(socket.send_buffer_size().unwrap_or(0))
+    }
+
     /// Reads one batch.
     pub fn receive<'a>(&'a mut self, inbox: &'a mut Inbox) -> Received<'a> {
         self.socket.receive(inbox);

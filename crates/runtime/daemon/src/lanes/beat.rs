@@ -1,20 +1,25 @@
-//! Interrupt coalescing for a lane's thread: how long input accumulates between two turns of the event loop.
+//! Interrupt coalescing for a thread of the packet path: how long input accumulates between two turns of its event loop.
 //!
-//! A wake-up costs as much as several datagrams, and so does each half-empty bundle. A busy thread therefore polls at
-//! an interval, the beat, instead of waking for each datagram. See journal/decisions/speed/what-a-packet-costs.md.
+//! A wake-up costs as much as several datagrams, and so does each half-empty bundle. A thread with input therefore polls
+//! at an interval, the beat, instead of waking for each datagram. The beat slows as the thread gets busy, since time is
+//! then worth more than latency, until its turns are full. See journal/decisions/speed/a-beat-that-fills-a-turn.md.
 //!
 //! A thread that waits for its core shares the host with many others, and their wake-ups are most of that host's work.
-//! So its beat slows. See journal/decisions/speed/a-slower-beat-on-a-crowded-host.md.
+//! So its beat slows too. See journal/decisions/speed/a-slower-beat-on-a-crowded-host.md.
 
 use wire::{Instant, Span};
 
-/// The longest interval on a host that has cores to spare. A lightly loaded relay adds half of it to the mean latency.
-const SLOWEST: Span = Span::from_micros(1_400);
+/// The interval of a lightly loaded thread. It adds half of that to the mean latency.
+const LIGHT: Span = Span::from_micros(1_400);
+
+/// The interval of one that is at least so busy. In between, the two are in proportion.
+const LOADED: Span = Span::from_millis(4);
+const LOADED_FROM: f64 = 0.2;
 
 /// The longest on a crowded host. A trunk's acknowledgements may wait as long anyway.
 const SLOWEST_IF_CROWDED: Span = Span::from_millis(5);
 
-/// A timer is this late on a quiet host. Any more lateness adds `GIVE_WAY` times itself to the interval.
+/// A timer is this late on a quiet host. Any more lateness adds `GIVE_WAY` times itself to the light interval.
 const USUAL_LATENESS: Span = Span::from_micros(120);
 const GIVE_WAY: u64 = 16;
 
@@ -26,35 +31,69 @@ const MOST_LATENESS: Span = Span::from_millis(2);
 /// The shortest interval. Below it, wake-ups would cost a tenth of the core.
 const QUICKEST: Span = Span::from_micros(500);
 
-/// The interval shrinks to keep a turn to this many datagrams. A larger batch saves little CPU and adds latency, since
-/// each datagram waits until the whole batch is processed.
-const FULL_TURN: u64 = 40;
+/// The interval shrinks to keep a turn to this many bytes, where each datagram counts for `OVERHEAD` more than it holds.
+/// That is about 240 datagrams of audio, or 37 full ones. A larger batch saves little CPU and adds latency, since each
+/// datagram waits until the whole batch is processed. With video it also costs usable calls in a takeover.
+const FULL_TURN: u64 = 48_000;
+const OVERHEAD: u64 = 80;
 
-#[derive(Default)]
+/// What a datagram may take of a socket's buffer, as Linux counts it. Many cards take this much for a short one too.
+const TRUE_SIZE: usize = 2_304;
+
+/// One turn's input may fill one part in so many of that buffer. The rest is for bursts and stalls.
+const BUFFER_SHARE: usize = 4;
+
+/// What one turn has read.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Intake {
+    pub datagrams: u64,
+    pub bytes: u64,
+}
+
+/// Decides when a thread takes its next turn.
 pub(crate) struct Beat {
+    /// The share of its time for which the thread has lately been busy.
+    pub busy: f64,
+    /// The most datagrams that may gather in its socket.
+    room: u64,
     last_turn: Instant,
     last_input: Instant,
     /// The mean lateness of its timers, times `SLEEPS`.
     lateness: Span,
 }
 
+impl Default for Beat {
+    /// That of a thread whose input waits in ample buffers.
+    fn default() -> Self {
+        Self::new(2 * net::BUFFER_BYTES)
+    }
+}
+
 impl Beat {
+    /// That of a thread whose input waits in a `buffer` of so many bytes, as Linux counts them.
+    pub fn new(buffer: usize) -> Self {
+        let (room, never) = ((buffer / TRUE_SIZE / BUFFER_SHARE) as u64, Instant::default());
+        Self { busy: 0.0, room, last_turn: never, last_input: never, lateness: Span::ZERO }
+    }
+
     /// Notes that a sleep has ended this `late`.
     pub fn note_lateness(&mut self, late: Span) {
         self.lateness = self.lateness - self.lateness / SLEEPS + late.min(MOST_LATENESS);
     }
 
-    /// When to start the next turn, given when the last one `began` and how many datagrams it `received`. `None` means
-    /// wait for input: it is so sparse that waking for each datagram costs no more.
-    pub fn next(&mut self, began: Instant, received: usize) -> Option<Instant> {
-        let gathered = began - std::mem::replace(&mut self.last_turn, began);
-        if received == 0 {
+    /// When to start the next turn, given when the last one `began` and what it read. `None` means wait for input: it is
+    /// so sparse that waking for each datagram costs no more.
+    pub fn next(&mut self, began: Instant, Intake { datagrams, bytes }: Intake) -> Option<Instant> {
+        let gathered = (began - std::mem::replace(&mut self.last_turn, began)).min(Span::from_secs(1));
+        if datagrams == 0 {
             return None;
         }
-        let slowest = SLOWEST_IF_CROWDED.min(SLOWEST + (self.lateness / SLEEPS - USUAL_LATENESS) * GIVE_WAY);
+        let for_crowd = SLOWEST_IF_CROWDED.min(LIGHT + (self.lateness / SLEEPS - USUAL_LATENESS) * GIVE_WAY);
+        let slowest = for_crowd.max(LOADED.scaled((self.busy / LOADED_FROM).min(1.0)));
         let is_sparse = began - std::mem::replace(&mut self.last_input, began) > slowest * 2;
-        let until_full = gathered * FULL_TURN / received as u64;
-        (!is_sparse || received > 1).then(|| began + until_full.clamp(QUICKEST, slowest))
+        let until_full =
+            (gathered * FULL_TURN / (bytes + datagrams * OVERHEAD)).min(gathered * self.room / datagrams);
+        (!is_sparse || datagrams > 1).then(|| began + until_full.clamp(QUICKEST, slowest))
     }
 }
 
@@ -62,18 +101,43 @@ impl Beat {
 mod tests {
     use super::*;
 
+    const AUDIO: u64 = 120;
+    const VIDEO: u64 = 1_200;
+
+    /// The interval in µs after a turn that has read so many `datagrams` of one `size`, which came within 4 ms.
+    fn interval(mut beat: Beat, datagrams: u64, size: u64) -> u64 {
+        let (now, intake) = (Instant(1_000_000), Intake { datagrams, bytes: datagrams * size });
+        beat.next(now - LOADED, intake);
+        (beat.next(now, intake).unwrap() - now).0
+    }
+
     #[test]
-    fn the_beat_quickens_with_the_load_and_stops_with_it() {
+    fn there_is_no_beat_while_input_is_sparse() {
         let (mut beat, mut now) = (Beat::default(), Instant(1_000_000));
-        let mut turn = |after_us, received| {
+        let intervals = [(20_000, 1), (300, 1), (1_400, 0), (9_000, 1)].map(|(after_us, datagrams)| {
             now += Span(after_us);
-            beat.next(now, received).map(|next| next - now)
-        };
-        assert_eq!(turn(20_000, 1), None);
-        assert_eq!(turn(300, 1), Some(SLOWEST));
-        assert_eq!(turn(1_200, 60), Some(Span(800)));
-        assert_eq!(turn(800, 2_000), Some(QUICKEST));
-        assert_eq!(turn(500, 0), None);
+            beat.next(now, Intake { datagrams, bytes: datagrams * AUDIO }).map(|next| next - now)
+        });
+        assert_eq!(intervals, [None, Some(LIGHT), None, None]);
+    }
+
+    #[test]
+    fn the_beat_slows_as_the_thread_gets_busy() {
+        let at = |busy| interval(Beat { busy, ..Beat::default() }, 100, AUDIO);
+        assert_eq!([0.0, 0.07, 0.1, 0.2, 1.0].map(at), [1_400, 1_400, 2_000, 4_000, 4_000]);
+    }
+
+    #[test]
+    fn it_quickens_once_turns_are_full_and_video_fills_them_sooner() {
+        let with = |(datagrams, size)| interval(Beat { busy: 0.5, ..Beat::default() }, datagrams, size);
+        let loads = [(240, AUDIO), (480, AUDIO), (150, VIDEO), (2_000, VIDEO)];
+        assert_eq!(loads.map(with), [4_000, 2_000, 1_000, QUICKEST.0]);
+    }
+
+    #[test]
+    fn input_fills_only_a_quarter_of_the_small_buffer_that_linux_grants_by_default() {
+        let with = |datagrams| interval(Beat { busy: 0.5, ..Beat::new(2 * 212_992) }, datagrams, AUDIO);
+        assert_eq!([46, 184].map(with), [4_000, 1_000]);
     }
 
     #[test]
@@ -81,12 +145,12 @@ mod tests {
         let (mut beat, mut now) = (Beat::default(), Instant(1_000_000));
         let mut after = |sleeps, late_us| {
             (0..sleeps).for_each(|_| beat.note_lateness(Span(late_us)));
-            now += SLOWEST;
-            beat.next(now, 2).map(|next| next - now)
+            now += LIGHT;
+            beat.next(now, Intake { datagrams: 2, bytes: 2 * AUDIO }).map(|next| next - now)
         };
-        assert_eq!(after(100, 55), Some(SLOWEST));
-        assert_eq!(after(1, 90_000), Some(SLOWEST));
+        assert_eq!(after(100, 55), Some(LIGHT));
+        assert_eq!(after(1, 90_000), Some(LIGHT));
         assert_eq!(after(100, 500), Some(SLOWEST_IF_CROWDED));
-        assert_eq!(after(100, 55), Some(SLOWEST));
+        assert_eq!(after(100, 55), Some(LIGHT));
     }
 }

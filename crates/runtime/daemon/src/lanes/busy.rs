@@ -3,8 +3,8 @@
 //! Utilisation is CPU time divided by CPU time plus sleep. Time in the run queue counts as neither. So a noisy machine
 //! does not make a lightly loaded lane look busy, and a lane that is too starved ever to sleep looks full.
 //!
-//! The kernel's [receiving](super::receiving) takes some of the time in which it sleeps. With that added, utilisation is
-//! over all the time that has passed. The greater of the two figures counts.
+//! The kernel's [receiving](super::receiving) takes some of the time in which it sleeps, and so do the threads of its TCP
+//! connections. With those added, utilisation is over all the time that has passed. The greater of the two figures counts.
 //!
 //! Time spent on handshakes counts as sleep, since anyone can send a hello and calls have priority over them.
 
@@ -20,6 +20,9 @@ pub(crate) struct Busy {
     excused: Span,
     /// What the kernel spends for the thread, as a share of the thread's own time.
     pub receiving: f64,
+    /// What the threads of TCP connections have spent for it so far.
+    pub connections: Span,
+    connections_before: Span,
 }
 
 impl Busy {
@@ -36,9 +39,11 @@ impl Busy {
         }
         let total = used();
         let (used, slept) = (total - self.used_before - self.excused, self.slept + self.excused);
-        let with_receiving = used.0 as f64 * (1.0 + self.receiving) / (now - self.since).0 as f64;
-        *self = Self { since: now, used_before: total, receiving: self.receiving, ..Self::default() };
-        Some((used.0 as f64 / (used + slept).0.max(1) as f64).max(with_receiving.min(1.0)))
+        let others = used.scaled(self.receiving) + (self.connections - self.connections_before);
+        let with_others = (used + others).0 as f64 / (now - self.since).0 as f64;
+        (self.since, self.used_before, self.connections_before) = (now, total, self.connections);
+        (self.slept, self.excused) = (Span::ZERO, Span::ZERO);
+        Some((used.0 as f64 / (used + slept).0.max(1) as f64).max(with_others.min(1.0)))
     }
 }
 
@@ -72,6 +77,14 @@ mod tests {
         assert_eq!(busy.note(Instant(0) + ms(250), ms(150), || ms(100)), Some(0.5));
         assert_eq!(busy.note(Instant(0) + ms(500), ms(125), || ms(200)), Some(0.5));
         assert_eq!(busy.note(Instant(0) + ms(750), ms(10), || ms(440)), Some(1.0));
+    }
+
+    #[test]
+    fn so_is_the_time_of_the_threads_that_serve_its_connections() {
+        let (mut busy, ms) =
+            (Busy { connections: Span::from_millis(100), ..Busy::default() }, Span::from_millis);
+        assert_eq!(busy.note(Instant(0) + ms(250), ms(200), || ms(50)), Some(0.6));
+        assert_eq!(busy.note(Instant(0) + ms(500), ms(200), || ms(100)), Some(0.2));
     }
 
     #[test]

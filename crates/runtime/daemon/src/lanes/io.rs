@@ -12,7 +12,7 @@ use relay::Pulse;
 /// `journal/decisions/testing/a-relay-of-40000-calls-on-one-machine.md`. Times are counted from boot.
 pub trait LastMiles: Send {
     /// Gives `take` one batch of what has arrived, each with its time and its sender. Says whether more may be waiting.
-    /// The lane looks at least every 2 ms.
+    /// The lane looks at each beat, and every 2 ms while it has none.
     fn receive(&mut self, take: &mut dyn FnMut(Duration, SocketAddr, &[u8])) -> bool;
 
     /// Whether datagrams for this address go this way.

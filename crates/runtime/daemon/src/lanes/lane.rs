@@ -7,6 +7,7 @@ use relay::{Event, MAX_READ_TIME, MailJob, Relay, Setup};
 use wire::framing::is_tunnelled;
 use wire::{Instant, Outbox, Span};
 
+use super::beat::Intake;
 use super::busy::{Busy, thread_time};
 use super::floating::{Floated, passes};
 use super::io::Io;
@@ -73,8 +74,9 @@ impl Lane {
         }
     }
 
-    /// One turn of the event loop: reads input, runs timers and sends output. Returns the number of datagrams received.
-    pub(super) fn turn(&mut self, buffers: &mut Buffers, busy: &mut Busy) -> usize {
+    /// One turn of the event loop: reads input, runs timers and sends output. Adds what it read to `intake`.
+    pub(super) fn turn(&mut self, buffers: &mut Buffers, busy: &mut Busy, intake: &mut Intake) {
+        let bytes_before = self.received_bytes();
         self.read_feed();
         let mut from_turn =
             self.turn.as_mut().map_or(0, |it| it.receive(&mut self.relay, &mut buffers.inbox, busy));
@@ -105,7 +107,12 @@ impl Lane {
                 }
             }
         }
-        received + from_turn
+        intake.datagrams += (received + from_turn) as u64;
+        intake.bytes += self.received_bytes() - bytes_before;
+    }
+
+    fn received_bytes(&self) -> u64 {
+        self.traffic.received_bytes + self.turn.as_ref().map_or(0, |it| it.received_bytes)
     }
 
     fn receive(&mut self, inbox: &mut Inbox) -> (Instant, usize) {

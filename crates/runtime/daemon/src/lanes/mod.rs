@@ -21,6 +21,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::thread;
 
+pub(crate) use beat::{Beat, Intake};
 pub(crate) use busy::{Busy, thread_time};
 use futures_util::future::{join_all, select_all};
 use io::Io;
@@ -37,6 +38,7 @@ use wire::{CellId, Directory, Instant, RelayId, Secret, SourcePort};
 use worker::Worker;
 
 use crate::clock::Clock;
+use crate::tcp;
 use crate::tunnel::{Entrance, Port};
 use crate::watchdog::Turns;
 use crate::web::Pages;
@@ -146,14 +148,15 @@ impl LaneHandle {
     }
 }
 
-/// All of a relay's lanes.
-pub(crate) struct Lanes(Arc<[LaneHandle]>);
+/// All of a relay's lanes, and the threads that serve their TCP connections.
+pub(crate) struct Lanes(Arc<[LaneHandle]>, tcp::Threads);
 
 impl Lanes {
     /// Opens the sockets and starts the threads.
     pub fn start(settings: &Settings, services: &Services, rig: Option<Rig>) -> Result<Self, Problem> {
         let ios = open_io(&settings.config, settings.member())?;
-        let cores = cores(settings);
+        let threads = cores(settings).min(ios.len());
+        let tcp_threads = tcp::Threads::new(threads);
         let reserve = Arc::<reserve::Reserve>::default();
         let worker = |_| {
             let (lanes, sources, turns, receiving) = Default::default();
@@ -163,11 +166,12 @@ impl Lanes {
                 bell: Arc::new(Bell::new()?),
                 turns,
                 receiving,
+                tcp_threads: tcp_threads.clone(),
                 reserve: reserve.clone(),
                 clock: services.clock,
             })
         };
-        let workers: std::io::Result<Vec<_>> = (0..cores.min(ios.len())).map(worker).collect();
+        let workers: std::io::Result<Vec<_>> = (0..threads).map(worker).collect();
         let mut workers = workers.map_err(Problem::exhausted)?;
         let open = |worker: &Worker| {
             let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
@@ -193,7 +197,11 @@ impl Lanes {
                 .spawn(|| worker.run())
                 .map_err(Problem::exhausted)?;
         }
-        Ok(Self(lane_handles))
+        Ok(Self(lane_handles, tcp_threads))
+    }
+
+    pub fn tcp_threads(&self) -> &tcp::Threads {
+        &self.1
     }
 
     /// Every lane, in order.

@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use wire::{Instant, Span};
 
 use super::Order;
-use super::beat::Beat;
+use super::beat::{Beat, Intake};
 use super::busy::{Busy, thread_time};
 use super::io::LOOK_AT_RIG;
 use super::lane::{Buffers, Lane};
@@ -35,6 +35,7 @@ pub(super) struct Worker {
     pub bell: Arc<Bell>,
     pub turns: Turns,
     pub receiving: Arc<Receiving>,
+    pub tcp_threads: crate::tcp::Threads,
     pub reserve: Arc<Reserve>,
     pub clock: Clock,
 }
@@ -44,7 +45,9 @@ impl Worker {
     pub fn run(mut self) -> ! {
         let (bell, clock) = (self.bell.clone(), self.clock);
         let mut buffers = Buffers::default();
-        let (mut beat, mut stalls, mut busy) = (Beat::default(), Stalls::default(), Busy::default());
+        let mut beat =
+            Beat::new(self.lanes.iter().map(|(lane, _)| lane.io.kernel.buffer_bytes()).min().unwrap_or(0));
+        let (mut stalls, mut busy) = (Stalls::default(), Busy::default());
         self.receiving.claim();
         let has_rig = self.lanes.iter().any(|(lane, _)| lane.has_rig());
         let longest_sleep = if has_rig { LOOK_AT_RIG.into() } else { LONGEST_SLEEP };
@@ -53,7 +56,8 @@ impl Worker {
             self.turns.count();
             let began = clock.now();
             let has_orders = self.obey();
-            let received = self.lanes.iter_mut().map(|(lane, _)| lane.turn(&mut buffers, &mut busy)).sum();
+            let mut intake = Intake::default();
+            self.lanes.iter_mut().for_each(|(lane, _)| lane.turn(&mut buffers, &mut busy, &mut intake));
             let worked = clock.now();
             stalls.note("working", began, worked);
             let is_behind = self.lanes.iter().any(|(lane, _)| lane.has_spooled());
@@ -61,7 +65,7 @@ impl Worker {
                 self.reserve.release();
             }
             let retry = self.lanes.iter().any(|(lane, _)| lane.has_unsent()).then_some(worked + RETRY_OUTPUT);
-            let due = match beat.next(began, received).into_iter().chain(retry).min() {
+            let due = match beat.next(began, intake).into_iter().chain(retry).min() {
                 _ if has_orders || is_behind => worked,
                 Some(next) => {
                     let due = self.earliest(Relay::firm_deadline).min(next).max(worked);
@@ -91,8 +95,9 @@ impl Worker {
             for (Lane { io, relay, .. }, _) in &mut self.lanes {
                 io.end_turn(slept.into(), &|| relay.pulse(woke));
             }
-            busy.receiving = self.receiving.share();
+            (busy.receiving, busy.connections) = (self.receiving.share(), self.tcp_threads.spent_for_each());
             if let Some(share) = busy.note(woke, slept, thread_time) {
+                beat.busy = share;
                 self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(share));
                 let wanted = self.lanes.iter().map(|(lane, _)| lane.relay.memory_for_takeover(woke)).sum();
                 self.reserve.want(std::mem::replace(&mut spare_memory, wanted), wanted);

@@ -12,7 +12,7 @@ use futures_util::future::select_all;
 use ipnet::IpNet;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -87,9 +87,10 @@ pub(crate) struct Service {
     hand_over: mpsc::Sender<Ready>,
 }
 
-/// The service's end: where its thread receives those connections.
+/// The service's end: where one of its threads receives those connections.
 pub(crate) struct Acceptor {
-    ready: mpsc::Receiver<Ready>,
+    /// This lock is fair, so the threads take connections in turn.
+    ready: Arc<Mutex<mpsc::Receiver<Ready>>>,
     heartbeat: Heartbeat,
 }
 
@@ -97,13 +98,22 @@ impl Acceptor {
     pub fn new(protocol: Protocol) -> (Self, Service) {
         // Waiting connections stay in their handshake tasks, where they count against the limit.
         let (hand_over, ready) = mpsc::channel(1);
-        (Self { ready, heartbeat: Heartbeat::default() }, Service { protocol, hand_over })
+        (
+            Self { ready: Arc::new(ready.into()), heartbeat: Heartbeat::default() },
+            Service { protocol, hand_over },
+        )
+    }
+
+    /// One more of the same service, for another thread.
+    pub fn another(&self) -> Self {
+        Self { ready: self.ready.clone(), heartbeat: Heartbeat::default() }
     }
 
     /// The next connection, registered with the runtime that awaits it. `None` once no listener is left.
     pub async fn next(&mut self) -> Option<Accepted> {
         loop {
-            if let Ok(accepted) = self.ready.recv().await?.move_here(&mut self.heartbeat) {
+            let ready = self.ready.lock().await.recv().await?;
+            if let Ok(accepted) = ready.move_here(&mut self.heartbeat) {
                 return Some(accepted);
             }
         }
@@ -215,5 +225,30 @@ impl Ready {
         let (reader, writer) = tokio::io::split(stream);
         let stream = Box::new(tokio::io::join(io::Cursor::new(self.head).chain(reader), writer));
         Ok(Accepted { from: self.from, stream, arrival, expiry })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_threads_of_a_service_take_connections_in_turn() {
+        let (acceptor, service) = Acceptor::new(Protocol::Turn);
+        let (took, mut takers) = mpsc::unbounded_channel();
+        for number in 0..3 {
+            let (mut acceptor, took) = (acceptor.another(), took.clone());
+            tokio::spawn(
+                async move { while acceptor.next().await.is_some() && took.send(number).is_ok() {} },
+            );
+        }
+        let (listener, mut counts) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), [0; 3]);
+        for _ in 0..6 {
+            let from = listener.local_addr().unwrap();
+            let transport = Transport::Plain(Socket::new(TcpStream::connect(from).await.unwrap()));
+            assert!(service.hand_over.send(Ready { from, head: Head::default(), transport }).await.is_ok());
+            counts[takers.recv().await.unwrap()] += 1;
+        }
+        assert_eq!(counts, [2; 3]);
     }
 }

@@ -6,6 +6,7 @@
 //! - `rate_limit` bounds how often one address may connect
 //! - `socket` bounds what the kernel holds unsent
 //! - `tasks` bounds how many connections are held for unauthenticated clients
+//! - `threads` serve the connections with media, and count their time
 //! - `unacknowledged` detects that a connection has stalled
 
 mod acceptor;
@@ -14,6 +15,7 @@ mod proxy_protocol;
 mod rate_limit;
 mod socket;
 mod tasks;
+mod threads;
 mod unacknowledged;
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
@@ -26,6 +28,7 @@ pub(crate) use self::acceptor::{Accepted, Acceptor, Protocol, Service, Stream, T
 pub(crate) use self::arrival::Arrival;
 pub(crate) use self::socket::Expiry;
 pub(crate) use self::tasks::BoundedTasks;
+pub(crate) use self::threads::{Frame, Threads, count};
 use crate::Problem;
 pub use config::{Certificate, TcpConfig, self_signed};
 

@@ -17,7 +17,7 @@ use wire::{CallId, Instant, Purpose};
 
 use super::port::Output;
 use super::{Entrance, Shared};
-use crate::tcp::{Arrival, Expiry, Stream};
+use crate::tcp::{self, Arrival, Expiry, Frame, Stream};
 
 /// Authentication timeout. Authentication takes two RTTs, and the hello may wait in the accept queue.
 const LONGEST_PROOF: Duration = Duration::from_secs(10);
@@ -63,7 +63,7 @@ impl Connection {
             () = sleep(LONGEST_PROOF) => {}
             Ok(()) = proof.changed() => {
                 let call = *call.get().expect("that is what was proven");
-                shared.clients.lock().expect("one thread uses it").spawn(call, client, running);
+                shared.clients.lock().expect("no thread panics while it holds this").spawn(call, client, running);
             }
         }
     }
@@ -94,6 +94,7 @@ impl Connection {
         let mut proof = self.is_proven.subscribe();
         loop {
             let datagram = reader.next().await?;
+            tcp::count(Frame::Other);
             lane.deliver(self.shared.clock.at(self.arrival.get()), self.address, datagram).await;
             if !*proof.borrow_and_update() {
                 timeout(NEWCOMER_PACE, proof.changed()).await.ok();
@@ -117,6 +118,7 @@ impl Connection {
             if let Some((frame, expires)) = next {
                 let expires = (expires != Instant::NEVER).then(|| self.shared.clock.since_boot_at(expires));
                 self.expiry.write(&mut stream, &frame, expires).await?;
+                tcp::count(if *self.is_proven.borrow() { Frame::ToParty } else { Frame::Other });
             } else {
                 self.enqueue(&mut queue, output.recv().await.ok_or(io::ErrorKind::BrokenPipe)?);
             }

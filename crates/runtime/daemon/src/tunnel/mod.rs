@@ -1,6 +1,6 @@
 //! Datagrams over TCP (RFC 4571), for the caller library and for ICE alike, where UDP is blocked.
 //!
-//! One thread reads and writes the connections. To a lane, each is just another peer address, so nothing in the relay's
+//! Threads of their own read and write the connections. To a lane, each is just another peer address, so nothing in the relay's
 //! core knows of TCP.
 //!
 //! - `clients` bounds the authenticated connections
@@ -18,37 +18,42 @@ use self::connection::Connection;
 pub(crate) use self::port::{Entrance, Port};
 use crate::Problem;
 use crate::clock::Clock;
-use crate::tcp::{Accepted, Acceptor, BoundedTasks, Protocol, Service};
+use crate::tcp::{Accepted, Acceptor, BoundedTasks, Protocol, Service, Threads};
 
 /// Most connections whose clients have not yet shown a token or an ICE credential. Each holds about 30 KiB.
 const MOST_NEWCOMERS: usize = 1_024;
 
-/// Most authenticated connections. One thread could not carry the audio of many more.
+/// Most authenticated connections.
 const MOST_CLIENTS: usize = 8_192;
 
 /// State that all connections share.
 struct Shared {
     /// The input queue of each lane, in order.
     lanes: Vec<Entrance>,
+    newcomers: Mutex<BoundedTasks>,
     clients: Mutex<Clients>,
     clock: Clock,
 }
 
-/// Starts the thread, and returns the service to listen for.
-pub(crate) fn start(lanes: Vec<Entrance>, clock: Clock) -> Result<Service, Problem> {
+/// Starts the `threads`, and returns the service to listen for.
+pub(crate) fn start(lanes: Vec<Entrance>, threads: &Threads, clock: Clock) -> Result<Service, Problem> {
     // If this fails, the relay only holds fewer connections.
     net::open_more_files().ok();
     let (acceptor, service) = Acceptor::new(Protocol::Framed);
-    let clients = Mutex::new(Clients::new(MOST_CLIENTS));
-    let shared = Arc::new(Shared { lanes, clients, clock });
-    crate::watchdog::spawn("tunnel", || Ok(async move { serve(acceptor, &shared).await })).map(|()| service)
+    let (newcomers, clients) = (BoundedTasks::new(MOST_NEWCOMERS).into(), Clients::new(MOST_CLIENTS).into());
+    let shared = Arc::new(Shared { lanes, newcomers, clients, clock });
+    let numbers = |thread: usize| (1 + thread as u32..=u32::MAX).step_by(threads.count).cycle();
+    threads
+        .spawn("tunnel", |thread| serve(acceptor.another(), numbers(thread), shared.clone()))
+        .map(|()| service)
 }
 
-async fn serve(mut acceptor: Acceptor, shared: &Arc<Shared>) {
-    let mut newcomers = BoundedTasks::new(MOST_NEWCOMERS);
-    for number in (1..=u32::MAX).cycle() {
+/// Gives its connections these `numbers`, which no other thread has.
+async fn serve(mut acceptor: Acceptor, numbers: impl Iterator<Item = u32>, shared: Arc<Shared>) {
+    for number in numbers {
         let Some(Accepted { from, stream, arrival, expiry }) = acceptor.next().await else { return };
         let connection = Connection::new(port::address_of(from, number), arrival, expiry, shared.clone());
+        let mut newcomers = shared.newcomers.lock().expect("no thread panics while it holds this");
         newcomers.spawn(from.ip(), connection.serve(from.ip(), stream));
     }
 }

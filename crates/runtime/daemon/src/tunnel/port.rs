@@ -13,7 +13,7 @@ use wire::{CallId, Instant};
 use net::Bell;
 
 /// Length of a lane's input queue. When it is full, connections wait, and TCP flow control slows their clients.
-const WAITING_INPUT: usize = 256;
+const WAITING_INPUT: usize = 1_024;
 
 /// Length of the queue from a lane to one connection's task: about one key frame.
 const WAITING_OUTPUT: usize = 128;

@@ -115,7 +115,7 @@ impl Turn {
         let service = streams::start(
             config,
             &settings.config.proxy_protocol_from,
-            workers.clone(),
+            (workers.clone(), lanes.tcp_threads()),
             certificates,
             clock,
         )?;

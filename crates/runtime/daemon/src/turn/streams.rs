@@ -12,7 +12,7 @@ use wire::Instant;
 use super::{TurnConfig, WorkerHandle};
 use crate::Problem;
 use crate::clock::Clock;
-use crate::tcp::{self, Accepted, Acceptor, Arrival, Expiry, Protocol, Service, Tls};
+use crate::tcp::{self, Accepted, Acceptor, Arrival, Expiry, Frame, Protocol, Service, Threads, Tls};
 
 /// The most packets that wait for a client, however young they are: 400 ms of a user's whole rate.
 const WAITING_PACKETS: usize = 1_024;
@@ -93,11 +93,11 @@ impl Connection {
     }
 }
 
-/// Listens, and serves the connections on a new thread.
+/// Listens, and serves the connections on new `threads`.
 pub(super) fn start(
     config: &TurnConfig,
     proxies: &[ipnet::IpNet],
-    workers: Arc<[WorkerHandle]>,
+    (workers, threads): (Arc<[WorkerHandle]>, &Threads),
     tls: watch::Receiver<Tls>,
     clock: Clock,
 ) -> Result<Service, Problem> {
@@ -105,11 +105,20 @@ pub(super) fn start(
     let listeners = [tcp::bind("turn.listen", config.listen)].into_iter().chain(others);
     let (acceptor, service) = Acceptor::new(Protocol::Turn);
     tcp::listen("turn-accept", listeners.collect::<Result<_, _>>()?, proxies, tls, vec![service.clone()])?;
-    crate::watchdog::spawn("turn-streams", || Ok(serve(acceptor, workers, clock))).map(|()| service)
+    let numbers = |thread: usize| (thread as u64..).step_by(threads.count);
+    let serve = |thread| serve(acceptor.another(), numbers(thread), workers.clone(), clock);
+    threads.spawn("turn-streams", serve).map(|()| service)
 }
 
-async fn serve(mut acceptor: Acceptor, workers: Arc<[WorkerHandle]>, clock: Clock) {
-    for (number, worker_handle) in (0..).zip(workers.iter().cycle()) {
+/// Gives its connections these `numbers`, which no other thread has.
+async fn serve(
+    mut acceptor: Acceptor,
+    numbers: impl Iterator<Item = u64>,
+    workers: Arc<[WorkerHandle]>,
+    clock: Clock,
+) {
+    for number in numbers {
+        let worker_handle = &workers[(number % workers.len() as u64) as usize];
         let Some(Accepted { from, stream, arrival, expiry }) = acceptor.next().await else { return };
         let client = Client { address: from, connection: Some(number) };
         let (connection, to_write, let_go) = Connection::new();
@@ -138,6 +147,7 @@ async fn converse(
             let (message, expires) = to_write.next().await;
             let expires = (expires != Instant::NEVER).then(|| clock.since_boot_at(expires));
             expiry.write(&mut writer, &message, expires).await?;
+            tcp::count(if expires.is_some() { Frame::ToParty } else { Frame::Other });
             if let count @ 1.. = expiry.take_expired() {
                 worker_handle.tell(move |worker, _| worker.sockets.drops.late += count).await;
             }
@@ -161,6 +171,7 @@ async fn read(
         let mut message = head.to_vec();
         message.resize(turn::framed_length(head).ok_or(io::ErrorKind::InvalidData)?, 0);
         reader.read_exact(&mut message[head.len()..]).await?;
+        tcp::count(Frame::Other);
         let arrived = arrived();
         worker_handle
             .tell(move |worker, now| {

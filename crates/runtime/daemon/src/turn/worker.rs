@@ -50,6 +50,8 @@ pub(crate) struct Worker {
     datagram: Vec<u8>,
     /// This turn has left input unread.
     has_more: bool,
+    /// All that it has read from clients on UDP.
+    pub received_bytes: u64,
     newcomers: VecDeque<Client>,
     next_sweep: Instant,
     clock: Clock,
@@ -77,6 +79,7 @@ impl Worker {
             allocates,
             datagram,
             has_more,
+            received_bytes: 0,
             newcomers,
             next_sweep,
             clock,
@@ -192,15 +195,15 @@ impl Worker {
     /// sheds or refuses a call.
     fn read_clients(&mut self, relay: &mut Relay, inbox: &mut Inbox, busy: &mut Busy) -> usize {
         let (clock, began, before) = (self.clock, self.clock.now(), self.total(of_calls));
-        let (mut received, mut wait) = (0, Span::ZERO);
+        let (mut received, mut bytes, mut wait) = (0, 0, Span::ZERO);
         loop {
             let mut spooled = self.spool.pop();
             if spooled.is_none() && self.sockets.listener.receive(inbox) == 0 && received == 0 {
                 return 0;
             }
             let read = clock.now();
-            let mut count = |&(arrived, ..): &(Instant, _, &mut [u8])| {
-                (received, wait) = (received + 1, wait.max(read - arrived))
+            let mut count = |(arrived, _, datagram): &(Instant, _, &mut [u8])| {
+                (received, bytes, wait) = (received + 1, bytes + datagram.len(), wait.max(read - *arrived))
             };
             if let Some(batch) = &mut spooled {
                 let (to, mut allocates) = (batch.to, std::mem::take(&mut self.allocates));
@@ -232,6 +235,7 @@ impl Worker {
                 continue;
             }
             self.has_more |= !is_empty;
+            self.received_bytes += bytes as u64;
             busy.excuse((now - began) * others / received.max(1));
             if !is_flood && !is_empty {
                 relay.note_embedded_backlog(wait);

@@ -36,7 +36,7 @@ impl Row {
     /// The 99th percentile of delay at half the limit, in ms, if that is measured.
     pub fn delay_aim(self) -> Option<f64> {
         match self.role {
-            Role::Edges(Access::Library, Spread { servers: 2, lanes: 1 }) => Some(3.0),
+            Role::Edges(Access::Library | Access::Ice, Spread { servers: 2, lanes: 1 }) => Some(12.0),
             Role::Transit(1) => Some(2.0),
             _ => None,
         }
