@@ -52,11 +52,10 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         at_party.iter_mut().for_each(|it| it.audio.note_gap(missed));
     }
 
-    let seen_by_far_edges = at_far_edge;
-    if let Some((sender, at_far_edge)) = sender.zip(at_far_edge.as_mut()) {
-        note_loss_between_edges(sender, &mut at_far_edge.audio, at_edge.audio);
+    let lost_between_edges = sender.zip(at_far_edge.as_mut()).map_or(0, |(sender, at_far_edge)| {
         note_loss_between_edges(sender, &mut at_far_edge.video, at_edge.video);
-    }
+        note_loss_between_edges(sender, &mut at_far_edge.audio, at_edge.audio)
+    });
     let at_party = at_party.map(|it| it.then(receiver.lost_while_down));
 
     // The least, the likeliest and the most harm. They differ only where a stock client's edge has failed.
@@ -71,10 +70,7 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     let [least, blame, most] = estimates.map(|it| blame_of((&receiver, sender), at_far_edge, it, at_party));
     let (at_edge, (downlink, reported, is_covered)) = (estimates[1], weigh_downlink(&receiver, estimates[1]));
     let blame = if least.is_some() == most.is_some() { blame } else { Some(Blame::Unknown) };
-    let has_lost_between = at_far_edge
-        .zip(seen_by_far_edges)
-        .is_some_and(|(all, seen)| all.audio.lost - seen.audio.lost > TOLERABLE_LOSS);
-    let of_handshakes = blame_for_handshakes(blame, &receiver, sender, has_lost_between);
+    let of_handshakes = blame_for_handshakes(blame, &receiver, sender, lost_between_edges);
     let blame = match (of_handshakes.or(blame), downlink) {
         // A failed edge misses echoes too, so as with the library its party's last mile is not blamed.
         (None | Some(Blame::Unknown), Downlink::Unusable) if receiver.has_lost_edge => Some(Blame::Overlay),
@@ -118,11 +114,11 @@ fn blame_for_handshakes(
     blame: Option<Blame>,
     receiver: &LegTotals,
     sender: Option<&LegTotals>,
-    has_lost_between_edges: bool,
+    lost_between_edges: u32,
 ) -> Option<Blame> {
     sender.filter(|it| it.is_harmed_only_by_handshakes && blame == Some(Blame::LastMile(it.last.party)))?;
     // No edge sees an outage in which the sender goes from one to another, so that may be the cause instead.
-    let is_reloads = receiver.reports.has_reloaded() && !has_lost_between_edges;
+    let is_reloads = receiver.reports.has_reloaded() && lost_between_edges <= TOLERABLE_LOSS;
     Some(if is_reloads { Blame::LastMile(receiver.last.party) } else { Blame::Unknown })
 }
 
@@ -190,8 +186,8 @@ fn blame_of(
 }
 
 /// Adds what the `sender` lost on its last mile as it changed edge, which neither edge saw both ends of. The receiver's edge
-/// did, so those are the packets that it accounts for and the sender's edges do not.
-fn note_loss_between_edges(sender: &LegTotals, at_far_edge: &mut Tally, at_edge: Tally) {
+/// did, so those are the packets that it accounts for and the sender's edges do not. Returns how many.
+fn note_loss_between_edges(sender: &LegTotals, at_far_edge: &mut Tally, at_edge: Tally) -> u32 {
     // If more arrived than the sender's edges passed on, some of their counts are missing.
     let is_counted = at_far_edge.received.saturating_add(TOLERABLE_LOSS) >= at_edge.received;
     let lost_later = at_edge.lost.saturating_sub(at_far_edge.lost);
@@ -200,7 +196,9 @@ fn note_loss_between_edges(sender: &LegTotals, at_far_edge: &mut Tally, at_edge:
         at_far_edge.lost += unseen;
         let gap_ms = unseen.saturating_add(1).saturating_mul(sender.packet_ms).min(at_edge.worst_gap_ms);
         at_far_edge.worst_gap_ms = at_far_edge.worst_gap_ms.max(gap_ms);
+        return unseen;
     }
+    0
 }
 
 /// The `party`, which is not said to have had a usable call if its video may have frozen.
