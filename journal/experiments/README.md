@@ -36,6 +36,7 @@
 - [Tests that gave way before 0.2.0](tests-that-gave-way-before-0-2-0.md)
 - [The baseline](the-baseline.md)
 - [The fault table at 0.2.0](the-fault-table-at-0-2-0.md)
+- [The figures of 0.3.0](the-figures-of-0-3-0.md)
 - [The fleet on hosts that fit](the-fleet-on-hosts-that-fit.md)
 - [The flow table, the fast path and AF_XDP under faults](the-flow-table-under-faults.md)
 - [The hardest rows at peak load, beside the release](the-hardest-rows-beside-the-release.md)
