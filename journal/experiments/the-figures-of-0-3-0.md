@@ -29,7 +29,18 @@ There were three rounds, with seeds 41 to 43. In each, `6a4c57e6` ran first, as 
 ## What that says of the longer beat
 
 It gains what it was meant to: the library admits 1.05 times the calls of `6a4c57e6`, where it had 0.93, and two sites of eight 1.8 times, where they had 1.4.
-But it had been tried neither on a lightly loaded fleet nor on TURN's rows. The first costs 2.4 ms of stretch. The second now admit a fifth more calls, and did worse.
-We did not show that the beat caused either. The trial to make is these rows with the old beat, in turn. A beat that begins to slow at a higher load should then mend the stretch.
+But it had been tried neither on a lightly loaded fleet nor on TURN's rows. The first costs 2.4 ms of stretch. The second now admit a fifth more calls, and seemed to do worse.
+We did not show that the beat causes the stretch. If it does, a beat that begins to slow at a higher load should mend it.
+
+TURN's rows were then run again with the same seeds, on a quiet host, in turn with `da657ad9`, which has the old beat:
+
+| | calls admitted | usable of those hit, % | promises broken |
+|---|---|---|---|
+| `gateway-crash-turn-video`, old beat | 617, 574, 637 | 100 in all | none |
+| the same, `c16b815f` | 677, 791, 700 | 100 in all | none |
+| `link-cut-turn`, old beat | 897, 961, 970 | 99.4, **43.6,** 100 | 1, by a gap of 6 s; 4; none |
+| the same, `c16b815f` | 1,239, 1,082, 1,072 | 100, 99.2, 99.8 | none; 1; 1 and 4. Both had a gap of 6 s |
+
+**So we had guessed wrongly: both failures also come with the old beat.** A cut silences some call for 6 s in about half the runs, and now and then a whole run collapses. That collapse is not traced.
 
 `eight-crash-turn-floating` was to come last, and the time ran out.
