@@ -2,9 +2,13 @@
 
 ## Open
 
+- [A relay that is cut off admits WebRTC calls that the full fleet has just refused, and earlier calls pay for it](bug-a-cut-off-relay-admitted-refused-calls.md)
 - [A gateway takes more transit than it has time for](bug-a-gateway-takes-more-transit-than-it-has-time-for.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](bug-a-lossy-leader-overfills-a-link.md)
+- [A rush on TCP makes a site refuse nearly everything](bug-a-rush-on-tcp-made-a-site-refuse.md)
+- [The collapse is a core that slows, and not the fault](bug-a-slow-core-spoils-most-calls.md)
 - [A relay that has slowed spares its own calls in under half of its neighbour's outages](bug-a-slowed-neighbours-own-calls-often-suffer.md)
+- [One stall suspends a quarter of the calls](bug-one-stall-suspended-a-quarter-of-the-calls.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 
 ## Partly mended

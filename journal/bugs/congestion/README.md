@@ -2,6 +2,8 @@
 
 ## Open
 
+- [A congested link that has room stops media for up to 2.7 s](bug-a-congested-link-with-room-stops-media.md)
+- [A halved link spoils all its calls when its edges are full](bug-a-halved-link-spoiled-all-its-calls.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)

@@ -1,5 +1,21 @@
 # Bugs: Directory
 
+## Open
+
+- [A BOM in a PEM file hides its first certificate](bug-a-bom-hid-a-certificate.md)
+- [The dead relays of an ephemeral site can stay listed for good](bug-a-dead-site-stayed-listed.md)
+- [`relay --join` erases a confirmed denial that only overruled relays had, and the user gets in](bug-a-join-erased-an-overruled-denial.md)
+- [A restart of `relay --join` undoes a rotation of the fleet secret, and `status` shows nothing](bug-a-restart-undid-a-rotation.md)
+- [An error about the private key names the certificate's file](bug-an-error-named-the-wrong-pem-file.md)
+- [A host whose first join was not confirmed can run unlisted for good](bug-an-unlisted-host-never-exited.md)
+- [One permanent host that is down for 30 s makes ephemeral hosts most of the voters. If they crash, they can't start again, and the fleet admits no calls](bug-crashed-ephemeral-voters-could-not-start.md)
+- [After any change of a capacity, sites with no relay stay first among the neighbours, and credentials name one relay](bug-credentials-named-one-relay-beside-empty-sites.md)
+- [`plan` says that 20,000 calls fit on two cores](bug-plan-ignored-the-cores.md)
+- [As process 1, `relay --join` loses an early SIGTERM](bug-process-one-lost-an-early-sigterm.md)
+- [`fleet --turn` does nothing to an existing fleet, and says nothing](bug-turn-was-not-added-to-an-existing-fleet.md)
+- [Two joins from one address panic `enrol`, which then runs on and does nothing](bug-two-joins-at-one-address-panicked-enrol.md)
+- [`plan` reads `2,000` as 2 calls](bug-two-thousand-was-read-as-two.md)
+
 ## Mended
 
 - [A relay that has not caught up gives backends its old directory](bug-a-backend-is-given-an-old-directory.md)

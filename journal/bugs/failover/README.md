@@ -4,6 +4,8 @@
 
 - [When a full hub goes dark, the library's video often freezes, and once for a second](bug-a-dark-hubs-library-video-is-seen.md)
 - [A dark site costs 1.4 s if the fallback site is far, and a relay there has just restarted](bug-a-far-fallback-that-has-restarted.md)
+- [Two relays that lose one link pass its packets to each other, and calls stay silent](bug-two-relays-passed-packets-to-each-other.md)
+- [A site's two relays lose each other: both serve each WebRTC party, and calls over a long link lose half their audio](bug-two-siblings-apart-both-serve-each-party.md)
 
 ## Partly mended
 

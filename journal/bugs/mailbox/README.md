@@ -1,5 +1,13 @@
 # Bugs: Mailbox
 
+## Open
+
+- [A party that joins again 13 minutes after a clean hang-up is told that mail may be lost](bug-a-clean-call-was-forgotten-within-minutes.md)
+- [With a very short `memory_s`, a follower's restart puts the cell in doubt, and its log reports a theft](bug-a-restart-reported-a-theft.md)
+- [Removing a dead proxy while one store is down takes the cell down for 5 s or more](bug-a-revocation-cost-a-cell-its-quorum.md)
+- [Acknowledged mail is dropped after minutes, not a day, if `memory_s` was higher when its sender joined](bug-mail-expired-early-after-memory-was-lowered.md)
+- [Nothing names the store that is out](bug-nothing-named-the-store-that-was-out.md)
+
 ## Partly mended
 
 - [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)

@@ -3,8 +3,16 @@
 ## Open
 
 - [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
+- [A phone that made the call is silent for good after the other party's first reload](bug-a-phone-was-silent-after-the-others-reload.md)
+- [After a short outage of the app's signalling, an offer is dropped, and a call stays on hold for good](bug-a-repeated-answer-dropped-an-offer.md)
 - [A restart on a new network sometimes costs a second or two more](bug-a-restart-on-a-new-network-sometimes-costs-a-second-more.md)
+- [In a room, an acknowledged message is lost if its receiver is reloading as its sender leaves, or is offline for over a minute](bug-a-room-lost-acknowledged-messages.md)
+- [A room says that a person is out, and goes on sending their microphone; `hangUp()` does nothing](bug-a-room-sent-the-microphone-after-its-end.md)
+- [With `sendDescription`, Firefox is never heard again after 15 s without a network, and says `connected`](bug-a-signalled-firefox-was-unheard-after-an-outage.md)
+- [A call by TURN is silent for good if either party reloads after the credential's hour](bug-a-turn-call-was-silent-after-a-late-reload.md)
 - [A TURN call between Chromium and Firefox can stay silent after a failover](bug-crossed-restarts-leave-a-turn-call-silent.md)
+- [A Firefox page never connects if the first relay of its credential is drained, and never leaves a drained relay](bug-firefox-stayed-at-a-drained-relay.md)
+- [A page and a phone get no event at all when the relays can start no call](bug-no-event-came-when-no-call-could-start.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](bug-turn-failover-needs-a-valid-credential.md)
 
 ## Partly mended

@@ -1,5 +1,14 @@
 # Bugs: Security
 
+## Open
+
+- [`deny --wait` exits with 0 while a relay that `enrol` has forgotten carries the denied user's call](bug-a-forgotten-relay-missed-a-denial.md)
+- [A removed proxy's certificate works again after a restore, or when the cell is founded again](bug-a-restore-undid-a-revocation.md)
+- [The stores log that a stolen proxy's certificate is revoked, and it still opens them](bug-a-revocation-was-logged-falsely.md)
+- [The runbook's steps leave a stolen host of `relay --join` in the fleet](bug-a-stolen-host-joined-again.md)
+- [`enrol` prints its token into the system's log](bug-enrol-logged-its-token.md)
+- [One TURN user silences other people's calls](bug-one-turn-user-silenced-other-calls.md)
+
 ## No fix is possible
 
 - [A denied WebRTC party returned on another credential of its leg](bug-a-denied-party-returned-on-another-credential.md)

@@ -2,7 +2,19 @@
 
 ## Open
 
+- [A 401 has no reason in the log](bug-a-401-had-no-reason-in-the-log.md)
+- [A crowd of TCP clients is cut off, though the relay has room](bug-a-crowd-on-tcp-was-cut-off.md)
+- [On a full link a new TURN call takes the reservation of an admitted one, which goes silent](bug-a-new-call-took-a-quiet-calls-reservation.md)
+- [A TURN call whose two parties share a server loses its place when that server dies, and stays silent while new calls get in](bug-a-restart-lost-its-place-when-one-server-had-both-ends.md)
+- [A TURN call whose name states no video loses its video when it restarts ICE after its server's death](bug-a-restart-lost-one-direction-of-video.md)
+- [A TURN server overfills its relay, since the edge believes that its clients can move](bug-a-server-overfilled-its-relay.md)
 - [A stall of a TURN client's uplink silences its downlink too](bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [An overloaded TURN lane loses calls for good](bug-an-overload-outlasted-its-cause.md)
+- [Every new TURN call is announced to every relay of both sites](bug-every-call-is-announced-to-every-relay.md)
+- [`allow_peers` refuses an address without a prefix length](bug-one-peer-needed-a-prefix-length.md)
+- [The 6 s silences are the limit of 4,096 allocations](bug-the-limit-of-allocations-sent-calls-abroad.md)
+- [TURN sends a packet that is 395 ms old](bug-turn-kept-no-margin-at-the-deadline.md)
+- [Calls with `video_kbps` and no ICE are admitted without their video in one direction](bug-video-was-admitted-one-way-only.md)
 
 ## Partly mended
 

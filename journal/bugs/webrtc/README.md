@@ -3,6 +3,9 @@
 ## Open
 
 - [A bridge that passes on another call's stream is silenced until its next check](bug-a-bridged-stream-is-taken-for-a-newcomers.md)
+- [A WebRTC call swings between two edges](bug-a-call-swings-between-two-edges.md)
+- [A refusal by a relay that was cut off ends WebRTC calls that another relay has admitted](bug-a-late-refusal-ended-flowing-calls.md)
+- [An edge with no standby at its site restarts at once, and WebRTC calls are silent for up to 6 s](bug-a-quick-restart-silenced-calls-for-seconds.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](bug-a-sidecars-call-from-during-a-cut.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](bug-relays-add-to-a-last-miles-loss.md)
 - [Two rarer ways in which a stock client is without media for a second](bug-webrtc-gaps-that-are-left.md)

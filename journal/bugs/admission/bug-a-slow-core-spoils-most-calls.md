@@ -1,0 +1,24 @@
+# The collapse is a core that slows, and not the fault
+
+Status: open.
+
+**Found by** a tester of failures at peak load, in 0.3.0. [The report](../../experiments/failures-at-peak-load-traced.md) has the method.
+
+The gateway's crash alone kept 100% in four runs, even at 82% busy. In all three natural collapses of `link-cut-turn` (one with the patches), the loss began **4 s before the cut, or 4 s after.** One lane was 100% busy for 0.5 to 3 s, while its mirror, with the same calls, was at 50 to 75%.
+The judge charges a call's whole loss to the fault, so `hit` misleads (the rig's fault). It should count only the window.
+
+Leaving London 60% of its core for 1.2 s gives the journal's run almost exactly:
+
+| `gateway-crash-turn-video` | calls | hit, % | others, % | gap, ms |
+|---|---|---|---|---|
+| the journal | 880 | 13 | 37 | 1,044 |
+| with the slow core | 856, 934, 771 | 16, 17, 90 | 39, 51, 95 | 1,112, 1,184, 447 |
+| the same, `most_busy = 0.75` | 694, 816, 669 | 32, 98, 100 | 100 in all | 347, 182, 118 |
+
+A lone edge admits up to 74% busy, and really runs at 70 to 88%, since set-ups are excused. Once it is behind, it drops video and then audio, and finds the dead gateway late: after 450 ms in one trace, so its replays were too old.
+**No patch mends this:** all together kept 19 and 21%, against 0 and 28. Only slack helped, for 15% of the calls. The brief prefers slack, so I would raise `LEAST_INHERITED` until no lane admits beyond about 62%.
+
+`neighbour-dark` is the same. It kept 100% in three runs, with gaps of 166, 190 and 183 ms: taking over 1,332 guests fills a core for 0.2 s. With 80% of Paris's core, **no guest stayed usable** in two runs, and gaps were 0.8 to 1.2 s. Paris's own calls all did.
+`most_busy = 0.8` gave 97 and 3%. So slack is no sure cure there. Lower that aim, or document it.
+
+**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `peak/at_peak.py slow_core`.

@@ -1,0 +1,17 @@
+# After a short outage of the app's signalling, an offer is dropped, and a call stays on hold for good
+
+Status: open.
+
+**Found by** a tester of pages, phones and rooms, in 0.3.0. [The report](../../experiments/rooms-and-phones-tried-from-outside.md) has the method.
+
+**Promise.** "If your function throws or rejects, you get an `error`, and the same description again after 1 s, 2 s, and so on" (`clients/js/README.md`).
+
+**Trigger.** One fault, with narrow timing. The signalling server is down for 2.5 s, from just after it passed on B's answer, so B's request is rejected though it arrived. During the outage A resumes from a hold (`signalling.mjs resume`), or turns its camera on (`camera`).
+
+**Seen.** B's answer is sent again, as documented, and A's failed offer then never is. In `resume`, B gets no audio for 40 s: A is `stable`, with `sendrecv` asked and `inactive` in force. In `camera`, B gets no video, and A stays in `have-local-offer`. Each showed in 2 runs of 2, and held when B's request succeeded.
+
+**Cause.** `SignalledCall.handle` empties the outbox at any answer, and `Negotiation.handle` takes any answer for that of the open offer. The package's own retries make such repeats.
+
+**Proposed fix.** Ignore an answer that is the same as the last one taken, as by its `o=` line, before touching the outbox.
+
+**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `apps/signalling.mjs resume`, `apps/signalling.mjs camera`.

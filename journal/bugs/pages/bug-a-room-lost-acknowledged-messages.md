@@ -1,0 +1,21 @@
+# In a room, an acknowledged message is lost if its receiver is reloading as its sender leaves, or is offline for over a minute
+
+Status: open.
+
+**Found by** a tester of pages, phones and rooms, in 0.3.0. [The report](../../experiments/rooms-and-phones-tried-from-outside.md) has the method.
+
+**Promise.** "Call-control messages that the system acknowledges are delivered exactly once and in order" (P5). "A room is one call for each pair of people, each with its own failover and messages"; "`ended {reason}`: this person is out …; the last messages have come" (`docs/use/rooms.md`).
+
+**Trigger.** Plain use, with a backend that does what the table in `rooms.md` says. The mailbox is a cell.
+- `rooms.mjs last-word`: Ada's page reloads. Meanwhile Cy sends a message, gets `acked`, and leaves. The backend "removes each entry that has them".
+- `rooms.mjs away`: Ada is offline for 75 s, and Bob writes to her. She then enters again, as the manual says.
+
+**Seen.** Cy's call ends `{isSettled: true, unacknowledged: 0}`. Ada never gets the message, or any event about Cy, and her room ends with `ended`. In the second case Ada hears Bob again, and never gets his acknowledged message. Each showed in 2 runs of 2. She gets the message if Cy leaves after her reload, or if she is offline for only 12 s.
+In random runs of four phones that enter, leave and restart, such losses came by themselves, in 52 directions of calls over 78 rounds. In each, the receiver's call never ended: it had been killed, or had not joined.
+
+**Cause.** `Room.update` (`clients/js/src/room.js`) joins only the calls in today's list, and never a name in `#begun` again. A call's mail can be collected only with that call's credential. The package does not store it, and the manual has the backend delete it at once. Two-party calls have "join again to take the call back"; a room has no such step. `examples/calling` deletes entries in the same way (`Switchboard.hangUp`).
+"Nobody collects" in `docs/limits.md` does not cover this: here the receiver is back within seconds, runs the documented code, and has no way to collect.
+
+**Proposed fix.** A call must stay joinable until this party has ended it settled. Keep the credentials of unsettled calls in the storage, and have `joinRoom` finish those that the list lacks, without media; rejoin a `lost` one in the same way before it is replaced. The room's `ended` should carry `isSettled`, since it comes also when its calls ended unsettled.
+
+**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `apps/rooms.mjs last-word`, `apps/rooms.mjs away`.

@@ -1,0 +1,18 @@
+# A TURN call whose name states no video loses its video when it restarts ICE after its server's death
+
+Status: open.
+
+**Found by** a tester of a full fleet under faults, in 0.3.0. [The report](../../experiments/a-full-fleet-with-every-kind-of-client.md) has the method.
+
+**Promise.** P285, as above. "The new pair takes over the call's reservation, with its video. That works … on a full link, and when one of the two old servers has died" (`journal/history/stock-clients-in-full.md`).
+
+**Trigger.** Names without `video_kbps`, as in coturn's recipe. The video is admitted and flows. The site then fills, with room for audio only. One party's server is killed, and ICE restarts 6 s later ("Chromium takes 5 to 8 s").
+
+**Seen.** `turn_restart_at_peak.py video`: audio came back, but one or two calls of 3 lost **all video in one direction** for the 17 s that we watched. That showed in 4 runs of 5, and in both runs with the script's present choice of servers.
+It does not show with no death, with `video_kbps` in the names, or with a restart after 0.5 s. [the known lack of video](../../experiments/open-finds-without-an-entry.md) is about a call that never had video, and [another bug](bug-a-turn-call-asks-anew-for-what-it-released.md) about a camera that was off.
+
+**Cause** (by reading). The new pair fits as a new audio call, and is admitted before the old end's `Kept` comes. `inherit` (`edge/src/rejoining.rs`) then calls `take_yielded(inheritance.own)`, and drops `inheritance.far`. The dead server yields nothing, so that direction asks for video as new, and is refused.
+
+**Proposed fix.** Pass `far` on to the other leg when the heir is already admitted. Or have a pair whose evidence is of a restart wait for a yield before it asks as new, as it does before it is refused (`WAIT_FOR_YIELD`).
+
+**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `record/turn_restart_at_peak.py video`.
