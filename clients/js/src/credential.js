@@ -28,7 +28,7 @@ import { fromBase64 } from "./seal.js";
 /**
  * The token's claims. A malformed token has none, and is left for a relay to refuse.
  * @param {Credential} credential
- * @returns {{exp?: number, cell?: number, pages?: boolean, since?: number, edges?: number[], deadline_ms?: number} | undefined}
+ * @returns {{exp?: number, sub?: string, cell?: number, one_file?: boolean, pages?: boolean, since?: number, edges?: number[], deadline_ms?: number} | undefined}
  */
 function claimsOf({ token }) {
   try {
@@ -41,6 +41,12 @@ function claimsOf({ token }) {
 /** Whether the token names a cell of the mailbox. @param {Credential} credential */
 export const hasMailbox = (credential) => Number.isInteger(claimsOf(credential)?.cell);
 
+/** Whether the mailbox can acknowledge a message that the other party has yet to get. @param {Credential} credential */
+export const hasStoredMail = (credential) => hasMailbox(credential) && claimsOf(credential)?.one_file !== true;
+
+/** The app's name for the holder, if the token has one. @param {Credential} credential */
+export const userOf = (credential) => claimsOf(credential)?.sub;
+
 /** The greatest age at which media is played, in ms. @param {Credential} credential */
 export const deadlineOf = (credential) => claimsOf(credential)?.deadline_ms ?? USUAL_DEADLINE_MS;
 
@@ -52,6 +58,12 @@ export function mintedAt(credential) {
 
 /** Whether the token has expired by this machine's clock, which may be wrong. @param {Credential} credential */
 export const hasLapsed = (credential) => Date.now() / 1000 >= (claimsOf(credential)?.exp ?? Infinity);
+
+/** A call lasts at most a day beyond its token's expiry, and its mail is kept for a day. */
+const VOID_AFTER_S = 2 * 86_400;
+
+/** Whether the token is too old to collect anything, by this machine's clock. @param {Credential} credential */
+export const isVoid = (credential) => Date.now() / 1000 >= (claimsOf(credential)?.exp ?? Infinity) + VOID_AFTER_S;
 
 /**
  * Whether the other party may use the library, whose messages a page can't read. A token of `84367a9` has none of these claims,

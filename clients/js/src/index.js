@@ -1,8 +1,10 @@
 import { Call } from "./call.js";
 import { isForLibrary } from "./credential.js";
 import { isFirefox, throughEdges } from "./description.js";
+import { lastingStorage, usualStorage } from "./memory.js";
 import { Room } from "./room.js";
 import { SignalledCall } from "./signalled.js";
+import { Unsettled } from "./unsettled.js";
 
 export { lateFilter } from "./late.js";
 export { failOverTurn } from "./turn.js";
@@ -59,10 +61,18 @@ export function join(credential, peerConnection, { sendDescription, ...options }
     if (typeof sendDescription !== "function") throw new TypeError("`sendDescription` must be a function");
     return new SignalledCall(credential, peerConnection, sendDescription);
   }
+  return joinByMessages(credential, peerConnection, options);
+}
+
+/** @param {Credential} credential @param {RTCPeerConnection} peerConnection @param {Options} options @param {import("./call.js").InRoom} [room] */
+function joinByMessages(credential, peerConnection, options, room) {
   if (!globalThis.crypto?.subtle) throw new TypeError("messages need WebCrypto, which a page has only by HTTPS; provide it, or give `sendDescription`");
   if (isForLibrary(credential)) throw new TypeError("this token is for the library; mint one with the claim `pages`, or give `sendDescription`");
-  return new Call(credential, peerConnection, options);
+  return new Call(credential, peerConnection, options, room);
 }
+
+/** Takes the place of the connection in a call that is joined only for its mail. */
+const NO_CONNECTION = /** @type {RTCPeerConnection} */ (/** @type {unknown} */ ({ signalingState: "closed", addEventListener() {}, close() {} }));
 
 /**
  * Joins a room of up to four, all of whom do the same. Listen to it, and then give this user's entries to its `update`,
@@ -72,15 +82,16 @@ export function join(credential, peerConnection, { sendDescription, ...options }
  */
 export function joinRoom({ newConnection, storage, window }) {
   if (typeof newConnection !== "function") throw new TypeError("a room needs the option `newConnection`");
-  return new Room(({ peer, credential }) => {
-    const connection = newConnection(peer);
+  const unsettled = new Unsettled(storage ?? lastingStorage(), storage ?? usualStorage());
+  return new Room(({ peer, credential }, room) => {
+    const connection = room.host ? NO_CONNECTION : newConnection(peer);
     try {
-      return join(credential, connection, { newConnection: () => newConnection(peer), storage, window });
+      return joinByMessages(credential, connection, { newConnection: () => newConnection(peer), storage, window }, room);
     } catch (error) {
       connection?.close();
       throw error;
     }
-  });
+  }, unsettled);
 }
 
 /**

@@ -30,7 +30,7 @@ export class LateFilter {
    * @param {() => void} failed The worker does not run. A connection that was watched may now carry nothing.
    */
   constructor(signal, failed) {
-    if (!globalThis.RTCRtpScriptTransform) return;
+    if (!globalThis.RTCRtpScriptTransform || signal.aborted) return;
     this.loaded = new Promise((resolve, reject) => {
       const worker = (this.#worker = startWorker());
       worker.onmessage = ({ data }) => (data === "late" ? this.count++ : resolve(undefined));

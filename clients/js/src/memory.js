@@ -4,6 +4,18 @@
 const memory = new Map();
 
 /**
+ * Where a room keeps the credentials of its unsettled calls. That outlives the tab if the browser allows it.
+ * @returns {import("./storage.js").StateStorage}
+ */
+export function lastingStorage() {
+  try {
+    return typeof globalThis.localStorage?.getItem === "function" ? localStorage : usualStorage();
+  } catch {
+    return usualStorage();
+  }
+}
+
+/**
  * A page's `sessionStorage`. Elsewhere it is this process's memory, and an app that is started again counts as a new tab.
  * @returns {import("./storage.js").StateStorage}
  */

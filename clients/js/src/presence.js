@@ -5,6 +5,18 @@
 
 const BROWSER_KEY = "meshline/browser";
 
+/** @type {Map<string, object>} This page's own calls that have not ended, by the names of their locks. A phone has no locks. */
+export const running = new Map();
+
+/** @param {import("./credential.js").Credential} credential */
+const lockOf = ({ call, party }) => `meshline/${call}/${party}`;
+
+/** Whether this page, or another tab of its browser, is in the call as that party. @param {import("./credential.js").Credential} credential */
+export async function isRunning(credential) {
+  const locks = await globalThis.navigator?.locks?.query().catch(() => undefined);
+  return running.has(lockOf(credential)) || (locks?.held ?? []).some(({ name }) => name === lockOf(credential));
+}
+
 /** A random name for this browser, if `storage` may leave it. @param {import("./storage.js").StateStorage} storage */
 function nameBrowser(storage) {
   try {
@@ -30,11 +42,14 @@ export class Presence {
    * @param {import("./credential.js").Credential} credential
    * @param {import("./storage.js").StateStorage} storage
    * @param {string} lastBrowser The one that the stored state names.
+   * @param {AbortSignal} ended
    */
-  constructor({ call, party }, storage, lastBrowser) {
+  constructor(credential, storage, lastBrowser, ended) {
     this.browser = nameBrowser(storage);
     this.#isElsewhere = lastBrowser !== "" && lastBrowser !== this.browser;
-    this.#name = `meshline/${call}/${party}`;
+    this.#name = lockOf(credential);
+    running.set(this.#name, this);
+    ended.addEventListener("abort", () => running.get(this.#name) === this && running.delete(this.#name));
   }
 
   /** Shows this load to other tabs. @param {AbortSignal} until */

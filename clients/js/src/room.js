@@ -3,6 +3,9 @@
 // The app's backend says who is in the room. See journal/decisions/clients/rooms-of-calls-in-pairs.md.
 
 import { Emitter } from "./emitter.js";
+import { usualStorage } from "./memory.js";
+import { RoomMail } from "./room-mail.js";
+import { Unsettled } from "./unsettled.js";
 
 /** @typedef {import("./call.js").Call} Call */
 /** @typedef {import("./call.js").Refusal} Refusal */
@@ -13,13 +16,15 @@ import { Emitter } from "./emitter.js";
 /**
  * @typedef {object} RoomEvents
  * @property {{peer: string, call: Call}} call A call with this person has begun. Listen to it for messages and interruptions.
+ * It also comes for a call that is over, if that has left messages and there is no other with this person. `left` then follows them.
  * @property {{peer: string}} joined That call is admitted.
  * @property {{peer: string, reason: "removed" | "hung-up" | "peer-hung-up" | "refused" | "lost", refusal?: Refusal}} left
  * That call's media has stopped, or will never begin. The others go on.
  * @property {Refusal & {peer: string}} refused This person is the newcomer, and its call with `peer` does not fit. `ending` follows.
  * @property {{peer: string, message: string}} error That call could not be begun. The next `update` tries again.
  * @property {{reason: RoomEnding}} ending This person is out of the room. The last messages may still come, and then `ended`.
- * @property {{reason: RoomEnding}} ended Every call has ended.
+ * @property {{reason: RoomEnding, isSettled: boolean}} ended Every call has ended. If the room is not settled, acknowledged messages
+ * may be left, which the next room collects.
  */
 
 /** The minting service has the same limit. */
@@ -36,16 +41,26 @@ export class Room {
   #join;
   /** @type {Map<string, {name: string, call: Call}>} The calls whose media has not stopped, by the other person. */
   #current = new Map();
+  /** @type {Map<string, Call>} The calls that are over and have been shown to the app for their messages, by the other person. */
+  #shown = new Map();
   /** @type {Set<string>} The names of all calls that were begun. One that is over may still be in the backend's list. */
   #begun = new Set();
+  /** @type {Map<string, string>} The tokens that were refused as expired or bad, by the name of the call. Another may be tried. */
+  #badTokens = new Map();
   /** How many of them have yet to end. */
   #unended = 0;
   /** @type {RoomEnding | undefined} */
   #ending;
+  /** Aborted when a later tab takes over, and when the room ends. */
+  #superseded = new AbortController();
+  #ended = new AbortController();
+  #mail;
 
-  /** @param {(entry: Entry) => Call} join */
-  constructor(join) {
+  /** @param {(entry: Entry, room: import("./call.js").InRoom) => Call} join @param {Unsettled} [unsettled] */
+  constructor(join, unsettled = new Unsettled(usualStorage(), usualStorage())) {
     this.#join = join;
+    this.#mail = new RoomMail(unsettled, { collect: (...what) => this.#collect(...what), idle: () => this.#endIfDone() });
+    globalThis.addEventListener?.("online", () => this.#mail.retry(), { signal: this.#ended.signal });
   }
 
   /** The call with each other person, whether it is admitted or still waits. */
@@ -64,7 +79,8 @@ export class Room {
   }
 
   /**
-   * Joins the calls that are new in this list, and hangs up those that it lacks. A bad list throws, and changes nothing.
+   * Joins the calls that are new in this list, and hangs up those that it lacks. It also collects the messages of calls that
+   * earlier rooms have left unsettled. A bad list throws, and changes nothing.
    * @param {Entry[]} entries All of this person's.
    */
   update(entries) {
@@ -79,7 +95,8 @@ export class Room {
       call.hangUp();
       this.#drop(peer, call, { reason: "removed" });
     }
-    for (const entry of entries) if (!this.#ending && !this.#begun.has(entry.credential.call)) this.#begin(entry);
+    for (const entry of entries) if (!this.#ending && this.#isNew(entry)) this.#begin(entry);
+    this.#mail.review(entries);
   }
 
   /** Hangs up every call. */
@@ -90,26 +107,40 @@ export class Room {
   /** Says that the device is on another network. A page need not, since its browser does. */
   networkChanged() {
     this.#current.forEach(({ call }) => call.networkChanged());
+    this.#mail.retry();
   }
 
   /** @param {Entry} entry */
-  #begin(entry) {
+  #isNew({ credential: { call, token } }) {
+    return !this.#begun.has(call) || (this.#badTokens.get(call) ?? token) !== token;
+  }
+
+  /** @param {Entry} entry @param {boolean} [isRetry] */
+  #begin(entry, isRetry = false) {
     const { peer, credential } = entry;
+    this.#hide(peer);
+    if (this.#ending) return;
+    let hasGivenUp = false;
     /** @type {Call} */
     let call;
     try {
-      call = this.#join(entry);
+      call = this.#mail.run(entry, () => this.#join(entry, { signal: this.#superseded.signal, gaveUp: () => (hasGivenUp = !isRetry) }));
     } catch (error) {
+      this.#begun.delete(credential.call);
       return this.#emit("error", { peer, message: String(error) });
     }
     this.#begun.add(credential.call);
+    this.#badTokens.delete(credential.call);
     this.#unended++;
-    this.#current.set(peer, { name: credential.call, call });
+    // The app may have hung up in `newConnection`.
+    if (this.#ending) call.hangUp();
+    else this.#current.set(peer, { name: credential.call, call });
     /** @type {Refusal | undefined} */
     let refusal;
     call.on("admitted", () => this.#has(peer, call) && this.#emit("joined", { peer }));
     call.on("refused", (it) => {
       refusal = it;
+      if (it.reason === "expired" || it.reason === "credential") this.#badTokens.set(credential.call, credential.token);
       // Both ends are told. Of the two only the newcomer, which is party B, gives up the room.
       const isTurnedAway = credential.party === "b" && !call.route && DOES_NOT_FIT.includes(it.reason);
       if (!isTurnedAway || !this.#has(peer, call)) return;
@@ -117,11 +148,47 @@ export class Room {
       this.#leave("refused", { peer, ...it });
     });
     call.on("ending", ({ reason }) => {
+      if (hasGivenUp) return;
       if (reason !== "superseded") this.#drop(peer, call, { reason, ...(refusal && { refusal }) });
       else if (this.#has(peer, call)) this.#leave(reason);
     });
-    call.on("ended", () => this.#countDown());
+    call.on("ended", () => {
+      // After the app has had this `ended`, which counts the messages that were given up.
+      if (hasGivenUp) queueMicrotask(() => this.#takeBack(entry, call));
+      else this.#countDown();
+    });
     this.#emit("call", { peer, call });
+  }
+
+  /** Joins a call again, whose storage was out of date since another device had been in it. @param {Entry} entry @param {Call} call */
+  #takeBack(entry, call) {
+    if (this.#has(entry.peer, call)) {
+      this.#current.delete(entry.peer);
+      this.#begin(entry, true);
+    }
+    this.#countDown();
+  }
+
+  /** Joins a call that is over, for its messages. @type {import("./room-mail.js").Hooks["collect"]} */
+  #collect(entry, how) {
+    const { peer } = entry;
+    // A second `call` and `left` for a person who is here would make the app drop their live call.
+    const host = () => {
+      const known = this.#current.get(peer)?.call ?? this.#shown.get(peer);
+      if (known) return known;
+      this.#shown.set(peer, call);
+      this.#emit("call", { peer, call });
+      return call;
+    };
+    /** @type {Call} */
+    const call = this.#join(entry, { ...how, host });
+    call.on("ended", () => this.#shown.get(peer) === call && this.#hide(peer));
+    return call;
+  }
+
+  /** @param {string} peer */
+  #hide(peer) {
+    if (this.#shown.delete(peer)) this.#emit("left", { peer, reason: "removed" });
   }
 
   /** @param {string} peer @param {Call} call */
@@ -145,14 +212,27 @@ export class Room {
     // So that `ended` comes after `ending`, even with no calls.
     this.#unended++;
     // The later tab takes over each call, and a goodbye from this one would end it there too.
-    if (reason !== "superseded") calls.forEach((call) => call.hangUp());
+    if (reason === "superseded") {
+      this.#mail.stop();
+      this.#superseded.abort();
+    } else {
+      calls.forEach((call) => call.hangUp());
+      this.#mail.hangUp();
+    }
     if (refusal) this.#emit("refused", refusal);
     this.#emit("ending", { reason });
     this.#countDown();
   }
 
   #countDown() {
-    if (--this.#unended === 0 && this.#ending) this.#emit("ended", { reason: this.#ending });
+    this.#unended--;
+    this.#endIfDone();
+  }
+
+  #endIfDone() {
+    if (!this.#ending || this.#unended > 0 || this.#mail.isBusy || this.#ended.signal.aborted) return;
+    this.#ended.abort();
+    this.#emit("ended", { reason: this.#ending, isSettled: this.#mail.isSettled });
   }
 
   /** @template {keyof RoomEvents} Name @param {Name} name @param {RoomEvents[Name]} detail */

@@ -66,6 +66,8 @@ export class Sockets {
   #credential;
   /** Edges' proofs that this load came before its token expired, and that its call is admitted. Only a reload inherits them. */
   proofs = new URLSearchParams();
+  /** This load has come only for the mail, so its socket must not replace that of a page in the call. */
+  onlyCollects = false;
   #hooks;
 
   /** @param {import("./credential.js").Credential} credential @param {Hooks} hooks */
@@ -138,6 +140,7 @@ export class Sockets {
     const url = /** @type {string} */ (edge.web);
     const parameters = new URLSearchParams(`${this.proofs}`);
     if (this.#hooks.rivalry) parameters.set("load", this.#hooks.rivalry.name());
+    if (this.onlyCollects) parameters.set("collects", "1");
     const query = `${parameters}` && `${url.includes("?") ? "&" : "?"}${parameters}`;
     const [socket, now] = [new WebSocket(url + query), performance.now()];
     /** @type {Link} */

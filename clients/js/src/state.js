@@ -121,8 +121,9 @@ export class State {
    * @param {import("./credential.js").Credential} credential
    * @param {StateStorage} storage
    * @param {boolean} [isLate] This load will most likely be refused.
+   * @param {boolean} [onlyCollects] It has come only for the mail, and there may be none.
    */
-  constructor(credential, storage, isLate = false) {
+  constructor(credential, storage, isLate = false, onlyCollects = false) {
     const [{ call, party }, since] = [credential, mintedAt(credential)];
     this.#storage = storage;
     this.#key = `${PREFIX}${call}/${party}`;
@@ -133,7 +134,7 @@ export class State {
     const { owner, ...head } = this.#read(this.#key);
     this.saved = { ...fresh(), ...inherit(this.#read(`meshline/${call}/${party}`)), ...head, ...(owner && this.#read(this.#keyOf(owner))) };
     this.previous = this.saved.latest;
-    this.isHeld = isLate && !this.saved.wasAdmitted;
+    this.isHeld = onlyCollects || (isLate && !this.saved.wasAdmitted);
     this.#owner = this.id = nameAfter(...[this.saved, head, this.#read(this.#keyOf(RIVAL))].map(({ latest = "" }) => latest));
     const writers = [...new Set(this.saved.pending.map(({ from }) => from)), this.id];
     const pending = this.saved.pending.map((it) => ({ ...it, heirs: writers.slice(writers.indexOf(it.from) + 1) }));

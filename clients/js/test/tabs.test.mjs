@@ -4,24 +4,11 @@
 // `HISTORIES=FIRST..END node --test test/tabs.test.mjs` runs other seeds, and `TRACE=1` prints each step.
 
 import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
 import { test } from "node:test";
+import "./cipher.mjs";
 import { judge } from "./judge.mjs";
 import { beside, connections, locks, routes } from "./tab.mjs";
 import { World, generator, now, seedNoise } from "./world.mjs";
-
-// WebCrypto would take most of the time. This cipher is as long, and shows any change too, but hides nothing.
-const tagOf = ({ iv, additionalData }, key, plain) => createHash("md5").update(key).update(additionalData).update(iv).update(plain).digest();
-Object.assign(crypto.subtle, {
-  importKey: async () => {},
-  deriveKey: async ({ info }) => info,
-  encrypt: async (cipher, key, plain) => Buffer.concat([plain, tagOf(cipher, key, plain)]),
-  async decrypt(cipher, key, sealed) {
-    const plain = sealed.subarray(0, -16);
-    if (tagOf(cipher, key, plain).equals(sealed.subarray(-16))) return plain;
-    throw new Error("it was changed");
-  },
-});
 
 /** One load of a page, and what its app has done and seen. Each `at` is a place in the history's order of events. */
 class Load {

@@ -183,12 +183,17 @@ export class World {
 
   async step() {
     now += STEP_MS;
-    const due = this.#flying.filter(({ at }) => at <= now);
-    this.#flying = this.#flying.filter(({ at }) => at > now);
-    due.forEach(({ arrive }) => arrive());
+    this.land();
     this.pages.forEach((page) => page.isAway || page.unread || page.control.tick());
     await settle();
     for (const { troubles } of this.pages) assert.deepEqual(troubles.filter((it) => !this.mayTrouble.test(it)), []);
+  }
+
+  /** Delivers what is due, at the relays and at the pages. */
+  land() {
+    const due = this.#flying.filter(({ at }) => at <= now);
+    this.#flying = this.#flying.filter(({ at }) => at > now);
+    due.forEach(({ arrive }) => arrive());
   }
 
   /** Lets time pass in which no page runs. */

@@ -1,0 +1,162 @@
+// Collects the acknowledged messages of a room's calls that no longer run: those that were removed while this page was
+// away, and those that were lost. See journal/decisions/clients/a-room-collects-its-own-mail.md.
+
+import { isVoid, userOf } from "./credential.js";
+import { isRunning } from "./presence.js";
+import { keyOf } from "./unsettled.js";
+
+/** @typedef {import("./call.js").Call} Call */
+/** @typedef {import("./room.js").Entry} Entry */
+
+/** A call that has not settled is tried again after the first of these, and then ever more slowly. */
+const [RETRY_MS, LONGEST_RETRY_MS] = [1000, 60_000];
+
+/**
+ * A call that no list has had for this long is hung up. The other page has lost it by then. To do so sooner would end
+ * the calls of an app that gives its room an empty list while it waits for the backend's.
+ */
+const MISSING_MS = 60_000;
+
+/**
+ * @typedef {object} Task One call that has not settled.
+ * @property {Entry} entry
+ * @property {Call} [call] While the room itself runs it.
+ * @property {AbortController} [attempt] While its mail is being collected.
+ * @property {ReturnType<typeof setTimeout>} [timer] While it waits for the next attempt.
+ * @property {boolean} [isElsewhere] Another room or tab runs it.
+ * @property {number} pauseMs
+ */
+
+/**
+ * @typedef {object} Hooks
+ * @property {(entry: Entry, how: {signal: AbortSignal, hangsUp: boolean}) => Call} collect Joins a call for its mail alone.
+ * @property {() => void} idle An attempt is over.
+ */
+
+export class RoomMail {
+  /** @type {Map<string, Task>} */
+  #tasks = new Map();
+  /** @type {Set<string>} The calls in the last list. */
+  #listed = new Set();
+  /** @type {string | undefined} */
+  #user;
+  #isClosed = false;
+  #unsettled;
+  #hooks;
+
+  /** @param {import("./unsettled.js").Unsettled} unsettled @param {Hooks} hooks */
+  constructor(unsettled, hooks) {
+    this.#unsettled = unsettled;
+    this.#hooks = hooks;
+  }
+
+  /** Whether any mail is being collected. */
+  get isBusy() {
+    return [...this.#tasks.values()].some(({ attempt }) => attempt);
+  }
+
+  /** Whether no acknowledged message can be left. */
+  get isSettled() {
+    return [...this.#tasks.values()].every(({ isElsewhere }) => isElsewhere);
+  }
+
+  /**
+   * Runs a call, which is stored first. The other party's messages are acknowledged only once it has joined.
+   * @param {Entry} entry
+   * @param {() => Call} join
+   */
+  run(entry, join) {
+    const key = keyOf(entry);
+    const [earlier, wasKept] = [this.#tasks.get(key), this.#unsettled.get(key)];
+    this.#tasks.delete(key);
+    clearTimeout(earlier?.timer);
+    earlier?.attempt?.abort();
+    this.#unsettled.keep(entry);
+    /** @type {Task} */
+    const task = { entry, pauseMs: RETRY_MS };
+    try {
+      task.call = join();
+    } catch (error) {
+      if (!wasKept) this.#unsettled.drop(key);
+      throw error;
+    }
+    this.#tasks.set(key, task);
+    task.call.on("ended", ({ isSettled }) => this.#onEnded(task, isSettled));
+    return task.call;
+  }
+
+  /** Takes the backend's list, and tries each stored call that does not run. @param {Entry[]} entries */
+  review(entries) {
+    if (this.#isClosed) return;
+    this.#user = entries.map(({ credential }) => userOf(credential))[0] ?? this.#user;
+    this.#noteList(entries);
+    for (const entry of this.#unsettled.of(this.#user)) {
+      if (!this.#tasks.has(keyOf(entry))) this.#tasks.set(keyOf(entry), { entry, pauseMs: RETRY_MS });
+    }
+    this.retry();
+  }
+
+  /** Makes at once each attempt that was to come. */
+  retry() {
+    if (!this.#isClosed) this.#tasks.forEach((task) => ((task.pauseMs = RETRY_MS), this.#attempt(task)));
+  }
+
+  /** Hangs up the calls of the last list, and makes one last attempt at each that does not run. */
+  hangUp() {
+    this.#noteList([]);
+    this.retry();
+    this.#isClosed = true;
+  }
+
+  /** Leaves all calls to a later tab. */
+  stop() {
+    this.#isClosed = true;
+    this.#tasks.forEach(({ timer, attempt }) => (clearTimeout(timer), attempt?.abort()));
+  }
+
+  /** A listed entry is stored again, since it may have a new token, and another room may have found it missing. @param {Entry[]} entries */
+  #noteList(entries) {
+    const before = this.#listed;
+    this.#listed = new Set(entries.map(keyOf));
+    for (const [key, task] of this.#tasks) {
+      task.entry = entries.find((it) => keyOf(it) === key) ?? task.entry;
+      if (this.#listed.has(key)) this.#unsettled.keep(task.entry);
+      else if (before.has(key) || task.call) this.#unsettled.keep(task.entry, 0);
+    }
+  }
+
+  /** @param {Task} task */
+  async #attempt(task) {
+    if (task.call || task.attempt) return;
+    const [key, { signal }] = [keyOf(task.entry), (task.attempt = new AbortController())];
+    clearTimeout(task.timer);
+    task.isElsewhere = await isRunning(task.entry.credential);
+    const kept = this.#unsettled.get(key);
+    if (!kept || task.isElsewhere || signal.aborted) return this.#onEnded(task, false);
+    const missingSince = this.#listed.has(key) ? undefined : (kept.missingSince ?? Date.now());
+    if (missingSince !== kept.missingSince) this.#unsettled.keep(kept, missingSince);
+    const hangsUp = missingSince === 0 || Date.now() - (missingSince ?? Infinity) > MISSING_MS;
+    try {
+      const call = this.#hooks.collect(kept, { signal, hangsUp });
+      call.on("ended", ({ isSettled }) => this.#onEnded(task, isSettled));
+    } catch {
+      // Its stored state can't be read.
+      this.#onEnded(task, false);
+    }
+  }
+
+  /** @param {Task} task @param {boolean} isSettled */
+  #onEnded(task, isSettled) {
+    const key = keyOf(task.entry);
+    if (this.#tasks.get(key) !== task) return;
+    [task.call, task.attempt] = [undefined, undefined];
+    if (isSettled || !this.#unsettled.get(key) || isVoid(task.entry.credential)) {
+      this.#tasks.delete(key);
+      this.#unsettled.drop(key);
+    } else if (!this.#isClosed) {
+      task.timer = setTimeout(() => this.#attempt(task), task.pauseMs);
+      task.pauseMs = Math.min(2 * task.pauseMs, LONGEST_RETRY_MS);
+    }
+    this.#hooks.idle();
+  }
+}
