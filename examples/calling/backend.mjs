@@ -2,10 +2,13 @@
 
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
-import { Switchboard } from "./ringing.mjs";
+import { Switchboard, WAKE_MS } from "./ringing.mjs";
 
 /** A device that has been away for this long has left its call. A reload is much shorter. */
 const AWAY_MS = 60_000;
+
+/** So has one that is still away this long after its user has opened the app anew. That user has closed the tab, and come back. */
+const REPLACED_MS = 2000;
 
 /** @type {Record<string, string>} */
 const TYPES = { html: "text/html; charset=utf-8", css: "text/css", js: "text/javascript" };
@@ -20,7 +23,7 @@ export function createBackend(minter) {
   const streams = new Map();
   /** @type {Map<string, {latitude: number, longitude: number}>} Where each user was last seen. */
   const positions = new Map();
-  /** @type {Map<string, NodeJS.Timeout>} For each device that has no stream, what will take it out of its call. */
+  /** @type {Map<string, {device: Device, timers: NodeJS.Timeout[]}>} For each device that has no stream, what will take it out of its call. */
   const absences = new Map();
   const board = new Switchboard(
     (user) => streams.forEach((device, stream) => device.user === user && tell(device, stream)),
@@ -63,20 +66,32 @@ export function createBackend(minter) {
     return answer;
   }
 
+  /** Takes a device out of its call, unless it connects within `ms`. @param {Device} device @param {number} ms */
+  function awaitReturn(device, ms) {
+    const [{ call = "" }, timers] = [board.view(device), absences.get(device.id)?.timers ?? []];
+    const leave = () => (endAbsence(device), board.hangUp(device, call));
+    absences.set(device.id, { device, timers: [...timers, setTimeout(leave, ms).unref()] });
+  }
+
+  /** Returns whether it was away. @param {Device} device */
+  function endAbsence({ id }) {
+    absences.get(id)?.timers.forEach(clearTimeout);
+    return absences.delete(id);
+  }
+
   /** @param {Device} device @param {URLSearchParams} query @param {Response} stream */
   function connect(device, query, stream) {
     const [latitude, longitude] = ["latitude", "longitude"].map((name) => parseFloat(query.get(name) ?? ""));
     if (Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180) positions.set(device.user, { latitude, longitude });
     streams.set(stream.writeHead(200, { "content-type": "text/event-stream", "cache-control": "no-store" }), device);
-    clearTimeout(absences.get(device.id));
-    absences.delete(device.id);
+    if (!endAbsence(device)) absences.forEach((it) => it.device.user === device.user && awaitReturn(it.device, REPLACED_MS));
     tell(device, stream);
     stream.on("close", () => {
       streams.delete(stream);
       if ([...streams.values()].some(({ id }) => id === device.id)) return;
-      const { call = "" } = board.view(device);
-      const leave = () => (absences.delete(device.id), board.hangUp(device, call));
-      absences.set(device.id, setTimeout(leave, AWAY_MS).unref());
+      // Nobody should answer a caller who has gone.
+      awaitReturn(device, board.view(device).state === "calling" ? WAKE_MS : AWAY_MS);
+      board.noteDevices(device.user);
     });
   }
 

@@ -7,7 +7,7 @@
 const [RING_MS, REMEMBER_MS] = [120_000, 120_000];
 
 /** Time for a device to connect, as after a reload, before the caller is told that the user has none. */
-const WAKE_MS = 5000;
+export const WAKE_MS = 5000;
 
 /** @typedef {{id: string, user: string}} Device */
 /** @typedef {import("../../clients/js/src/index.js").Credential} Credential */
@@ -16,7 +16,8 @@ const WAKE_MS = 5000;
 /** @typedef {import("../../clients/js/src/index.js").RoomEntry} Entry */
 /** @typedef {(newcomer: string, members: string[]) => Promise<(Entry & {user: string})[]>} MintRoom */
 
-/** @typedef {{name: string, room: Seat[], caller: Device, callee: string, minted?: Minted, winner?: Device, ending?: Ending}} Call Only a room's first is `minted` before it rings. */
+/** @typedef {{name: string, room: Seat[], caller: Device, callee: string, minted?: Minted, winner?: Device, ending?: Ending, parted?: Record<string, string>}} Call
+ * Only a room's first is `minted` before it rings. `parted` has the people whom each of its devices was with at last. */
 /** @typedef {{device: Device, call: Call, entries: Entry[], isIntroduced: boolean}} Seat A device's place in a room, and the call that brought it there. */
 
 /**
@@ -24,7 +25,7 @@ const WAKE_MS = 5000;
  * @typedef {object} View
  * @property {"idle" | "calling" | "ringing" | "talking" | "answered-elsewhere" | "missed" | Ending} state
  * @property {string} [call]
- * @property {string} [peer] The user that it has called, or that has called it.
+ * @property {string} [peer] The user that it has called, or that has called it. After a call, those whom it was with at last.
  * @property {Entry[]} [entries] A credential for each other person. Only a device that is in a room has them.
  * @property {{peer: string, state: "calling" | Ending}} [invitation] The last that it has made, unless that was accepted.
  */
@@ -73,6 +74,7 @@ export class Switchboard {
     if (call && ringsAt(call, device) && !this.#seats.has(device.id)) {
       this.#seat(device, call, call.minted && [{ peer: call.caller.user, credential: call.minted.b }]);
       this.#change(call, { winner: device });
+      this.noteDevices(device.user);
     }
     return call?.winner?.id === device.id && this.#seats.get(device.id)?.call === call;
   }
@@ -109,11 +111,25 @@ export class Switchboard {
     const seat = this.#seats.get(device.id);
     if (seat?.call.name !== name) return false;
     const { room } = seat.call;
+    for (const it of room.length === 2 ? room : [seat]) {
+      const others = room.filter((other) => other !== it).map((other) => other.device.user);
+      it.call.parted = { ...it.call.parted, [it.device.id]: others.join(", ") };
+    }
     room.splice(room.indexOf(seat), 1);
     this.#seats.delete(device.id);
     room.forEach((it) => (it.entries = it.entries.filter(({ peer }) => peer !== device.user)));
     if (room.length < 2) this.#close(room);
     return this.#change(seat.call, {});
+  }
+
+  /** Stops ringing a `user` who can't answer. Call it when one of their devices has gone. @param {string} user */
+  noteDevices(user) {
+    const ringing = [...this.#calls.values()].filter((it) => it.callee === user && isOpen(it));
+    const devices = this.#devicesOf?.(user);
+    if (devices?.length === 0) {
+      const giveUp = (/** @type {Call} */ it) => isOpen(it) && this.#change(it, { ending: "unavailable" });
+      setTimeout(() => this.#devicesOf?.(user).length || ringing.forEach(giveUp), WAKE_MS).unref();
+    } else if (devices?.every((device) => this.#seats.has(device.id))) ringing.forEach((it) => this.#change(it, { ending: "busy" }));
   }
 
   /** @param {Device} device @returns {View} */
@@ -123,22 +139,19 @@ export class Switchboard {
     const own = calls.filter((it) => (it.minted && it.caller.id === device.id) || it.callee === device.user);
     const call = own.find((it) => ringsAt(it, device)) ?? own.at(-1);
     if (!call) return { state: "idle" };
-    const { name, caller, callee, winner, ending } = call;
-    if (caller.id === device.id) return { state: ending ?? "hung-up", call: name, peer: callee };
-    const about = { call: name, peer: caller.user };
-    if (winner) return { ...about, state: winner.id === device.id ? "hung-up" : "answered-elsewhere" };
+    const { name, caller, callee, winner, ending, parted } = call;
+    const about = { call: name, peer: parted?.[device.id] || (caller.id === device.id ? callee : caller.user) };
+    if (caller.id === device.id) return { ...about, state: ending ?? "hung-up" };
+    if (winner) return { ...about, state: winner.id !== device.id && this.#seats.get(winner.id)?.call === call ? "answered-elsewhere" : "hung-up" };
     return { ...about, state: !ending ? "ringing" : ending === "declined" ? ending : "missed" };
   }
 
   /** @param {Call} call */
   #start(call) {
     this.#calls.set(call.name, call);
-    const giveUp = (/** @type {Ending} */ ending) => isOpen(call) && this.#change(call, { ending });
-    setTimeout(() => giveUp("unanswered"), RING_MS).unref();
-    const devices = this.#devicesOf?.(call.callee);
-    if (devices?.length === 0) setTimeout(() => this.#devicesOf?.(call.callee).length || giveUp("unavailable"), WAKE_MS).unref();
-    const isBusy = devices?.length && devices.every((device) => this.#seats.has(device.id));
-    return this.#change(call, isBusy ? { ending: "busy" } : {});
+    setTimeout(() => isOpen(call) && this.#change(call, { ending: "unanswered" }), RING_MS).unref();
+    this.noteDevices(call.callee);
+    return this.#change(call, {});
   }
 
   /** @param {Device} device @param {Call} call @param {Entry[]} [entries] */
@@ -169,12 +182,13 @@ export class Switchboard {
 /** @param {Seat} seat @param {Call[]} calls @returns {View} */
 function viewFrom({ device, call, entries }, calls) {
   const last = calls.findLast((it) => it.room === call.room && !it.minted && it.caller.id === device.id);
+  const isAskedAgain = last && calls.findLast((it) => it.room === call.room && it.callee === last.callee) !== last;
   return {
     state: call.winner ? "talking" : "calling",
     call: call.name,
     peer: call.caller.id === device.id ? call.callee : call.caller.user,
     entries,
-    invitation: last && !last.winner ? { peer: last.callee, state: last.ending ?? "calling" } : undefined,
+    invitation: last && !last.winner && !isAskedAgain ? { peer: last.callee, state: last.ending ?? "calling" } : undefined,
   };
 }
 

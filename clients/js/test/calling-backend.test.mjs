@@ -50,3 +50,42 @@ test("a device leaves its call after a minute's absence, and not for two short o
   };
   assert.deepEqual([stateAfter(0, 1000), stateAfter(58_500, 1000), stateAfter(0, 60_000)], ["calling", "calling", "cancelled"]);
 });
+
+/** Ada rings Bob, in virtual time. `open` gives a device's stream of views. */
+async function ringing(context) {
+  const minter = createServer((_, response) => response.end(JSON.stringify({ call: "call", a: {}, b: {} })));
+  const backend = createBackend({ url: await listen(context, minter), token: "" });
+  const url = await listen(context, backend);
+  const open = (user, device) => {
+    const stream = Object.assign(new EventEmitter(), { writeHead: () => stream, write: (text) => (stream.state = JSON.parse(text.slice(6)).state) });
+    backend.emit("request", { url: `/api/views?user=${user}&device=${device}`, headers: { host: "localhost" } }, stream);
+    return stream;
+  };
+  const post = (path) => fetch(`${url}/api/${path}`, { method: "POST" });
+  const [ada, bob] = [open("ada", 1), open("bob", 1)];
+  await post("ring?user=ada&device=1&to=bob");
+  const wait = (gone, ms) => (context.mock.timers.enable({ apis: ["setTimeout"] }), gone(), context.mock.timers.tick(ms));
+  return { ada, bob, open, post, wait };
+}
+
+test("a callee stops ringing 5 s after the caller's tab is closed", async (context) => {
+  const { ada, bob, wait } = await ringing(context);
+  wait(() => ada.emit("close"), 5000);
+  assert.equal(bob.state, "missed");
+});
+
+test("a caller stops ringing 5 s after the callee's tab is closed", async (context) => {
+  const { ada, bob, wait } = await ringing(context);
+  wait(() => bob.emit("close"), 5000);
+  assert.equal(ada.state, "unavailable");
+});
+
+for (const [what, devices, states] of [["closes the tab and opens another is out of the call", [2], "hung-up"], ["opens another tab during a reload stays in it", [2, 1], "talking"]]) {
+  test(`a user who ${what}`, async (context) => {
+    const { ada, bob, open, post, wait } = await ringing(context);
+    await post("answer?user=bob&device=1&call=call");
+    let last;
+    wait(() => (bob.emit("close"), devices.forEach((device) => (last = open("bob", device)))), 2000);
+    assert.deepEqual([ada.state, last.state], [states, states]);
+  });
+}

@@ -89,3 +89,20 @@ test("an invitation that is declined leaves the room as it was", () => {
   assert(board.invite(phone, "cy") && board.decline(cy, board.view(cy).call));
   assert.deepEqual([peers(ada, phone, cy), board.view(phone).invitation], [["bob", "ada", "declined"], { peer: "cy", state: "declined" }]);
 });
+
+test("a refusal is not shown once that person has been asked again, and an ending names the last people", async () => {
+  const { board, enter, finish } = talking();
+  assert(board.invite(phone, "cy") && board.decline(cy, board.view(cy).call));
+  const entry = enter(cy);
+  finish();
+  await entry;
+  assert.equal(board.view(phone).invitation, undefined);
+  assert(board.hangUp(phone, "1") && board.hangUp(cy, board.view(cy).call));
+  assert.deepEqual([ada, phone, cy].map((it) => board.view(it).peer), ["cy", "ada, cy", "ada"]);
+});
+
+test("a second caller is told that the callee is busy as soon as the first is answered", () => {
+  const board = new Switchboard(() => {}, () => [phone]);
+  assert(board.ring(ada, "bob", minted("1")) && board.ring(eve, "bob", minted("2")) && board.answer(phone, "1"));
+  assert.deepEqual([ada, phone, eve].map((it) => board.view(it).state), ["talking", "talking", "busy"]);
+});

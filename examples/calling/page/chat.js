@@ -1,5 +1,7 @@
 // One room's chat. Meshline hands each message over once, so the page keeps them for its own reload.
 
+import { joinRoom } from "../../../clients/js/src/index.js"; // In your app: from "meshline"
+
 /** @typedef {Record<string, number>} Numbers A message's number in each call, by the call's name. */
 /** @typedef {{text: string, id?: string, from?: string, seqs?: Numbers}} Entry Only this device's own have `seqs`. */
 
@@ -8,11 +10,25 @@ export class Chat {
   #saved;
   #onChange;
 
-  /** @param {string} room @param {() => void} onChange */
+  /** @param {string} room @param {(chat: Chat) => void} onChange */
   constructor(room, onChange) {
     const saved = JSON.parse(sessionStorage.getItem("chat") ?? "{}");
     this.#saved = saved.room === room ? saved : { room, entries: [], acked: {} };
     this.#onChange = onChange;
+  }
+
+  /** The backend's name for its call. */
+  get room() {
+    return this.#saved.room;
+  }
+
+  /** Fetches the last lines of a call that ended while this tab was away. @param {(chat: Chat) => void} onChange */
+  static collect(onChange) {
+    const chat = new Chat(JSON.parse(sessionStorage.getItem("chat") ?? "{}").room ?? "", onChange);
+    const room = joinRoom({ newConnection: () => new RTCPeerConnection(), window: 256 });
+    room.on("call", ({ peer, call }) => chat.follow(call, "", peer));
+    room.update([]);
+    room.hangUp();
   }
 
   /** @param {import("../../../clients/js/src/index.js").MeshlineCall} call @param {string} name Its own. @param {string} from The other person's. */
@@ -44,7 +60,7 @@ export class Chat {
   /** @param {{entries?: Entry[], acked?: Numbers}} changes */
   #save(changes) {
     Object.assign(this.#saved, changes);
-    this.#onChange();
+    this.#onChange(this);
     sessionStorage.setItem("chat", JSON.stringify(this.#saved));
   }
 }

@@ -15,20 +15,24 @@ export class Line {
   #entries = [];
   #isClosed = false;
   #wantsCamera = false;
+  /** @type {AudioContext | undefined} It makes the silence that is sent if there is no microphone. */
+  #audio;
   #name;
   #on;
 
   /**
    * @param {string} name The backend's, which stays the same through a reload.
-   * @param {{change: () => void, end: (reason: string) => void, problem: (text: string) => void}} on
+   * @param {{change: () => void, chat: (chat: Chat) => void, end: (reason: string) => void, problem: (text: string) => void}} on
    */
   constructor(name, on) {
     this.#name = name;
     this.#on = on;
-    this.chat = new Chat(name, on.change);
+    this.chat = new Chat(name, on.chat);
     const end = (/** @type {string} */ reason) => this.#isClosed || on.end(reason);
     const room = (this.#room = joinRoom({ newConnection: (peer) => this.#person(peer).connect(this.near), window: 256 }));
     room.on("call", ({ peer, call }) => {
+      // A call that is over brings only its last lines.
+      if (room.calls.get(peer) !== call) return this.chat.follow(call, "", peer);
       const callName = this.#entries.find((it) => it.peer === peer)?.credential.call ?? "";
       this.#person(peer).follow(call, callName);
       this.chat.follow(call, callName, peer);
@@ -53,6 +57,15 @@ export class Line {
     if (this.near.getAudioTracks().length > 0) this.#room.update(entries);
   }
 
+  /** Whether the browser waits for a click before it makes any sound, as it may after a reload without a microphone. */
+  get isSuspended() {
+    return this.#audio?.state === "suspended";
+  }
+
+  resume() {
+    this.#audio?.resume();
+  }
+
   /** Throws if a call can't take it. @param {string} text */
   say(text) {
     this.chat.send([...this.people.values()], text);
@@ -62,7 +75,7 @@ export class Line {
     const microphone = await this.#capture("microphone", { audio: true });
     if (this.#isClosed) return microphone?.stop();
     // The other page judges the call by its audio, so silence is sent in place of none.
-    this.near.addTrack(microphone ?? silence());
+    this.near.addTrack(microphone ?? this.#silence());
     this.update(this.#entries);
     // A reload leaves the camera as it was.
     if (sessionStorage.getItem("camera") === this.#name && !this.#wantsCamera) this.toggleCamera();
@@ -89,8 +102,11 @@ export class Line {
 
   close() {
     this.#isClosed = true;
+    // The call may have ended before the microphone was ready. Its last lines come only if it is joined.
+    if (this.near.getAudioTracks().length === 0) this.#room.update(this.#entries);
     this.#room.hangUp();
     this.near.getTracks().forEach((track) => track.stop());
+    this.#audio?.close();
   }
 
   /** @param {string} name */
@@ -108,12 +124,13 @@ export class Line {
       this.#on.problem(`There is no ${what}, or this page may not use it.`);
     }
   }
-}
 
-function silence() {
-  const audio = new AudioContext();
-  const [source, output] = [new ConstantSourceNode(audio, { offset: 0 }), audio.createMediaStreamDestination()];
-  source.connect(output);
-  source.start();
-  return output.stream.getTracks()[0];
+  #silence() {
+    const audio = (this.#audio = new AudioContext());
+    const [source, output] = [new ConstantSourceNode(audio, { offset: 0 }), audio.createMediaStreamDestination()];
+    source.connect(output);
+    source.start();
+    audio.onstatechange = this.#on.change;
+    return output.stream.getTracks()[0];
+  }
 }

@@ -1,5 +1,6 @@
 // Shows the view that the backend gives this device, and passes on what its user does.
 
+import { Chat } from "./chat.js";
 import { Line } from "./line.js";
 
 /** @typedef {import("../ringing.mjs").View} View */
@@ -34,10 +35,12 @@ let view = { state: "idle" };
 let latest = view;
 /** @type {Line | undefined} */
 let line;
-/** @type {import("./chat.js").Chat | undefined} That of this call or the last, whose last messages may come after its end. */
+/** @type {Chat | undefined} That of this call or the last, whose last messages may come after its end. */
 let chat;
 /** @type {string | undefined} The call that this device has left, which the backend may not know yet. */
 let left;
+/** @type {string | undefined} The user whom the backend has been asked to ring, until it answers. */
+let dialled;
 /** @type {Map<string, Element>} One for each other person. */
 const tiles = new Map();
 
@@ -58,11 +61,26 @@ function complain(text) {
   element("problem").textContent = text;
 }
 
-/** If it is too late for an action (409), the next view says why. @param {string} action @param {Record<string, string>} [more] */
+/** Returns true if it is too late for the action. The next view then says why. @param {string} action @param {Record<string, string>} [more] */
 async function ask(action, more = { call: view.call ?? "" }) {
   const url = `/api/${action}?${new URLSearchParams({ user, device, ...more })}`;
   const response = await fetch(url, { method: "POST" }).catch(() => complain("The backend does not answer."));
   if (response?.status === 400) complain(`That failed: ${await response.text()}`);
+  return response?.status === 409;
+}
+
+/** @param {string} guest */
+async function invite(guest) {
+  if (guest === user || line?.people.has(guest)) return complain(`${guest} is in the call already.`);
+  if (!(await ask("invite", { to: guest }))) return;
+  const isForgotten = latest.call !== view.call;
+  complain(isForgotten ? "The backend has restarted, so nobody can be added to this call." : `${guest} is being called already.`);
+}
+
+/** A line that comes after its call has ended brings that chat back. @param {Chat} changed */
+function onChat(changed) {
+  if (!line) chat = changed;
+  render();
 }
 
 /** Media stops at once, whether or not the backend is there. @param {string} reason */
@@ -70,25 +88,27 @@ function leave(reason) {
   if (reason === "lost") complain("The other device has gone silent.");
   left = view.call;
   ask("hang-up");
-  show(latest.state === "ringing" ? latest : { state: "hung-up", peer: view.peer });
+  show(latest.state === "ringing" ? latest : { state: "hung-up", call: view.call, peer: element("peer").textContent ?? "" });
 }
 
 /** A device is in a call exactly while its view has entries. @param {View} next */
 function show(next) {
   if (!next.entries || !view.entries || next.call !== view.call) {
     line?.close();
-    line = next.entries && new Line(next.call ?? "", { change: render, end: leave, problem: complain });
-    chat = line?.chat ?? chat;
+    line = next.entries && new Line(next.call ?? "", { change: render, chat: onChat, end: leave, problem: complain });
+    chat = line?.chat ?? (next.call === view.call || next.call === chat?.room ? chat : undefined);
   }
   view = next;
   line?.update(view.entries ?? []);
-  sessionStorage.setItem("talking", JSON.stringify(view.state === "talking" ? { user, device, view } : {}));
+  sessionStorage.setItem("talking", JSON.stringify({ user, device, view: view.state === "talking" ? view : undefined }));
   render();
 }
 
 function render() {
   const { state, peer = "", invitation } = view;
   const people = [...(line?.people.values() ?? [])];
+  const isPaused = (/** @type {HTMLVideoElement} */ it) => it.paused && it.readyState >= it.HAVE_METADATA;
+  const needsClick = line && (line.isSuspended || farVideos().some(isPaused));
   const names = people.length > 0 ? people.map((it) => it.name) : [peer];
   const [isRinging, route] = [state === "ringing", people[0]?.call?.route];
   document.body.dataset.state = state;
@@ -96,11 +116,11 @@ function render() {
   const texts = {
     me: user,
     peer: names.join(", "),
-    status: ["Connected", "Reconnecting…"].find((words) => people.some((it) => it.status === words)) ?? WORDS[state],
+    status: needsClick ? "The sound is off" : (["Connected", "Reconnecting…"].find((words) => people.some((it) => it.status === words)) ?? WORDS[state]),
     invited: invitation?.peer ?? "",
     reply: WORDS[invitation?.state ?? "idle"],
-    "last-peer": peer,
-    outcome: WORDS[state],
+    "last-peer": dialled ?? peer,
+    outcome: dialled ? "Calling…" : WORDS[state],
     edge: route?.edge ?? "",
     standby: route?.standby ?? "",
     name: people[0]?.callName ?? "",
@@ -109,10 +129,11 @@ function render() {
   const shown = {
     "sign-in": !user,
     dial: user && !line && !isRinging,
-    last: peer,
+    last: dialled ?? peer,
     call: line || isRinging,
     answer: isRinging,
     decline: isRinging,
+    sound: needsClick,
     camera: line,
     "hang-up": line,
     route,
@@ -128,8 +149,13 @@ function render() {
   renderTiles(names);
 }
 
+const farVideos = () => [...element("far").querySelectorAll("video")];
+
 /** @param {HTMLVideoElement} video @param {MediaStream} [stream] */
 function play(video, stream) {
+  // A browser may refuse to start it until the user has clicked.
+  video.onloadedmetadata = () => video.play().then(render, render);
+  video.onplaying = render;
   if (video.srcObject !== (stream ?? null)) video.srcObject = stream ?? null;
   video.hidden = !stream?.getVideoTracks().length;
 }
@@ -160,34 +186,44 @@ function renderChat() {
     item.className = state;
     item.setAttribute("data-from", from ?? "");
   }
-  if (isLonger) list.scrollTop = list.scrollHeight;
+  if (isLonger) list.lastElementChild?.scrollIntoView({ block: "nearest" });
 }
 
 function follow() {
   // A reload goes on with its call, though the backend may have restarted and forgotten that.
   const last = JSON.parse(sessionStorage.getItem("talking") ?? "{}");
-  if (last.user === user && last.device === device) show(last.view);
+  const isReload = last.user === user && last.device === device;
+  if (isReload && last.view) show(last.view);
+  let mayHaveMail = isReload && !last.view;
   const [latitude, longitude] = (address.get("at") ?? "51.5,-0.1").split(",");
   new EventSource(`/api/views?${new URLSearchParams({ user, device, latitude, longitude })}`).onmessage = ({ data }) => {
     latest = JSON.parse(data);
     // A call that has been answered needs no backend, so it outlives one that restarts and forgets it.
     const isForgotten = view.state === "talking" && latest.call !== view.call;
     if (!isForgotten && !(latest.entries && latest.call === left)) show(latest);
+    if (mayHaveMail && !line) Chat.collect(onChat);
+    mayHaveMail = false;
   };
 }
 
-element("dial").onsubmit = (event) => {
+element("dial").onsubmit = async (event) => {
   event.preventDefault();
-  ask("ring", { to: /** @type {HTMLInputElement} */ (element("to")).value });
+  if (dialled) return;
+  dialled = /** @type {HTMLInputElement} */ (element("to")).value;
+  render();
+  await ask("ring", { to: dialled });
+  dialled = undefined;
+  render();
 };
 element("invite").onsubmit = (event) => {
   event.preventDefault();
   const field = /** @type {HTMLInputElement} */ (element("guest"));
-  ask("invite", { to: field.value });
+  invite(field.value.trim().normalize());
   field.value = "";
 };
 element("answer").onclick = () => ask("answer");
 element("decline").onclick = () => ask("decline");
+element("sound").onclick = () => (line?.resume(), farVideos().forEach((it) => it.play().catch(() => {})));
 element("camera").onclick = () => line?.toggleCamera();
 element("hang-up").onclick = () => leave("hung-up");
 element("chat").onsubmit = (event) => {
