@@ -10,7 +10,8 @@ import secrets
 import sys
 import traceback
 from . import clients
-from .clients import HERE, Ice, Library, Messenger, Process, Talker, Turn, now, sleep, until
+from .clients import Ice, Library, Messenger, Process, Talker, Turn, now, sleep, until
+from .world import HERE
 
 sys.path.append("tests/stacks")
 from party import COMMANDS, NEED_SIGNED_CHALLENGES, edited
