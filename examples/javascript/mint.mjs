@@ -58,7 +58,8 @@ function relaysAt(site, callId, skip, count) {
 }
 
 function edgesNear(sites, home, callId) {
-  const names = [home, ...fallbackSites(sites.get(home), callId)].slice(0, EDGES_BY_SITE.length);
+  const withRelays = fallbackSites(sites.get(home), callId).filter((name) => sites.get(name).relay?.length);
+  const names = [home, ...withRelays].slice(0, EDGES_BY_SITE.length);
   return names.flatMap((name, place) => relaysAt(sites.get(name), callId, 0, EDGES_BY_SITE[place]));
 }
 

@@ -68,7 +68,8 @@ def relays_at(site: dict[str, Any], call_id: int) -> Iterator[dict[str, Any]]:
 
 
 def edges_near(sites, home, call_id):
-    for name, count in zip([home, *fallback_sites(sites[home], call_id)], EDGES_BY_SITE):
+    with_relays = (name for name in fallback_sites(sites[home], call_id) if sites[name].get("relay"))
+    for name, count in zip([home, *with_relays], EDGES_BY_SITE):
         yield from islice(relays_at(sites[name], call_id), count)
 
 

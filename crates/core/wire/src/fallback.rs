@@ -20,14 +20,15 @@ const NEARLY_AS_GOOD: Span = Span::from_millis(8);
 const NARROW_WAY: Span = Span::from_millis(1);
 
 impl Directory {
-    /// The sites that `call` falls back to from `home`, best first.
+    /// The sites that `call` falls back to from `home`, best first. A site with no relay stays listed, and is skipped.
     pub fn fallback_sites(&self, home: SiteId, call: CallId) -> impl Iterator<Item = SiteId> {
         let (neighbours, spread) =
             self.sites.get(&home).map_or((&[][..], 0), |site| (&site.neighbours, site.spread.into()));
         let (equals, rest) = neighbours.split_at(neighbours.len().min(spread));
         let first = mix(call.0, home.0.into()) % equals.len().max(1) as u64;
         let (before, from_first) = equals.split_at(first as usize);
-        from_first.iter().chain(before).chain(rest).copied()
+        let has_relays = |site: &SiteId| self.sites.get(site).is_some_and(|it| !it.relays.is_empty());
+        from_first.iter().chain(before).chain(rest).copied().filter(has_relays)
     }
 
     /// The relay outside `home` at which a party to `call` keeps a session.
@@ -97,6 +98,13 @@ mod tests {
     fn a_near_site_behind_a_narrow_link_comes_last_and_one_with_no_link_never() {
         let directory = around(&[(1, 0.0), (3, 10.0), (20, 1e3), (40, 1e3)]);
         assert!(directory.fallback_sites(HOME, CallId(1)).eq([3, 4, 2].map(SiteId)));
+    }
+
+    #[test]
+    fn a_credential_names_no_neighbour_that_has_no_relay_left() {
+        let mut directory = around(&[(1, 1e3), (20, 1e3), (40, 1e3)]);
+        directory.sites.get_mut(&SiteId(1)).unwrap().relays.clear();
+        assert!(directory.edges_for(HOME, CallId(1)).map(|it| it.site).eq([0, 2, 3].map(SiteId)));
     }
 
     #[test]

@@ -112,17 +112,33 @@ fn assert_chooses_the_same_cells(program: &str, script: &str) {
     }
 }
 
+fn assert_skips_a_site_with_no_relay(program: &str, script: &str) {
+    let fleet = Deployment::plan(&["london", "paris", "rome", "sydney"], ipv4, "");
+    let mut listing = fleet.listing();
+    let paris = listing.relay("paris/0").unwrap();
+    listing.directory.sites.get_mut(&paris.site).unwrap().relays.clear();
+    listing.admin.remove(&paris);
+    listing.write(&fleet.shared("directory.toml")).unwrap();
+    let url = serve(publish::sign(&fleet.shared("directory.toml"), None).unwrap().file());
+    let mut command = Command::new(program);
+    command.arg(repository(script)).args([&url, "fleet/issuer.key", "london", "rome", "a.json", "b.json"]);
+    succeed(command.current_dir(&fleet.folder).env("no_proxy", "*"));
+    assert!(fleet.credentials()[0].edges.iter().map(|it| &it.name).eq(["london/0", "rome/0", "sydney/0"]));
+}
+
 #[test]
 fn python_mints_a_call() {
     // The system's own interpreter is the one that sees the system's PyJWT.
     assert_mints_working_credentials("/usr/bin/python3", "examples/python/mint.py");
     assert_chooses_the_same_cells("/usr/bin/python3", "examples/python/mint.py");
+    assert_skips_a_site_with_no_relay("/usr/bin/python3", "examples/python/mint.py");
 }
 
 #[test]
 fn javascript_mints_a_call() {
     assert_mints_working_credentials("node", "examples/javascript/mint.mjs");
     assert_chooses_the_same_cells("node", "examples/javascript/mint.mjs");
+    assert_skips_a_site_with_no_relay("node", "examples/javascript/mint.mjs");
 }
 
 #[test]

@@ -11,6 +11,9 @@ use config::record::Record;
 /// How far light gets in a millisecond, in a cable 1.5 times as long as the great circle.
 const KM_PER_MS: f64 = 135.5;
 
+/// At how many of a site's neighbours a credential names edges.
+const NAMED_NEIGHBOURS: usize = 2;
+
 /// An id for a new relay at `site`, which none of these `directories` lists, and its generation. The first has the last word
 /// on sites.
 ///
@@ -59,7 +62,8 @@ fn chosen(directory: &Directory) -> Directory {
 }
 
 /// Brings the sites' neighbours up to date with what has changed since the `old` directory. Former ones stay at the end of
-/// a list, since credentials name their edges. A list that was not chosen here only gains new sites, at its end.
+/// a list, since credentials name their edges. A list that was not chosen here only gains sites, at its end: new ones, and
+/// others if those that it names have lost their relays.
 pub(super) fn choose_neighbours(directory: &mut Directory, old: &Directory) {
     let (before, after) = (chosen(old), chosen(directory));
     for (id, site) in directory.sites.iter_mut() {
@@ -68,7 +72,10 @@ pub(super) fn choose_neighbours(directory: &mut Directory, old: &Directory) {
         let is_edited = |was: &wire::Site| !had.starts_with(&was.neighbours) || site.spread != was.spread;
         // Only a site that is put back has a list, and is not in the old directory.
         if before.sites.get(id).map_or(!site.neighbours.is_empty(), is_edited) {
-            more.retain(|it| !old.sites.contains_key(it));
+            let relays = site.neighbours.iter().filter_map(|it| Some(after.sites.get(it)?.relays.len()));
+            let (empty, others): (Vec<_>, Vec<_>) = relays.partition(|&it| it == 0);
+            let is_short = !empty.is_empty() && others.len() < NAMED_NEIGHBOURS;
+            more.retain(|it| is_short || !old.sites.contains_key(it));
         } else {
             std::mem::swap(&mut site.neighbours, &mut more);
             site.spread = best.spread;
@@ -84,5 +91,25 @@ pub(super) fn fill_in_neighbours(directory: &mut Directory) {
     let best = chosen(directory);
     for (id, site) in directory.sites.iter_mut().filter(|(_, site)| site.neighbours.is_empty()) {
         (site.neighbours, site.spread) = (best.sites[id].neighbours.clone(), best.sites[id].spread);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edited_list_gains_other_sites_when_its_own_lose_their_relays() {
+        let identity = wire::Identity::new(&wire::Secret([0; 32]));
+        let member = wire::Member::new(([127, 0, 0, 1], 1).into(), &identity, wire::Rate::from_mbps(1e3));
+        let site = |id| (SiteId(id), wire::Site::new("", [(0, member.clone())].into()));
+        let mut old = Directory::new((0..5).map(site).collect(), member.rate);
+        old.sites.get_mut(&SiteId(0)).unwrap().neighbours = vec![SiteId(4), SiteId(3)];
+        let mut new = old.clone();
+        choose_neighbours(&mut new, &old);
+        assert_eq!(new.sites[&SiteId(0)].neighbours, [4, 3].map(SiteId));
+        [4, 3].into_iter().for_each(|id| new.sites.get_mut(&SiteId(id)).unwrap().relays.clear());
+        choose_neighbours(&mut new, &old);
+        assert_eq!(new.sites[&SiteId(0)].neighbours, [4, 3, 1, 2].map(SiteId));
     }
 }
