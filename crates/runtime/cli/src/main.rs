@@ -187,6 +187,9 @@ fn main() -> ExitCode {
     if is_service {
         outlive_sighup();
     }
+    if is_service || matches!(command, Command::Connect(_)) {
+        daemon::exit_on_panic();
+    }
     let outcome = match command {
         #[cfg(feature = "test-rigs")]
         Command::Demo(args) => args.run(),

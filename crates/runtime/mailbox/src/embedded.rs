@@ -280,9 +280,11 @@ impl Embedded {
             Ok(output)
         };
         // redb panics at some kinds of damage. Nothing of it outlives that, since the file is closed.
+        IS_CATCHING.set(true);
         let outcome = catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| {
             Err(redb::Error::Corrupted("move the file away, and a new one is made".into()))
         });
+        IS_CATCHING.set(false);
         if let Err(error) = &outcome
             && (std::mem::replace(&mut self.failure, error.to_string()) != self.failure || was_open)
         {
@@ -290,6 +292,15 @@ impl Embedded {
         }
         outcome
     }
+}
+
+thread_local! {
+    static IS_CATCHING: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Whether a panic of this thread would now be caught, and so need not end the process.
+pub fn is_catching_panics() -> bool {
+    IS_CATCHING.get()
 }
 
 fn commit(

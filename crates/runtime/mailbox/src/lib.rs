@@ -22,6 +22,7 @@ use std::io;
 use std::path::PathBuf;
 
 pub use config::{Backend, Config, Limits};
+pub use embedded::is_catching_panics;
 pub use etcd::access::{Roster, Tenant};
 pub use etcd::history::{Epoch, History};
 pub use frontend::{Counters, Mailbox, Role};

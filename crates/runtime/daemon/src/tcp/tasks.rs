@@ -28,7 +28,7 @@ impl BoundedTasks {
         if self.tasks.len() >= self.most {
             self.evict();
         }
-        self.tasks.push_back((from.into(), tokio::spawn(task).abort_handle()));
+        self.tasks.push_back((from.into(), tokio::spawn(crate::panics::expendable(task)).abort_handle()));
     }
 
     /// Ends the oldest task of the source that has most.

@@ -35,7 +35,8 @@ impl Clients {
     /// Runs the `task` of a new connection. If the port is full, a call or a source with more than its share loses its oldest.
     /// If there is none, the new one is closed, so that no number of credentials can displace an admitted call.
     pub fn spawn(&mut self, call: CallId, from: IpAddr, task: impl Future<Output: Send> + Send + 'static) {
-        self.all.push(Client { call, source: from.into(), task: tokio::spawn(task).abort_handle() });
+        let task = tokio::spawn(crate::panics::expendable(task)).abort_handle();
+        self.all.push(Client { call, source: from.into(), task });
         if self.all.len() > self.most {
             self.all.retain(|it| !it.task.is_finished());
         }

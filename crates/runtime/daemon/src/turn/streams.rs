@@ -124,13 +124,13 @@ async fn serve(
         let (connection, to_write, let_go) = Connection::new();
         worker_handle.tell(move |worker, _| worker.connect(client, connection)).await;
         let worker_handle = worker_handle.clone();
-        tokio::spawn(async move {
+        tokio::spawn(crate::panics::expendable(async move {
             tokio::select! {
                 _ = converse(stream, (clock, arrival, expiry), client, &worker_handle, to_write) => {}
                 _ = let_go => {}
             }
             worker_handle.tell(move |worker, now| worker.disconnect(now, client)).await;
-        });
+        }));
     }
 }
 

@@ -32,7 +32,9 @@ async fn serve(mut acceptor: Acceptor, node: Arc<Node>) {
         let node = node.clone();
         strangers.spawn(from.ip(), async move {
             // An authenticated page gets a task outside the bounded set, so that a flood can't evict it.
-            socket::accept(stream, node).await.map(|socket| tokio::spawn(socket.serve()))
+            socket::accept(stream, node)
+                .await
+                .map(|socket| tokio::spawn(crate::panics::expendable(socket.serve())))
         });
     }
 }
