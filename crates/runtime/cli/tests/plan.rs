@@ -143,6 +143,27 @@ fn it_routes_by_the_price_that_the_relays_have() {
     assert!(!run("plan calls.csv --price-ms nan").stderr.is_empty());
 }
 
+#[test]
+fn calls_do_not_fit_on_too_few_cores() {
+    let rows = [("london", "paris", 2_000)];
+    let world =
+        "sites = ['london', 'paris', 'madrid']\nrelays_per_site = 2\nrelay_mbps = 25000\nlink_mbps = 25000";
+    for (lanes, should_fit, words) in
+        [(1, false, "at london need about 8 cores"), (4, true, "All 2000 calls fit")]
+    {
+        let output = plan_edited(&scenario(world, &rows), &rows, &[], |mut directory| {
+            directory
+                .sites
+                .values_mut()
+                .flat_map(|it| it.relays.values_mut())
+                .for_each(|it| it.lanes = lanes);
+            directory
+        });
+        let printed = String::from_utf8(output.stdout).unwrap();
+        assert!(output.status.success() == should_fit && printed.contains(words), "{printed}");
+    }
+}
+
 /// A fleet with drained relays and a shared cable, and every single failure that it can have.
 fn random_fleet(draw: &mut impl FnMut(u64) -> u64) -> (Vec<&'static str>, String, Vec<String>) {
     let sites = ["london", "paris", "madrid", "frankfurt", "new-york"][..3 + draw(3) as usize].to_vec();

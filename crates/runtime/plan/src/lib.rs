@@ -3,6 +3,7 @@
 //! It has no model of its own. The calls of a [table](read_table) are offered, evenly mixed, to the planner and the
 //! ledgers that relays use (`fleet`). The table is then offered again and again, until a call is refused.
 
+mod cores;
 mod fleet;
 mod report;
 mod table;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use forward::Policy;
 use wire::{Directory, SiteId, Span, mix};
 
+pub use crate::cores::Cores;
 use crate::fleet::{Fleet, Refusal};
 pub use crate::report::{Ledger, Limit, Pair, Plan, Traffic};
 pub use crate::table::{Calls, MOST_CALLS, Table, TableError, read_table};

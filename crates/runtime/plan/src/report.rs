@@ -7,7 +7,7 @@ use serde::Serialize;
 use wire::Rate;
 
 use crate::fleet::{Fleet, Refusal};
-use crate::{MOST_CALLS, Row};
+use crate::{Cores, MOST_CALLS, Row};
 
 /// The text has so many lines of each list.
 const SHOWN: usize = 8;
@@ -23,6 +23,8 @@ pub struct Plan {
     pub without_backup: u64,
     /// The sites that have callers and only one relay that is not drained. Nothing is reserved for its failure.
     pub lone_relays: Vec<String>,
+    /// The sites whose relays have too few cores for those calls. All the other figures go by bandwidth.
+    pub short_of_cores: Vec<Cores>,
     /// The rows that do not fit, the worst first.
     pub refused: Vec<Pair>,
     /// Where the first call is refused, as all rows grow together.
@@ -128,6 +130,7 @@ impl Plan {
             admitted: rows.iter().map(|row| row.admitted).sum(),
             without_backup: rows.iter().map(|row| row.without_backup).sum(),
             lone_relays: lone.map(|(_, site)| site.name.clone()).collect(),
+            short_of_cores: crate::cores::shortages(directory, rows),
             refused,
             limit: None,
             ledgers,
@@ -137,7 +140,10 @@ impl Plan {
 
     /// Whether every call is admitted, and has room after any one relay or link has failed.
     pub fn fits(&self) -> bool {
-        self.admitted == self.expected && self.without_backup == 0 && self.lone_relays.is_empty()
+        self.admitted == self.expected
+            && self.without_backup == 0
+            && self.lone_relays.is_empty()
+            && self.short_of_cores.is_empty()
     }
 }
 
@@ -145,8 +151,20 @@ impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         if self.fits() {
             writeln!(f, "All {} calls fit, also after any single failure.", self.expected)?;
-        } else {
+        } else if self.short_of_cores.is_empty() {
             writeln!(f, "{} of {} calls are admitted.", self.admitted, self.expected)?;
+        } else {
+            writeln!(
+                f,
+                "There are too few cores. By bandwidth alone, {} of {} calls fit.",
+                self.admitted, self.expected
+            )?;
+        }
+        for Cores { site, callers, needed, lanes } in self.short_of_cores.iter().take(SHOWN) {
+            writeln!(
+                f,
+                "  {callers} WebRTC callers at {site} need about {needed} cores, and its relays have {lanes} lanes"
+            )?;
         }
         for Pair { from, to, video_kbps, calls, full } in self.refused.iter().take(SHOWN) {
             let kind = if *video_kbps > 0 { "video" } else { "audio" };
@@ -171,7 +189,7 @@ impl fmt::Display for Plan {
                 let times = *calls as f64 / self.expected as f64;
                 writeln!(
                     f,
-                    "The first refusal comes at {calls} calls, or {times:.2} times the table: no room on {full}."
+                    "By bandwidth, the first refusal comes at {calls} calls, or {times:.2} times the table: no room on {full}."
                 )?
             }
             None if self.admitted > 0 => writeln!(f, "Nothing is full at {MOST_CALLS} calls.")?,
@@ -191,6 +209,9 @@ impl fmt::Display for Plan {
             f,
             "At the links' prices for a GB, the second costs {cost:.2}. Second copies and repair come on top."
         )?;
-        writeln!(f, "Processor time is counted only for relays that have `packets_per_s`.")
+        writeln!(
+            f,
+            "Cores are estimated for callers on WebRTC, and not for transit. `packets_per_s` replaces that estimate."
+        )
     }
 }

@@ -90,6 +90,12 @@ pub fn read_table(text: &str, directory: &Directory) -> Result<Table, TableError
         if columns[REQUIRED].is_some() && matches!(cells, [.., "", kbps] if !kbps.is_empty()) {
             return Err(error(&row, "video_kbps is given, but video_share is empty".into()));
         }
+        if let Some([count, rest]) = split_number(&row, columns[2]).filter(|_| delimiter == b',') {
+            return Err(error(
+                &row,
+                format!("\"{count},{rest}\" is two cells: write the number in digits alone"),
+            ));
+        }
         let calls = read_row(cells, directory).map_err(|what| error(&row, what))?;
         total += calls[0].count + calls[1].count;
         if total > MOST_CALLS {
@@ -103,6 +109,13 @@ pub fn read_table(text: &str, directory: &Directory) -> Result<Table, TableError
     let others =
         headings.iter().enumerate().filter(|&(at, it)| !it.is_empty() && !columns.contains(&Some(at)));
     Ok(Table { calls: table, passed_over: others.map(|(_, heading)| heading.into()).collect() })
+}
+
+/// The cell in this `column` and the next, if they look like one number that a thousands separator has split.
+fn split_number(row: &csv::StringRecord, column: Option<usize>) -> Option<[&str; 2]> {
+    let [count, rest] = [row.get(column?)?, row.get(column? + 1)?];
+    (rest.len() == 3 && rest.starts_with('0') && rest.bytes().all(|it| it.is_ascii_digit()))
+        .then_some([count, rest])
 }
 
 fn find_site(name: &str, directory: &Directory) -> Option<SiteId> {
@@ -232,6 +245,9 @@ mod tests {
             ("from,to,calls\r\n\r\nlondon,rome,1\r\n", 3, "rome"),
             ("from,to,calls\noslo,paris,0\nlondon,oslo,1\n", 3, "oslo is drained"),
             ("from,to,calls\nlondon,paris,1,000\n", 2, "under no heading"),
+            ("from,to,calls,video_share,video_kbps\nlondon,paris,2,000\n", 2, "digits alone"),
+            ("from,to,calls,video_share,video_kbps\nlondon,paris,2,001\n", 2, "digits alone"),
+            ("from,to,calls,video_share,video_kbps\nlondon,paris,2,500\n", 2, "not a share"),
             ("from;to;calls\nlondon;paris;1.000\n", 2, "digits alone"),
             ("from,to,calls,video_share\nlondon,paris,10,25\n", 2, "not a share"),
             ("from,to,calls\nlondon,paris,20000000\nparis,paris,1\n", 3, "over 20000000"),

@@ -106,7 +106,10 @@ impl Sheet<'_> {
         let found = rows.next().unwrap_or_default();
         let mut columns = [0; N];
         for (column, heading) in columns.iter_mut().zip(headings) {
-            let remedy = format!("begin the file with the line {}", headings.join(","));
+            let remedy = format!(
+                "begin the file with the line {}, and separate all cells by commas",
+                headings.join(",")
+            );
             let missing = || self.error(0, format!("there is no column \"{heading}\""), &remedy);
             *column = found.iter().position(|cell| cell.eq_ignore_ascii_case(heading)).ok_or_else(missing)?;
         }
