@@ -48,13 +48,22 @@ impl Voters {
     /// They are spread evenly over the sites, so that the loss of a site leaves a quorum. Within that, a voter that
     /// answers stays, and a silent one is replaced. Ephemeral relays vote only where the others are too few.
     pub fn choose(candidates: impl IntoIterator<Item = Candidate>) -> Self {
+        Self::choose_in(&[], candidates)
+    }
+
+    /// The same, in a fleet that lists these `permanent` relays. They are not too few just because some are down, so an
+    /// ephemeral relay then only stands in for one of them, and no seats are added.
+    pub fn choose_in(permanent: &[RelayId], candidates: impl IntoIterator<Item = Candidate>) -> Self {
         let mut candidates = Vec::from_iter(candidates);
-        let lasting = Vec::from_iter(candidates.iter().copied().filter(|it| !it.is_ephemeral));
-        let has_enough_lasting = lasting.len() >= FEWEST_VOTERS
-            && count_sites(&lasting) >= count_sites(&candidates).min(FEWEST_VOTERS);
-        let pool = if has_enough_lasting { &lasting } else { &candidates };
+        let all = Vec::from_iter(candidates.iter().map(|it| it.id));
+        let lasting = Vec::from_iter(candidates.iter().filter(|it| !it.is_ephemeral).map(|it| it.id));
+        let are_enough = |relays: &&[RelayId]| {
+            relays.len() >= FEWEST_VOTERS && count_sites(relays) >= count_sites(&all).min(FEWEST_VOTERS)
+        };
+        let pool = [&lasting, permanent].into_iter().find(are_enough).filter(|_| lasting.len() < all.len());
+        let (has_enough_lasting, pool) = (pool.is_some(), pool.unwrap_or(&all));
         let sites = count_sites(pool).max(1);
-        let seats = seats(sites).min(pool.len());
+        let seats = seats(sites).min(pool.len()).min(all.len());
         let (share, has_choice) = (seats.div_ceil(sites), pool.len() > seats);
 
         let (mut present, mut at_site) = (Vec::new(), BTreeMap::<SiteId, usize>::new());
@@ -119,16 +128,16 @@ fn seats(sites: usize) -> usize {
     }
 }
 
-fn count_sites(candidates: &[Candidate]) -> usize {
-    BTreeSet::from_iter(candidates.iter().map(|it| it.id.site)).len()
+fn count_sites(relays: &[RelayId]) -> usize {
+    BTreeSet::from_iter(relays.iter().map(|it| it.site)).len()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Each word is a site, and each letter a relay: a `v`oter, a `f`ollower, a `s`ilent voter or an `e`phemeral follower.
-    /// Returns the letters of those that are chosen.
+    /// Each word is a site, and each letter a relay: a `v`oter, a `f`ollower, a `s`ilent voter, an `e`phemeral follower, or a
+    /// permanent follower that is `d`own. Returns the letters of those that are chosen.
     fn chosen(fleet: &str) -> String {
         let id = |site: usize, index: usize| RelayId { site: SiteId(site as u8), index: index as u8 };
         let candidate = |id, letter| {
@@ -143,7 +152,11 @@ mod tests {
         let all = sites
             .clone()
             .flat_map(|(site, it)| it.char_indices().map(move |(at, it)| candidate(id(site, at), it)));
-        let voters = Voters::choose(all);
+        let permanent = Vec::from_iter(all.clone().filter(|it| !it.is_ephemeral).map(|it| it.id));
+        let is_down = |id: RelayId| {
+            fleet.split(' ').nth(id.site.index()).unwrap().as_bytes()[id.index as usize] == b'd'
+        };
+        let voters = Voters::choose_in(&permanent, all.filter(|it| !is_down(it.id)));
         let word = |(site, it): (usize, &str)| {
             String::from_iter(it.char_indices().filter(|it| voters.contains(id(site, it.0))).map(|it| it.1))
         };
@@ -170,6 +183,13 @@ mod tests {
         assert_eq!(chosen("se v v"), "e v v");
         assert_eq!(chosen("ss vvff vfff"), "s vv vf");
         assert_eq!(chosen("s v v"), "s v v");
+    }
+
+    #[test]
+    fn a_permanent_relay_that_is_down_gives_ephemeral_ones_only_its_own_seat() {
+        assert_eq!(chosen("dee vee vee"), "e v v");
+        assert_eq!(chosen("ddee vvee vvee"), "e vv vv");
+        assert_eq!(chosen("d vee vee ee ee ee ee").replace(' ', "").len(), 3);
     }
 
     #[test]

@@ -1,10 +1,10 @@
 //! `meshline enrol`
 
-use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use daemon::{Problem, secrets};
+use daemon::{Listing, Problem, secrets};
 use operator::fleet::joining::{Registrar, Token};
 use operator::publish;
 use tracing::{info, warn};
@@ -31,14 +31,18 @@ impl Args {
     pub fn run(self) -> Outcome {
         let _log = crate::outcome::show_logs();
         let token = self.token_file.map_or_else(|| Token::Fixed(secrets::random()), Token::InFile);
-        let first = String::from(token.read()?);
+        // A service's output goes to the system's log, so a token is printed only if there is no other way to learn it.
+        let option = match (token.read()?, &token) {
+            (_, Token::InFile(path)) => format!("--token-file {}", path.display()),
+            (secret, Token::Fixed(_)) => format!("--token={}", String::from(secret)),
+        };
+        let directory = self.fleet.out.join("directory.toml");
         let listener =
             TcpListener::bind(self.listen).map_err(|it| Problem::listening("--listen", self.listen, &it))?;
-        println!("meshline join http://{} --token={first}", listener.local_addr()?);
+        println!("meshline join http://{} {option}", outward(listener.local_addr()?, &directory));
         info!(
             "Run that on each new host, with its address and its site at the end. While this runs, hosts can also leave, and silent voters are replaced."
         );
-        let directory = self.fleet.out.join("directory.toml");
         std::thread::spawn(move || crate::renew::keep_renewing(&directory));
         let registrar = Registrar {
             options: self.fleet.options(),
@@ -55,4 +59,16 @@ impl Args {
         registrar.serve(listener, Duration::from_secs(self.forget_after))?;
         Ok(Exit::OK)
     }
+}
+
+/// Where other hosts reach a `listener`. For a wildcard, that is this machine's address towards a relay of the `directory`.
+fn outward(listener: SocketAddr, directory: &Path) -> SocketAddr {
+    let find = || {
+        let directory = Listing::read(directory).ok()?.directory;
+        let relay = directory.member(directory.relays().next()?)?.address;
+        // To connect a UDP socket only looks up the route.
+        let socket = UdpSocket::bind((listener.ip(), 0)).ok()?;
+        socket.connect(relay).and_then(|()| socket.local_addr()).ok()
+    };
+    find().map_or(listener, |it| (it.ip().to_canonical(), listener.port()).into())
 }

@@ -9,7 +9,7 @@ use crate::{Exit, Outcome};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// One host a line: HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [tcp=PORT] [web=URL] [store=CELL]
+    /// One host a line: HOST[:PORT] SITE [at=NORTH,EAST] [mbps=N] [lanes=N] [private=ADDRESS] [ipv6=ADDRESS] [floating=ADDRESS,ADDRESS] [tcp=PORT] [web=URL] [store=CELL]
     #[arg(verbatim_doc_comment)]
     pub hosts: PathBuf,
     /// Where to write. A fleet that is there gets only the changes of the list, and remembers the options below

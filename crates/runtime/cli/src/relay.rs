@@ -2,9 +2,11 @@
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 
-use daemon::Problem;
-use operator::fleet::joining::{Wishes, is_unanswered, join, own_address};
+use daemon::{Problem, early_stop};
+use operator::fleet::joining::{Wishes, is_listed, join, own_address};
 
 use crate::{Exit, Outcome};
 
@@ -49,12 +51,15 @@ struct Joining {
 
 impl Args {
     pub fn run(self) -> Outcome {
-        let config = self.config.map_or_else(|| self.joining.join(), Ok)?;
+        let Some(config) = self.config else { return self.joining.run() };
         if self.check {
             daemon::check(&config)?;
         } else if self.compact {
             daemon::disk::compact_directory(&config)?;
         } else {
+            if std::process::id() == 1 {
+                early_stop::listen();
+            }
             daemon::run(&config)?;
         }
         Ok(Exit::OK)
@@ -62,26 +67,32 @@ impl Args {
 }
 
 impl Joining {
-    /// Returns the configuration to run with. A relay that has crashed is still listed, and needs no registrar to come back.
-    fn join(self) -> Result<PathBuf, Problem> {
+    /// A relay that is listed runs whatever comes of its join. It may be a voter, without which no join can be confirmed.
+    fn run(self) -> Outcome {
+        early_stop::listen();
         let dir = self.dir.as_deref().unwrap_or(Path::new("/var/lib/meshline"));
         let dir = std::path::absolute(dir).map_err(|error| Problem::io("find", dir, &error))?;
-        let config = dir.join("relay.toml");
-        match self.apply(&dir) {
-            Ok(name) => eprintln!("Joined as {name}."),
-            Err(problem) if is_unanswered(&problem) && daemon::check(&config).is_ok() => {
-                eprintln!("{problem}. Going on with the last configuration.");
+        let (config, folder) = (dir.join("relay.toml"), dir.clone());
+        match unless_stopped(move || self.apply(&folder)) {
+            None => return Ok(Exit::OK),
+            Some(Ok(name)) => eprintln!("Joined as {name}."),
+            Some(Err(problem)) if is_listed(&dir) => {
+                eprintln!("{}. Going on with the last configuration.", problem.in_full());
             }
-            Err(problem) => return Err(problem),
+            Some(Err(problem)) => {
+                eprintln!("Cannot join: {}", problem.in_full());
+                return Ok(Exit::passed(false));
+            }
         }
-        Ok(config)
+        daemon::run(&config)?;
+        Ok(Exit::OK)
     }
 
     fn apply(self, dir: &Path) -> Result<String, Problem> {
         let (url, token) =
             (self.join.unwrap_or_default(), daemon::secrets::read(&self.token_file.unwrap_or_default())?);
         let as_host = |ip: IpAddr| if ip.is_ipv6() { format!("[{ip}]") } else { ip.to_string() };
-        let address = self.address.map_or_else(|| own_address(&url).map(as_host), Ok)?;
+        let address = self.address.map_or_else(|| own_address(&url, dir).map(as_host), Ok)?;
         let line = Vec::from_iter([address].into_iter().chain(self.site).chain(self.settings));
         let wishes = Wishes { state: Some(dir.into()), replaces: false, is_ephemeral: true };
         let (name, is_published) = join((&url, &token), &line, dir, &wishes)?;
@@ -90,4 +101,18 @@ impl Joining {
             .then_some(name)
             .ok_or_else(|| Problem::new(unconfirmed, "see `meshline status`, and start it again"))
     }
+}
+
+/// Does the `work` of a join. After SIGTERM it gets a little longer, so that a relay which it lists can leave again.
+fn unless_stopped<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    const LOOK_EVERY: Duration = Duration::from_millis(50);
+    const GRACE: Duration = Duration::from_secs(5);
+    let (done, outcome) = mpsc::channel();
+    std::thread::spawn(move || done.send(work()).ok());
+    while !early_stop::has_come() {
+        if let Ok(outcome) = outcome.recv_timeout(LOOK_EVERY) {
+            return Some(outcome);
+        }
+    }
+    outcome.recv_timeout(GRACE).ok()
 }

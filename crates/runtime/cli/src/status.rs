@@ -84,6 +84,10 @@ fn print_relay(name: &str, answer: &Result<Report, Problem>, all: &[&Report]) {
     for file in report.secrets.unshared(all) {
         println!("  its {file} is not one that most relays have");
     }
+    for file in report.secrets.lacking(all).filter(|&file| report.secrets.unshared(all).all(|it| it != file))
+    {
+        println!("  it lacks a {file} that most relays have");
+    }
     for it in report.floating.addresses.iter().filter(|it| it.is_held()) {
         let (heir, whose) =
             (it.heir.as_deref().unwrap_or("none"), if it.is_own { "" } else { " for a sibling" });

@@ -37,6 +37,9 @@ const UPGRADED: &str = "voters.are_upgraded";
 /// directory of their own.
 const OVERRULED: &str = "voters.overruled";
 
+/// The record's key for the relays that were lately removed, and may still run. Earlier commands carry its table over.
+pub const DEPARTED: &str = "voters.departed";
+
 /// Only the operator's file has such lines. Each names a directory that has an amendment which was also made in the file.
 const UNCONFIRMED: &str = "# unconfirmed ";
 
@@ -161,9 +164,9 @@ pub fn with_unconfirmed(file: &str, version: Version) -> String {
 
 /// The operator's `file`, under the head and the preamble of one that was `published`, which knows the fleet better.
 pub fn rebase(file: &str, published: &str) -> String {
-    let own = record(file)
-        .into_iter()
-        .filter(|(key, _)| !key.starts_with(SECRET) && key != OVERRULED && key != UPGRADED);
+    let own = record(file).into_iter().filter(|(key, _)| {
+        !key.starts_with(SECRET) && ![OVERRULED, UPGRADED, DEPARTED].contains(&key.as_str())
+    });
     with_record(&(split(published).0.to_owned() + &without_record(split(file).1)), own)
 }
 

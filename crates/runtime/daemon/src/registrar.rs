@@ -78,8 +78,13 @@ pub fn leave(path: &Path, url: Option<String>) -> Result<(), Problem> {
 
 /// An HTTP client for the registrar.
 pub fn agent() -> Agent {
+    agent_within(TIMEOUT)
+}
+
+/// One that gives each request this much time.
+pub fn agent_within(timeout: Duration) -> Agent {
     let settings = crate::admin::client_settings(None).timeout_connect(Some(CONNECT_TIMEOUT));
-    settings.timeout_global(Some(TIMEOUT)).build().into()
+    settings.timeout_global(Some(timeout)).build().into()
 }
 
 /// Posts a `request`, or else asks for a challenge.

@@ -151,6 +151,17 @@ fn turn_demands_signed_names_unless_the_fleet_was_told_not_to() {
 }
 
 #[test]
+fn an_option_that_reaches_only_new_relays_says_so_and_a_mistake_is_shown_in_the_list() {
+    let fleet = plan(THREE, "");
+    assert!(run(&fleet, "--turn --unsigned-names").1.contains("--turn does NOT change the 3 relays"));
+    for lines in ["192.0.2.4 rome web=rome.example\n", "192.0.2.4 rome floating=192.0.2.9,192.0.2.9\n"] {
+        edit_hosts(&fleet, |_| format!("{THREE}{lines}"));
+        let (has_run, said) = run(&fleet, "");
+        assert!(!has_run && said.contains("[hosts:5:1]"), "{said}");
+    }
+}
+
+#[test]
 fn ufrags_must_be_signed_unless_the_directory_says_otherwise() {
     let fleet = plan(THREE, "");
     edit(&fleet, "signed_ufrags = true", "signed_ufrags = false");

@@ -2,6 +2,7 @@
 
 mod admin;
 mod amending;
+mod autoscaling;
 mod backends;
 mod calls;
 mod changes;

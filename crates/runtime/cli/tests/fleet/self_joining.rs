@@ -1,6 +1,7 @@
 //! `meshline relay --join`
 
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::process::Child;
 
 use nix::sys::signal::{Signal, kill};
@@ -11,7 +12,7 @@ use crate::conversation::Conversation;
 use crate::deployment::{Deployment, eventually, ipv4};
 use crate::joining::Registrar;
 
-struct Container(Child);
+pub struct Container(pub Child);
 
 impl Drop for Container {
     fn drop(&mut self) {
@@ -69,4 +70,62 @@ fn a_relay_that_can_not_join_says_why_and_changes_nothing() {
     fails(command.strip_suffix(" --site oslo").unwrap(), "--site");
     drop(registrar);
     fails(&format!("{command} --address {}", ipv4()), "did not answer");
+}
+
+/// Starts a container of its own at `site`, which logs to a file of that name.
+fn run_at(fleet: &Deployment, command: &str, (site, address): &(&str, SocketAddr)) -> Container {
+    let command = command.replace("--dir container --site oslo", &format!("--dir {site} --site {site}"));
+    let log = File::create(fleet.folder.path().join(format!("{site}.log"))).unwrap();
+    Container(fleet.command(&format!("{command} --address {address}")).stderr(log).spawn().unwrap())
+}
+
+fn wait_for_words(fleet: &Deployment, site: &str, words: &str) {
+    let log = fleet.folder.path().join(format!("{site}.log"));
+    eventually(words, || fs::read_to_string(&log).unwrap().contains(words));
+}
+
+#[test]
+fn voters_that_crash_together_start_again_though_no_join_can_be_confirmed_without_them() {
+    let fleet = start(&["london"]);
+    let ((_registrar, command), hosts) = (registrar(&fleet), [("paris", ipv4()), ("rome", ipv4())]);
+    let containers = hosts.each_ref().map(|it| run_at(&fleet, &command, it));
+    hosts.iter().for_each(|it| wait_for_words(&fleet, it.0, "Joined as"));
+    fleet.wait_until_ready();
+    fleet.run("publish --wait");
+    assert_eq!(fleet.run("status").matches("voter").count(), 3);
+    drop(containers);
+
+    let _containers = hosts.each_ref().map(|it| run_at(&fleet, &command, it));
+    hosts.iter().for_each(|it| wait_for_words(&fleet, it.0, "started"));
+    fleet.wait_until_ready();
+    Conversation::start(fleet.mint("rome", "paris")).finish();
+}
+
+#[test]
+fn a_relay_whose_join_was_never_confirmed_exits_with_1_until_it_is() {
+    let fleet = Deployment::plan(&["london", "paris", "rome"], ipv4, "");
+    let ((registrar, command), host) = (registrar(&fleet), ("oslo", ipv4()));
+    let fails = |words| {
+        let mut container = run_at(&fleet, &command, &host);
+        eventually("it exits", || container.0.try_wait().unwrap().is_some());
+        assert_eq!(container.0.wait().unwrap().code(), Some(1));
+        wait_for_words(&fleet, "oslo", words);
+    };
+    fails("has not confirmed");
+    drop(registrar);
+    fails("did not answer");
+}
+
+/// Without a handler the signal would kill it here, and be lost if it were process 1.
+#[test]
+fn a_sigterm_during_a_join_ends_the_relay_cleanly() {
+    let fleet = start(&["london"]);
+    let (registrar, command) = registrar(&fleet);
+    let signal = |child: &Child, signal| kill(Pid::from_raw(child.id() as i32), signal).unwrap();
+    signal(&registrar.0, Signal::SIGSTOP);
+    let mut container = run_at(&fleet, &command, &("oslo", ipv4()));
+    eventually("it joins", || fleet.folder.path().join("oslo/relay.key").exists());
+    signal(&container.0, Signal::SIGTERM);
+    signal(&registrar.0, Signal::SIGCONT);
+    assert!(container.0.wait().unwrap().success());
 }

@@ -32,6 +32,17 @@ impl Fingerprints {
         unshared.map(|(file, _)| file.as_str())
     }
 
+    /// The files of which this relay lacks a secret that most of `all` have.
+    pub fn lacking<'a>(&'a self, all: &'a [&Report]) -> impl Iterator<Item = &'a str> {
+        let lacks_one = move |file: &&String| {
+            let lists = Vec::from_iter(all.iter().filter_map(|report| report.secrets.0.get(*file)));
+            let others = lists.iter().copied().flatten().filter(|it| !self.0[*file].contains(it));
+            let is_common = |it| lists.iter().filter(|list| list.contains(it)).count() * 2 > lists.len();
+            std::collections::BTreeSet::from_iter(others).into_iter().any(is_common)
+        };
+        self.0.keys().filter(lacks_one).map(String::as_str)
+    }
+
     /// `None` if the relay has no such secret.
     fn has(&self, file: &str, fingerprint: &str) -> Option<bool> {
         Some(self.0.get(file)?.iter().any(|it| it == fingerprint))

@@ -174,24 +174,34 @@ pub fn compact(config: &Config) -> Result<(), Problem> {
     stored.map_or(Ok(()), |it| write_whole(config, &it))
 }
 
-/// If `signed` has overruled the present copy unseen, the copy is set aside, since it may be the last with some
-/// confirmed denial.
 fn write_whole(config: &Config, signed: &Signed) -> Result<(), Problem> {
     let (path, file) = (&config.directory, signed.file());
-    if head_of(path).is_some_and(|it| it.version.serial < eras::of(&file))
-        && let Ok(old) = open(path, &config.publishers)
-        && eras::lacks(&file, &old.file())
+    replace(path, &config.publishers, &file, || document::write_text(path, &file))
+}
+
+/// Replaces a relay's copy at `path` by `file`, which `put` stores. The relay and every command do so only by this.
+///
+/// If `file` has overruled the copy unseen, the copy is first set aside, since it may be the last with some confirmed denial.
+pub fn replace(
+    path: &Path,
+    publishers: &[PublicKey],
+    file: &str,
+    put: impl FnOnce() -> Result<(), Problem>,
+) -> Result<(), Problem> {
+    if head_of(path).is_some_and(|it| it.version.serial < eras::of(file))
+        && let Ok(old) = open(path, publishers)
+        && eras::lacks(file, &old.file())
     {
-        set_aside(config, &old)?;
+        set_aside(path, &old)?;
     }
-    document::write_text(path, &file)?;
+    put()?;
     fs::remove_file(patch_file(path)).ok();
     Ok(())
 }
 
-/// Keeps an `overruled` directory for the next command to merge.
-pub fn set_aside(config: &Config, overruled: &Signed) -> Result<(), Problem> {
-    let (folder, version) = (overruled_folder(&config.directory), overruled.version());
+/// Keeps an `overruled` directory beside the copy at `path`, for the next command to merge.
+pub(super) fn set_aside(path: &Path, overruled: &Signed) -> Result<(), Problem> {
+    let (folder, version) = (overruled_folder(path), overruled.version());
     fs::create_dir_all(&folder)
         .and_then(|()| document::sync_name(&folder))
         .map_err(|error| Problem::io("create", &folder, &error))?;
@@ -209,7 +219,7 @@ pub fn move_overruled(former: &Path, config: &Config, present: &Published) -> Re
     if former == config.directory {
         return Ok(());
     }
-    read_overruled_beside(former, config, present).iter().try_for_each(|it| set_aside(config, it))
+    read_overruled_beside(former, config, present).iter().try_for_each(|it| set_aside(&config.directory, it))
 }
 
 fn read_overruled_beside(path: &Path, config: &Config, present: &Published) -> Vec<Signed> {

@@ -88,7 +88,8 @@ async fn keep(node: &Node, overruled: Signed) -> bool {
     }
     let own = node.spread.state().valid.clone();
     let write = move || {
-        disk::set_aside(&settings.config, &overruled).map(|()| disk::read_overruled(&settings.config, &own))
+        disk::set_aside(&settings.config.directory, &overruled)
+            .map(|()| disk::read_overruled(&settings.config, &own))
     };
     off_thread(write).await.map(|all| node.spread.state().set_overruled(&all)).is_ok()
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use config::record::{Defaults, Record};
 use config::{Edition, Listing, Problem};
-use wire::Rate;
+use wire::{Directory, Rate};
 
 use super::{Options, older_folders};
 use crate::publish::rotation;
@@ -28,4 +28,41 @@ impl Options {
 /// Checks that the `fleet`'s directory does not show the secrets of these `defaults` to have been rotated.
 pub(super) fn check_rotation(defaults: &Defaults, fleet: &Edition, out: &Path) -> Result<(), Problem> {
     rotation::check(fleet, out, defaults.secrets().chain(["fleet.key"]))
+}
+
+/// For each option that a run has changed, how to give it to the relays that were there. Their configurations are on their
+/// hosts, where no command reaches.
+pub(super) fn only_for_new_relays(
+    [before, after]: [&Defaults; 2],
+    was: &Directory,
+    now: &Directory,
+) -> Vec<String> {
+    let kept = was.relays().filter(|&id| now.member(id).is_some()).count();
+    let changed = after.without(before);
+    let steps = [
+        (
+            "--turn",
+            changed.turn,
+            "copy turn.secret to each, add a [turn] table as docs/use/turn.md says, and restart it",
+        ),
+        (
+            "--unsigned-names",
+            changed.signed_names == Some(false) && !changed.turn,
+            "set `rules.signed_names = false` in each one's [turn]",
+        ),
+        (
+            "--open-admin",
+            changed.open_admin,
+            "give each an [admin] table and its token, as docs/operate/configuration.md says",
+        ),
+        (
+            "--state",
+            changed.state.is_some(),
+            "stop each, move its files, and change the paths in its relay.toml",
+        ),
+    ];
+    let note = |(option, _, how)| {
+        format!("{option} does NOT change the {kept} relays that were there. For those, {how}.")
+    };
+    steps.into_iter().filter(|it| it.1 && kept > 0).map(note).collect()
 }

@@ -110,6 +110,17 @@ pub(super) fn parse(list: &Document, known: &BTreeMap<String, SocketAddr>) -> Re
     Ok(hosts)
 }
 
+/// A `problem` of the directory that these `hosts` make, shown in their `list` if it names a floating address of theirs.
+pub(super) fn blame(list: &Document, hosts: &[Host], problem: Problem) -> Problem {
+    let text = problem.to_string();
+    let what = text.split_once(": ").map_or(&*text, |(_place, what)| what);
+    let is_named = |ip: IpAddr| what.split([' ', '+']).any(|word| word == ip.to_string());
+    match hosts.iter().rfind(|host| host.floating.iter().flat_map(|it| it.ips()).any(is_named)) {
+        Some(host) => list.problem_at(host.line.clone(), what, problem.remedy()),
+        None => problem,
+    }
+}
+
 /// Reads each line by itself.
 pub(super) fn lines(
     list: &Document,
@@ -175,7 +186,10 @@ pub(super) fn host(
             Some(("private", ip)) => host.private = Some(ip.parse().map_err(|_| wrong())?),
             Some(("lanes", lanes)) => host.lanes = Some(lanes.parse().map_err(|_| wrong())?),
             Some(("tcp", port)) => host.tcp_port = Some(port.parse().map_err(|_| wrong())?),
-            Some(("web", url)) => host.web = Some(url.into()),
+            Some(("web", url)) if url.starts_with("wss://") || url.starts_with("ws://") => {
+                host.web = Some(url.into())
+            }
+            Some(("web", _)) => return Err(format!("`{word}` is not a WebSocket's URL, such as wss://NAME")),
             Some(("store", cell)) => host.store = Some(CellId(cell.parse().map_err(|_| wrong())?)),
             Some(("keys", keys)) => host.keys = Some(public_keys(keys).ok_or_else(wrong)?),
             _ => return Err(wrong()),

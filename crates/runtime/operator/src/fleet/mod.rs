@@ -167,7 +167,7 @@ fn write_listed(
     cells::ask_for_limits(&mut record, directory, if given.asks_relays { &new_relays } else { &[] }, out);
     notes.extend(remarks([was, directory], [&before, &defaults], &record, out));
     forget_leavers(&mut listing, &old.listing, out)?;
-    listing.check()?;
+    listing.check().map_err(|problem| hosts::blame(list, &hosts, problem))?;
     defaults.make_secrets(&before, out)?;
     if !newcomers.is_empty() {
         defaults.check_secrets(out)?;
@@ -239,6 +239,7 @@ fn remarks(
     notes.extend(cells::notes_on_authorities(record, was, out));
     notes.extend(sites::without_a_position(directory).chain(sites::without_an_heir(directory)));
     notes.extend((after.signed_names == Some(true) && !before.turn).then(|| NAMES_MUST_BE_SIGNED.into()));
+    notes.extend(defaults::only_for_new_relays([before, after], was, directory));
     notes.extend(changed_lanes(was, directory).next().map(|_| LANES_NEED_A_RESTART.into()));
     notes
 }
@@ -300,7 +301,7 @@ fn place(out: &Path, directory: &Directory, old: &Edition, signed: &Signed) -> R
     let is_replaceable = |copy: Version| {
         copy.serial == 0 || copy < signed.version() || copy.serial == 1 && copy == old.version
     };
-    let mut first_copy = None;
+    let (mut first_copy, publishers) = (None, publish::keys(&out.join(DIRECTORY_FILE))?);
     let place = |id| {
         let folder = folder(out, directory, id);
         // A folder with no key is not one to start a relay from: it has been moved, or its host joined by itself.
@@ -309,7 +310,7 @@ fn place(out: &Path, directory: &Directory, old: &Edition, signed: &Signed) -> R
             let path = folder.join(DIRECTORY_FILE);
             if disk::head_of(&path).is_none_or(|head| is_replaceable(head.version) && head != *signed.head())
             {
-                copy_or_link(&file, &path, &mut first_copy)?;
+                disk::replace(&path, &publishers, &file, || copy_or_link(&file, &path, &mut first_copy))?;
             }
         }
         let (name, address) = (directory.relay_name(id), directory.member(id).expect("it is listed").address);

@@ -6,12 +6,14 @@
 //! - `proposal`: one attempt to replace the fleet's directory
 //! - `survey`, `voting`: asking the relays
 //! - `exclusions`: the denials and removals that every next directory keeps
+//! - `departed`: removed relays that may still run
 //! - `guards`: changes that are refused
 //! - `rotation`: which secrets the fleet has
 //! - `unconfirmed`: the directories that were sent from the file since
 //! - `last_valid`: a copy of the file from before any typo
 
 mod cells;
+mod departed;
 mod exclusions;
 mod guards;
 pub mod last_valid;
@@ -30,6 +32,7 @@ use std::time::{Duration, Instant};
 use directory::{Head, Signed, Version, Voters};
 use wire::{CellId, Identity, RelayId};
 
+pub use self::departed::{Departed, Removal};
 use self::exclusions::Exclusions;
 use self::proposal::{Attempt, Proposal};
 pub use self::voting::Poll;
@@ -64,6 +67,8 @@ pub struct Change<'a> {
     pub readmitted: Vec<String>,
     /// Whether it is made only for hosts that join or leave. Relays that are cut off are then not waited for, unless it does more.
     pub is_enrolment: bool,
+    /// The token with which its hosts join.
+    pub token: Option<wire::Secret>,
     /// The operator's file as it last could be read. While that has a mistake, an amendment goes by this, and leaves it alone.
     pub last_valid_file: Option<&'a Edition>,
     /// The epochs in which cells have been seen to serve. The directory records the first that it is given for each.
@@ -248,6 +253,11 @@ pub(crate) fn provisional_for(path: &Path, listing: &Listing) -> Result<String, 
         true => provisional(path).map(|it| it.file()),
         false => Ok(Signed::new(&listing.text(), 0, &publisher(path)?).file()),
     }
+}
+
+/// The publisher's key beside the directory at `path`, and the one in `publisher.pub`, which differs while one replaces the other.
+pub(crate) fn keys(path: &Path) -> Result<Vec<wire::PublicKey>, Problem> {
+    Ok([publisher(path)?.signing_key()].into_iter().chain(public_key(path)).collect())
 }
 
 fn publisher(path: &Path) -> Result<Identity, Problem> {

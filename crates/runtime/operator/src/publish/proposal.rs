@@ -12,7 +12,8 @@ use super::exclusions::Exclusions;
 use super::survey::{FILE_TIMEOUT, Office, Survey, VOTE_TIMEOUT};
 use super::voting::Poll;
 use super::{
-    Change, Confirmed, Edition, Unreached, eras, guards, last_valid, preamble, rotation, unconfirmed,
+    Change, Confirmed, Departed, Edition, Unreached, eras, guards, last_valid, preamble, rotation,
+    unconfirmed,
 };
 use crate::admin::{Client, in_parallel};
 use crate::{Listing, Problem, document};
@@ -165,7 +166,37 @@ impl<'a> Proposal<'a> {
         if !overrules {
             guards::check(newest, &next, votes)?;
         }
-        Ok([fleet, next])
+        Ok([fleet, self.departed(newest, &next).written_into(next)])
+    }
+
+    /// The `newest` directory's record of removed relays, with those that the `next` one takes out.
+    fn departed(&self, newest: &Edition, next: &Edition) -> Departed {
+        let mut departed = Departed::read(&newest.file);
+        self.survey.unmerged.iter().for_each(|it| departed.merge(Departed::read(&it.file)));
+        self.change.token.inspect(|&it| departed.add_token(it));
+        let (old, new) = (&newest.listing.directory, &next.listing.directory);
+        let address = |directory: &wire::Directory, id| directory.member(id).map(|it| it.address);
+        let is_removed =
+            |&id: &RelayId| next.key(id) != newest.key(id) && address(new, id) != address(old, id);
+        // In a large fleet the survey has asked only some.
+        let inquiry = Ballot::new(Version::default(), &self.office.publisher);
+        let Survey { asked, answers, .. } = &self.survey;
+        let is_heard = |id| {
+            let client =
+                newest.listing.admin.get(&id).map(|it| Client::new(it, None).with_timeout(VOTE_TIMEOUT));
+            let votes_now = |it: &Client| !asked.contains(&id) && it.vote(&inquiry, false).is_ok();
+            answers.votes.has(id) || client.is_some_and(|it| votes_now(&it) || it.is_stopped())
+        };
+        // An old file that overrules the fleet's lacks the hosts that have joined since, and means them no harm.
+        let is_meant = self.change.amendment.is_none()
+            && (self.change.serial.is_none() || self.office.draft.version >= newest.version);
+        for (id, is_heard) in in_parallel(old.relays().filter(is_removed).collect(), |id| (id, is_heard(id)))
+        {
+            let has_the_token = old.member(id).is_some_and(|it| it.is_ephemeral);
+            let is_shut_out = is_meant && has_the_token && self.office.draft.key(id) != newest.key(id);
+            departed.add(newest, id, !is_heard, is_shut_out);
+        }
+        departed
     }
 
     fn exclusions(&self) -> Exclusions<'_> {

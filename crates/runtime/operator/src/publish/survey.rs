@@ -51,8 +51,7 @@ impl<'a> Office<'a> {
     pub fn open(path: &'a Path, last_valid_file: Option<&Edition>) -> Result<Self, Problem> {
         let ((draft, mistake), publisher) =
             (Edition::read_or(path, last_valid_file)?, super::publisher(path)?);
-        let keys = [publisher.signing_key()].into_iter().chain(super::public_key(path)).collect();
-        Ok(Self { path, publisher, keys, draft, mistake })
+        Ok(Self { path, publisher, keys: super::keys(path)?, draft, mistake })
     }
 
     /// Asks the fleet, also at the `named` URLs. Unless the operator's file `is_to_replace` the fleet's directory, a relay that
@@ -174,7 +173,10 @@ impl Survey {
                 (Claim::SilentVoter | Claim::Follower, false) => None,
                 (claim, _) => candidate(id, claim),
             };
-        let best = Voters::choose((&old.present | &votes.relays()).into_iter().filter_map(claim));
+        let lasting =
+            directory.relays().filter(|&id| directory.member(id).is_some_and(|it| !it.is_ephemeral));
+        let candidates = (&old.present | &votes.relays()).into_iter().filter_map(claim);
+        let best = Voters::choose_in(&Vec::from_iter(lasting), candidates);
         // An even spread may give silent sites half of the seats. Nothing could then be confirmed until they return.
         let stay = old.present.iter().copied().filter(|&id| claim(id).is_some());
         let kept = Voters { present: stay.collect(), ..Voters::default() };

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use directory::{Ballot, Version, Votes};
+use directory::{Ballot, Version, Vote, Votes};
 use wire::RelayId;
 
+use super::Removal;
 use crate::Problem;
 use crate::admin::{Client, in_parallel};
 
@@ -49,6 +50,17 @@ impl Poll {
             .iter()
             .map(|vote| (vote.relay, vote.in_force))
             .collect()
+    }
+
+    /// Those of the `removed` relays that are seen neither to have stopped, nor to have this `version` in force.
+    pub fn may_lack<'a>(&self, version: Version, removed: Vec<&'a Removal>) -> Vec<&'a Removal> {
+        let is_safe = |url: &String| {
+            let client = Client::new(url, None).with_timeout(self.timeout);
+            let has_it = |votes: Vec<Vote>| votes.first().is_some_and(|it| it.in_force >= version);
+            client.vote(&self.ballot, false).is_ok_and(has_it) || client.is_stopped()
+        };
+        let unsafe_ones = in_parallel(removed, |it| (!it.url.as_ref().is_some_and(is_safe)).then_some(it));
+        unsafe_ones.into_iter().flatten().collect()
     }
 }
 

@@ -11,7 +11,7 @@ use crate::fleet::applied::{Applied, Line, Word};
 use crate::fleet::defaults;
 use crate::fleet::hosts::Host;
 use crate::fleet::{Options, at_address, cells, merge, numbering, sites, with_key, without_relay};
-use crate::publish::Edition;
+use crate::publish::{Departed, Edition};
 use crate::{Listing, Problem};
 use config::record::{Defaults, MAKE_A_NEW_KEY, Record};
 
@@ -21,6 +21,8 @@ pub(super) struct Applicant<'a> {
     /// Its line for the list of hosts, and what that says.
     pub text: String,
     pub host: Host,
+    /// The token that it has.
+    pub token: Secret,
 }
 
 pub(super) struct Batch<'a> {
@@ -111,9 +113,11 @@ impl Batch<'_> {
         let departures = Vec::from_iter(
             self.leavers.iter().map(|&key| self.without(&remaining, key).map(|it| remaining = it)),
         );
+        let departed = Departed::read(&fleet.file);
         let admit_all = |checks_each: bool| {
             let mut listing = remaining.clone();
             let admit = |applicant| {
+                check_address(applicant, &departed)?;
                 let mut next = self.without_predecessor(&listing, applicant)?;
                 let place =
                     self.place(applicant, &mut next, (&fleet.listing.directory, &record), &defaults)?;
@@ -130,6 +134,14 @@ impl Batch<'_> {
         // A check reads the whole directory, so each host gets its own only if there is something to find.
         let (listing, mut places) =
             Some(admit_all(false)).filter(|it| it.0.check().is_ok()).unwrap_or_else(|| admit_all(true));
+        // A later applicant at the same address may have taken an earlier one's place.
+        for (Applicant { application, .. }, place) in self.applicants.iter().zip(&mut places) {
+            if place.as_ref().is_ok_and(|it| with_key(&listing.directory, application.keys[0]) != Some(it.id))
+            {
+                let what = format!("another host has just joined at {}", application.address);
+                *place = Err(Problem::new(what, "give each host an address of its own"));
+            }
+        }
         // A later attempt may find the amendment of an earlier one.
         for (place, earlier) in places.iter_mut().zip(earlier.into_iter().flat_map(|it| it.places)) {
             if let (Ok(place), Ok(earlier)) = (place, earlier)
@@ -308,6 +320,20 @@ impl Batch<'_> {
         }
         Ok((id, generation(lister, id)))
     }
+}
+
+/// Refuses a host at the address of a relay that the operator has shut out. That one would return with a new key.
+fn check_address(
+    Applicant { application, token, .. }: &Applicant,
+    departed: &Departed,
+) -> Result<(), Problem> {
+    let removal = departed.shut_out(application.address, *token).filter(|_| !application.replaces);
+    removal.map_or(Ok(()), |it| {
+        Err(Problem::new(
+            format!("the operator has removed {}, which had this address and may have had this token", it.name),
+            "replace the registrar's token; if that host was not stolen, `meshline join --replace` lets it in",
+        ))
+    })
 }
 
 /// Whether `id` is an ephemeral relay whose entry does not suit its `host` any more. One with a lower rate still does.

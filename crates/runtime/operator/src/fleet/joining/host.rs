@@ -3,12 +3,14 @@
 use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use daemon::registrar::{REGISTRAR_FILE, agent, exchange};
+use daemon::registrar::{REGISTRAR_FILE, agent, agent_within, exchange};
 use directory::Signed;
 use wire::{Identity, PublicKey, Secret};
 
 use super::message::{Answer, Application, Ephemeral, seal};
+use super::rejoin;
 use crate::fleet::{hosts, make_folder, with_key};
 use crate::publish::Edition;
 use crate::{Config, Problem, document, secrets};
@@ -18,6 +20,9 @@ use daemon::disk::{self, PROVISIONAL_FILE};
 
 /// Beside a key that `join` has made and that has yet to be admitted, this file holds its public half.
 const NEW_KEY_FILE: &str = "relay.key.unlisted";
+
+/// How long an ephemeral host that is listed already waits for each answer. Its relay can run without one.
+const LISTED_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What a host asks for, besides its line.
 #[derive(Clone, Default)]
@@ -54,10 +59,21 @@ pub fn join(
     }
 }
 
-/// This host's address, as the registrar at `url` sees it. Any but a public one is more likely a mistake than one that callers reach.
-pub fn own_address(url: &str) -> Result<IpAddr, Problem> {
+/// Whether the relay in `out` can start with a published directory that lists its key.
+pub fn is_listed(out: &Path) -> bool {
+    daemon::Settings::load(&out.join("relay.toml")).is_ok_and(|it| it.signed.version().serial > 0)
+}
+
+/// A client of the registrar, for the host whose files are in `out`.
+fn client(out: &Path, is_ephemeral: bool) -> ureq::Agent {
+    if is_ephemeral && is_listed(out) { agent_within(LISTED_PATIENCE) } else { agent() }
+}
+
+/// The address of the ephemeral host whose files are in `out`, as the registrar at `url` sees it. Any but a public one is more
+/// likely a mistake than one that callers reach.
+pub fn own_address(url: &str, out: &Path) -> Result<IpAddr, Problem> {
     const SAY_IT: &str = "give the address at which callers and relays reach this host, with --address";
-    let answer = match agent().get(format!("{}/v1/address", url.trim_end_matches('/'))).call() {
+    let answer = match client(out, true).get(format!("{}/v1/address", url.trim_end_matches('/'))).call() {
         Ok(response) => response.into_body().into_with_config().limit(64).read_to_string().ok(),
         Err(ureq::Error::StatusCode(_)) => None,
         Err(error) => return Err(unanswered(url, &error.to_string())),
@@ -71,15 +87,11 @@ pub fn own_address(url: &str) -> Result<IpAddr, Problem> {
     }
 }
 
-/// Whether a join has failed for want of an answer, and not by a refusal.
-pub fn is_unanswered(problem: &Problem) -> bool {
-    problem.remedy() == CHECK_THE_URL
-}
-
-const CHECK_THE_URL: &str = "give the URL and the token that `meshline enrol` printed";
-
 fn unanswered(url: &str, why: &str) -> Problem {
-    Problem::new(format!("{url} did not answer: {why}"), CHECK_THE_URL)
+    Problem::new(
+        format!("{url} did not answer: {why}"),
+        "give the URL and the token of a running `meshline enrol`",
+    )
 }
 
 fn apply(
@@ -95,7 +107,7 @@ fn apply(
     let identity = own_identity(out)?;
     let keys = [identity.exchange_key(), identity.signing_key()];
     let unanswered = |why: String| unanswered(url, &why);
-    let agent = agent();
+    let agent = client(out, is_ephemeral);
     let challenge = exchange(&agent, url, None).map_err(|error| unanswered(error.to_string()))?;
     let own = Ephemeral::new();
     let application = Application {
@@ -115,7 +127,10 @@ fn apply(
     let answer = exchange(&agent, url, Some(&request)).map_err(|error| unanswered(error.to_string()))?;
     match own.open(token, &request, &answer).ok_or_else(|| unanswered("it is not the registrar".into()))? {
         Answer::Refused { what, remedy } => Err(Problem::new(what, remedy)),
-        Answer::Admitted { name, files, is_published } => {
+        Answer::Admitted { name, mut files, is_published } => {
+            if is_ephemeral {
+                rejoin::keep_own_settings(out, &mut files);
+            }
             let files = files.iter().filter_map(|(file, text)| Some((Path::new(file).file_name()?, text)));
             let (directory, others): (Vec<_>, Vec<_>) = files.partition(|(file, _)| *file == DIRECTORY_FILE);
             others.into_iter().try_for_each(|(file, text)| write(&out.join(file), text))?;
@@ -168,7 +183,7 @@ fn write_directory(out: &Path, file: &str, is_published: bool) -> Result<(), Pro
     let version = |file: &str| Signed::open(file, &publishers).ok().map(|it| it.version());
     let is_newer = version(file) > disk::open(&path, &publishers).ok().map(|it| it.version());
     if !path.exists() || is_published && is_newer {
-        write(&path, file)?;
+        disk::replace(&path, &publishers, file, || write(&path, file))?;
     }
     if is_published { Ok(()) } else { write(&out.join(PROVISIONAL_FILE), file) }
 }

@@ -102,34 +102,53 @@ mod tests {
     use super::*;
     use crate::fleet::joining::Registrar;
 
-    #[test]
-    fn the_token_alone_opens_no_recorded_answer() {
-        let (folder, token, own) = (tempfile::tempdir().unwrap(), Secret([5; 32]), Ephemeral::new());
-        let (list, out, options) =
-            (folder.path().join("hosts"), folder.path().join("fleet"), Default::default());
-        let registrar = Registrar {
-            list,
-            out,
-            options,
-            token: super::super::Token::Fixed(token),
+    const TOKEN: Secret = Secret([5; 32]);
+
+    /// One whose fleet confirms nothing.
+    fn registrar(folder: &tempfile::TempDir) -> Registrar {
+        Registrar {
+            list: folder.path().join("hosts"),
+            out: folder.path().join("fleet"),
+            options: Default::default(),
+            token: super::super::Token::Fixed(TOKEN),
             publish: |_, _| Ok(None),
             log: |_| {},
-        };
+        }
+    }
+
+    /// The request of a new host whose address ends in this `number`, and the key for its answer.
+    fn request(number: u8, is_ephemeral: bool) -> (Vec<u8>, Ephemeral) {
+        let own = Ephemeral::new();
         let application = Application {
-            address: ([192, 0, 2, 1], 7_400).into(),
+            address: ([192, 0, 2, number], 7_400).into(),
             words: vec!["london".into()],
             keys: [own.public(); 2],
             state: None,
             replaces: false,
-            is_ephemeral: false,
+            is_ephemeral,
             was_published: false,
             challenge: Vec::new(),
             ephemeral: own.public(),
         };
-        let request = seal(&token, &[], serde_json::to_vec(&application).unwrap());
-        let answer = registrar.answer(&request).unwrap();
-        assert!((0..64).all(|start| open::<Answer>(&token, &request, &answer[start..]).is_none()));
-        assert!(Ephemeral::new().open(&token, &request, &answer).is_none());
-        assert!(matches!(own.open(&token, &request, &answer), Some(Answer::Admitted { .. })));
+        (seal(&TOKEN, &[], serde_json::to_vec(&application).unwrap()), own)
+    }
+
+    #[test]
+    fn the_token_alone_opens_no_recorded_answer() {
+        let (folder, (request, own)) = (tempfile::tempdir().unwrap(), request(1, false));
+        let answer = registrar(&folder).answer(&request).unwrap();
+        assert!((0..64).all(|start| open::<Answer>(&TOKEN, &request, &answer[start..]).is_none()));
+        assert!(Ephemeral::new().open(&TOKEN, &request, &answer).is_none());
+        assert!(matches!(own.open(&TOKEN, &request, &answer), Some(Answer::Admitted { .. })));
+    }
+
+    #[test]
+    fn of_two_hosts_at_one_address_only_the_one_that_is_listed_is_admitted() {
+        let folder = tempfile::tempdir().unwrap();
+        let (registrar, hosts) = (registrar(&folder), [request(2, true), request(2, true)]);
+        registrar.answer(&request(1, false).0).unwrap();
+        let (answers, _) = registrar.answer_all(&[&hosts[0].0, &hosts[1].0], &[], None);
+        let open = |at: usize| hosts[at].1.open(&TOKEN, &hosts[at].0, answers[at].as_ref().unwrap()).unwrap();
+        assert!(matches!([0, 1].map(open), [Answer::Refused { .. }, Answer::Admitted { .. }]));
     }
 }

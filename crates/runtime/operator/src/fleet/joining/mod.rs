@@ -6,6 +6,7 @@
 //! challenge, which the host fetches first. To leave, a host signs such a challenge with its relay's key.
 //!
 //! - `host`, `message`: the host's side, and what it sends
+//! - `rejoin`: what an ephemeral host keeps when it starts again
 //! - `server`, `challenges`: the registrar's port, and its queue
 //! - `registrar`, `batch`: all that waits in that queue, as one change of the directory
 //! - `upkeep`: hosts and voters that have fallen silent
@@ -15,10 +16,11 @@ mod challenges;
 mod host;
 mod message;
 mod registrar;
+mod rejoin;
 mod server;
 mod upkeep;
 
 pub use daemon::registrar::leave;
-pub use host::{Wishes, is_unanswered, join, own_address};
+pub use host::{Wishes, is_listed, join, own_address};
 pub use message::{Application, seal};
 pub use registrar::{Registrar, Token};

@@ -82,15 +82,16 @@ impl Registrar {
     ) -> (Vec<Sealed>, Vec<Result<(), Problem>>) {
         let read = |request: &&[u8]| {
             let ((token, application), own) = (self.open(request)?, Ephemeral::new());
-            Some((own.mix(&token, application.ephemeral)?, own, application))
+            Some((own.mix(&token, application.ephemeral)?, own, application, token))
         };
         let (opened, mut applicants) = (Vec::from_iter(requests.iter().map(read)), Vec::new());
-        let parsed =
-            Vec::from_iter(opened.iter().flatten().map(|it| applicant(&it.2).map(|it| applicants.push(it))));
+        let parsed = Vec::from_iter(
+            opened.iter().flatten().map(|it| applicant(&it.2, it.3).map(|it| applicants.push(it))),
+        );
         let (verdicts, departures) = self.decide(&applicants, leavers, desk);
         let (mut parsed, mut verdicts) = (parsed.into_iter(), verdicts.into_iter());
-        let answer = |(request, opened): (&&[u8], &Option<(_, Ephemeral, Application)>)| {
-            let (key, own, application) = opened.as_ref()?;
+        let answer = |(request, opened): (&&[u8], &Option<(_, Ephemeral, Application, _)>)| {
+            let (key, own, application, _) = opened.as_ref()?;
             let answer = parsed.next()?.and_then(|()| verdicts.next().expect("each has one")).unwrap_or_else(
                 |problem| {
                     (self.log)(&format!("{} was refused: {}", application.address, problem.in_full()));
@@ -215,6 +216,7 @@ impl Registrar {
             // An old file may not know the relay that is to be replaced as it is now.
             needs_newest_file: batch.applicants.iter().any(|it| it.application.replaces),
             is_enrolment: true,
+            token: batch.applicants.iter().rfind(|it| it.application.is_ephemeral).map(|it| it.token),
             last_valid_file: Some(draft),
             ..Change::default()
         };
@@ -378,6 +380,7 @@ impl Registrar {
 
 fn applicant(
     application @ Application { address, words, keys, .. }: &Application,
+    token: Secret,
 ) -> Result<Applicant<'_>, Problem> {
     let is_own = |word: &String| !word.starts_with("keys=") && !word.starts_with("store=");
     let is_one_word = |word: &String| !word.contains(|c: char| c.is_whitespace() || c == '#');
@@ -386,7 +389,7 @@ fn applicant(
     }
     let text = format!("{address} {} keys={}", words.join(" "), keys.map(String::from).join(","));
     let host = hosts::host(&text, 0..0, &BTreeMap::new()).map_err(|it| Problem::new(it, hosts::SHAPE))?;
-    Ok(Applicant { application, text, host })
+    Ok(Applicant { application, text, host, token })
 }
 
 /// The text files in `folder`, by name.

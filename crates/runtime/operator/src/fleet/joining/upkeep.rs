@@ -19,14 +19,14 @@ const ROUND_PER_RELAY: Duration = Duration::from_millis(1);
 /// For how long other voters must have been the better choice. A voter that restarts is back sooner.
 const RESEAT_AFTER: Duration = Duration::from_secs(10);
 
-/// How many relays of each site are asked whom they hear.
+/// How many relays of each site are asked whom they hear. They take turns, since only a few have trunks to any other site.
 const OBSERVERS: usize = 2;
 
 pub(super) fn run(desk: &Desk, longest_silence: Duration) {
     let path = desk.registrar.out.join(DIRECTORY_FILE);
     let (mut unsettled_since, mut silent_since) = (None::<Instant>, BTreeMap::new());
     let mut logged = None;
-    loop {
+    for round in 0.. {
         sleep(ROUND);
         let newest = desk.survey();
         let problem = match &newest {
@@ -52,7 +52,7 @@ pub(super) fn run(desk: &Desk, longest_silence: Duration) {
             desk.queue.send(Request::Republish).ok();
         }
         if newest.has_quorum {
-            forget_the_dead(desk, &path, &newest, &mut silent_since, longest_silence);
+            forget_the_dead(desk, &path, (&newest, round), &mut silent_since, longest_silence);
         }
         let relays = newest.edition.listing.directory.relays().count();
         sleep(ROUND_PER_RELAY * relays as u32);
@@ -64,7 +64,7 @@ pub(super) fn run(desk: &Desk, longest_silence: Duration) {
 fn forget_the_dead(
     desk: &Desk,
     path: &Path,
-    newest: &Newest,
+    (newest, round): (&Newest, usize),
     silent_since: &mut BTreeMap<PublicKey, Instant>,
     longest: Duration,
 ) -> Option<()> {
@@ -75,10 +75,10 @@ fn forget_the_dead(
     listed.first()?;
     let mut console = Console::through(&[], newest.draft.listing.clone(), Console::secret(path, None).ok()?);
     console.catch_up_from(path, &newest.draft).ok()?;
-    let answering = Vec::from_iter(newest.answering.iter().copied());
-    let observers = answering.chunk_by(|a, b| a.site == b.site).flat_map(|site| site.iter().take(OBSERVERS));
     let (mut heard, mut unheard) = (newest.answering.clone(), BTreeSet::<RelayId>::new());
-    for report in console.ask_each(observers.copied().collect(), Client::status).into_values().flatten() {
+    for report in
+        console.ask_each(observers(&newest.answering, round), Client::status).into_values().flatten()
+    {
         // A relay that is starting, or has no lease, may itself be the reason why it hears nobody.
         let is_credible = report.status.ready || report.status.draining;
         for trunk in report.status.trunks.iter().filter(|it| is_credible || it.health != "down") {
@@ -97,4 +97,28 @@ fn forget_the_dead(
     };
     overdue.first()?;
     desk.registrar.forget(|| silent(overdue).into_iter().filter_map(key).collect(), desk).ok()
+}
+
+/// Those of the `answering` relays whose turn it is in this `round`.
+fn observers(answering: &BTreeSet<RelayId>, round: usize) -> Vec<RelayId> {
+    let answering = Vec::from_iter(answering.iter().copied());
+    let sites = answering.chunk_by(|a, b| a.site == b.site);
+    sites
+        .flat_map(|it| it.iter().cycle().skip(round * OBSERVERS % it.len()).take(OBSERVERS.min(it.len())))
+        .copied()
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_relay_is_soon_asked_since_any_may_be_the_only_gateway_to_a_dead_site() {
+        let site = |site, count| (0..count).map(move |index| RelayId { site: wire::SiteId(site), index });
+        let all = BTreeSet::from_iter(site(0, 7).chain(site(1, 1)).chain(site(2, 4)));
+        let rounds = [0, 1, 2, 3].map(|round| observers(&all, round));
+        assert_eq!(rounds.each_ref().map(Vec::len), [5; 4]);
+        assert_eq!(BTreeSet::from_iter(rounds.concat()), all);
+    }
 }
