@@ -1,6 +1,6 @@
 # `relay --join` erases a confirmed denial that only overruled relays had, and the user gets in
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, in 0.3.0. [The report](../../experiments/the-operators-tools-under-an-autoscaler.md) has the method.
 
@@ -14,6 +14,11 @@ Status: open.
 
 **Cause.** `operator/src/fleet/joining/host.rs`, `write_directory`. With `relay --join` the configuration's folder is also the state's, so this replaces the relay's own `directory.toml`. It does not do what `daemon/src/spread/disk.rs`, `write_whole`, does first: `set_aside`.
 
-**Proposed fix.** Only the relay's own rule may replace its copy. Have `join` use `write_whole`, or put the answer's directory under another name. By reading, any repeated `meshline join` on a host without a separate `--state` does the same.
+**The tester proposed:** Only the relay's own rule may replace its copy. Have `join` use `write_whole`, or put the answer's directory under another name. By reading, any repeated `meshline join` on a host without a separate `--state` does the same.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/join_erases_overruled_denial.py overruled`.
+**Fix.** `disk::replace` is now the only way to replace a relay's copy. It sets an overruled directory aside first, and drops the old patch. The relay, `join` and `meshline fleet` all call it.
+`meshline fleet` had the same mistake, for a relay that runs from its folder under `fleet/`.
+
+The case's set-up had to change, since one permanent host that is down no longer makes three ephemeral voters. It now stops the three in turn. Its verdict is the same.
+
+**Tests.** `a_host_that_joins_again_keeps_a_denial_that_was_overruled` and `a_folder_that_is_written_again_keeps_…` (fleet). Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/join_erases_overruled_denial.py overruled`.

@@ -1,6 +1,6 @@
 # A restart of `relay --join` undoes a rotation of the fleet secret, and `status` shows nothing
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, in 0.3.0. [The report](../../experiments/the-operators-tools-under-an-autoscaler.md) has the method.
 
@@ -14,6 +14,12 @@ Status: open.
 
 **Cause.** `operator/src/fleet/joining/registrar.rs`, `furnish`, writes an ephemeral host's configuration afresh at each start, with the one secret in `fleet/`. `daemon/src/admin/fingerprints.rs`, `unshared`, reports a secret that few relays have, and not one that a relay lacks.
 
-**Proposed fix.** Keep a returning host's configuration and secrets, or hand out all that the voters have. Report missing secrets. By reading, `turn.secret` and any `[policy]` are lost in the same way.
+**The tester proposed:** Keep a returning host's configuration and secrets, or hand out all that the voters have. Report missing secrets. By reading, `turn.secret` and any `[policy]` are lost in the same way.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/restart_undoes_rotation.py restart`.
+**Fix.** An ephemeral host keeps its own configuration (`joining/rejoin.rs`). It takes from the registrar only the publishers, the seeds, its tokens, and any table that it lacks.
+It keeps its fleet secrets and TURN secrets if the voters have any of them. Otherwise it was down for the whole rotation, and takes the registrar's. To keep them always would have locked such a host out.
+`status` now names a relay that lacks a secret which most have.
+
+**What is left.** A *new* host gets only the secret in `fleet/`, so the runbook still says to let none join during a rotation.
+
+**Tests.** `a_host_that_joins_again_keeps_its_secrets_and_settings_…` (fleet). Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/restart_undoes_rotation.py restart`.

@@ -1,6 +1,6 @@
 # A host whose first join was not confirmed can run unlisted for good
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, in 0.3.0. [The report](../../experiments/the-operators-tools-under-an-autoscaler.md) has the method.
 
@@ -14,6 +14,8 @@ Status: open.
 
 **Cause.** `cli/src/relay.rs`, `Joining::join`: `daemon::check` also passes a provisional directory.
 
-**Proposed fix.** Go on only if a published directory lists this key. That is the same test that [that find](../../bugs/directory/bug-crashed-ephemeral-voters-could-not-start.md) needs.
+**The tester proposed:** Go on only if a published directory lists this key. That is the same test that [that find](../../bugs/directory/bug-crashed-ephemeral-voters-could-not-start.md) needs.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/unlisted_host_never_exits.py outage`.
+**Fix.** It goes on only if a published directory lists its key (`is_listed`). Otherwise it exits with 1, as the manual says. It had exited with 2.
+
+**Tests.** `a_relay_whose_join_was_never_confirmed_exits_with_1_until_it_is` (fleet). Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/unlisted_host_never_exits.py outage`.

@@ -1,6 +1,6 @@
 # One permanent host that is down for 30 s makes ephemeral hosts most of the voters. If they crash, they can't start again, and the fleet admits no calls
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, in 0.3.0. [The report](../../experiments/the-operators-tools-under-an-autoscaler.md) has the method.
 
@@ -16,6 +16,13 @@ Status: open.
 **Cause.** `cli/src/relay.rs`, `Joining::join`, goes on with the last configuration only if the registrar gives no answer. The registrar can't confirm the join without the votes of those who ask.
 `crates/core/directory/src/voters.rs`, `choose`, with `publish/survey.rs`, `choose_voters`: a silent permanent relay is no candidate once it has been replaced. So `has_enough_lasting` turns false, the seats go from three to five, and ephemeral relays take three.
 
-**Proposed fix.** A relay that is listed with its key should run whenever its join is not refused. Count listed permanent relays, and not only those that answer, or never give ephemeral ones a majority.
+**The tester proposed:** A relay that is listed with its key should run whenever its join is not refused. Count listed permanent relays, and not only those that answer, or never give ephemeral ones a majority.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/crashed_voters_can_not_join.py crash`, `autoscaling/crashed_voters_can_not_join.py gone`.
+**Fix.** A relay whose own published directory lists its key now starts whatever comes of its join, and waits at most 15 s for an answer. That also ends the wait of 300 s at a paused registrar.
+And the choice of voters counts the permanent relays that are *listed*. If those are enough, an ephemeral relay only takes the seat of one that is down, and no seats are added.
+
+**Not chosen:** never giving ephemeral relays a majority. With two permanent hosts down, the voters would be one ephemeral, one silent and one permanent. The loss of that ephemeral host then stops the fleet just the same, since most voters have been down together, and so does any other single loss.
+
+**What is left.** If two of three permanent hosts are down, and their stand-ins are then terminated together, the fleet needs `--serial`, as after any loss of most voters.
+
+**Tests.** `a_permanent_relay_that_is_down_gives_ephemeral_ones_only_its_own_seat` (directory), and `voters_that_crash_together_start_again_…` (fleet). Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/crashed_voters_can_not_join.py crash`, `autoscaling/crashed_voters_can_not_join.py gone`.

@@ -1,6 +1,6 @@
 # After any change of a capacity, sites with no relay stay first among the neighbours, and credentials name one relay
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, in 0.3.0. [The report](../../experiments/the-operators-tools-under-an-autoscaler.md) has the method.
 
@@ -14,6 +14,11 @@ Status: open.
 
 **Cause.** `operator/src/fleet/numbering.rs`, `choose_neighbours`, takes a list for hand-edited if it differs from what would be chosen now. `publish` does not choose anew, so a changed capacity freezes the list for good. `crates/core/wire/src/directory.rs`, `edge_sites`, then takes the first two sites, with or without relays.
 
-**Proposed fix.** Skip sites without relays in `fallback_sites` or `edge_sites`, which also covers lists that really were edited. The example backends copy that rule. Record which lists were edited, and don't infer it.
+**The tester proposed:** Skip sites without relays in `fallback_sites` or `edge_sites`, which also covers lists that really were edited. The example backends copy that rule. Record which lists were edited, and don't infer it.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/empty_neighbours.py library`, `autoscaling/empty_neighbours.py webrtc`.
+**Fix.** `fallback_sites` skips sites with no relay, and so do both example backends. It does so after it has turned the list by the call, so the new sites include all that an older backend names.
+A list that counts as edited also gains other sites, at its end, when fewer than two of its own have relays left.
+
+**What is left.** Whether a list was edited is still inferred. After a change of a capacity a list may keep an order that is no longer the best.
+
+**Tests.** `a_credential_names_no_neighbour_that_has_no_relay_left` (wire), `an_edited_list_gains_other_sites_…` (operator), `python_mints_a_call` and `javascript_mints_a_call` (fleet). Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/empty_neighbours.py library`, `autoscaling/empty_neighbours.py webrtc`.

@@ -1,6 +1,6 @@
 # Two joins from one address panic `enrol`, which then runs on and does nothing
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, in 0.3.0. [The report](../../experiments/the-operators-tools-under-an-autoscaler.md) has the method.
 
@@ -15,6 +15,12 @@ The random batches also showed the milder form: two new keys at one address were
 
 **Cause.** `operator/src/fleet/joining/batch.rs`, `decide`: the second applicant's `without_predecessor` takes out the first, whose `Place` stays `Ok`. `registrar.rs`, `furnish`, then looks it up. `server.rs`, `serve`, never notices that its thread `work` has ended.
 
-**Proposed fix.** After a batch, refuse each applicant whose key the final listing lacks. End the process when `work`, `upkeep` or `keep_renewing` ends.
+**The tester proposed:** After a batch, refuse each applicant whose key the final listing lacks. End the process when `work`, `upkeep` or `keep_renewing` ends.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/two_joins_at_one_address.py replaced`.
+**Fix.** After a batch, an applicant whose key the new directory lacks is refused.
+
+`enrol` was not alone in outliving a part of itself. A relay did so for eleven tasks, such as the one that stores its directory, and so did the mailbox's tasks and the API of the minter and of the sidecar.
+Now one hook ends any service, and `connect`, at a panic of any thread or task (`daemon/src/panics.rs`). A list of the tasks that matter was the other way, but the next new task would have been missing from it.
+The hook has two exceptions. The task of one client's connection ends alone, so that bad input can't end the other calls. And the one-file mailbox still catches redb's panics at a damaged file.
+
+**Tests.** `of_two_hosts_at_one_address_only_the_one_that_is_listed_is_admitted` (operator), and `a_process_outlives_the_panic_of_a_connection_and_of_nothing_else` (daemon). Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/two_joins_at_one_address.py replaced`.

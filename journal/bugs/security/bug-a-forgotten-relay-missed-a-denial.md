@@ -1,6 +1,6 @@
 # `deny --wait` exits with 0 while a relay that `enrol` has forgotten carries the denied user's call
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, in 0.3.0. [The report](../../experiments/the-operators-tools-under-an-autoscaler.md) has the method.
 
@@ -14,6 +14,12 @@ Status: open.
 
 **Cause.** `operator/src/fleet/joining/upkeep.rs`, `forget_the_dead`, takes silence for death, and `cli/src/publish.rs`, `wait`, looks only at listed relays. The relay itself never gives up.
 
-**Proposed fix.** An ephemeral relay that has had no lease for `--forget-after` should end its calls and exit, before it may be forgotten. Or record relays that were removed for silence, and have `--wait` name them for as long as a call can last.
+**The tester proposed:** An ephemeral relay that has had no lease for `--forget-after` should end its calls and exit, before it may be forgotten. Or record relays that were removed for silence, and have `--wait` name them for as long as a call can last.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/forgotten_relay_misses_denial.py forgotten`.
+**Fix.** Any change that removes a relay, by `enrol` or by the operator, first asks it. If it neither votes nor refuses the connection, the directory records it as unheard (`publish/departed.rs`).
+`deny --wait` asks those too, names each that is seen neither to have stopped nor to have the denial, and exits with 1. An entry goes after eight days, or when another relay is listed at its address.
+[The decision](../../decisions/operations/relays-that-were-removed-and-may-run.md) says why the relay does not end its calls instead.
+
+**Cost.** After a host has vanished, so that its address answers nothing, `deny --wait` exits with 1 for eight days. The denial is published and enforced as before. Each such host takes about 110 bytes of the directory for that long.
+
+**Tests.** `a_denial_is_not_reported_as_everywhere_while_a_relay_that_was_removed_unheard_may_run` (fleet). Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/forgotten_relay_misses_denial.py forgotten`.

@@ -17,11 +17,12 @@ def overruled(f):
     hosts = [Host(f, f"127.0.2.{n + 1}", site) for n, site in enumerate(SITES)]
     need(until(lambda: all(it.is_ready() for it in hosts), 40), "the hosts did not join")
     permanent = list(f.running)
-    f.stop(permanent[0])
-    need(until(lambda: len(set(voters(f)) - set(permanent)) == 3, 50, step=2), "no ephemeral voters")
+    for count, name in enumerate(permanent, 1):
+        f.stop(name)
+        need(until(lambda n=count: len(set(voters(f)) - set(permanent)) >= n and len(voters(f)) >= 3, 50, step=2), "no ephemeral voters")
+        time.sleep(6)
     say("the voters are", voters(f))
     colleague = f.copy_office("colleague")
-    f.stop(*permanent[1:])
     f.run("deny", "--user", "mallory", "--wait", at=colleague)
     for host in hosts:
         host.stop()
