@@ -1,15 +1,17 @@
 //! One address at one relay: when it claims the address, and when a term begins and ends.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::net::IpAddr;
 
-use wire::{Floating, Instant, RelayId, Span, Succession};
+use wire::{Drained, Floating, Instant, RelayId, Span, Succession};
 
-use crate::heir::{Heir, Origin};
+use crate::heir::{Heir, Origin, Source};
 use crate::holder::Holder;
-use crate::message::{Body, Message, Report, Segment, Stamp, Standing};
+use crate::lineage::Seniority;
+use crate::message::{Body, Fitness, Message, Report, Segment, Stamp, Standing};
 use crate::probes::{HORIZON, INTERVAL, LEASE, Probes};
 use crate::siblings::{Heard, Siblings};
+use crate::stalls::Stalls;
 use crate::stream::Records;
 use crate::{Context, Event, Key, Lease, Record, Status, Term, To, Write};
 
@@ -21,7 +23,8 @@ const SLOW_INTERVAL: Span = Span::from_millis(40);
 const PATIENCE: Span = Span::from_secs(2);
 const PATIENCE_BY_RANK: Span = Span::from_secs(1);
 
-/// It begins its term once it has had the address for this long. A holder that it can't hear will have taken it back by then.
+/// It begins its term once it has had the address for this long, and for as long as a claim takes. A holder that it can't hear will
+/// have taken it back by then.
 const UNCONTESTED: Span = Span::from_millis(200);
 
 /// Its patience doubles each time that happens, up to so many times.
@@ -29,6 +32,9 @@ const MOST_DOUBLINGS: u32 = 6;
 
 /// A claim that has had no effect is repeated at growing intervals, up to this one.
 const SLOWEST_REPEAT: Span = Span::from_secs(1);
+
+/// A relay that the directory no longer lists for an address goes on reporting for this long after it has given up its records.
+const FAREWELL: Span = Span::from_millis(100);
 
 enum Role {
     Spare,
@@ -42,6 +48,9 @@ struct Claims {
     lacking_since: Option<Instant>,
     /// When the last claim was over. It is never while one is under way.
     over: Instant,
+    /// When that began, and how long the last one took that is over.
+    began: Instant,
+    took: Span,
 }
 
 pub struct Address {
@@ -65,6 +74,11 @@ pub struct Address {
     yielded_to: Option<u64>,
     /// The tenure to which it last passed the title.
     passed_to: Option<Stamp>,
+    stalls: Stalls,
+    /// See [`Report::resigned`].
+    resigned: Option<u64>,
+    /// When it last had records that were of use.
+    had_records: Option<Instant>,
     next_probe: Instant,
     /// The holder or the heir must be told something at once.
     has_news: bool,
@@ -86,24 +100,61 @@ impl Address {
             sure_until: now,
             yielded_to: None,
             passed_to: None,
+            stalls: Stalls::default(),
+            resigned: None,
+            had_records: None,
             next_probe: now,
             has_news: false,
         }
     }
 
-    pub fn follow(&mut self, Succession { floating, relays }: Succession, routers: &[IpAddr], cx: &Context) {
+    pub fn follow(
+        &mut self,
+        Succession { floating, relays }: Succession,
+        drained: &Drained,
+        routers: &[IpAddr],
+        cx: &Context,
+    ) {
         self.floating = floating;
-        self.siblings.follow(cx.me, relays);
+        self.siblings.follow(cx.me, relays, drained);
         let serves = |router: &IpAddr| floating.ips().any(|it| it.is_ipv4() == router.is_ipv4());
         self.probes.set_routers(routers.iter().copied().filter(serves));
     }
 
-    pub fn is_needed(&self, me: RelayId) -> bool {
-        self.siblings.is_listed(me) || matches!(self.role, Role::Holder(_))
+    /// The address is new to this relay, and the last directory had it at these `relays`.
+    pub fn ask_former(&mut self, now: Instant, relays: &[RelayId], me: RelayId) {
+        self.siblings.ask_former(now, relays.iter().copied().filter(|&it| it != me));
     }
 
-    fn is_fit(&self, cx: &Context) -> bool {
-        cx.is_fit && !cx.is_drained && self.siblings.is_listed(cx.me)
+    pub fn is_needed(&self, now: Instant, me: RelayId) -> bool {
+        self.siblings.is_listed(me) || self.had_records.is_some_and(|it| now < it + FAREWELL)
+    }
+
+    fn fitness(&self, cx: &Context) -> Fitness {
+        match (cx.is_fit, cx.is_stopping) {
+            (false, _) => Fitness::Unfit,
+            (true, true) => Fitness::Leaving,
+            (true, false) => self.siblings.listed_fitness(cx.me),
+        }
+    }
+
+    fn seniority(&self, now: Instant) -> Option<Seniority> {
+        match &self.role {
+            Role::Holder(it) if !it.is_superseded => {
+                Some(it.lineage.seniority(now, !it.records.is_empty(), self.probes.until()))
+            }
+            Role::Heir(heir) => heir.seniority(now),
+            _ => None,
+        }
+    }
+
+    /// Whether a sibling's records have a better right to the address than this relay's, or a worse.
+    fn compare(&self, now: Instant, heard: &Heard) -> Ordering {
+        heard
+            .report
+            .seniority
+            .zip(self.seniority(now))
+            .map_or(Ordering::Equal, |(theirs, own)| theirs.compare(own))
     }
 
     fn note_lapse(&mut self, now: Instant, cx: &mut Context) {
@@ -125,6 +176,8 @@ impl Address {
         // So that a probe leaves just when the lease can begin.
         if !was_here && self.probes.here_since(now).is_some() && self.probes.leased_from().is_none() {
             self.next_probe = now + INTERVAL;
+            // The heir may be about to claim.
+            self.has_news |= matches!(self.role, Role::Holder(_));
         }
     }
 
@@ -144,8 +197,22 @@ impl Address {
         if let Role::Holder(holder) = &mut self.role {
             self.yielded_to = holder.on_report(now, from, &heard).or(self.yielded_to);
         }
-        let Standing::Holder { is_leased, appointment } = report.standing else { return };
-        let appointment = appointment.filter(|it| it.run == cx.run && self.is_fit(cx));
+        match (self.compare(now, &heard), &mut self.role) {
+            (Ordering::Greater, Role::Holder(holder)) => holder.is_superseded |= report.is_claiming,
+            (Ordering::Less, Role::Holder(_)) => {}
+            (Ordering::Less, Role::Heir(heir)) if cx.is_fit && heir.holder != from => heir.distrust_floors(),
+            _ => self.follow_holder(now, from, &heard, cx),
+        }
+        if let Role::Heir(heir) = &mut self.role {
+            let resigned = self.siblings.all.values().filter_map(|it| it.heard?.report.resigned);
+            resigned.for_each(|it| heir.on_resigned(it));
+        }
+    }
+
+    /// Takes the role that a sibling's report leaves to this relay, if that is a holder.
+    fn follow_holder(&mut self, now: Instant, from: RelayId, heard: &Heard, cx: &Context) {
+        let Standing::Holder { is_leased, appointment } = heard.report.standing else { return };
+        let appointment = appointment.filter(|it| it.run == cx.run && cx.is_fit);
         if is_leased {
             self.defeats = 0;
         }
@@ -153,19 +220,26 @@ impl Address {
             (Role::Holder(holder), _) => {
                 let rank = |relay| Reverse((self.siblings.rank(relay), relay));
                 let own = (self.probes.leased_from().is_some(), holder.term, rank(cx.me));
-                holder.is_superseded |=
-                    !holder.is_succeeding(now, from, &heard) && (is_leased, report.held, rank(from)) > own;
+                holder.is_superseded |= !holder.is_succeeding(now, from, heard)
+                    && (is_leased, heard.report.held, rank(from)) > own;
             }
-            (Role::Heir(heir), Some(it)) if heir.appointment.stream == it.stream => {
-                heir.on_confirmed(&heard, it)
+            (Role::Heir(heir), Some(it))
+                if heir.appointment.stream == it.stream || heir.has_awaited(now, &it) =>
+            {
+                heir.on_confirmed(heard, it);
+                self.has_news |= (it.is_asked || self.is_claiming) && heir.promise(heard);
             }
-            (role, Some(it)) if is_leased || (matches!(role, Role::Spare) && it.whole_for.is_some()) => {
-                (self.role, self.has_news) = (Role::Heir(Heir::new(from, &heard, it, None)), true);
+            (role, Some(it))
+                if is_leased || (matches!(role, Role::Spare) && heard.report.left > Span::ZERO) =>
+            {
+                let heir = Heir::new(from, heard, it, Source::Nothing, Records::new());
+                (self.role, self.has_news) = (Role::Heir(heir), true);
                 // The address may have been here until a moment ago, and that is no takeover.
                 self.probes.forget(now);
             }
             (Role::Heir(heir), _) if is_leased || (heir.holder, heir.run) == (from, heard.run) => {
-                (self.role, self.has_news) = (Role::Spare, true);
+                (self.resigned, self.role) = (Some(heir.appointment.stream), Role::Spare);
+                self.siblings.tell_all();
             }
             _ => {}
         }
@@ -181,7 +255,7 @@ impl Address {
     }
 
     pub fn on_claimed(&mut self, now: Instant) {
-        (self.claims.over, self.next_probe) = (now, now);
+        (self.claims.over, self.claims.took, self.next_probe) = (now, now - self.claims.began, now);
         self.probes.on_claimed(now);
     }
 
@@ -201,6 +275,7 @@ impl Address {
             self.count_unserved(now, cx.me);
         }
         self.pass_title(now);
+        self.await_successor(now, cx);
         self.begin_or_end(now, cx);
         self.hold(now, cx);
         self.claim(now, cx);
@@ -209,6 +284,11 @@ impl Address {
         }
         self.report(now, is_tick, cx);
         self.send_records(now, cx);
+        if matches!(&self.role, Role::Holder(_))
+            || matches!(&self.role, Role::Heir(it) if it.is_in_touch(now))
+        {
+            self.had_records = Some(now);
+        }
         // A loop leaves just when it can show that the holder has failed.
         if let Role::Heir(heir) = &self.role
             && heir.due() > now
@@ -224,14 +304,17 @@ impl Address {
         }
     }
 
-    /// Time is counted in probes, so that a pause or a cut of this relay does not count.
-    fn count_unserved(&mut self, now: Instant, me: RelayId) {
-        let has_records = match &self.role {
+    fn has_records(&self, now: Instant) -> bool {
+        match &self.role {
             Role::Holder(_) => true,
             Role::Heir(heir) => heir.is_ready(now),
             Role::Spare => false,
-        };
-        if (has_records && self.is_claiming) || self.has_rival(now, me) {
+        }
+    }
+
+    /// Time is counted in probes, so that a pause or a cut of this relay does not count.
+    fn count_unserved(&mut self, now: Instant, me: RelayId) {
+        if (self.has_records(now) && self.is_claiming) || self.has_rival(now, me) {
             self.unserved = Span::ZERO;
         } else if self.probes.connected_at(now).is_some() {
             self.unserved += INTERVAL;
@@ -241,7 +324,15 @@ impl Address {
     /// Whether a sibling with a better right serves the address, or tries to.
     fn has_rival(&self, now: Instant, me: RelayId) -> bool {
         self.siblings.recent(now).any(|(relay, it)| match it.report.standing {
-            Standing::Holder { .. } | Standing::Heir { is_ready: true, .. } => it.report.is_claiming,
+            // It hears a holder that this relay may not, and would claim if that failed.
+            Standing::Heir { is_ready: true, .. }
+                if it.report.fitness > Fitness::Unfit && !self.has_records(now) =>
+            {
+                true
+            }
+            Standing::Holder { .. } | Standing::Heir { is_ready: true, .. } => {
+                it.report.is_claiming && self.compare(now, it).is_ge()
+            }
             _ => it.report.is_claiming && self.siblings.rank(relay) < self.siblings.rank(me),
         })
     }
@@ -259,7 +350,7 @@ impl Address {
     fn is_vacant(&self, now: Instant, cx: &Context) -> bool {
         let patience = (PATIENCE + PATIENCE_BY_RANK * self.siblings.rank(cx.me) as u64) * (1 << self.defeats);
         let patience = if self.is_surely_vacant(now, cx.me) { LEASE } else { patience };
-        self.is_fit(cx) && self.unserved >= patience && !self.has_rival(now, cx.me)
+        self.fitness(cx) == Fitness::Fit && self.unserved >= patience && !self.has_rival(now, cx.me)
     }
 
     /// As a holder whose lease has ended: gives way to an heir that had the address before then, and may lack a router.
@@ -273,12 +364,13 @@ impl Address {
             holder.is_superseded = true;
             self.yielded_to = holder.heir.as_ref().map(|it| it.stream.id);
             self.passed_to = Some((heard.run, since));
-            self.siblings.all.values_mut().for_each(|it| it.last_told = None);
+            self.siblings.tell_all();
         }
     }
 
     fn begin_or_end(&mut self, now: Instant, cx: &mut Context) {
         let (here_since, horizon) = (self.probes.here_since(now), self.lease().horizon());
+        let uncontested = UNCONTESTED + self.claims.took.max(cx.slowest_claim());
         match &self.role {
             Role::Holder(holder) => {
                 // Its heir may have served and failed while this relay could not see, and then its records are old.
@@ -288,7 +380,7 @@ impl Address {
                     self.probes.forget(now);
                 }
             }
-            Role::Heir(heir) if heir.is_ready(now) && self.is_fit(cx) => {
+            Role::Heir(heir) if heir.is_ready(now) && cx.is_fit => {
                 if self.probes.is_undisputed(now)
                     && let Role::Heir(heir) = std::mem::replace(&mut self.role, Role::Spare)
                 {
@@ -298,7 +390,7 @@ impl Address {
             }
             _ if !self.is_vacant(now, cx) => {}
             _ if here_since
-                .is_some_and(|since| now >= since + UNCONTESTED || self.is_surely_vacant(now, cx.me)) =>
+                .is_some_and(|since| now >= since + uncontested || self.is_surely_vacant(now, cx.me)) =>
             {
                 cx.counters.begun_empty += 1;
                 self.begin(now, None, Records::new(), cx);
@@ -325,24 +417,43 @@ impl Address {
             is_failover: origin.is_some_and(|it| !it.has_asked),
             records: inherited.collect(),
         }));
-        let mut holder = Holder::new(now, number, origin, records);
-        // With a claim under way it needs its heir's word for the lease, which a dead one would never give.
-        if self.claims.over < now {
-            holder.keep_former_holder(now, &self.siblings, cx);
-        }
+        origin.iter().filter(|it| !it.has_asked).for_each(|it| self.stalls.on_takeover(now, it.run));
+        let mut holder = Holder::new(now, number, origin, records, cx);
+        holder.keep_former_holder(now, &self.siblings, cx);
         self.role = Role::Holder(holder);
         self.sure_until = now;
-        self.siblings.all.values_mut().for_each(|it| it.last_told = None);
+        self.siblings.tell_all();
+    }
+
+    fn end_term(&mut self, cx: &mut Context) -> Option<Holder> {
+        let Role::Holder(holder) = std::mem::replace(&mut self.role, Role::Spare) else { return None };
+        cx.events.push_back(Event::Ended { address: self.floating.address, number: holder.term });
+        cx.counters.ended += 1;
+        self.unserved = Span::ZERO;
+        Some(holder)
     }
 
     pub fn step_down(&mut self, cx: &mut Context) {
-        if let Role::Holder(holder) = std::mem::replace(&mut self.role, Role::Spare) {
-            cx.events.push_back(Event::Ended { address: self.floating.address, number: holder.term });
-            cx.counters.ended += 1;
-            self.unserved = Span::ZERO;
-            if let Some(heir) = holder.into_heir(cx.run, &self.siblings) {
-                (self.role, self.has_news) = (Role::Heir(heir), true);
-            }
+        if let Some(heir) = self.end_term(cx).and_then(|it| it.into_heir(cx.run, &self.siblings)) {
+            (self.role, self.has_news) = (Role::Heir(heir), true);
+        }
+    }
+
+    /// As a holder whose address has gone to an heir that is silent: becomes that relay's heir, as it was promised. If that has died,
+    /// this one takes the address back with its records. Its next term must be later than any that the other has begun unheard.
+    fn await_successor(&mut self, now: Instant, cx: &mut Context) {
+        if let Role::Holder(holder) = &self.role
+            && self.probes.leased_from().is_none()
+            && (self.probes.is_elsewhere(now) || self.claims.over >= self.sure_until)
+            && let Some((successor, heard, stream)) = holder.silent_successor(now, &self.siblings)
+            && let Some(holder) = self.end_term(cx)
+        {
+            self.known += 1;
+            let records = (holder.lineage, holder.into_saved());
+            let heir =
+                Heir::presumed((successor, &heard), (stream, self.known), self.probes.until(), records);
+            self.role = Role::Heir(heir);
+            self.probes.forget(now);
         }
     }
 
@@ -351,8 +462,10 @@ impl Address {
         let is_undisputed = self.probes.is_undisputed(now);
         let Role::Holder(holder) = &mut self.role else { return };
         // An address that comes back with no claim has never left. Otherwise the heir must say that it has not served.
-        let may_go_on =
-            |since| self.claims.over < self.sure_until || holder.is_unchallenged(now, &self.siblings, since);
+        // That of a new term can't have, while the term's first tenure lasts.
+        let has_stayed = self.claims.over < self.sure_until
+            || (holder.is_new(now) && self.probes.tenure().is_some_and(|it| it <= self.sure_until));
+        let may_go_on = |since| has_stayed || holder.is_unchallenged(now, &self.siblings, since);
         if is_undisputed && !holder.is_superseded && self.probes.here_since(now).is_some_and(may_go_on) {
             let had_lease = self.probes.leased_from().is_some();
             self.probes.try_lease(now);
@@ -362,11 +475,10 @@ impl Address {
         }
         let leased_from = self.probes.leased_from();
         if !holder.is_superseded && (leased_from.is_some() || holder.is_new(now)) {
-            let stage = |it: &Holder| (it.heir.as_ref().map(|it| it.stream.id), it.bound_heir().is_some());
-            let before = stage(holder);
+            let before = holder.stage();
             leased_from.into_iter().for_each(|from| holder.review_heir(now, from, &self.siblings, cx));
             holder.fill_heir(now, &self.siblings, cx);
-            self.has_news |= stage(holder) != before;
+            self.has_news |= holder.stage() != before;
         }
         let (address, term) = (self.floating.address, holder.term);
         cx.events.extend(holder.take_saved().into_iter().map(|(shard, mark)| Event::Saved {
@@ -382,10 +494,17 @@ impl Address {
             Role::Holder(holder) => {
                 // If every router has turned away, the heir may have taken over unheard.
                 let is_here = self.probes.leased_from().is_some() && self.probes.is_partly_here(now);
-                let since = self.probes.until().max(self.sure_until) - INTERVAL * 2;
+                // With no lease, the probes of one router may still come back.
+                let until =
+                    self.probes.leased_from().map_or(now, |_| Instant::NEVER).min(self.probes.until());
+                let since = until.max(self.sure_until) - INTERVAL * 2;
                 !holder.is_superseded && (is_here || holder.is_unchallenged(now, &self.siblings, since))
             }
-            Role::Heir(heir) if heir.is_ready(now) => self.is_fit(cx) && heir.is_due(connected),
+            // A claim can't be taken back, and a holder that fought it would only lengthen the gap.
+            Role::Heir(heir) if heir.is_ready(now) => {
+                cx.is_fit
+                    && (heir.is_due(connected) || (self.is_claiming && self.claims.over == Instant::NEVER))
+            }
             _ => self.is_vacant(now, cx),
         }
     }
@@ -411,34 +530,38 @@ impl Address {
         let since = *self.claims.lacking_since.get_or_insert(now);
         if now >= self.claims.over + ((now - since) / 4).clamp(INTERVAL, SLOWEST_REPEAT) {
             self.probes.on_claim(now, std::mem::replace(&mut self.claims.over, Instant::NEVER));
+            self.claims.began = now;
             cx.counters.claims += 1;
             cx.events.push_back(Event::Claim(self.floating));
         }
     }
 
-    /// Whether this relay is a holder whose heir is taking the address, or has been asked to.
+    /// Whether this relay is a holder whose heir is taking the address, or has been asked to. A silent heir may be doing that unheard,
+    /// one router after another.
     fn yields_to_heir(&self, now: Instant, cx: &Context) -> bool {
         let Role::Holder(holder) = &self.role else { return false };
-        let heard =
-            holder.bound_heir().and_then(|it| self.siblings.heard(it.relay)).filter(|it| it.is_recent(now));
-        heard.is_some_and(|it| it.report.is_claiming || self.wants_to_leave(now, holder, cx))
+        holder.claimants().any(|heir| match heir.heard(&self.siblings) {
+            Some(it) if now >= it.at + LEASE && !heir.keeps_holder => true,
+            Some(it) => it.is_recent(now) && (it.report.is_claiming || self.wants_to_leave(now, holder, cx)),
+            None => false,
+        })
     }
 
     /// Whether the heir should take the address. While a router is silent a move may lose the title, so none is made only to go back.
     fn wants_to_leave(&self, now: Instant, holder: &Holder, cx: &Context) -> bool {
         let may_go_back = self.probes.fully_connected_at(now).is_some();
-        holder.ready_heir().is_some_and(|heir| {
-            !self.is_fit(cx) || (may_go_back && holder.is_outranked(now, heir, &self.siblings, cx))
+        holder.ready_heir().is_some_and(|heir| match self.siblings.fitness(heir).cmp(&self.fitness(cx)) {
+            Ordering::Equal => {
+                may_go_back && holder.is_outranked(now, heir, (&self.siblings, &self.stalls), cx)
+            }
+            other => other.is_gt(),
         })
     }
 
     fn probe(&self, now: Instant, cx: &mut Context) {
         let message = |body| Message { address: self.floating.address, sent: now, body };
         // A spare has nothing to learn while a sibling serves the address.
-        let is_served = |(_, it): (RelayId, &Heard)| {
-            matches!(it.report.standing, Standing::Holder { is_leased: true, .. })
-        };
-        if matches!(self.role, Role::Spare) && self.siblings.recent(now).any(is_served) {
+        if matches!(self.role, Role::Spare) && self.siblings.recent(now).any(|it| it.1.is_leased()) {
             return;
         }
         for router in self.probes.routers() {
@@ -449,13 +572,13 @@ impl Address {
 
     fn report(&mut self, now: Instant, is_tick: bool, cx: &mut Context) {
         let has_news = std::mem::take(&mut self.has_news);
-        let partner = match &self.role {
-            Role::Holder(holder) => holder.heir.as_ref().map(|it| it.relay),
-            Role::Heir(heir) => Some(heir.holder),
-            Role::Spare => None,
+        let is_partner = |relay| match &self.role {
+            Role::Holder(holder) => holder.appointees().any(|it| it.relay == relay),
+            Role::Heir(heir) => heir.holder == relay,
+            Role::Spare => false,
         };
         let is_due = |relay, last: Option<Instant>| match last {
-            Some(_) if Some(relay) == partner => is_tick || has_news,
+            Some(_) if is_partner(relay) => is_tick || has_news,
             Some(last) => is_tick && now >= last + SLOW_INTERVAL,
             None => true,
         };
@@ -468,7 +591,10 @@ impl Address {
             }
             let report = Report {
                 echo,
-                is_fit: self.is_fit(cx),
+                is_fit: self.fitness(cx) == Fitness::Fit,
+                fitness: self.fitness(cx),
+                seniority: self.seniority(now),
+                resigned: self.resigned,
                 is_claiming: self.is_claiming,
                 left: self.probes.until() - now,
                 held: self.held,
@@ -500,11 +626,15 @@ impl Address {
     }
 
     fn send_records(&mut self, now: Instant, cx: &mut Context) {
-        let Role::Holder(Holder { heir: Some(heir), .. }) = &mut self.role else { return };
-        let Some(router) = self.probes.working_router(now).filter(|_| heir.has_answered) else { return };
-        while let Some(segment) = heir.stream.poll_segment(now) {
-            let message = Message { address: self.floating.address, sent: now, body: Body::Segment(segment) };
-            cx.send(router, To::Relay(heir.relay), &message);
+        let (Role::Holder(holder), Some(router)) = (&mut self.role, self.probes.working_router(now)) else {
+            return;
+        };
+        for heir in holder.appointees_mut().filter(|it| it.has_answered) {
+            while let Some(segment) = heir.stream.poll_segment(now) {
+                let message =
+                    Message { address: self.floating.address, sent: now, body: Body::Segment(segment) };
+                cx.send(router, To::Relay(heir.relay), &message);
+            }
         }
     }
 
@@ -526,7 +656,16 @@ impl Address {
     }
 
     pub fn is_handing_over(&self, now: Instant, cx: &Context) -> bool {
-        matches!(self.role, Role::Holder(_)) && !self.is_fit(cx) && self.siblings.fit(now).next().is_some()
+        let mut fitter =
+            self.siblings.candidates(now).filter(|it| self.siblings.fitness(it.0) > self.fitness(cx));
+        match &self.role {
+            Role::Holder(_) => fitter.next().is_some(),
+            // Its holder is filling a relief, or has yet to get the lease. If that has died, this relay is about to take over.
+            Role::Heir(heir) if heir.is_ready(now) && cx.is_fit => {
+                self.is_claiming || fitter.any(|it| it.0 != heir.holder || !it.1.is_leased())
+            }
+            _ => false,
+        }
     }
 
     pub fn status(&self, now: Instant, me: RelayId) -> Status {
@@ -536,15 +675,25 @@ impl Address {
             Role::Heir(heir) => (crate::Role::Filling, None, &heir.copy.records),
             Role::Spare => (crate::Role::Spare, None, &Records::new()),
         };
-        let is_leased =
-            |it: &(RelayId, &Heard)| matches!(it.1.report.standing, Standing::Holder { is_leased: true, .. });
-        let other = self.siblings.recent(now).find(is_leased).map(|it| it.0);
+        let other = self.siblings.recent(now).find(|it| it.1.is_leased()).map(|it| it.0);
         let holder = if now < self.lease().until { Some(me) } else { other };
         // A spare sends nothing through them while the address is served.
         let is_probing = role != crate::Role::Spare || other.is_none();
         let silent_routers = self.probes.silent_routers(now).filter(|_| is_probing).collect();
         let has_allocations = records.range(Key::Allocation(0)..=Key::Allocation(u16::MAX)).next().is_some();
         let (floating, term, records) = (self.floating, self.known, records.len());
-        Status { floating, role, holder, heir, term, records, has_allocations, silent_routers }
+        let is_claimed_in_vain =
+            self.claims.lacking_since.is_some_and(|it| self.claims.began >= it + SLOWEST_REPEAT);
+        Status {
+            floating,
+            role,
+            holder,
+            heir,
+            term,
+            records,
+            has_allocations,
+            silent_routers,
+            is_claimed_in_vain,
+        }
     }
 }

@@ -1,13 +1,17 @@
 //! A holder's term: its records, its choice of an heir, and when a write counts as saved.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 
 use wire::{Deadline, Instant, RelayId, Span};
 
-use crate::heir::{Heir, Origin};
-use crate::message::{Appointment, Standing};
+use crate::appointee::Appointee;
+use crate::heir::{Heir, Origin, Source};
+use crate::lineage::Lineage;
+use crate::message::{Appointment, Relief, Standing};
 use crate::siblings::{Heard, Siblings};
-use crate::stream::{Records, Sender, Stored};
+use crate::stalls::Stalls;
+use crate::stream::{Records, Stored};
 use crate::{Context, GRACE, Key, LEASE, Shard, Write};
 
 /// A better relay becomes the heir, and gets the address back, once it has been fit for this long.
@@ -30,7 +34,10 @@ pub struct Holder {
     /// No other relay has had the lease since then.
     pub from: Option<Instant>,
     pub records: Records,
+    pub lineage: Lineage,
     pub heir: Option<Appointee>,
+    /// A better sibling, which is filled before the heir is dismissed for it. It can't claim until then.
+    relief: Option<Appointee>,
     next_appointment: Instant,
     /// The writes that are not saved yet, oldest first.
     unsaved: VecDeque<Unsaved>,
@@ -42,45 +49,56 @@ struct Unsaved {
     shard: Shard,
     mark: u64,
     at: Instant,
-    /// Where it ends in the heir's stream.
-    offset: u64,
+    /// Where it ends in the heir's stream, and in the relief's.
+    offsets: [u64; 2],
     /// The record that it has made, if there was none.
     made: Option<Key>,
 }
 
-/// The heir, as its holder knows it.
-pub struct Appointee {
-    pub relay: RelayId,
-    run: u64,
-    appointed: Instant,
-    /// The latest term that it had held when it was appointed.
-    held: u64,
-    pub stream: Sender,
-    /// Where the stream ended when it had all the records.
-    filled_at: Option<u64>,
-    /// See [`Appointment::continues`].
-    continues: Option<u64>,
-    /// It has accepted the appointment. Before that it would drop the records.
-    pub has_answered: bool,
-    is_ready: bool,
-    /// When it was first told that it is the heir no longer.
-    dismissed: Option<Instant>,
-}
-
 impl Holder {
-    pub fn new(now: Instant, term: u64, origin: Option<Origin>, records: Records) -> Self {
-        let (from, heir, unsaved) = (None, None, VecDeque::new());
+    pub fn new(now: Instant, term: u64, origin: Option<Origin>, records: Records, cx: &mut Context) -> Self {
         Self {
             term,
             began: now,
             origin,
-            from,
+            from: None,
             records,
-            heir,
+            lineage: origin
+                .and_then(|it| it.lineage)
+                .unwrap_or_else(|| Lineage::new(now, cx.next_id() as u32)),
+            heir: None,
+            relief: None,
             next_appointment: now,
-            unsaved,
+            unsaved: VecDeque::new(),
             is_superseded: false,
         }
+    }
+
+    /// The heir, and its relief.
+    pub fn appointees(&self) -> impl Iterator<Item = &Appointee> {
+        self.heir.iter().chain(&self.relief)
+    }
+
+    pub fn appointees_mut(&mut self) -> impl Iterator<Item = &mut Appointee> {
+        self.heir.iter_mut().chain(&mut self.relief)
+    }
+
+    /// Those of them that may claim the address.
+    pub fn claimants(&self) -> impl Iterator<Item = &Appointee> {
+        self.heir
+            .iter()
+            .chain(self.relief.iter().filter(|_| self.is_heir_dismissed()))
+            .filter(|it| it.is_bound())
+    }
+
+    /// Changes whenever the heir or the relief must be told something at once.
+    pub fn stage(&self) -> [Option<(u64, bool, bool)>; 2] {
+        [&self.heir, &self.relief]
+            .map(|it| it.as_ref().map(|it| (it.stream.id, it.is_bound(), it.dismissed.is_some())))
+    }
+
+    fn is_heir_dismissed(&self) -> bool {
+        self.heir.as_ref().is_some_and(|it| it.dismissed.is_some())
     }
 
     /// It has the lease `from` then. If it `has_claimed` the address back, a relay with other records may have had it meanwhile.
@@ -112,23 +130,19 @@ impl Holder {
             }
             None => self.records.remove(&key),
         };
-        let offset =
-            self.heir.as_mut().filter(|it| it.is_bound() || it.stream.has_begun()).map_or(0, |heir| {
-                heir.stream.push(now, key, self.records.get(&key));
-                heir.stream.end()
-            });
+        let offsets = [&mut self.heir, &mut self.relief].map(|it| {
+            it.as_mut().filter(|it| it.is_bound() || it.stream.has_begun()).map_or(0, |it| {
+                it.stream.push(now, key, self.records.get(&key));
+                it.stream.end()
+            })
+        });
         self.unsaved.push_back(Unsaved {
             shard,
             mark,
             at: now,
-            offset,
+            offsets,
             made: before.is_none().then_some(key),
         });
-    }
-
-    /// The heir that writes wait for, since it may claim.
-    pub fn bound_heir(&self) -> Option<&Appointee> {
-        self.heir.as_ref().filter(|it| it.is_bound())
     }
 
     /// The relay to which gateways should turn. A former holder is more likely dead, until it answers.
@@ -137,20 +151,32 @@ impl Holder {
     }
 
     /// What it becomes when its term ends: the heir of the relay that has taken over, if that has asked it to keep its records.
-    pub fn into_heir(mut self, run: u64, siblings: &Siblings) -> Option<Heir> {
-        let successor = self.heir?;
-        let heard = siblings.heard(successor.relay)?;
-        let Standing::Holder { appointment: Some(appointment), .. } = heard.report.standing else {
-            return None;
-        };
-        // The successor may lack these, and would then never delete them. No client has been answered on them.
+    pub fn into_heir(self, run: u64, siblings: &Siblings) -> Option<Heir> {
+        let (successor, heard, appointment) = self.appointees().find_map(|successor| {
+            let heard = siblings.heard(successor.relay)?;
+            let Standing::Holder { appointment: Some(it), .. } = heard.report.standing else { return None };
+            ((it.run, it.continues) == (run, Some(successor.stream.id))).then_some((
+                successor.relay,
+                heard,
+                it,
+            ))
+        })?;
+        let source = if self.from.is_some() { Source::LeasedTerm } else { Source::UnleasedTerm };
+        Some(Heir::new(successor, heard, appointment, source, self.into_saved()))
+    }
+
+    /// The heir that has promised to keep this relay, if it has fallen silent and no other can have taken over.
+    pub fn silent_successor(&self, now: Instant, siblings: &Siblings) -> Option<(RelayId, Heard, u64)> {
+        let heir = self.heir.as_ref().filter(|it| it.keeps_holder && it.dismissed.is_none())?;
+        // One that has restarted can't say what it did before.
+        let heard = *siblings.heard(heir.relay).filter(|it| it.run == heir.run && !it.is_recent(now))?;
+        (self.from.is_some() && !self.is_superseded).then_some((heir.relay, heard, heir.stream.id))
+    }
+
+    /// Its records, without the new ones that a successor may lack, and would then never delete. No client has been answered on those.
+    pub fn into_saved(mut self) -> Records {
         self.unsaved.iter().filter_map(|it| it.made).for_each(|key| _ = self.records.remove(&key));
-        // Its successor's records may become old only if this relay goes on, or one before it that it has not yet outlasted.
-        let whole_for =
-            if self.from.is_some() { appointment.whole_for.map(|_| GRACE) } else { appointment.whole_for };
-        let appointment = Appointment { whole_for, ..appointment };
-        ((appointment.run, appointment.continues) == (run, Some(successor.stream.id)))
-            .then(|| Heir::new(successor.relay, heard, appointment, Some(self.records)))
+        self.records
     }
 
     /// The heir that has every record.
@@ -158,10 +184,18 @@ impl Holder {
         self.heir.as_ref().filter(|it| it.is_ready && it.dismissed.is_none()).map(|it| it.relay)
     }
 
+    /// How much of its stream the heir has, and the relief. One that writes do not wait for has all.
+    fn acknowledged(&self) -> [u64; 2] {
+        [&self.heir, &self.relief]
+            .map(|it| it.as_ref().filter(|it| it.is_bound()).map_or(u64::MAX, |it| it.stream.acknowledged()))
+    }
+
     /// The last mark of each shard that has just been saved.
     pub fn take_saved(&mut self) -> BTreeMap<Shard, u64> {
-        let saved = self.bound_heir().map_or(u64::MAX, |it| it.stream.acknowledged());
-        let count = self.unsaved.iter().take_while(|it| it.offset <= saved && !self.is_superseded).count();
+        let [heir, relief] = self.acknowledged();
+        let is_saved =
+            |it: &&Unsaved| it.offsets[0] <= heir && it.offsets[1] <= relief && !self.is_superseded;
+        let count = self.unsaved.iter().take_while(is_saved).count();
         self.unsaved.drain(..count).map(|it| (it.shard, it.mark)).collect()
     }
 
@@ -170,42 +204,52 @@ impl Holder {
         if let Some(origin) = self.origin.as_mut().filter(|it| heard.report.yielded_to == Some(it.stream)) {
             origin.whole_until = Instant::NEVER;
         }
-        let heir = self.heir.as_mut().filter(|it| (it.relay, it.run) == (from, heard.run))?;
-        heir.has_answered |= heir.progress(heard).is_some();
-        let (received, is_ready) = heir.progress(heard).unwrap_or_default();
-        heir.stream.on_acknowledged(now, received);
-        heir.is_ready = is_ready;
-        let has_taken_over = heard.report.held != heir.held;
-        self.is_superseded |= has_taken_over;
-        has_taken_over.then_some(heir.stream.id)
+        let heir = self.appointees_mut().find(|it| (it.relay, it.run) == (from, heard.run))?;
+        let stream = heir.on_report(now, heard).then_some(heir.stream.id);
+        self.is_superseded |= stream.is_some();
+        stream
     }
 
     /// Whether no other relay had served these clients, at some time after `since`: not its heir, nor the former holder.
     pub fn is_unchallenged(&self, now: Instant, siblings: &Siblings, since: Instant) -> bool {
-        let denies = |heir: &Appointee| {
-            siblings.heard(heir.relay).is_some_and(|it| it.run == heir.run && it.after >= since)
-        };
-        self.bound_heir().is_none_or(denies)
-            && (self.from.is_some() || self.origin.is_none_or(|it| now < it.whole_until))
+        self.claimants().all(|it| it.heard(siblings).is_some_and(|it| it.after >= since))
+            && (self.from.is_some() || self.origin.is_none() || self.is_new(now))
     }
 
-    /// Dismisses or releases its heir. This relay has had the lease since `leased_from`, so none has served meanwhile.
+    /// Dismisses, relieves or releases its heir. This relay has had the lease since `leased_from`, so none has served meanwhile.
     pub fn review_heir(&mut self, now: Instant, leased_from: Instant, siblings: &Siblings, cx: &mut Context) {
-        let is_slow = self.unsaved.front().is_some_and(|it| now >= it.at.max(leased_from) + SLOWEST);
-        if let Some(heir) = &mut self.heir {
-            let heard = siblings.heard(heir.relay).filter(|it| it.run == heir.run);
-            let is_gone = heard.is_none_or(|it| now >= it.at.max(leased_from) + GRACE);
-            if heir.dismissed.is_none() && (is_slow || is_gone || heir.should_go(now, heard, siblings, cx)) {
-                heir.dismissed = Some(now);
-                cx.counters.dismissed += 1;
-            }
-            let has_left = |since| heard.is_none_or(|it| it.after >= since && heir.progress(it).is_none());
-            let is_over =
-                |since: Instant| !heir.is_bound() || has_left(since) || now >= since.max(leased_from) + GRACE;
-            if is_gone || heir.dismissed.is_some_and(is_over) {
-                self.heir = None;
-                self.unsaved.iter_mut().for_each(|it| it.offset = 0);
-            }
+        let (acknowledged, is_dismissed) = (self.acknowledged(), self.is_heir_dismissed());
+        let [is_heir_slow, is_relief_slow] = [0, 1].map(|place| {
+            let oldest = self.unsaved.front().filter(|it| it.offsets[place] > acknowledged[place]);
+            oldest.is_some_and(|it| now >= it.at.max(leased_from) + SLOWEST)
+        });
+        let Some(heir) = &mut self.heir else { return };
+        let better = better_than(heir, now, siblings, cx);
+        let is_unwanted = |it: &mut Appointee| {
+            is_relief_slow
+                || it.has_failed(now, siblings, cx)
+                || better.is_none_or(|better| better.0 != it.relay)
+        };
+        if !is_dismissed && self.relief.take_if(is_unwanted).is_some() {
+            self.unsaved.iter_mut().for_each(|it| it.offsets[1] = 0);
+        }
+        let is_relieved =
+            self.relief.as_ref().is_some_and(Appointee::has_all) || (better.is_some() && !heir.is_bound());
+        let is_gone = |it: &Appointee, cx: &Context| it.is_gone(now, leased_from, cx.grace(), siblings);
+        if !is_dismissed
+            && (is_relieved || is_heir_slow || is_gone(heir, cx) || heir.has_failed(now, siblings, cx))
+        {
+            heir.dismissed = Some(now);
+            cx.counters.dismissed += 1;
+        }
+        if is_gone(heir, cx) {
+            self.heir = self.relief.take();
+            self.heir.iter_mut().for_each(|it| it.appointed = now);
+            self.unsaved.iter_mut().for_each(|it| it.offsets = [it.offsets[1], 0]);
+        } else if let Some(better) = better
+            && (heir.dismissed.is_none() && self.relief.is_none() && now >= self.next_appointment)
+        {
+            self.relief = Some(self.appoint(now, better, None, cx));
         }
     }
 
@@ -214,64 +258,51 @@ impl Holder {
         self.from.is_none() && self.origin.is_some_and(|it| now < it.whole_until)
     }
 
-    /// At the start of a term with no sibling free: appoints the former holder, which may only have stalled. It keeps its records,
-    /// so the clients outlive this relay even before they can be copied. The price is that answers wait a [`GRACE`] if it is dead.
+    /// At the start of a term: appoints the former holder, if that is known to live, or may only have stalled and no sibling is free.
+    /// It keeps its records, so the clients outlive this relay even before they can be copied. If it is dead, answers wait a [`GRACE`].
     pub fn keep_former_holder(&mut self, now: Instant, siblings: &Siblings, cx: &mut Context) {
-        if !siblings.fit(now).any(|it| it.1.is_free())
-            && let Some((relay, heard)) = siblings.fit(now).find(|it| self.is_succeeding(now, it.0, it.1))
-        {
-            self.appoint(now, relay, heard, self.origin.map(|it| it.stream), cx);
+        let Some(origin) = self.origin else { return };
+        let Some(heard) = siblings.heard(origin.holder).filter(|it| it.run == origin.run) else { return };
+        let is_only_one = !siblings.candidates(now).any(|it| it.1.is_free())
+            && siblings.candidates(now).any(|it| self.is_succeeding(now, it.0, it.1));
+        if origin.is_kept || is_only_one {
+            self.heir = Some(self.appoint(now, (origin.holder, heard), Some(origin.stream), cx));
         }
     }
 
     fn appoint(
         &mut self,
         now: Instant,
-        relay: RelayId,
-        heard: &Heard,
+        sibling: (RelayId, &Heard),
         continues: Option<u64>,
         cx: &mut Context,
-    ) {
+    ) -> Appointee {
         self.next_appointment = now + BETWEEN_HEIRS;
-        cx.streams += 1;
-        self.heir = Some(Appointee {
-            relay,
-            run: heard.run,
-            appointed: now,
-            held: heard.report.held,
-            stream: Sender::new(wire::mix(cx.run, cx.streams)),
-            filled_at: None,
-            continues,
-            has_answered: false,
-            is_ready: false,
-            dismissed: None,
-        });
+        Appointee::new(now, sibling, continues, cx)
     }
 
     /// Appoints an heir if it has none, and copies more records to it.
     pub fn fill_heir(&mut self, now: Instant, siblings: &Siblings, cx: &mut Context) {
-        // A holder that has asked to be relieved is free in a moment, and would then displace any heir that comes after it.
-        let is_leaving =
-            |relay| self.from.is_none() && self.origin.is_some_and(|it| it.has_asked && it.holder == relay);
         if self.heir.is_none()
             && now >= self.next_appointment
-            && let Some((relay, heard)) =
-                siblings.fit(now).find(|it| it.1.is_free() || is_leaving(it.0)).filter(|it| it.1.is_free())
+            && let Some(sibling) = siblings.candidates(now).find(|it| it.1.is_free())
         {
-            self.appoint(now, relay, heard, None, cx);
+            self.heir = Some(self.appoint(now, sibling, None, cx));
         }
-        if let Some(heir) = self.heir.as_mut().filter(|it| it.dismissed.is_none() && it.has_answered) {
-            heir.stream.fill(now, &self.records);
-            if heir.filled_at.is_none() && heir.stream.is_filled() {
-                heir.filled_at = Some(heir.stream.end());
-            }
-        }
+        self.heir.iter_mut().chain(&mut self.relief).for_each(|it| it.fill(now, &self.records));
     }
 
     /// Whether the `heir` comes before this relay, and is settled enough to get the address back. Any is, for a relay that sheds calls.
-    pub fn is_outranked(&self, now: Instant, heir: RelayId, siblings: &Siblings, cx: &Context) -> bool {
+    pub fn is_outranked(
+        &self,
+        now: Instant,
+        heir: RelayId,
+        (siblings, stalls): (&Siblings, &Stalls),
+        cx: &Context,
+    ) -> bool {
         let is_known = self.heir.as_ref().is_some_and(|it| now >= it.appointed + ANNOUNCED);
-        let is_settled = |it: &Heard| is_known && now >= it.steady_since.max(self.began) + SETTLED;
+        let is_settled =
+            |it: &Heard| is_known && now >= it.steady_since.max(self.began) + SETTLED * stalls.factor(it.run);
         siblings.rank(heir) < siblings.rank(cx.me)
             && (cx.is_shedding || siblings.heard(heir).is_some_and(is_settled))
     }
@@ -284,58 +315,46 @@ impl Holder {
         is_asked: bool,
         is_overdue: bool,
     ) -> Option<Appointment> {
-        let heir = self.heir.as_ref().filter(|it| it.relay == to && it.dismissed.is_none())?;
+        let heir = self.appointees().find(|it| it.relay == to && it.dismissed.is_none())?;
         let is_old = self.from.is_some_and(|from| now > from + Deadline::LONGEST.max_age());
+        let relieved = self.heir.as_ref().filter(|it| it.relay != to);
+        let doubt = self.origin.filter(|it| self.from.is_none() && it.whole_until != Instant::NEVER);
         Some(Appointment {
             run: heir.run,
             stream: heir.stream.id,
-            needs: heir.filled_at.map(|it| it.max(heir.stream.acknowledged())),
+            needs: heir.needs().filter(|_| relieved.is_none()),
             vouches_for_floors: self.origin.is_none()
                 || (self.from.is_some() && self.trusts_floors())
                 || is_old,
-            whole_for: self
-                .origin
-                .filter(|_| self.from.is_none())
-                .map(|it| (it.whole_until - now).min(GRACE))
-                .or(is_overdue.then_some(GRACE)),
-            is_asked,
+            whole_for: doubt.map(|it| (it.whole_until - now).min(GRACE)).or(is_overdue.then_some(GRACE)),
+            is_asked: is_asked && relieved.is_none(),
             continues: heir.continues,
+            relieves: relieved
+                .filter(|it| it.dismissed.is_some())
+                .zip(heir.needs())
+                .map(|(relieved, needs)| Relief { stream: relieved.stream.id, needs }),
         })
     }
 }
 
-impl Appointee {
-    /// Whether it may claim, so that writes wait for it.
-    fn is_bound(&self) -> bool {
-        self.filled_at.is_some() || self.continues.is_some()
-    }
-
-    /// How much of this stream it says that it has, and whether it is ready.
-    fn progress(&self, heard: &Heard) -> Option<(u64, bool)> {
-        match heard.report.standing {
-            Standing::Heir { stream, received, is_ready } if stream == self.stream.id => {
-                Some((received, is_ready))
+/// The sibling that should replace an `heir`, if any.
+fn better_than<'a>(
+    heir: &Appointee,
+    now: Instant,
+    siblings: &'a Siblings,
+    cx: &Context,
+) -> Option<(RelayId, &'a Heard)> {
+    heir.heard(siblings).filter(|it| !it.report.is_claiming)?;
+    let (fitness, rank) = (siblings.fitness(heir.relay), siblings.rank(heir.relay));
+    // A holder that sheds calls needs an heir that it can give the address back to.
+    let is_needed =
+        |relay| cx.is_shedding && (siblings.rank(relay) + 1..=rank).contains(&siblings.rank(cx.me));
+    siblings.candidates(now).filter(|it| it.1.is_free()).find(|&(relay, it)| {
+        match siblings.fitness(relay).cmp(&fitness) {
+            Ordering::Equal => {
+                siblings.rank(relay) < rank && (is_needed(relay) || now >= it.steady_since + SETTLED)
             }
-            _ => None,
+            other => other.is_gt(),
         }
-    }
-
-    fn should_go(&self, now: Instant, heard: Option<&Heard>, siblings: &Siblings, cx: &Context) -> bool {
-        let Some(heard) = heard else { return true };
-        let has_lost_copy = match self.progress(heard) {
-            Some((received, _)) => received < self.stream.acknowledged(),
-            None => self.filled_at.is_some() || self.stream.acknowledged() > 0,
-        };
-        let mut better = siblings.fit(now).take_while(|it| it.0 != self.relay);
-        // A holder that sheds calls needs an heir that it can give the address back to.
-        let is_needed = |relay| {
-            cx.is_shedding
-                && (siblings.rank(relay) + 1..=siblings.rank(self.relay)).contains(&siblings.rank(cx.me))
-        };
-        let is_displaced = !heard.report.is_claiming
-            && better.any(|(relay, it)| is_needed(relay) || now >= it.steady_since + SETTLED);
-        // An heir that can't claim yet is replaced as soon as it is silent.
-        let is_useless = !self.is_bound() && !heard.is_recent(now);
-        is_useless || has_lost_copy || is_displaced || !heard.report.is_fit || !siblings.is_listed(self.relay)
-    }
+    })
 }

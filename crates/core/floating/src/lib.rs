@@ -5,20 +5,26 @@
 //!
 //! - `probes`: the lease, from probes that come back through the routers
 //! - `address`: one address at one relay, whose role there is `holder`, `heir` or neither
+//! - `appointee`: an heir, as its holder knows it
+//! - `lineage`: which of two terms gives way, if their records have no common source
 //! - `siblings`: what the other relays of an address have reported
+//! - `stalls`: keeps an address away from a sibling that loses it again and again
 //! - `stream`: the records on their way from the holder to the heir
 //! - `holding`, `floor`: what a lane or a TURN worker keeps, so as to answer in time and send no packet twice
 //! - `message`, `seal`: the datagrams
 
 mod address;
+mod appointee;
 mod floor;
 mod heir;
 mod holder;
 mod holding;
+mod lineage;
 mod message;
 mod probes;
 mod seal;
 mod siblings;
+mod stalls;
 mod stream;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -44,6 +50,8 @@ pub struct Settings {
     pub identity: Identity,
     /// Every router by which clients reach the site, in both families. All its relays must list the same ones.
     pub routers: Vec<IpAddr>,
+    /// A hook moves addresses, and not ARP. A sibling's claim may then take effect much later.
+    pub has_hook: bool,
 }
 
 /// A datagram that must leave by the wire, even if it is for this host.
@@ -116,6 +124,8 @@ pub struct Status {
     pub has_allocations: bool,
     /// The routers through which this relay does not reach itself.
     pub silent_routers: Vec<IpAddr>,
+    /// This relay has claimed it again and again, and a router still sends it elsewhere.
+    pub is_claimed_in_vain: bool,
 }
 
 /// What has happened so far, to all of a relay's addresses.
@@ -152,10 +162,11 @@ struct Context {
     /// A random number for this run of the program.
     run: u64,
     is_fit: bool,
-    is_drained: bool,
+    is_stopping: bool,
     is_shedding: bool,
-    /// How many streams of records it has begun.
-    streams: u64,
+    has_hook: bool,
+    /// How many streams and lineages it has begun.
+    ids: u64,
     seals: Seals,
     transmits: VecDeque<Transmit>,
     events: VecDeque<Event>,
@@ -163,6 +174,20 @@ struct Context {
 }
 
 impl Context {
+    fn next_id(&mut self) -> u64 {
+        self.ids += 1;
+        wire::mix(self.run, self.ids)
+    }
+
+    fn slowest_claim(&self) -> Span {
+        if self.has_hook { SLOWEST_HOOK } else { Span::ZERO }
+    }
+
+    /// How long a holder waits for a silent heir. One that is only cut off from it will have taken the address by then.
+    fn grace(&self) -> Span {
+        GRACE.max(self.slowest_claim() + NOTICE)
+    }
+
     fn send(&mut self, router: IpAddr, to: To, message: &Message) {
         let (reader, ips) = match to {
             To::Floating(it) => (self.me, [Some(it.address), it.ipv6.map(IpAddr::V6)]),
@@ -182,27 +207,31 @@ pub struct Addresses {
     addresses: BTreeMap<IpAddr, Address>,
     /// The last term in which it held each address that it has since dropped. A former holder must still learn of that term.
     held: BTreeMap<IpAddr, u64>,
+    /// The relays of each address of the site, by the last directory.
+    listed: BTreeMap<IpAddr, Vec<RelayId>>,
     cx: Context,
 }
 
 impl Addresses {
     /// A relay that holds nothing, and is not yet [fit](Self::set_fit). The `seed` must be new at each start.
     pub fn new(now: Instant, settings: Settings, directory: &Directory, seed: [u8; 32]) -> Self {
-        let Settings { me, identity, routers } = settings;
+        let Settings { me, identity, routers, has_hook } = settings;
         let run = u64::from_be_bytes(*Secret(seed).derive(b"run").0.first_chunk().expect("it has 32 bytes"));
         let cx = Context {
             me,
             run,
             is_fit: false,
-            is_drained: false,
+            is_stopping: false,
             is_shedding: false,
-            streams: 0,
+            has_hook,
+            ids: 0,
             seals: Seals::new(me, run, identity),
             transmits: VecDeque::new(),
             events: VecDeque::new(),
             counters: Counters::default(),
         };
-        let mut this = Self { routers, addresses: BTreeMap::new(), held: BTreeMap::new(), cx };
+        let mut this =
+            Self { routers, addresses: BTreeMap::new(), held: BTreeMap::new(), listed: BTreeMap::new(), cx };
         this.follow(now, directory);
         this
     }
@@ -211,18 +240,22 @@ impl Addresses {
     pub fn follow(&mut self, now: Instant, directory: &Directory) {
         let cx = &mut self.cx;
         cx.seals.follow(now, directory);
-        cx.is_drained = directory.drained.has_relay(cx.me);
         let mut former = std::mem::take(&mut self.addresses);
+        let were_listed = std::mem::take(&mut self.listed);
         for succession in directory.floating_at(cx.me.site) {
             let floating = succession.floating;
+            self.listed.insert(floating.address, succession.relays.clone());
             let mut address = match former.remove(&floating.address) {
                 Some(address) => address,
                 None if succession.relays.contains(&cx.me) => {
-                    Address::new(now, floating, self.held.remove(&floating.address).unwrap_or(0))
+                    let mut address =
+                        Address::new(now, floating, self.held.remove(&floating.address).unwrap_or(0));
+                    were_listed.get(&floating.address).inspect(|it| address.ask_former(now, it, cx.me));
+                    address
                 }
                 None => continue,
             };
-            address.follow(succession, &self.routers, cx);
+            address.follow(succession, &directory.drained, &self.routers, cx);
             self.addresses.insert(floating.address, address);
         }
         for (ip, mut address) in former {
@@ -234,6 +267,11 @@ impl Addresses {
     /// Sets whether this relay can take clients. One that can't is no heir, and hands over what it holds if it has an heir.
     pub fn set_fit(&mut self, is_fit: bool) {
         self.cx.is_fit = is_fit;
+    }
+
+    /// Sets whether this relay has been told to stop. It then hands over what it holds, and is the heir only if no sibling can be.
+    pub fn set_stopping(&mut self, is_stopping: bool) {
+        self.cx.is_stopping = is_stopping;
     }
 
     /// Sets whether this relay drops calls for lack of time. It then gives back at once what it holds for a sibling that is fit.
@@ -273,7 +311,7 @@ impl Addresses {
     pub fn advance(&mut self, now: Instant) {
         self.addresses.values_mut().for_each(|address| address.advance(now, &mut self.cx));
         self.cx.seals.forget_removed(now);
-        let dropped = self.addresses.extract_if(.., |_, address| !address.is_needed(self.cx.me));
+        let dropped = self.addresses.extract_if(.., |_, address| !address.is_needed(now, self.cx.me));
         self.held.extend(dropped.map(|(ip, address)| (ip, address.held)));
     }
 
@@ -302,7 +340,7 @@ impl Addresses {
         self.addresses.get(&address).is_some_and(|it| it.answers_arp(now))
     }
 
-    /// Whether this relay holds an address that it should not, and that a sibling can take.
+    /// Whether this relay has an address's records, and a fitter sibling has yet to take them over.
     pub fn is_handing_over(&self, now: Instant) -> bool {
         self.addresses.values().any(|it| it.is_handing_over(now, &self.cx))
     }
@@ -321,3 +359,7 @@ impl Addresses {
 /// A holder answers no client without its heir for this long after it has last heard it, unless the heir says that it has left.
 /// For the last 250 ms of that, it gives notice. So an heir may stall for nearly this long, and still take over.
 const GRACE: Span = Span::from_millis(400);
+const NOTICE: Span = Span::from_millis(250);
+
+/// The slowest hook with which media flows again within a second.
+const SLOWEST_HOOK: Span = Span::from_millis(750);

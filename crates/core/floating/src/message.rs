@@ -5,6 +5,8 @@ use std::net::IpAddr;
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Span};
 
+use crate::lineage::Seniority;
+
 #[derive(Serialize, Deserialize)]
 pub struct Message {
     /// The floating address that it is about.
@@ -34,6 +36,7 @@ pub type Stamp = (u64, Instant);
 pub struct Report {
     /// The latest report from the addressee. This one describes a later moment.
     pub echo: Option<Stamp>,
+    /// Its [`Self::fitness`] is the highest. Version 0.3.0 says, and reads, only this.
     pub is_fit: bool,
     /// It wants the address, and has it or is asking the routers for it.
     pub is_claiming: bool,
@@ -48,6 +51,26 @@ pub struct Report {
     pub tenure: Option<Instant>,
     /// The tenure to which it last passed the title: the run of that relay, and when it began.
     pub passed_to: Option<Stamp>,
+    #[serde(default)]
+    pub fitness: Fitness,
+    /// That of its records, if it is the holder or a ready heir.
+    #[serde(default)]
+    pub seniority: Option<Seniority>,
+    /// The last stream of which it was the heir, and which it has left without taking over.
+    #[serde(default)]
+    pub resigned: Option<u64>,
+}
+
+/// How well a relay is suited to an address, worst first. The heir is the fittest sibling, and a holder hands over to a fitter heir.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fitness {
+    /// It can't serve clients.
+    #[default]
+    Unfit,
+    /// It has been told to stop, or the directory no longer lists it for the address.
+    Leaving,
+    Drained,
+    Fit,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -58,6 +81,9 @@ pub enum Standing {
         /// How many bytes of that it has.
         received: u64,
         is_ready: bool,
+        /// A promise: if it takes over, its holder is its first heir. So the holder's records stay whole if it then dies.
+        #[serde(default)]
+        keeps_holder: bool,
     },
     /// Of the term that is [`Report::held`].
     Holder {
@@ -67,7 +93,7 @@ pub enum Standing {
     },
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Appointment {
     /// The run of the heir that it is for.
     pub run: u64,
@@ -84,6 +110,18 @@ pub struct Appointment {
     /// The addressee is the former holder, and had sent this relay that stream. The new one has every change since, so its own
     /// records are a whole copy to begin with.
     pub continues: Option<u64>,
+    /// The addressee replaces an heir that has been dismissed, and has yet to say that it has left.
+    #[serde(default)]
+    pub relieves: Option<Relief>,
+}
+
+/// Lets one heir pass the role to the next, even if the holder dies meanwhile.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Relief {
+    /// Once a sibling has [resigned](Report::resigned) this stream,
+    pub stream: u64,
+    /// this stands for [`Appointment::needs`].
+    pub needs: u64,
 }
 
 /// A piece of a [stream](crate::stream).

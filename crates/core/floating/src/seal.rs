@@ -71,6 +71,11 @@ impl Seals {
         self.relays.retain(|_, it| now < it.until);
     }
 
+    /// Whether the directory has a `relay` of this site.
+    pub fn is_member(&self, relay: RelayId) -> bool {
+        self.relays.get(&relay.index).is_some_and(|it| it.until == Instant::NEVER)
+    }
+
     /// The host's own addresses, of a relay of this site.
     pub fn addresses(&self, relay: RelayId) -> [Option<IpAddr>; 2] {
         self.relays.get(&relay.index).map_or([None; 2], |it| it.addresses)

@@ -15,6 +15,10 @@ pub enum Broken {
     DeniedIsBack,
     /// A holder has inherited an address, and lacks a client that had been confirmed.
     ConfirmedIsLost,
+    /// A relay serves an address with none of the clients that had been confirmed. Only a [strict](Judge::be_strict) judge looks for this.
+    BegunAfresh,
+    /// Clients had no packet for a second, which is looked for only there too.
+    Silence,
     /// After the faults, an address did not get back to its usual holder with a ready heir.
     Unsettled,
 }
@@ -32,12 +36,16 @@ struct Seen {
     longest_gap: Span,
     confirmed: BTreeMap<Lineage, BTreeSet<u16>>,
     denied: BTreeSet<u16>,
+    /// That of the term which last began to serve.
+    lineage: Lineage,
 }
 
 #[derive(Default)]
 pub struct Judge {
     seen: BTreeMap<IpAddr, Seen>,
     pub broken: BTreeMap<Broken, (Instant, IpAddr)>,
+    /// There is one fault at a time, so nothing excuses a lost client.
+    is_strict: bool,
     /// A relay has failed to hear another through a router that both reach.
     pub has_had_filter: bool,
     /// The lineages that have since had a slow move. Their heir could not tell that filter from a death, and may lack records.
@@ -50,6 +58,14 @@ impl Judge {
     pub fn check(&mut self, now: Instant, address: IpAddr, promise: Broken, is_kept: bool) {
         if !is_kept {
             self.broken.entry(promise).or_insert((now, address));
+        }
+    }
+
+    /// From now on there is one fault at a time. A term that has lost a race at the site's start is forgotten.
+    pub fn be_strict(&mut self) {
+        self.is_strict = true;
+        for seen in self.seen.values_mut() {
+            seen.confirmed.retain(|&lineage, _| lineage == seen.lineage);
         }
     }
 
@@ -100,7 +116,7 @@ impl Judge {
 
     /// An heir has got its first lease later than the holder's notice could have run out.
     pub fn on_slow_move(&mut self, lineage: Lineage) {
-        self.doubtful.extend(self.has_had_filter.then_some(lineage));
+        self.doubtful.extend((self.has_had_filter && !self.is_strict).then_some(lineage));
     }
 
     /// A shard has got its lease, for the first time or again.
@@ -111,6 +127,9 @@ impl Judge {
         let seen = self.of(address);
         let has_all = seen.confirmed.get(&lineage).is_none_or(|it| it.is_subset(clients));
         let has_none_denied = seen.denied.is_disjoint(clients);
+        seen.lineage = lineage;
+        let is_only_lineage = seen.confirmed.keys().all(|&it| it == lineage);
+        self.check(now, address, Broken::BegunAfresh, is_only_lineage || !self.is_strict);
         self.check(now, address, Broken::ConfirmedIsLost, has_all);
         self.check(now, address, Broken::DeniedIsBack, has_none_denied);
     }

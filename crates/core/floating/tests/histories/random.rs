@@ -97,7 +97,7 @@ fn history(seed: u64, without: Option<Without>) -> (Vec<Broken>, u64) {
     (world.judge.broken.into_keys().collect(), inherited)
 }
 
-fn seeds() -> Range<u64> {
+pub fn seeds() -> Range<u64> {
     let given = std::env::var("SEEDS").unwrap_or("0..40".into());
     let (first, end) = given.split_once("..").expect("SEEDS is written 0..100");
     first.parse().unwrap()..end.parse().unwrap()

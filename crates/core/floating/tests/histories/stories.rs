@@ -63,10 +63,37 @@ fn the_heir_takes_over_from_a_holder_that_fails_and_gives_the_address_back() {
     for (faults, relays) in faults.into_iter().flat_map(|it| [(it, 2), (it, 3)]) {
         let mut world = running(Plan { relays, ..Plan::default() });
         let gap = gap_of(&mut world, |it| it.suffer(faults, ms(1_000)));
-        assert!(gap <= ms(120) && world.holder(address()) == Some(1), "{faults:?} cost {gap:?}");
+        assert!(gap <= ms(125) && world.holder(address()) == Some(1), "{faults:?} cost {gap:?}");
         let gap = gap_of(&mut world, |it| assert!(it.settle(ms(13_000))));
         assert!(gap <= ms(60), "going back after {faults:?} cost {gap:?}");
     }
+}
+
+#[test]
+fn stalls_of_50_ms_move_nothing_and_lose_no_packet() {
+    let mut world = running(Plan::default());
+    let (began, before) = (world.now, world.judge.packets(address()));
+    gap_of(&mut world, |world| {
+        for phase in 0..100 {
+            world.suffer(&[Fault::Paused(0)], ms(50));
+            world.run(ms(450) + Span(phase * 211));
+        }
+    });
+    assert!((0..3).all(|it| world.counters(it).inherited + world.counters(it).ended == 0));
+    assert!(world.judge.packets(address()) - before >= ((world.now - began).0 / ms(20).0) as usize - 1);
+}
+
+#[test]
+fn an_address_returns_later_after_each_needless_move_but_soon_after_a_restart() {
+    let mut world = running(Plan::default());
+    let mut seconds_away = |fault| {
+        let began = world.now;
+        world.suffer(&[fault], ms(120));
+        assert!(world.holder(address()) != Some(0) && world.settle(ms(100_000)));
+        (world.now - began).0 / 10_000_000 * 10
+    };
+    let faults = [Fault::Paused(0), Fault::Paused(0), Fault::Paused(0), Fault::Dead(0)];
+    assert_eq!(faults.map(&mut seconds_away), [10, 20, 40, 10]);
 }
 
 #[test]
@@ -124,7 +151,7 @@ fn an_heir_that_stalls_for_300_ms_takes_over_whenever_its_holder_dies() {
 
 #[test]
 fn a_holder_that_has_stalled_carries_on_if_its_only_sibling_takes_over_and_dies() {
-    for dies_after in (60..300).step_by(20) {
+    for dies_after in (80..300).step_by(20) {
         let mut world = running(Plan { relays: 2, ..Plan::default() });
         let gap = gap_of(&mut world, |world| {
             world.begin(Fault::Paused(0));
@@ -152,14 +179,14 @@ fn a_takeover_loses_only_what_came_until_just_after_the_claim_and_a_short_pause_
         50_usize.saturating_sub(world.judge.packets(address()) - before)
     };
     let by_crashes: usize = (0..20).map(|phase| lost(&[Fault::Dead(0)], ms(1_000), phase)).sum();
-    assert!(by_crashes <= 60, "{by_crashes} packets of 20 ms in 20 crashes");
+    assert!(by_crashes <= 80, "{by_crashes} packets of 20 ms in 20 crashes");
     assert_eq!(lost(&[Fault::Loss(100)], ms(60), 1), 0, "the lease ran out, and came back");
 }
 
 #[test]
 fn an_heir_that_sheds_calls_gives_the_address_back_at_once_and_keeps_its_own() {
     let mut world = running(Plan::default());
-    gap_of(&mut world, |it| it.suffer(&[Fault::Paused(0)], ms(100)));
+    gap_of(&mut world, |it| it.suffer(&[Fault::Paused(0)], ms(125)));
     assert!(gap_of(&mut world, |it| it.run(ms(200))) <= ms(21) && world.holder(address()) == Some(1));
     assert!(gap_of(&mut world, |it| it.suffer(&[Fault::Shedding(1)], ms(200))) <= ms(60));
     assert_eq!([address(), address_of(1, 0)].map(|it| world.holder(it)), [Some(0), Some(1)]);

@@ -16,7 +16,7 @@ use crate::shard::{Shard, Without};
 pub const SITE: SiteId = SiteId(0);
 
 /// A datagram that is longer has records.
-const LONGEST_REPORT: usize = 150;
+const LONGEST_REPORT: usize = 200;
 
 /// The most that a site may send in a second, on average.
 const MOST_DATAGRAMS: u64 = 30_000;
@@ -48,6 +48,10 @@ pub enum Fault {
     Dead(usize),
     Paused(usize),
     Unfit(usize),
+    /// It has been told to stop, and still runs.
+    Stopping(usize),
+    /// It gets no new directory.
+    Behind(usize),
     /// It drops calls for lack of time.
     Shedding(usize),
     /// Its siblings have a directory without it. It keeps its own, and is fit until its lease on that has run out.
@@ -81,6 +85,7 @@ enum Happening {
     /// A router learns where an address is.
     Moved(usize, IpAddr, usize),
     Traffic,
+    End(Fault),
 }
 
 struct Relay {
@@ -174,8 +179,8 @@ impl World {
 
     fn start(&mut self, relay: usize) {
         let routers = (0..self.plan.routers).map(|it| self.router_ip(it)).collect();
-        let settings =
-            Settings { me: RelayId { site: SITE, index: relay as u8 }, identity: identity(relay), routers };
+        let (me, has_hook) = (RelayId { site: SITE, index: relay as u8 }, self.plan.hook.is_some());
+        let settings = Settings { me, identity: identity(relay), routers, has_hook };
         let (offset, life) = (Span(self.random.random_range(1_000_000..1_000_000_000)), self.next_serial());
         let addresses =
             Addresses::new(self.now + offset, settings, &self.directory_at(relay), self.random.random());
@@ -194,6 +199,9 @@ impl World {
     pub fn publish(&mut self, change: impl FnOnce(&mut Directory)) {
         change(&mut self.directory);
         for index in 0..self.plan.relays {
+            if self.has(Fault::Behind(index)) {
+                continue;
+            }
             let directory = self.directory_at(index);
             self.relays[index]
                 .iter_mut()
@@ -229,7 +237,7 @@ impl World {
         self.trace(format_args!("{fault:?} ends"));
         match (self.faults.remove(&fault), fault) {
             (true, Fault::Dead(relay)) => self.start(relay),
-            (true, Fault::Removed(_)) => self.publish(|_| ()),
+            (true, Fault::Removed(_) | Fault::Behind(_)) => self.publish(|_| ()),
             (true, Fault::Paused(relay)) => {
                 let backlog = self.relays[relay].as_mut().map(|it| std::mem::take(&mut it.backlog));
                 // It may run its timers before it has read its sockets.
@@ -246,6 +254,12 @@ impl World {
         faults.iter().for_each(|&it| self.begin(it));
         self.run(span);
         faults.iter().for_each(|&it| self.end(it));
+    }
+
+    /// Begins a fault that ends by itself.
+    pub fn suffer_meanwhile(&mut self, fault: Fault, span: Span) {
+        self.begin(fault);
+        self.after(span, Happening::End(fault));
     }
 
     fn has(&self, fault: Fault) -> bool {
@@ -370,6 +384,7 @@ impl World {
                 }
             }
             Happening::Traffic => self.make_traffic(),
+            Happening::End(fault) => self.end(fault),
         }
     }
 
@@ -402,6 +417,7 @@ impl World {
         let Some(mut relay) = self.relays[index].take() else { return };
         let now = self.now + relay.offset;
         relay.addresses.set_fit(is_fit);
+        relay.addresses.set_stopping(self.has(Fault::Stopping(index)));
         relay.addresses.set_shedding(self.has(Fault::Shedding(index)));
         let mut has_news = false;
         for input in inputs {
@@ -527,6 +543,25 @@ impl World {
 
     pub fn shard(&self, address: IpAddr) -> &Shard {
         &self.relays[self.holder(address).expect("it has a holder")].as_ref().unwrap().shards[&address]
+    }
+
+    /// Runs until a relay's role for an `address` has changed, or a claim has been made, or the `limit` is over.
+    pub fn run_until_change(&mut self, address: IpAddr, limit: Span) {
+        let stage = |world: &Self| {
+            let of = |relay| {
+                (
+                    world.status(relay, address).map(|it| (it.role, it.holder, it.heir)),
+                    world.counters(relay).claims,
+                )
+            };
+            Vec::from_iter((0..world.plan.relays).map(of))
+        };
+        let (before, end) = (stage(self), self.now + limit);
+        while self.now < end && stage(self) == before {
+            let alarms = self.relays.iter().flatten().map(|it| it.alarm).filter(|&it| it > self.now);
+            let next = alarms.chain(self.queue.keys().next().map(|it| it.0)).min().unwrap_or(end);
+            self.run(next.min(end) - self.now + Span(1));
+        }
     }
 
     pub fn counters(&self, relay: usize) -> Counters {

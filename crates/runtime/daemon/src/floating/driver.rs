@@ -1,4 +1,4 @@
-//! The thread that runs the leases. It does nothing that can block, since a stall of 40 ms moves every address away.
+//! The thread that runs the leases. It does nothing that can block, since a stall of 60 ms moves every address away.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -215,7 +215,18 @@ impl Driver {
     /// Why it can't serve one of its addresses, or any.
     pub fn problem(&self, now: Instant) -> Option<String> {
         let failure = self.failure.as_ref().map(|it| format!("cannot serve floating addresses: {it}"));
-        failure.or_else(|| self.listed.iter().find_map(|&it| self.conflicts.problem(now, it)))
+        let conflict = || self.listed.iter().find_map(|&it| self.conflicts.problem(now, it));
+        let advice = match self.around.hook {
+            Some(_) => "run the hook by hand",
+            None => {
+                "it must be a spare address of this site's network, and the routers must take gratuitous ARP"
+            }
+        };
+        let ignored = self.addresses.status(now).into_iter().find(|it| it.is_claimed_in_vain);
+        let ignored = ignored.map(|it| {
+            format!("{} can't float, since the routers do not send it here ({advice})", it.floating)
+        });
+        failure.or_else(conflict).or(ignored)
     }
 
     fn claim(&mut self, now: Instant, floating: Floating) {

@@ -15,6 +15,7 @@ mod feed;
 mod hook;
 mod link;
 mod report;
+mod troubles;
 mod upkeep;
 
 use std::net::IpAddr;
@@ -33,6 +34,7 @@ use self::driver::{Driver, Remote, Surroundings};
 pub(crate) use self::feed::{Feed, News};
 use self::hook::Hook;
 pub use self::report::{AddressReport, FloatingCounters, FloatingReport, ROLES};
+use self::troubles::Troubles;
 use self::upkeep::Wanted;
 use crate::clock::next_period;
 use crate::node::Node;
@@ -62,6 +64,8 @@ pub(crate) struct Floats {
     problem: Mutex<Option<String>>,
     /// That problem is the whole relay's, and not one address's.
     is_unable: AtomicBool,
+    /// The relay is about to exit.
+    has_resigned: AtomicBool,
     /// Each of the relay's own addresses has lately had a holder.
     are_served: AtomicBool,
     /// The settings have changed.
@@ -76,8 +80,16 @@ struct Running {
 }
 
 impl Floats {
-    /// Starts them if the directory gives this relay any, or has them follow a new directory.
-    pub async fn apply(&self, node: &Node) -> Result<(), Problem> {
+    /// Starts them if the directory gives this relay any, or has them follow a new directory. A problem is only reported: the
+    /// relay can carry every other call, and must run to get the directory that mends it.
+    pub async fn follow(&self, node: &Node) {
+        let problem = self.apply(node).await.err().map(|it| it.in_full());
+        if std::mem::replace(&mut *self.problem(), problem.clone()) != problem {
+            problem.iter().for_each(|problem| error!("{problem}"));
+        }
+    }
+
+    async fn apply(&self, node: &Node) -> Result<(), Problem> {
         let settings = node.settings();
         if self.running.get().is_none() && !settings.member().floating.is_empty() {
             self.running.set(start(node, &settings).await?).ok();
@@ -99,10 +111,22 @@ impl Floats {
         self.changed.notify_one();
     }
 
-    /// Moves every address that has an heir, and returns when that is done.
+    /// Moves every address to a sibling that is not stopping, and returns when that is done. This relay stays the heir of any
+    /// that would have no other.
     pub async fn hand_over(&self) {
+        self.move_addresses(|it| it.set_stopping(true)).await;
+    }
+
+    /// Gives up what is left, just before the lanes stop. That may be an address which it has inherited while it waited.
+    pub async fn resign(&self) {
+        self.has_resigned.store(true, Relaxed);
+        self.move_addresses(|it| it.set_fit(false)).await;
+    }
+
+    async fn move_addresses(&self, change: fn(&mut Addresses)) {
         let Some(Running { driver, .. }) = self.running.get() else { return };
-        let holds_any = driver.ask(|driver, _| (driver.addresses.set_fit(false), driver.holds_any()).1).await;
+        let holds_any =
+            driver.ask(move |driver, _| (change(&mut driver.addresses), driver.holds_any()).1).await;
         let moved = async {
             while driver.ask(|driver, now| driver.addresses.is_handing_over(now)).await == Some(true) {
                 sleep(HAND_OVER_POLL).await;
@@ -175,10 +199,7 @@ pub(crate) async fn keep(node: &Node) {
         while !(until_running && floats.running.get().is_some()) {
             let wait = if floats.has_problem() { RETRY_EVERY } else { Duration::MAX };
             timeout(wait, floats.changed.notified()).await.ok();
-            let problem = floats.apply(node).await.err().map(|it| it.in_full());
-            if std::mem::replace(&mut *floats.problem(), problem.clone()) != problem {
-                problem.iter().for_each(|problem| error!("{problem}"));
-            }
+            floats.follow(node).await;
         }
     };
     follow(true).await;
@@ -203,7 +224,7 @@ fn is_removed(node: &Node) -> bool {
 
 /// A relay is fit from when it is first ready. A new site leader makes it unready for a moment, just when it is needed.
 async fn follow_fitness(node: &Node, driver: &Remote) {
-    let (mut has_been_ready, mut last_served) = (false, None);
+    let (mut has_been_ready, mut last_served, mut troubles) = (false, None, Troubles::default());
     loop {
         next_period(REVIEW_EVERY).await;
         let lanes = node
@@ -214,15 +235,20 @@ async fn follow_fitness(node: &Node, driver: &Remote) {
         has_been_ready |= lanes.iter().all(|it| it.0);
         let is_fit = has_been_ready
             && lanes[0].1
-            && !node.is_stopping()
+            && !node.floats.has_resigned.load(Relaxed)
             && !is_removed(node)
             && !node.floats.is_unable.load(Relaxed);
+        let is_stopping = node.is_stopping();
         let review = move |driver: &mut Driver, now| {
+            if is_stopping {
+                driver.addresses.set_stopping(true);
+            }
             driver.addresses.set_fit(is_fit && driver.failure.is_none());
             driver.addresses.set_shedding(lanes.iter().any(|it| it.2));
-            driver.addresses.status(now)
+            (driver.addresses.status(now), driver.problem(now))
         };
-        let (all, settings) = (driver.ask(review).await.unwrap_or_default(), node.settings());
+        let ((all, problem), settings) = (driver.ask(review).await.unwrap_or_default(), node.settings());
+        troubles.log(Instant::now(), &all, problem.filter(|_| !node.floats.has_problem()));
         let is_held = |own: &Floating| all.iter().any(|it| it.floating == *own && it.holder.is_some());
         let own = &settings.member().floating;
         if !own.is_empty() && own.iter().all(is_held) {
@@ -259,6 +285,7 @@ async fn start(node: &Node, settings: &Settings) -> Result<Running, Problem> {
         me: settings.id,
         identity: wire::Identity::new(&settings.key),
         routers: routers.clone(),
+        has_hook: hook.is_some(),
     };
     let addresses = Addresses::new(clock.now(), own, directory, secrets::random().0);
     let around = Surroundings { link, hook, lanes, upkeep: Some(to_upkeep), remote: remote.clone(), clock };

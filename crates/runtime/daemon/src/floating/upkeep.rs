@@ -39,8 +39,9 @@ pub(super) fn run(
     let (mut macs, mut failure, mut routed) = (Macs::default(), None, [false; 2]);
     loop {
         let before = (macs.clone(), failure);
-        let outcome = wanted.apply(segment).and(segment.resolve(routers, &mut macs));
-        failure = outcome.and(check_gateways(segment, &mut routed)).err().map(|it| it.to_string());
+        let outcome =
+            segment.follow_device().and(wanted.apply(segment)).and(segment.resolve(routers, &mut macs));
+        failure = outcome.and(check_routes(segment, &mut routed)).err().map(|it| it.to_string());
         if before != (macs.clone(), failure.clone()) {
             failure.iter().for_each(|error| tracing::error!(error, "cannot serve floating addresses"));
             let (macs, failure) = (macs.clone(), failure.clone());
@@ -55,10 +56,8 @@ pub(super) fn run(
 }
 
 /// Fails if the host has lost the default route of a family that has been `routed`. Probes need none, but clients' packets do.
-fn check_gateways(segment: &Segment, routed: &mut [bool; 2]) -> io::Result<()> {
-    let gateways = segment.gateways()?;
-    for (was_routed, is_ipv4) in routed.iter_mut().zip([true, false]) {
-        let is_routed = gateways.iter().any(|it| it.is_ipv4() == is_ipv4);
+fn check_routes(segment: &Segment, routed: &mut [bool; 2]) -> io::Result<()> {
+    for (was_routed, is_routed) in routed.iter_mut().zip(segment.default_routes()?) {
         if *was_routed && !is_routed {
             return Err(io::Error::other("the host has lost its default route"));
         }

@@ -13,6 +13,7 @@ use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
+use parking_lot::Mutex;
 use socket2::{Domain, Type};
 
 pub use self::discovery::Question;
@@ -32,7 +33,8 @@ const RIGHTS: u64 = 1 << 12 | 1 << 13;
 /// The device that has the relay's address.
 pub struct Segment {
     socket: socket2::Socket,
-    device: Device,
+    /// As it was last found. Sending and receiving never wait for this lock.
+    device: Mutex<Device>,
     /// The relay's address in each family that it has.
     own: Vec<IpAddr>,
     port: u16,
@@ -93,20 +95,30 @@ impl Segment {
         socket.attach_filter(&filter::for_port(port, &own))?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         set_option(socket.as_fd(), libc::SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)?;
-        // A socket for one protocol would come after the IP stack, which would then have to clone every packet.
-        let mut place = libc::sockaddr_ll::zeroed();
-        (place.sll_family, place.sll_protocol) = (libc::AF_PACKET as _, (libc::ETH_P_ALL as u16).to_be());
-        place.sll_ifindex = device.index as _;
-        // SAFETY: the kernel reads `place`, whose size is given.
-        checked(unsafe {
-            libc::bind(socket.as_raw_fd(), (&raw const place).cast(), size_of_val(&place) as _)
-        })?;
-        Ok(Self { socket, device, own, port, sink })
+        bind(&socket, &device)?;
+        Ok(Self { socket, device: device.into(), own, port, sink })
+    }
+
+    /// Moves to the device that has the relay's address now. `ifdown` deletes a VLAN, a bond or a bridge, and `ifup` makes another.
+    pub fn follow_device(&self) -> io::Result<()> {
+        let device = Device::with_address(self.own[0])?;
+        bind(&self.socket, &device)?;
+        let former = std::mem::replace(&mut *self.device.lock(), device.clone());
+        if former.name() == device.name() { Ok(()) } else { delivery::set(former.name(), &[], &[]) }
+    }
+
+    fn device(&self) -> Device {
+        self.device.lock().clone()
+    }
+
+    /// Whether the relay's address has a default route by this device, in each of its families.
+    pub fn default_routes(&self) -> io::Result<Vec<bool>> {
+        self.own.iter().map(|&own| netlink::has_default_route(self.device().index, own)).collect()
     }
 
     /// The gateways of the default routes by this device, in the relay's families.
     pub fn gateways(&self) -> io::Result<Vec<IpAddr>> {
-        let mut all = netlink::default_gateways(self.device.index)?;
+        let mut all = netlink::default_gateways(self.device().index)?;
         all.retain(|&it| self.source_for(it).is_some());
         Ok(all)
     }
@@ -114,9 +126,10 @@ impl Segment {
     /// Brings the `macs` of these `routers` up to date. The kernel is asked to find those that it lacks, and until then they
     /// stay as they were: it forgets them all when a cable is pulled.
     pub fn resolve(&self, routers: &[IpAddr], macs: &mut Macs) -> io::Result<()> {
-        macs.own = self.device.mac()?;
+        let device = self.device();
+        macs.own = device.mac()?;
         for &router in routers {
-            macs.routers.extend(netlink::neighbour(self.device.index, router)?.map(|mac| (router, mac)));
+            macs.routers.extend(netlink::neighbour(device.index, router)?.map(|mac| (router, mac)));
         }
         Ok(())
     }
@@ -130,13 +143,18 @@ impl Segment {
     /// Has the kernel give sockets the UDP that comes for these `addresses` and no others, and what this host itself sends
     /// to those that are `held`. It mends whatever another program has removed.
     pub fn deliver(&self, addresses: &[IpAddr], held: &[IpAddr]) -> io::Result<()> {
+        let device = self.device();
         for address in addresses {
             if let IpAddr::V6(ip) = *address {
                 // It fails if the socket is a member already.
-                self.sink.join_multicast_v6(&discovery::solicited_node(ip), self.device.index).ok();
+                self.sink.join_multicast_v6(&discovery::solicited_node(ip), device.index).ok();
             }
         }
-        delivery::set(self.device.name(), addresses, held)
+        // A rule that can't be copied may not be needed, so it is no reason to give the addresses up.
+        for error in self.own.iter().filter_map(|&own| delivery::copy_rules(own, addresses).err()) {
+            tracing::debug!(%error, "cannot copy the host's routing rules");
+        }
+        delivery::set(device.name(), addresses, held)
     }
 
     /// Sends a datagram `to` the port at that address, by this `router`. It is dropped if that has not been resolved.
@@ -168,8 +186,9 @@ impl Segment {
         let bytes = &buffer[..length];
         Some(match Question::parse(bytes) {
             Some(question) => Heard::Question(question),
-            None if frame::is_udp(bytes) => frame::parse(bytes, self.device.index)
-                .map_or(Heard::Nothing, |(_, payload)| Heard::Datagram(&bytes[payload])),
+            None if frame::is_udp(bytes) => {
+                frame::parse(bytes, 0).map_or(Heard::Nothing, |(_, payload)| Heard::Datagram(&bytes[payload]))
+            }
             None => discovery::owner(bytes).map_or(Heard::Nothing, |(ip, mac)| Heard::Owner(ip, mac)),
         })
     }
@@ -182,6 +201,17 @@ impl Segment {
     fn write(&self, frame: &[u8]) {
         self.socket.send(frame).ok();
     }
+}
+
+/// Binds a packet `socket` for all protocols. One for a single protocol would come after the IP stack, which would then have to
+/// clone every packet. It does nothing if the socket is bound to this `device` already.
+fn bind(socket: &socket2::Socket, device: &Device) -> io::Result<()> {
+    let mut place = libc::sockaddr_ll::zeroed();
+    (place.sll_family, place.sll_protocol) = (libc::AF_PACKET as _, (libc::ETH_P_ALL as u16).to_be());
+    place.sll_ifindex = device.index as _;
+    // SAFETY: the kernel reads `place`, whose size is given.
+    checked(unsafe { libc::bind(socket.as_raw_fd(), (&raw const place).cast(), size_of_val(&place) as _) })
+        .map(drop)
 }
 
 impl AsFd for Segment {

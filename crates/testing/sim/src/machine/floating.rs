@@ -39,7 +39,8 @@ impl Floating {
         directory: Arc<Directory>,
         seed: [u8; 32],
     ) -> Self {
-        let settings = Settings { me, identity, routers: vec![Ipv4Addr::UNSPECIFIED.into()] };
+        let settings =
+            Settings { me, identity, routers: vec![Ipv4Addr::UNSPECIFIED.into()], has_hook: false };
         let addresses = Addresses::new(now, settings, &directory, seed);
         let (inbox, held, sources, sent, claims) = Default::default();
         Self {
@@ -88,7 +89,8 @@ impl Floating {
         mut turn: Option<&mut Turn>,
     ) {
         self.has_been_ready |= lanes.iter().all(|it| it.relay.is_ready());
-        self.addresses.set_fit(self.has_been_ready && lanes[0].relay.is_in_touch() && !is_stopping);
+        self.addresses.set_fit(self.has_been_ready && lanes[0].relay.is_in_touch() && !lanes[0].draining);
+        self.addresses.set_stopping(is_stopping);
         self.addresses.set_shedding(lanes.iter().any(|it| it.relay.is_shedding()));
         let mut has_input = !self.inbox.is_empty();
         self.inbox.drain(..).for_each(|it| self.addresses.handle_datagram(now, &it));
