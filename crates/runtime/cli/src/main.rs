@@ -43,6 +43,7 @@ mod store;
 mod trace;
 
 mod arguments;
+mod holders;
 mod operator;
 mod outcome;
 
