@@ -5,7 +5,7 @@ Status: open.
 **Found by** a tester of the operator's tools, on real processes at `bf85ed7c`.
 
 **How it showed.** A party was admitted and killed, and three messages for it were acknowledged. The operator then followed steps 3 and 5 of [the runbook](../../../docs/operate/runbook.md#a-stolen-relay): a new fleet secret, a new issuer, and a denial of the old one.
-The party returned with its state, and got none of the three, in 2 runs of 2. It heard nothing for 60 s, was then refused as `expired`, and had not ended after 75 s.
+The party returned with its state, and got none of the three, in 3 runs of 3. It heard nothing for 60 s, was then refused as `expired`, and had not ended after 75 s.
 With the fleet secret kept, it got all three and ended settled (2 of 2). It also got them with a new secret, if its token had only expired.
 
 [The manual](../../../docs/use/control.md#void-tokens) says that a token whose issuer was removed can still collect its messages. The minting service does not renew such a token, so an app that relies on it has no way to that mail.

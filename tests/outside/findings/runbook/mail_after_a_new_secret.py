@@ -7,10 +7,7 @@ Meanwhile the operator replaces the fleet secret by the runbook's four steps.
 Each must collect its mail. With --control the fleet secret stays, and the rest is the same.
 """
 
-import json
 import os
-import re
-import shutil
 import subprocess
 import threading
 import time
@@ -18,6 +15,7 @@ import time
 from rig import stores
 from rig.base import CONTROL, need, say, until
 from rig.upkeep import CASE, CHILDREN, Fleet, main, spawn
+from rotations import replace_the_issuer, replace_the_secret
 
 
 class Page(stores.Party):
@@ -44,37 +42,6 @@ def leave_mail(fleet, kind):
     until(lambda: sender.told() == 4, 15, "acknowledgements")
     sender.hang_up(10), sender.kill()
     return files[1]
-
-
-def list_secrets(fleet, *files):
-    for name in fleet.relays():
-        fleet.edit(lambda it: re.sub(r"fleet_secret_files = .*", f"fleet_secret_files = {json.dumps(files)}", it), fleet.config(name))
-    time.sleep(3)
-
-
-def replace_the_secret(fleet):
-    ice_key = fleet.run("keygen", "--kind", "fleet", "next.key").stdout
-    homes = [fleet.home(name) for name in fleet.relays()]
-    for home in homes:
-        shutil.copy(fleet.folder / "next.key", home)
-    list_secrets(fleet, "fleet.key", "next.key")
-    list_secrets(fleet, "next.key", "fleet.key")
-    (fleet.out / "ice.key").write_text(ice_key)
-    time.sleep(61)
-    for home in [*homes, fleet.out]:
-        shutil.copy(fleet.folder / "next.key", home / "fleet.key")
-    list_secrets(fleet, "fleet.key")
-    fleet.run("publish", "--wait")
-
-
-def replace_the_issuer(fleet):
-    [new] = re.findall('"(.*)"', fleet.run("keygen", "--kind", "issuer", "issuer.key").stdout)
-    [old] = re.findall(r'(?m)^issuers = \["(.*)"\]', (fleet.out / "directory.toml").read_text())
-    for issuers in ([new, old], [new]):
-        fleet.edit(lambda it, issuers=issuers: re.sub(r"(?m)^issuers = .*", f"issuers = {json.dumps(issuers)}", it))
-        fleet.run("publish", "--wait")
-    shutil.copy(fleet.folder / "issuer.key", fleet.out)
-    fleet.run("deny", "--wait", f"--issuer={old}")
 
 
 def story(folder):

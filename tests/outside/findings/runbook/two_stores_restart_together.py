@@ -1,6 +1,6 @@
 """A proxy is removed while one store is paused, for 15 s. When that store goes on, the other two must not restart etcd together.
 
-    paused   nothing may go unacknowledged for over 3 s after the pause has ended
+    paused   their restarts must be a second apart, and nothing may then go unacknowledged for over 3 s
 
 With --control the relay that is removed is no proxy.
 """
@@ -62,7 +62,8 @@ def story(folder):
     pause, stall = longest(it["at"] for it in sender.saw("acked")), longest(list(sent))
     need(stall < 1, f"this script stood still for {stall:.1f} s")
     times = {name: [round(it - BEGAN - began, 2) for it in restarts(fleet, name)] for name in fleet.stores()}
-    return pause > 3, f"nothing was acknowledged for {pause:.1f} s; each store restarted etcd so long after the pause: {times}"
+    are_together = any(abs(a - b) < 1 for a in times["store-0-1"] for b in times["store-0-2"])
+    return are_together or pause > 3, f"nothing was acknowledged for {pause:.1f} s; each store restarted etcd so long after the pause: {times}"
 
 
 main(story)
