@@ -1,0 +1,14 @@
+# A sidecar's party that is tried again at once stays refused
+
+Status: open.
+
+**Found by** a tester of the clients and connectors, on real processes.
+
+**How it showed.** After the other party's denial, the manual says to `PUT` a credential again to wait for another. An app did so 0, 1 or 3 s after it saw `refused`.
+The answer was 200 and `waiting`, but the party was at once `refused` again, and the next user got no media. After a wait of 7 s it worked.
+
+**Cause.** A refusal stands for the leg for 5 s. `Edges::renew` checks at once, takes the old refusal for a new one, and gives up.
+
+**A possible fix.** A refusal names the attempt that it answers. Or the sidecar waits until the old one has ended.
+
+**Test.** Among the findings' cases: `servers/denied.py successor`.
