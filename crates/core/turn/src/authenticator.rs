@@ -140,7 +140,8 @@ impl Authenticator {
     /// The issuer that has signed the name of `login`. This is slow.
     pub fn signer(&self, login: &Login) -> Option<PublicKey> {
         let (head, name) = login.username.split_at(login.username.find(':').unwrap_or(login.username.len()));
-        let (expiry, signature) = head.split_once('.')?;
+        let mut parts = head.split('.');
+        let (expiry, signature) = (parts.next()?, parts.next()?);
         let statement = format!("meshline turn {expiry}{name}");
         let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).unwrap_or_default();
         self.directory.issuers.iter().copied().find(|key| key.signed(statement.as_bytes(), &signature))
@@ -194,7 +195,7 @@ impl Authenticator {
             self.shared_secrets.iter().filter_map(|it| Login::new(username, password(it, username), realm));
         let login @ Login { terms, user_id, .. } =
             logins.find(|it| is_signed_by(&it.key)).ok_or(Denial::BadCredential)?;
-        if terms.expires < unix_time {
+        if terms::last_moment(username, terms) < unix_time {
             Err(Denial::Void(user_id, Reason::Expired))
         } else if self.is_denied(&login) {
             Err(Denial::Void(user_id, Reason::Denied))

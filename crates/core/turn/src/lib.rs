@@ -58,7 +58,7 @@ use crate::peers::Peers;
 pub use crate::peers::is_public;
 pub use crate::server_list::servers_for;
 pub use crate::settings::{Rules, Settings};
-pub use crate::terms::Terms;
+pub use crate::terms::{Terms, renew};
 
 /// The most requests that wait while a server catches up, and the longest. Each connection has one at a time.
 const MOST_WAITING: (usize, usize) = (4_096, 1_024);

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use wire::{Deadline, VideoRate};
+use wire::access::LONGEST_CALL_S;
+use wire::{Claims, Deadline, VideoRate};
 
 /// For a name that says nothing of video. A browser sends 720p at up to 2.5 Mbit/s, and probes at twice that.
 const USUAL_VIDEO_LIMIT: VideoRate = VideoRate(5_000);
@@ -36,6 +37,14 @@ impl Terms {
         Self { expires, deadline: Deadline::USUAL, video: None, is_fleet_only: false }
     }
 
+    /// The user and the terms of the TURN servers in a call's credential. They reach only the fleet, and last as long as its token.
+    pub fn of_party(claims: &Claims) -> (String, Self) {
+        let user =
+            claims.sub.clone().unwrap_or_else(|| format!("{:016x}/{:?}", claims.leg().call.0, claims.party));
+        let video = Some(claims.video_kbps);
+        (user, Self { expires: claims.exp, deadline: claims.deadline, video, is_fleet_only: true })
+    }
+
     /// Those of `username`, if they are well formed.
     fn of(username: &str) -> Option<Self> {
         let head = username.split([':', '.']).next()?;
@@ -51,6 +60,23 @@ impl Terms {
 /// What comes before the `mark` in `head`, and the value after it. A head without the mark has none.
 fn split_term<T: std::str::FromStr>(head: &str, mark: char) -> Option<(&str, Option<T>)> {
     head.split_once(mark).map_or(Some((head, None)), |(rest, value)| Some((rest, Some(value.parse().ok()?))))
+}
+
+/// The last moment at which `username`, which has these `terms`, may allocate. A relay may have [renewed](renew) it.
+pub(crate) fn last_moment(username: &str, terms: Terms) -> u64 {
+    let head = username.split(':').next().unwrap_or_default();
+    let until = head.splitn(3, '.').nth(2).and_then(|it| it.parse::<u64>().ok());
+    until.unwrap_or(0).clamp(terms.expires, terms.expires.saturating_add(LONGEST_CALL_S))
+}
+
+/// A name like `username` that may allocate `until` a later time, if that is just the name of `user` on these `terms`.
+///
+/// The time follows the signature, which a relay can't make. So it adds at most the length of a call.
+pub fn renew(username: &str, (user, terms): (&str, Terms), until: u64) -> Option<String> {
+    let head = username.strip_suffix(user)?.strip_suffix(':')?;
+    let (written, signature) = head.split_once('.').unwrap_or((head, ""));
+    let is_theirs = written == terms.to_string() && !signature.contains([':', '.']);
+    is_theirs.then(|| format!("{written}.{signature}.{until}:{user}"))
 }
 
 /// The terms of `username`, and its user if it names one. As for coturn, those may come in either order.
@@ -85,6 +111,22 @@ mod tests {
             .map(|it| split(it).map(|it| (it.0.expires, it.1)));
         let ada = Some((7, Some("ada")));
         assert_eq!(read, [ada, Some((7, Some("8"))), ada, Some((7, None)), None, None]);
+    }
+
+    #[test]
+    fn only_a_partys_own_name_is_renewed_and_for_a_day_at_most() {
+        let terms = Terms { is_fleet_only: true, ..Terms::until(7) };
+        let renewed = |name, until| renew(name, ("a:b", terms), until);
+        for (name, until, last) in
+            [("7f:a:b", 60, 60), ("7f.sig:a:b", 3, 7), ("7f.sig:a:b", u64::MAX, 86_407)]
+        {
+            let name = renewed(name, until).unwrap();
+            assert_eq!((split(&name), last_moment(&name, terms)), (Some((terms, Some("a:b"))), last));
+        }
+        for name in ["7:a:b", "8f:a:b", "7f:eve", "7f:eve:a:b", "7f.sig:eve:a:b", "7f.sig.9:a:b", "a:b", ""] {
+            assert_eq!(renewed(name, 60), None, "{name}");
+        }
+        assert_eq!(["7:a..99", "7..x:a", "7...99:a"].map(|it| last_moment(it, terms)), [7; 3]);
     }
 
     #[test]

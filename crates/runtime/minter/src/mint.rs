@@ -99,9 +99,7 @@ impl Mint {
     /// The last of its `edges` at home come first. A party that loses its edge and its server at once is silent for seconds.
     /// See journal/decisions/clients/one-way-to-join.md.
     fn ice_servers_for(&self, claims: &Claims, edges: &[EdgeHint]) -> Vec<IceServer> {
-        let (call, video) = (claims.leg().call, Some(claims.video_kbps));
-        let terms = Terms { expires: claims.exp, deadline: claims.deadline, video, is_fleet_only: true };
-        let user = claims.sub.clone().unwrap_or_else(|| format!("{:016x}/{:?}", call.0, claims.party));
+        let (call, (user, terms)) = (claims.leg().call, Terms::of_party(claims));
         let at_home = edges.iter().rev().map(|it| it.id).filter(|it| it.site == claims.home);
         self.ice_servers(at_home, (claims.home, call), &user, terms)
     }

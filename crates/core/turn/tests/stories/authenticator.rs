@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use caller::Caller;
-use meshline_turn::{Client, Rules, password};
+use meshline_turn::{Client, Rules, Terms, password, renew};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::TestRunner;
@@ -37,6 +37,30 @@ fn only_a_true_and_current_credential_allocates() {
     assert_eq!(outcome(format!("{}:ada", UNIX_START + 5), "a guess"), Err(401));
     assert_eq!(outcome(format!("{}:ada", UNIX_START - 1), SHARED_SECRET), Err(401));
     assert_eq!(outcome("ada".into(), SHARED_SECRET), Err(401));
+}
+
+#[test]
+fn a_signed_name_that_a_relay_has_renewed_allocates_until_then_and_for_a_day_at_most() {
+    let (mut world, issuer) = (World::lone(Rules::default()), Identity::new(&Secret([1; 32])));
+    let host = world.host(LONDON);
+    std::sync::Arc::make_mut(&mut host.settings.directory).issuers = vec![issuer.signing_key()];
+    host.settings.rules.signed_names = true;
+    host.server.follow(host.settings.clone());
+    let mut number = 0;
+    let mut outcome = |expired_s: u64, until, is_password_renewed: bool| {
+        let terms = Terms::until(UNIX_START - expired_s);
+        let signature = issuer.sign(format!("meshline turn {terms}:ada").as_bytes());
+        let name = format!("{terms}.{}:ada", BASE64_URL_SAFE_NO_PAD.encode(signature));
+        number += 1;
+        let mut user = User::new(LONDON, number);
+        user.username = renew(&name, ("ada", terms), until).unwrap();
+        user.password = password(SHARED_SECRET, if is_password_renewed { &user.username } else { &name });
+        user.allocate(&mut world, &[]).map(drop)
+    };
+    assert_eq!(outcome(600, UNIX_START + 60, true), Ok(()));
+    assert_eq!(outcome(600, UNIX_START + 60, false), Err(401));
+    assert_eq!(outcome(600, UNIX_START - 1, true), Err(401));
+    assert_eq!(outcome(86_401, UNIX_START + 60, true), Err(401));
 }
 
 #[test]
