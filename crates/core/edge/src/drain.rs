@@ -58,7 +58,11 @@ impl ClientSession {
             None if self.has_token() && !self.is_back(cx) => self.send_away(cx),
             Some(leg) if routing::may_leave_drained(cx.now, leg.pass.leg.call) => {
                 match cx.flows.at(self.id).map(|flow| flow.access) {
-                    Some(Access::Ice) => drop(cx.webrtc.agent.make_way(cx.now, leg.pass.leg)),
+                    Some(Access::Ice) => {
+                        if !cx.webrtc.agent.make_way(cx.now, leg.pass.leg) {
+                            cx.webrtc.agent.make_way_by_page(cx.now, leg.pass.leg);
+                        }
+                    }
                     Some(Access::Trunk) => {
                         let standby =
                             leg.location.standby.filter(|&it| !cx.view.directory.drained.has_relay(it));

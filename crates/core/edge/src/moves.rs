@@ -8,7 +8,7 @@ use routing::Trip;
 use wire::access::Down;
 use wire::{CallId, Instant, Leg, Rate, RelayId, SiteId, Span, VideoRate};
 
-use super::{CallLeg, Context, Edge, balance};
+use super::{CallLeg, ClientSession, Context, Edge, balance};
 use forward::flow::Access;
 use forward::load::Motive;
 use forward::parts::Parts;
@@ -61,7 +61,7 @@ impl Edge {
         });
     }
 
-    /// Answers the `edge` of a caller that has a session here, if there is room.
+    /// Answers the `edge` of a caller that has a session here, or a page that has asked for a standby, if there is room.
     pub fn on_room_wanted(
         &mut self,
         now: Instant,
@@ -69,20 +69,29 @@ impl Edge {
         edge: RelayId,
         (leg, video): (Leg, VideoRate),
     ) {
-        let Some(id) = parts.flows.session_of(leg).filter(|_| !parts.view.is_drained()) else { return };
-        self.with(now, parts, id, |client, cx| {
-            // Two parties that share an edge take as much of it as one whose other party is elsewhere.
-            let (load, wanted) = (&cx.edge_state.load, balance::price(cx, video) * 2);
-            let is_joining = cx.flows.get(&leg.other()).is_some_and(|flow| flow.meter.is_some());
-            let others = load.staying() - load.invitations.kept_for(leg.call);
-            let fits = is_joining || others + wanted <= cx.view.bandwidth_model.each;
-            if fits && cx.edge_state.draining_since.is_none() && client.claim_room(cx, video, Motive::Choice)
-            {
-                let kept = if is_joining { Rate::ZERO } else { wanted };
-                cx.edge_state.load.invitations.invite(now, leg.call, kept);
-                cx.out.tell(edge, Signal::Audit(Audit::HasRoom(leg)));
-            }
-        });
+        let session = parts.flows.session_of(leg);
+        let pass = session.and_then(|id| self.with(now, parts, id, |client, _| client.pass));
+        let Some((homes, limit)) = pass
+            .map(|it| (it.homes, it.video_limit))
+            .or_else(|| parts.webrtc.agent.stands_by_for(leg).map(|it| (it.homes, it.video_limit)))
+            .filter(|_| !parts.view.is_drained())
+        else {
+            return;
+        };
+        let cx = &mut Context::new(now, parts, &mut self.edge_state);
+        // Two parties that share an edge take as much of it as one whose other party is elsewhere.
+        let (load, wanted) = (&cx.edge_state.load, balance::price(cx, video) * 2);
+        let is_joining = cx.flows.get(&leg.other()).is_some_and(|flow| flow.meter.is_some());
+        let others = load.staying() - load.invitations.kept_for(leg.call);
+        let fits = is_joining || others + wanted <= cx.view.bandwidth_model.each;
+        if fits
+            && cx.edge_state.draining_since.is_none()
+            && ClientSession::claim_room_for(cx, (leg, homes), video.min(limit), Motive::Choice)
+        {
+            let kept = if is_joining { Rate::ZERO } else { wanted };
+            cx.edge_state.load.invitations.invite(now, leg.call, kept);
+            cx.out.tell(edge, Signal::Audit(Audit::HasRoom(leg)));
+        }
     }
 
     /// Tells the caller to move, since its `successor` has room. The other party goes with it, if it is here for the same reason.

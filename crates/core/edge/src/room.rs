@@ -41,8 +41,17 @@ impl ClientSession {
     /// Keeps room for the caller, if there is any. A party with the same home will come too, and one is no use without
     /// the other. So the first claims room for both.
     pub(super) fn claim_room(&self, cx: &mut Context, video: VideoRate, motive: Motive) -> bool {
-        let (leg, [home, far_home]) = (self.pass.leg, self.pass.homes);
-        let work = Work::of([video.min(self.pass.video_limit); 2], true);
+        Self::claim_room_for(cx, (self.pass.leg, self.pass.homes), video.min(self.pass.video_limit), motive)
+    }
+
+    /// The same for the party of any `leg`, whose call has these homes.
+    pub(super) fn claim_room_for(
+        cx: &mut Context,
+        (leg, [home, far_home]): (wire::Leg, [wire::SiteId; 2]),
+        video: VideoRate,
+        motive: Motive,
+    ) -> bool {
+        let work = Work::of([video; 2], true);
         if cx.load.processor.promised_to(leg).is_some_and(|kept| kept.packets() >= work.packets()) {
             return true;
         }

@@ -384,8 +384,10 @@ pub struct PageStatus {
     pub is_admitted: bool,
     /// The party's media is arriving here.
     pub is_heard: bool,
-    /// This relay has lost the others, so the page should use another.
+    /// The page should use another relay. This one has lost the others, is drained, or can start no call.
     pub is_cut_off: bool,
+    /// With `is_cut_off`: the relay that keeps room for the party.
+    pub move_to: Option<RelayId>,
     /// Why it was not admitted.
     pub refusal: Option<Refusal>,
     /// The party's route. Only its edge knows this.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wire::{IceClaims, Instant, Leg, Span};
+use wire::{IceClaims, Instant, Leg, RelayId, Span};
 
 use crate::session::Session;
 use crate::{Agent, FORGOTTEN, Lead, stun};
@@ -84,6 +84,21 @@ impl Agent {
         })
     }
 
+    /// Looks for another edge with room for the party of `leg`, if only its page can move it.
+    pub fn make_way_by_page(&mut self, now: Instant, leg: Leg) {
+        self.with(self.sessions.of(leg), |session, shared| session.make_way_by_page(now, shared));
+    }
+
+    /// The edge that has room for it.
+    pub fn room_for_page(&self, now: Instant, leg: Leg) -> Option<RelayId> {
+        self.sessions[self.sessions.of(leg)?].room_for_page(now)
+    }
+
+    /// Whether the relay has sent the party of `leg` away, and only its page can move it.
+    pub fn must_leave_by_page(&self, leg: Leg) -> bool {
+        self.sessions.of(leg).is_some_and(|slot| self.sessions[slot].must_leave_by_page())
+    }
+
     /// Whether this relay is a candidate for the party, or its edge.
     pub fn has_session(&self, leg: Leg) -> bool {
         self.sessions.of(leg).is_some()
@@ -93,6 +108,11 @@ impl Agent {
     pub fn hears(&self, now: Instant, leg: Leg) -> bool {
         let last = self.sessions.of(leg).map(|slot| self.sessions[slot].paths.last_media());
         last.is_some_and(|last| now < last + Span::from_millis(60))
+    }
+
+    /// The claims of a party whose page has asked this relay to [stand by](Self::stand_by).
+    pub fn stands_by_for(&self, leg: Leg) -> Option<IceClaims> {
+        Some(&self.sessions[self.sessions.of(leg)?]).filter(|it| it.is_standing_by).map(|it| it.claims)
     }
 
     /// Holds the ticket of a party that does not check this candidate, for as long as its page goes on asking.

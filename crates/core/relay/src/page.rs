@@ -125,7 +125,18 @@ impl Relay {
 
     /// Where the call of `leg` stands.
     pub fn page_status(&self, now: Instant, leg: Leg) -> PageStatus {
-        let status = PageStatus { is_cut_off: self.isolation.is_cut_off(), ..PageStatus::default() };
+        let (status, agent, view) =
+            (self.admission_of_page(now, leg), &self.parts.webrtc.agent, &self.parts.view);
+        let move_to = agent.room_for_page(now, leg);
+        let is_edge = status.is_admitted && agent.lead(leg).is_some_and(|lead| lead.edge == view.me);
+        let is_closed = (view.is_drained() && !is_edge) || (now >= view.current_until && !status.is_admitted);
+        let is_cut_off =
+            self.isolation.is_cut_off() || is_closed || move_to.is_some() || agent.must_leave_by_page(leg);
+        PageStatus { is_cut_off, move_to, ..status }
+    }
+
+    fn admission_of_page(&self, now: Instant, leg: Leg) -> PageStatus {
+        let status = PageStatus::default();
         let Some(lead) = self.current_lead(leg) else { return status };
         match lead.admission {
             Admission::Waiting => status,

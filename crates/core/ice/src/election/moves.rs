@@ -28,6 +28,8 @@ pub(super) struct Search {
     /// How many successors have been asked in this round, and when the next may be.
     asked: usize,
     next: Instant,
+    /// The first that had room, for a party that only its page can move.
+    found: Option<RelayId>,
 }
 
 impl Session {
@@ -37,13 +39,39 @@ impl Session {
             && self.heir().is_none()
             && self.own_lead().is_some_and(|lead| !lead.successors.is_empty());
         if can_move {
-            if now >= self.election.search.until {
-                self.election.search = Search::default();
-            }
-            self.election.search.until = now + WISH_LIFETIME;
-            self.review_moves(now, shared, false);
+            self.search_for_room(now, shared);
         }
         can_move
+    }
+
+    /// The same for a party that follows no bid, such as Firefox, if it has a page. That must [ask](Self::room_for_page).
+    pub fn make_way_by_page(&mut self, now: Instant, shared: &mut Shared) {
+        if !self.follows_media && self.own_password.is_some() && self.own_lead().is_some() {
+            self.search_for_room(now, shared);
+        }
+    }
+
+    /// Notes that `relay` has room for such a party.
+    pub(super) fn on_room_for_page(&mut self, relay: RelayId) {
+        self.election.search.found.get_or_insert(relay);
+    }
+
+    /// The relay to which its page should move it.
+    pub fn room_for_page(&self, now: Instant) -> Option<RelayId> {
+        self.election.search.found.filter(|_| now < self.election.search.until && self.election.is_edge())
+    }
+
+    /// Whether its page should move it to any other relay.
+    pub fn must_leave_by_page(&self) -> bool {
+        !self.follows_media && self.election.advice.is_leaving
+    }
+
+    fn search_for_room(&mut self, now: Instant, shared: &mut Shared) {
+        if now >= self.election.search.until {
+            self.election.search = Search::default();
+        }
+        self.election.search.until = now + WISH_LIFETIME;
+        self.review_moves(now, shared, false);
     }
 
     /// As the edge, takes the next step of a move, if one is wanted. A party that `suffers` away from home goes there at

@@ -1,7 +1,7 @@
 //! What relays do for web pages, beside passing on their requests.
 
 use attack::{World, address, directory};
-use wire::{Claims, Span, VideoRate};
+use wire::{Claims, Directory, Drained, Span, VideoRate};
 
 use crate::{ms, three_sites};
 
@@ -47,6 +47,26 @@ fn a_relay_that_is_cut_off_tells_its_pages() {
         world.run(Span::from_secs(15));
         let now = world.now;
         assert_eq!(world.relay(edge).page_status(now, leg).is_cut_off, is_cut_off);
+    }
+}
+
+#[test]
+fn a_relay_that_can_start_no_call_tells_only_the_pages_whose_calls_it_does_not_carry() {
+    for is_drained in [true, false] {
+        let mut world = three_sites(100.0);
+        let ([admitted, _], [party, _]) = crate::webrtc::call(&mut world, VideoRate::NONE);
+        let [new, _] = world.mint_ice(VideoRate::NONE, [1, 0]);
+        let (edge, now) = (crate::webrtc::edge_of(&mut world, party), world.now);
+        let legs = [admitted, new].map(|it| Claims::peek(&it.token).unwrap().leg());
+        let told = |world: &mut World| legs.map(|leg| world.relay(edge).page_status(now, leg).is_cut_off);
+        assert_eq!(told(&mut world), [false, false]);
+        if is_drained {
+            let drained = Drained { relays: [edge].into(), ..Drained::default() };
+            world.reload(Directory { drained, ..(*world.directory).clone() });
+        } else {
+            world.relay(edge).set_current_until(now);
+        }
+        assert_eq!(told(&mut world), [false, true]);
     }
 }
 

@@ -35,6 +35,11 @@ pub(super) fn load_of(query: &str) -> Option<String> {
     parameter(query, "load=").filter(|it| it.len() <= LONGEST_LOAD).map(String::from)
 }
 
+/// Whether the `query` of a socket's URL says that the page has come only for its mail. It then replaces no page in the call.
+pub(super) fn only_collects(query: &str) -> bool {
+    parameter(query, "collects=").is_some()
+}
+
 fn parameter<'a>(query: &'a str, prefix: &str) -> Option<&'a str> {
     query.split('&').find_map(|it| it.strip_prefix(prefix))
 }
@@ -45,12 +50,14 @@ fn parameter<'a>(query: &'a str, prefix: &str) -> Option<&'a str> {
 pub(super) enum Up {
     /// Requests the call's status. With `stand_by`, the relay also holds the party's ticket, as its standby.
     /// `hung_up` and `report` are for the call's record. `ice` is the ufrag and the password of the page's own ICE agent.
+    /// `turn_name` is the user name of its credential's TURN servers.
     Status {
         stand_by: bool,
         #[serde(default)]
         hung_up: bool,
         ice: Option<[String; 2]>,
         report: Option<ClientReport>,
+        turn_name: Option<String>,
     },
     /// A note for the other party's page, which is believed to be at the relay `to`.
     Note { to: Option<RelayId>, body: Sealed },
@@ -81,6 +88,8 @@ pub(super) enum Down {
         is_heard: bool,
         is_expired: bool,
         is_cut_off: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        move_to: Option<RelayId>,
         refusal: Option<Refusal>,
         route: Option<PageRoute>,
         /// Proof that the page came in time, in the first status of a socket. See [`Proofs`].
@@ -92,6 +101,11 @@ pub(super) enum Down {
         /// The relays that a new credential would name, and its own does not. Each socket is told of a change once.
         #[serde(skip_serializing_if = "Vec::is_empty")]
         new_edges: Vec<EdgeHint>,
+    },
+    /// What the credential's TURN servers take in place of its name and password, which expire with its token.
+    TurnLogin {
+        username: String,
+        credential: String,
     },
     Note {
         from: RelayId,
@@ -169,7 +183,7 @@ pub(super) struct Refusal {
 
 impl Down {
     pub fn status(
-        PageStatus { is_admitted, is_heard, is_cut_off, refusal, route }: PageStatus,
+        PageStatus { is_admitted, is_heard, is_cut_off, move_to, refusal, route }: PageStatus,
         is_expired: bool,
         Proofs { joined, admitted, .. }: Proofs,
         new_edges: Vec<EdgeHint>,
@@ -186,6 +200,7 @@ impl Down {
             is_heard,
             is_expired,
             is_cut_off,
+            move_to,
             refusal,
             route,
             joined,
