@@ -3,6 +3,7 @@
 /** Firefox must nominate an edge, and then stays with it. Every other browser has libwebrtc. */
 export const isFirefox = (userAgent = globalThis.navigator?.userAgent ?? "") => /\bFirefox\//.test(userAgent);
 export const IS_FIREFOX = isFirefox();
+export const IS_CHROMIUM = /Chrome\//.test(globalThis.navigator?.userAgent ?? "");
 
 const OWN_ICE = /^a=(candidate|end-of-candidates|ice-lite)/;
 

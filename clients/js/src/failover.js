@@ -31,8 +31,11 @@ const RESTART_MS = 2000;
 /** The same with TURN, whose pairs are checked after all the direct ones. Each restart puts more of those in their way. */
 const TURN_RESTART_MS = 6000;
 
-/** libwebrtc stops checking a pair after 15 s. It calls that a failure only once it has also given up its TURN servers, after 40 s or more. */
-const SEEK_MS = 12_000;
+/**
+ * How long ICE may seek an edge before it is restarted. libwebrtc stops checking a pair after 15 s, and calls that a failure
+ * only after 40 s or more. Firefox's ICE fails after 5 to 11 s, and must not: see `isSpoilt`.
+ */
+const SEEK_MS = IS_FIREFOX ? 4000 : 12_000;
 
 /** A handshake that has not come after a round trip of the longest path may be going to another edge. */
 const SEARCH_MS = 400;
@@ -169,6 +172,11 @@ export class Failover {
   noteFailure(edge, standbys) {
     this.#failed.add(edge);
     this.#leaveFailedEdge(standbys);
+  }
+
+  /** Firefox moves from an `edge` that is drained to the one that keeps `room` for it. @param {Edge} edge @param {Edge} room */
+  moveOn(edge, room) {
+    if (IS_FIREFOX && edge === this.edge && !this.#isRestarting) this.restart([room]);
   }
 
   /** @param {Edge} edge One that is not cut off. @param {{isAdmitted: boolean, isHeard: boolean, isEdge: boolean}} status */

@@ -1,6 +1,6 @@
 // Offers and answers, by the "perfect negotiation" of the W3C's WebRTC, section 10.7. Party B is the polite one.
 
-import { IS_FIREFOX, iceOf, throughEdges, ufragOf, withStreamIds, withoutCandidates } from "./description.js";
+import { IS_CHROMIUM, IS_FIREFOX, iceOf, throughEdges, ufragOf, withStreamIds, withoutCandidates } from "./description.js";
 import { asAgreed, withoutClashes } from "./extensions.js";
 import { KINDS, offHold, twoWayKinds } from "./hold.js";
 import { SsrcBindings, asksForEver, contentOf } from "./leftovers.js";
@@ -20,6 +20,8 @@ const LOOK_MS = 200;
 export class Negotiation {
   /** A description has come for this connection, which ties it to one incarnation of the other page. */
   hasDescription = false;
+  /** A description has failed, and the connection can't even make an offer since. */
+  isBroken = false;
   /** @type {string[] | undefined} This end's ufrag and password. With them an edge can tell it from its address's next owner. */
   ownIce;
   /** @type {string[]} The kinds of media that have gone both ways, on any connection of this call. See `hold.js`. */
@@ -257,7 +259,10 @@ export class Negotiation {
   #sendLocal(description = this.#peer.localDescription) {
     const { type, sdp } = /** @type {{type: "offer" | "answer", sdp: string}} */ (description);
     // The first offer is party A's, whose edge learns first that the call is admitted. So A begins DTLS.
-    const setup = this.#peer.remoteDescription || IS_FIREFOX ? "$&" : "a=setup:active";
+    // A new page would choose that role for itself, and an older libwebrtc can't give it up.
+    const isClient = /^a=setup:active/m.test(this.current.local?.sdp ?? "") || /^a=setup:passive/m.test(this.current.remote?.sdp ?? "");
+    const keepsRole = this.#isMeeting && isClient && !IS_CHROMIUM;
+    const setup = (this.#peer.remoteDescription && !keepsRole) || IS_FIREFOX ? "$&" : "a=setup:active";
     const told = this.#redundancy.outgoing(withoutCandidates(sdp)).replaceAll("a=setup:actpass", setup);
     this.#send({ to: this.#peerIncarnation, type, sdp: told, twoWay: this.twoWay, takesRed: true });
   }
@@ -274,8 +279,19 @@ export class Negotiation {
 
   /** @param {() => Promise<void>} step */
   #queue(step) {
-    const report = (/** @type {unknown} */ error) =>
-      this.#peer.signalingState !== "closed" && this.#report(String(error));
-    return (this.#work = this.#work.then(step).catch((error) => void report(error)));
+    return (this.#work = this.#work.then(step).catch((error) => this.#onFailure(error)));
+  }
+
+  /** After some failures libwebrtc takes no description again, though all its states are as before. @param {unknown} error */
+  async #onFailure(error) {
+    if (this.#peer.signalingState === "closed") return;
+    this.#report(String(error));
+    // A new offer would void a proposal.
+    if (this.#proposal) return;
+    try {
+      await this.#peer.createOffer();
+    } catch {
+      this.isBroken = true;
+    }
   }
 }

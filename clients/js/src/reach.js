@@ -23,16 +23,19 @@ export class Reach {
   #servers;
   #hooks;
   #reviewedAt = performance.now();
-  /** For how long no socket has opened, and for how long ICE has sought an edge in vain. */
+  /** For how long no socket has answered, and for how long ICE has sought an edge in vain. */
   #dialledMs = 0;
   #soughtMs = 0;
   #hasHadSocket = false;
+  /** For how long no edge has been able to start the call, and whether that is still so. */
+  #turnedAwayMs = 0;
+  #isTurnedAway = false;
   /** @type {number | undefined} The connection's count of ICE restarts when an edge last answered it, if one has. */
   #answeredRestarts;
   /** @type {Map<string, number>} How many answers have come on each candidate pair. */
   #counts = new Map();
   #usesTurn = false;
-  /** The app is told once, and only before the first edge is reached. After that it has `interrupted`. */
+  /** The app is told once for each connection, and only before that has reached an edge. After that it has `interrupted`. */
   #mayTell = true;
 
   /** @param {RTCIceServer[]} servers @param {Hooks} hooks */
@@ -41,13 +44,23 @@ export class Reach {
     this.#hooks = hooks;
   }
 
-  noteSocket() {
-    this.#hasHadSocket = true;
+  /** An edge has answered. A relay that is starting or stopping only accepts a socket, and closes it. @param {boolean} isTurnedAway It can't start the call. */
+  noteStatus(isTurnedAway) {
+    [this.#hasHadSocket, this.#isTurnedAway] = [true, isTurnedAway];
+    if (!isTurnedAway) this.#turnedAwayMs = 0;
+  }
+
+  /** Takes a later name and password for the same servers. @param {RTCPeerConnection} peer @param {{username: string, credential: string}} login */
+  renew(peer, { username, credential }) {
+    this.#servers = this.#servers.map((it) => ({ ...it, username, credential }));
+    // Its last try may have been with an expired one.
+    if (this.#usesTurn && this.#addServers(peer) && this.#soughtMs > 0) this.#hooks.restart();
   }
 
   /** This `peer` replaces the last, and needs whatever that did. @param {RTCPeerConnection} peer */
   noteConnection(peer) {
     [this.#soughtMs, this.#answeredRestarts, this.#counts] = [0, undefined, new Map()];
+    this.#mayTell = this.#hasHadSocket || this.#mayTell;
     if (this.#usesTurn) this.#addServers(peer);
   }
 
@@ -63,12 +76,15 @@ export class Reach {
     if (this.#hasAnswerCome(stats) || isFirstAnswer) [this.#answeredRestarts, this.#mayTell] = [restarts, false];
     this.#soughtMs = hasBegun && restarts !== this.#answeredRestarts ? this.#soughtMs + stepMs : 0;
     if (!this.#hasHadSocket) this.#dialledMs += stepMs;
+    const wasTold = this.#turnedAwayMs > ERROR_AFTER_MS;
+    if (this.#isTurnedAway) this.#turnedAwayMs += stepMs;
+    if (!wasTold && this.#turnedAwayMs > ERROR_AFTER_MS) this.#hooks.unreachable("no edge can start a call: each is drained, or cut off from its fleet");
 
     if (this.#soughtMs > TURN_AFTER_MS && !this.#usesTurn && this.#servers.length > 0) {
       this.#usesTurn = true;
       if (this.#addServers(peer)) this.#hooks.restart();
     }
-    if (this.#dialledMs > ERROR_AFTER_MS && !this.#hasHadSocket) this.#tell("no edge can be reached: none of their WebSockets opens");
+    if (this.#dialledMs > ERROR_AFTER_MS && !this.#hasHadSocket) this.#tell("no edge can be reached: none of their WebSockets answers");
     else if (this.#soughtMs > ERROR_AFTER_MS) {
       const turn = this.#usesTurn ? "or TURN" : "and the credential has no `iceServers`";
       this.#tell(`no edge can be reached: none answers by UDP, TCP ${turn}`);
@@ -88,8 +104,10 @@ export class Reach {
   #addServers(peer) {
     // React Native has no `getConfiguration`.
     const configuration = peer.getConfiguration?.() ?? { bundlePolicy: "max-bundle" };
+    const urls = this.#servers.flatMap((it) => it.urls);
+    const others = (configuration.iceServers ?? []).filter((it) => ![it.urls].flat().some((url) => urls.includes(url)));
     try {
-      peer.setConfiguration({ ...configuration, iceServers: [...(configuration.iceServers ?? []), ...this.#servers] });
+      peer.setConfiguration({ ...configuration, iceServers: [...others, ...this.#servers] });
       return true;
     } catch (error) {
       this.#hooks.trouble(`the connection does not take the credential's \`iceServers\`: ${error}`);

@@ -172,10 +172,12 @@ export class Room {
   /** Joins a call that is over, for its messages. @type {import("./room-mail.js").Hooks["collect"]} */
   #collect(entry, how) {
     const { peer } = entry;
+    let wasShown = false;
     // A second `call` and `left` for a person who is here would make the app drop their live call.
     const host = () => {
       const known = this.#current.get(peer)?.call ?? this.#shown.get(peer);
-      if (known) return known;
+      if (known || wasShown) return known ?? call;
+      wasShown = true;
       this.#shown.set(peer, call);
       this.#emit("call", { peer, call });
       return call;

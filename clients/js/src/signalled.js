@@ -2,15 +2,20 @@
 
 import { watchArrivals } from "./arrivals.js";
 import { Emitter } from "./emitter.js";
-import { Interruptions } from "./interruptions.js";
 import { Load } from "./load.js";
 import { TICK_MS, Transport } from "./transport.js";
 
 /** @typedef {{type: "offer" | "answer", sdp: string}} Description */
-/** @typedef {Pick<import("./call.js").Events, "admitted" | "route" | "refused" | "error" | "interrupted" | "restored" | "gap"> & {ended: {reason: "superseded"}}} SignalledEvents */
+/** @typedef {Pick<import("./call.js").Events, "admitted" | "route" | "refused" | "error" | "interrupted" | "restored" | "gap"> & {ended: {reason: "superseded" | "lost"}}} SignalledEvents */
 
 /** A description that the app has failed to carry is given to it again after the first of these, and then ever more slowly. */
 const [RETRY_MS, LONGEST_RETRY_MS] = [1000, 30_000];
+
+/** A binding of libwebrtc may update a connection's states one by one. So they must show it beyond repair for this long. */
+const BROKEN_MS = 500;
+
+/** An answer that is the same as the last may only be that one again. It is taken if no other has come this long after the offer was carried. */
+const REPEAT_MS = 3000;
 
 /** A handshake that has taken the first of these in an admitted call may be going to an earlier load. That is sought until the second. */
 const [HANDSHAKE_MS, SEEK_UNTIL_MS] = [1500, 30_000];
@@ -30,6 +35,11 @@ export class SignalledCall {
   #send;
   /** @type {Description[]} What the app has yet to carry, in order: at most an answer, and then an offer. */
   #outbox = [];
+  /** @type {{sdp: string, answer?: Description} | undefined} The other party's last description, and this one's answer if it was an offer. */
+  #last;
+  /** @type {number | undefined} That answer has come again for the open offer, and is taken then. */
+  #repeatAt;
+  #brokenSince = Infinity;
   /** When an edge first said that the call is admitted. */
   #admittedAt = Infinity;
 
@@ -47,13 +57,14 @@ export class SignalledCall {
       send: (signal) => this.#post(asStandard(signal)),
       status: (admission) => this.#onStatus(admission),
       routed: (name, route) => this.#emit(name, (this.route = route)),
+      interruption: (name, detail) => this.#emit(name, detail),
       trouble,
       unreachable: (message) => this.#emit("error", { message, code: "unreachable" }),
       turnedAway: trouble,
       badToken: () => void (this.route || this.#refuse({ reason: "credential", retryAfterMs: 0 })),
       rivalry: {
         name: () => load.name,
-        replaced: (name) => void (load.isBefore(name) && this.#giveWay()),
+        replaced: (name) => void (load.isBefore(name) && this.#end("superseded")),
         isSuspected: () => this.#isHandshakeSlow,
       },
     });
@@ -71,8 +82,35 @@ export class SignalledCall {
     if ((type !== "offer" && type !== "answer") || typeof sdp !== "string") {
       return this.#emit("error", { message: "`handle` takes an object with the `type` offer or answer, and an `sdp`" });
     }
+    // The other party sends a description again if it was told that the first try had failed.
+    // An offer that has crossed one of this party's must be taken in any case, since the two then decide which gives way.
+    const { isOffering } = this.#transport.negotiation;
+    if (sdp !== this.#last?.sdp || (type === "offer" && (isOffering || !this.#last.answer))) this.#take({ type, sdp });
+    else if (this.#last.answer) this.#answerAgain(this.#last.answer);
+    else if (isOffering) this.#repeatAt ??= performance.now() + REPEAT_MS;
+  }
+
+  /** @param {Description} description */
+  #take({ type, sdp }) {
+    [this.#last, this.#repeatAt] = [{ sdp }, undefined];
     if (type === "answer") this.#outbox = [];
     this.#transport.negotiation.handle({ to: "", type, sdp, takesRed: true });
+  }
+
+  /** A new answer could be taken for that of the next offer. @param {Description} answer */
+  #answerAgain(answer) {
+    if (this.#outbox.includes(answer)) return;
+    if (this.#outbox.push(answer) === 1) this.#carry(this.#outbox);
+  }
+
+  #tick() {
+    this.#transport.sockets.tick();
+    this.#brokenSince = this.#transport.isBeyondRepair(false) ? Math.min(this.#brokenSince, performance.now()) : Infinity;
+    // The app can't be given a new connection, since the other party would need one too.
+    if (performance.now() - this.#brokenSince > BROKEN_MS) return this.#end("lost");
+    if (this.#repeatAt === undefined || !this.#last) return;
+    if (this.#outbox.length > 0) this.#repeatAt = performance.now() + REPEAT_MS;
+    else if (performance.now() >= this.#repeatAt) this.#take({ type: "answer", sdp: this.#last.sdp });
   }
 
   /**
@@ -108,17 +146,14 @@ export class SignalledCall {
 
   /** Runs until the connection is closed. */
   async #run() {
-    const [{ peer, sockets }, closed, interruptions] = [this.#transport, this.#closed, new Interruptions()];
-    const timer = setInterval(() => sockets.tick(), TICK_MS);
+    const [{ peer, sockets }, closed] = [this.#transport, this.#closed];
+    const timer = setInterval(() => this.#tick(), TICK_MS);
     sockets.tick();
     this.#transport.followNetwork(closed.signal);
     await watchArrivals(
       () => peer,
       closed.signal,
-      (arrivals, stats) => {
-        this.#transport.review(arrivals, stats);
-        for (const [name, detail] of interruptions.eventsOf(arrivals)) this.#emit(name, detail);
-      },
+      (arrivals, stats) => this.#transport.review(arrivals, stats),
     );
     closed.abort();
     clearInterval(timer);
@@ -129,6 +164,7 @@ export class SignalledCall {
   #post(description) {
     // The other party has made a new offer, so it has no use for anything earlier.
     if (description.type === "answer") this.#outbox = [];
+    if (description.type === "answer" && this.#last) this.#last.answer = description;
     if (this.#outbox.push(description) === 1) this.#carry(this.#outbox);
   }
 
@@ -162,9 +198,9 @@ export class SignalledCall {
     return tookMs > HANDSHAKE_MS && tookMs < SEEK_UNTIL_MS && this.#transport.peer.connectionState === "connecting";
   }
 
-  /** An edge keeps to the load that it hears. This is no hang-up, since the call goes on. */
-  #giveWay() {
-    this.#emit("ended", { reason: "superseded" });
+  /** This is no hang-up, since the call may go on with a later load or connection. @param {SignalledEvents["ended"]["reason"]} reason */
+  #end(reason) {
+    this.#emit("ended", { reason });
     this.#close();
   }
 

@@ -26,7 +26,7 @@ const NOT_ITS_EDGE = 1008;
 /**
  * @typedef {object} Hooks
  * @property {(edges: Edge[]) => Edge[]} choose Which of the edges that seem to be up should have sockets.
- * @property {(edge: Edge) => {everyMs: number, standBy: boolean, ice?: string[]}} question How to ask an edge for the call's status.
+ * @property {(edge: Edge) => {everyMs: number, standBy: boolean, ice?: string[], turnName?: string}} question How to ask an edge for the call's status.
  * @property {(edge: Edge, message: any) => void} message
  * @property {() => object | undefined} [report] What the party has received, for the call's record.
  * @property {() => void} opened
@@ -168,8 +168,8 @@ export class Sockets {
 
   /** @param {Edge} edge @param {Link} link */
   #ask(edge, link) {
-    const { standBy, ice } = this.#hooks.question(edge);
-    link.socket.send(JSON.stringify({ type: "status", stand_by: standBy, ice, report: this.#hooks.report?.() }));
+    const { standBy, ice, turnName } = this.#hooks.question(edge);
+    link.socket.send(JSON.stringify({ type: "status", stand_by: standBy, ice, turn_name: turnName, report: this.#hooks.report?.() }));
     Object.assign(link, { asked: performance.now(), isAwaited: true });
     link.requests.push(link.asked);
   }

@@ -4,6 +4,7 @@ import { learn, withEdges } from "./credential.js";
 import { IS_FIREFOX } from "./description.js";
 import { Expiry } from "./expiry.js";
 import { Failover } from "./failover.js";
+import { Interruptions } from "./interruptions.js";
 import { Negotiation } from "./negotiation.js";
 import { Networks } from "./networks.js";
 import { Reach } from "./reach.js";
@@ -20,14 +21,21 @@ export const TICK_MS = 40;
 /** How often a relay is asked for the call's status: while the page waits for news, and otherwise. */
 const [EAGER_MS, STEADY_MS] = [80, 1000];
 
+/** A DTLS handshake takes two round trips. After this long it has been retransmitted often enough. */
+export const HANDSHAKE_MS = 6000;
+
+/** A connection whose description has failed is kept for this long, so that a lasting fault does not replace it at every round trip. */
+const LEAST_LIFE_MS = 1000;
+
 /**
  * @typedef {object} Hooks
  * @property {(signal: import("./negotiation.js").Signal) => void} send Takes a description to the other party.
  * @property {(admission: Admission) => void} status What an edge says of the call.
  * @property {(event: "admitted" | "route", route: Route) => void} routed
+ * @property {(...event: import("./interruptions.js").Interruption) => void} interruption
  * @property {(message: string) => void} trouble
  * @property {(message: string) => void} turnedAway
- * @property {(message: string) => void} unreachable No edge has been reached in time. It is said once.
+ * @property {(message: string) => void} unreachable No edge has been reached in time, or none can start the call.
  * @property {() => void} badToken
  * @property {(message: any) => void} [message] Any other than a status.
  * @property {(edges: Edge[]) => void} [learned] All the relays that have been added since the credential was minted.
@@ -40,6 +48,7 @@ export class Transport {
   /** @type {Route | undefined} */
   route;
   expiry;
+  /** @type {Sockets} */
   sockets;
   /** @type {Negotiation} */
   negotiation;
@@ -55,6 +64,10 @@ export class Transport {
   #reach;
   #received = new Received();
   #networks = new Networks();
+  #interruptions = new Interruptions();
+  /** When the connection was given, and since when its handshake has had all that it needs. */
+  #beganAt = performance.now();
+  #handshakeSince = Infinity;
 
   /**
    * @param {import("./credential.js").Credential} credential
@@ -82,9 +95,9 @@ export class Transport {
     this.sockets = new Sockets(this.#credential, {
       choose: (edges) => this.failover.choose(edges),
       question: (edge) => this.#question(edge),
-      message: (edge, message) => (message.type === "status" ? this.#onStatus(edge, message) : hooks.message?.(message)),
+      message: (edge, message) => this.#onMessage(edge, message),
       report: () => this.#received.report,
-      opened: () => (this.#reach.noteSocket(), hooks.opened?.()),
+      opened: () => hooks.opened?.(),
       lost: (edge) => {
         // The edge has died or is draining, and the socket is the first to say so.
         this.failover.noteFailure(edge, this.sockets.open);
@@ -100,11 +113,26 @@ export class Transport {
   /** Goes on with another connection, at the same edge. @param {RTCPeerConnection} peer */
   replace(peer) {
     const [{ edge, usesTurn }, { twoWay }] = [this.failover, this.negotiation];
-    this.peer = peer;
+    [this.peer, this.#beganAt] = [peer, performance.now()];
     this.#reach.noteConnection(peer);
     this.#received.noteConnection();
     [this.negotiation, this.failover] = this.#drive();
     [this.failover.edge, this.failover.usesTurn, this.negotiation.twoWay] = [edge, usesTurn, twoWay];
+  }
+
+  /**
+   * Whether the connection can carry no more media, and a new one could. Call it often.
+   * One alert, or one stray packet of an earlier handshake, ends DTLS or stalls it for good, with ICE connected.
+   * @param {boolean} isPeerThere The other party is known to be ready for a handshake.
+   */
+  isBeyondRepair(isPeerThere) {
+    const [{ connectionState, iceConnectionState, signalingState }, now] = [this.peer, performance.now()];
+    const hasPath = ["connected", "completed"].includes(iceConnectionState);
+    const isReady = this.route && signalingState === "stable" && isPeerThere;
+    if (!(hasPath && isReady && connectionState === "connecting")) this.#handshakeSince = now;
+    const isStalled = now - this.#handshakeSince > HANDSHAKE_MS;
+    const isBroken = this.negotiation.isBroken && now - this.#beganAt > LEAST_LIFE_MS;
+    return isBroken || (hasPath && (connectionState === "failed" || isStalled || this.failover.isSpoilt));
   }
 
   /** Follows the device to each new network, until the `signal` is aborted. @param {AbortSignal} signal */
@@ -125,6 +153,8 @@ export class Transport {
     this.negotiation.reviewLoss(stats);
     this.#received.read(stats);
     this.#reach.review(this.peer, stats, { hasBegun: this.negotiation.current.remote !== null, restarts: this.failover.restarts });
+    const isDown = this.route !== undefined && this.peer.connectionState !== "connected";
+    for (const event of this.#interruptions.eventsOf(arrivals, isDown)) this.#hooks.interruption(...event);
   }
 
   /** @returns {[Negotiation, Failover]} */
@@ -135,15 +165,24 @@ export class Transport {
     return [negotiation, new Failover(this.peer, this.#credential, negotiation)];
   }
 
-  /** @param {Edge} edge */
+  /** @type {import("./sockets.js").Hooks["question"]} */
   #question(edge) {
     const { edge: own, isInDoubt, isBlind } = this.failover;
     const awaitsNews = !this.route || (edge === own && (edge.name !== this.route.edge || isInDoubt || isBlind));
-    return { everyMs: awaitsNews ? EAGER_MS : STEADY_MS, standBy: IS_FIREFOX && edge !== own, ice: this.negotiation.ownIce };
+    const standBy = IS_FIREFOX && edge !== own && !this.sockets.onlyCollects;
+    return { everyMs: awaitsNews ? EAGER_MS : STEADY_MS, standBy, ice: this.negotiation.ownIce, turnName: this.#minted.iceServers?.[0]?.username };
+  }
+
+  /** @param {Edge} edge @param {any} message */
+  #onMessage(edge, message) {
+    if (message.type === "status") this.#onStatus(edge, message);
+    else if (message.type !== "turn_login") this.#hooks.message?.(message);
+    else if (this.peer.signalingState !== "closed") this.#reach.renew(this.peer, message);
   }
 
   /** @param {Edge} edge @param {any} status */
-  #onStatus(edge, { is_admitted: isAdmitted, is_heard: isHeard, is_expired, is_cut_off: isCutOff, refusal, route, new_edges }) {
+  #onStatus(edge, { is_admitted: isAdmitted, is_heard: isHeard, is_expired, is_cut_off: isCutOff, move_to: moveTo, refusal, route, new_edges }) {
+    this.#reach.noteStatus(isCutOff && !isAdmitted && !this.route);
     if (new_edges) {
       this.#learned = learn(this.#learned, new_edges);
       Object.assign(this.#credential, withEdges(this.#minted, this.#learned));
@@ -155,6 +194,8 @@ export class Transport {
     const { reason, retry_after_ms: retryAfterMs, age_ms: ageMs } = refusal ?? {};
     this.#hooks.status({ isAdmitted, isExpired, refusal: reason && { reason, retryAfterMs, ...(ageMs && { ageMs }) } });
     if (this.peer.signalingState === "closed") return;
+    const room = moveTo && this.#credential.edges.find(({ id }) => id.site === moveTo.site && id.index === moveTo.index);
+    if (room) this.failover.moveOn(edge, room);
     if (isCutOff) this.failover.noteFailure(edge, this.sockets.open);
     else this.failover.noteAnswer(edge, { isAdmitted, isHeard, isEdge: Boolean(route) });
     if (!route) return;

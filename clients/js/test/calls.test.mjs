@@ -207,6 +207,19 @@ test("pages", { concurrency: 2 }, async (suite) => {
     }
   });
 
+  it("Firefox passes over a relay that is drained, and leaves its own when that is", async (t) => {
+    const lab = await Lab.start(t, { sites: ["london", "new-york"], relays: 3 });
+    const credentials = await lab.call();
+    const first = credentials[0].edges[0].name;
+    await lab.operate("drain", "--relay", first);
+    const [a, b] = await firefox.connect(credentials);
+    await until("another edge than the drained one", async () => (await a.edge()) !== first);
+    const edge = await a.edge();
+    await lab.operate("drain", "--relay", edge);
+    await until("a third edge", async () => ![first, edge].includes(await a.edge()), 90_000);
+    await Promise.all([a.hears(), b.hears()]);
+  });
+
   it("Firefox leaves a paused edge although the other party sends no audio", async (t) => {
     const lab = await Lab.start(t);
     const [a, b] = await firefox.connect(await lab.call());

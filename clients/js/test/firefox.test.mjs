@@ -14,6 +14,7 @@ performance.now = () => now;
 /** It never opens. */
 globalThis.WebSocket = class {
   static OPEN = 1;
+  close() {}
 };
 
 const edges = [1, 2, 3].map((index) => ({ name: `london/${index}`, id: { site: 0, index }, address: `192.0.2.${index}:7000`, web: "ws:" }));
@@ -50,6 +51,18 @@ test("a connection whose ICE has failed is replaced once it has a path again, an
   assert.equal(countAfter("connected"), 2);
 });
 
+test("with the app's signalling such a connection ends the call, so that the app joins again", (t) => {
+  const [peer, endings] = [new Connection(), []];
+  t.after(() => peer.close());
+  peer.createOffer = () => new Promise(() => {});
+  const timers = t.mock.method(globalThis, "setInterval", () => {});
+  join(credential, peer, { sendDescription() {} }).on("ended", ({ reason }) => endings.push(reason));
+  const [tick] = timers.mock.calls[0].arguments;
+  const after = (...states) => (states.forEach((state) => peer.become(state)), tick(), (now += 1000), tick(), [peer.signalingState, ...endings]);
+  assert.deepEqual(after("connected", "disconnected", "checking", "connected"), ["stable"]);
+  assert.deepEqual(after("failed", "checking", "connected"), ["closed", "lost"]);
+});
+
 /** A `Failover`, its restarts, and what gives it a reading of a pair from a local `port` on which audio last came `silenceMs` ago. */
 function watched() {
   const [peer, restarts] = [new Connection(), []];
@@ -77,6 +90,15 @@ test("an edge can be left as soon as audio has come by the pair of the last rest
   }
   read(2, 0);
   assert.deepEqual([failover.leave(edges), failover.leave(edges)], [true, false]);
+});
+
+test("ICE that finds no edge is restarted before it can fail", () => {
+  const { peer, failover, restarts } = watched();
+  Object.assign(peer, { iceConnectionState: "checking", remoteDescription: {} });
+  for (let seconds = 1; seconds <= 30; seconds++) {
+    for (let step = 0; step < 10; step++) (now += 100), failover.review(new Arrivals(), [], edges, 0);
+    assert.ok(restarts.length >= Math.floor(seconds / 5), `${restarts.length} restarts in ${seconds} s`);
+  }
 });
 
 test("a page does not restart for a route that comes before it knows its edge", () => {

@@ -101,9 +101,9 @@ export class Fleet {
   }
 
   /** The credentials of a new call. They are the same, whoever will use them. */
-  async call() {
+  async call(...flags) {
     const files = ["a", "b"].map((party) => `${this.folder}/${this.#calls++}${party}.json`);
-    await this.#run("mint", "--pages", "--from", "london", "--to", "paris", ...files);
+    await this.#run("mint", "--pages", "--from", "london", "--to", "paris", ...flags, ...files);
     return files.map((file) => JSON.parse(readFileSync(file)));
   }
 

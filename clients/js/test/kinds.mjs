@@ -57,9 +57,18 @@ export class Page extends Party {
   way = "app";
 
   async start({ test, browser }) {
-    const page = await (this.browser ?? browser).open();
+    const page = (this.page = await (this.browser ?? browser).open());
     test.after(() => page.close());
     await page.exposeFunction("say", (it) => this.note(it));
+    await this.#join(page);
+  }
+
+  async reload() {
+    await this.page.reload();
+    await this.#join(this.page);
+  }
+
+  async #join(page) {
     await page.evaluate(`window.startParty = ${startParty}`);
     await page.evaluate(async (settings) => {
       const stream = await navigator.mediaDevices.getUserMedia({ audio: { echoCancellation: false, noiseSuppression: false, autoGainControl: false } });
@@ -144,7 +153,7 @@ export class Server extends Party {
 
 /** Mints a call, and only then finds out who the two `parties` are. */
 export async function place(world, parties) {
-  const credentials = await world.fleet.call();
+  const credentials = await world.fleet.call(...(parties[0].terms ?? []));
   parties.forEach((party, side) => (party.credential = credentials[side]));
   const started = parties.map((party) => party.start(world));
   for (const [side, party] of parties.entries()) {

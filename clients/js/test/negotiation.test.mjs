@@ -22,6 +22,41 @@ test("an offer to a reloaded page outlasts a restart of ICE", async () => {
   assert.deepEqual(set, ["offer"]);
 });
 
+/** A connection that is the DTLS client, and the offer that it makes to a reloaded page. */
+async function meetAgain() {
+  const [sent, sdp] = [[], (role) => `v=0\r\nm=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=setup:${role}\r\n`];
+  const peer = Object.assign(new EventTarget(), {
+    signalingState: "stable",
+    getTransceivers: () => [{}],
+    createOffer: async () => ({ type: "offer", sdp: sdp("actpass") }),
+    setRemoteDescription: async (description) => (peer.remoteDescription = description),
+    async setLocalDescription(description = { type: "answer", sdp: sdp("active") }) {
+      Object.assign(peer, { localDescription: description, signalingState: description.type === "offer" ? "have-local-offer" : "stable" });
+    },
+  });
+  const negotiation = new Negotiation(peer, { party: "b", ice: {} }, { id: "own" }, { send: (it) => sent.push(it), candidates: () => [], trouble() {} });
+  negotiation.handle({ to: "own", type: "offer", sdp: sdp("actpass") });
+  negotiation.meet("reloaded", { own: true, peer: false });
+  await negotiation.restartAlone([]);
+  return { peer, negotiation, offer: sent.at(-1), answer: { to: "own", type: "answer", sdp: sdp("active") } };
+}
+
+test("a phone that is the DTLS client says so in its offer to a reloaded page", async () => {
+  const { offer } = await meetAgain();
+  assert.deepEqual([offer.type, offer.sdp.match(/a=setup:.*/g)], ["offer", ["a=setup:active"]]);
+});
+
+test("a description that fails breaks a connection only if that can make no offer since", async () => {
+  for (const isFatal of [false, true]) {
+    const { peer, negotiation, answer } = await meetAgain();
+    peer.setRemoteDescription = () => Promise.reject(new Error("Failed to set SSL role for the transport"));
+    if (isFatal) peer.createOffer = () => Promise.reject(new Error("Session error code: ERROR_CONTENT"));
+    negotiation.handle(answer);
+    await new Promise(setImmediate);
+    assert.equal(negotiation.isBroken, isFatal);
+  }
+});
+
 const video = (...extensions) => `m=video 9 UDP/TLS/RTP/SAVPF 96\r\n${extensions.map((it) => `a=extmap:${it}\r\n`).join("")}`;
 
 test("a restart of ICE offers the browser no header extension that it has declined", async () => {

@@ -88,6 +88,13 @@ test("one credential and one `join`", async (suite) => {
     }
   });
 
+  await story("a phone that made the call outlives the other party's reloads", async (t, call) => {
+    const parties = await call(a(Phone, { way: "messages" }), a(Page, { way: "messages" }));
+    await allHear(parties);
+    for (let count = 0; count < 2; count++) await parties[1].reload().then(() => allHear(parties));
+    assert.deepEqual(parties[0].errors, []);
+  });
+
   const moves = [["fade", "all along"], ["down", "all along"], ["fade", "later, as the app says"], ["fade", "later, unsaid"], ["down", "only then"]];
   for (const [how, when] of moves.slice(0, IS_LONG ? Infinity : 1)) {
     await story(`a phone's Wi-Fi ${how === "fade" ? "fades" : "goes down"}, and cellular is up ${when}`, async (t, call) => {
@@ -122,6 +129,17 @@ test("one credential and one `join`", async (suite) => {
     // On a busy machine it may have been told that it had not connected yet.
     parties[0].events = parties[0].events.filter(({ code }) => code !== "unreachable");
     await killEdge(t, parties, parties[0]);
+  });
+
+  await story("a page with only TLS on port 443 outlives a reload after its credential has expired", async (t, call) => {
+    wallPagesIn(t, ONLY_TLS);
+    const parties = await call(a(Page, { way: "messages", terms: ["--valid-s", "25"] }), a(Phone, { way: "messages" }));
+    await allHear(parties);
+    const expiry = parseInt(parties[0].credential.iceServers[0].username);
+    await until("the expiry", () => Date.now() / 1000 > expiry + 2);
+    await parties[0].reload();
+    await allHear(parties);
+    assert.equal(parties[0].latest.by, "tls");
   });
 
   if (IS_LONG) {

@@ -46,8 +46,11 @@ function start(t, network, iceServers = TURN, candidates = ice.candidates) {
     constructor() {
       if (peer.network !== "shut") queueMicrotask(() => ((this.readyState = 1), this.onopen?.()));
     }
-    send() {
-      queueMicrotask(() => this.onmessage?.({ data: '{"type": "status"}' }));
+    send(text) {
+      const give = (message) => queueMicrotask(() => this.onmessage?.({ data: JSON.stringify(message) }));
+      if (peer.network === "relays that start") return queueMicrotask(() => this.onclose?.({ code: 1013 }));
+      give({ type: "status", ...peer.status });
+      if (peer.login && text.includes(TURN[0].username)) give({ type: "turn_login", ...peer.login }), (peer.login = undefined);
     }
     close() {}
   };
@@ -118,7 +121,7 @@ test("a party that has no way in begins its checks anew before libwebrtc has giv
   assert.equal(peer.remoteDescription, described);
 });
 
-for (const [network, servers, why] of [["shut", TURN, /WebSockets/], ["only sockets", TURN, /or TURN/], ["only TURN", [], /has no `iceServers`/]]) {
+for (const [network, servers, why] of [["shut", TURN, /WebSockets/], ["relays that start", TURN, /WebSockets/], ["only sockets", TURN, /or TURN/], ["only TURN", [], /has no `iceServers`/]]) {
   test(`a party is told once, within 5 s, if its network is "${network}" and it has ${servers.length} servers`, async (t) => {
     const { call, errors, run } = start(t, network, servers);
     if (network !== "shut") call.handle(OFFER);
@@ -128,6 +131,43 @@ for (const [network, servers, why] of [["shut", TURN, /WebSockets/], ["only sock
     assert.deepEqual(errors.map(({ code }) => code), ["unreachable"]);
   });
 }
+
+test("a party is told once, within 5 s, if its edges answer and can start no call", async (t) => {
+  const { peer, call, errors, run } = start(t, "open");
+  peer.status = { is_cut_off: true };
+  call.handle(OFFER);
+  await run(4900);
+  assert.match(errors[0].message, /no edge can start a call/);
+  await run(60_000);
+  assert.deepEqual(errors.map(({ code }) => code), ["unreachable"]);
+});
+
+test("an admitted call whose connection does not come up is `interrupted` within 10 s, until it does", async (t) => {
+  const { peer, call, run } = start(t, "open");
+  const events = [];
+  for (const name of ["admitted", "interrupted", "restored"]) call.on(name, () => events.push(name));
+  const stats = peer.getStats.bind(peer);
+  const way = [{ type: "candidate-pair", selected: true, remoteCandidateId: "edge" }, { id: "edge", address: "192.0.2.1", port: 7400 }];
+  Object.assign(peer, { connectionState: "connecting", status: { is_admitted: true, route: {} }, getStats: async () => [...(await stats()), ...way] });
+  call.handle(OFFER);
+  await run(9900);
+  assert.deepEqual(events, ["admitted", "interrupted"]);
+  peer.connectionState = "connected";
+  await run(200);
+  assert.deepEqual(events, ["admitted", "interrupted", "restored"]);
+});
+
+test("a login that an edge has renewed replaces the credential's, before the turn to TURN and after it", async (t) => {
+  const { peer, call, run } = start(t, "only sockets");
+  const renewed = (username) => [{ ...TURN[0], ...(peer.login = { username, credential: "later" }) }];
+  const first = renewed("1f..2:ada");
+  call.handle(OFFER);
+  await run(2000);
+  assert.deepEqual(peer.gathered, first);
+  const second = renewed("1f..3:ada");
+  await run(200);
+  assert.deepEqual(peer.gathered, second);
+});
 
 test("a party that has stood still does not blame its network", async (t) => {
   const { peer, errors, run } = start(t, "shut");

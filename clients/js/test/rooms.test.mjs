@@ -270,10 +270,14 @@ class History {
   }
 }
 
+/** Histories that once showed a bug. */
+const PINNED = [167, 180];
+
 test("in any history of a room, every acknowledged message reaches a receiver who comes back", async () => {
   const [first, end] = (process.env.HISTORIES ?? "0..30").split("..").map(Number);
+  const seeds = [...Array.from({ length: end - first }, (_, place) => first + place), ...(process.env.HISTORIES ? [] : PINNED)];
   const [failures, seen] = [[], { acked: 0, collected: 0 }];
-  for (let seed = first; seed < end; seed++) {
+  for (const seed of seeds) {
     const history = new History(seed);
     await history.run().then(() => history.judge()).catch(({ message }) => failures.push(`seed ${seed}: ${message.split("\n")[0]}`));
     seen.acked += history.sent.filter(({ ackedAt }) => ackedAt).length;

@@ -107,6 +107,8 @@ export class Load {
   /** @param {Map} tab Its session's storage. */
   constructor(town, person, tab = new Map()) {
     Object.assign(this, { town, person, tab, session: this.#storage(tab), local: this.#storage(person.disk) });
+    // All loads share one copy of the package here, and a real one would begin with no calls.
+    for (const { user, credential } of town.minted) if (user === person.name) running.delete(`meshline/${credential.call}/${credential.party}`);
     person.loads.push(this);
     const newConnection = () => this.connections[this.connections.push(new Connection()) - 1];
     const storage = person.hasOwnStorage ? { getItem: this.local.getItem, setItem: this.local.setItem } : undefined;
@@ -172,10 +174,6 @@ export class Load {
   close(isKilled) {
     this.note(isKilled ? "is killed" : "is unloaded");
     if (!isKilled) this.run(() => this.window.dispatchEvent(new Event("pagehide")));
-    for (const { peer, user, credential } of this.town.minted) {
-      const isElsewhere = this.person.loads.some((it) => it !== this && !it.isGone);
-      if (user === this.person.name && peer && !isElsewhere) running.delete(`meshline/${credential.call}/${credential.party}`);
-    }
     this.isGone = this.isOffline = true;
     [this.timers, this.held].forEach((it) => it.clear());
     this.sockets.forEach((it) => it.close());

@@ -1,6 +1,6 @@
-# After a short outage of the app's signalling, an offer is dropped, and a call stays on hold for good
+# After a short outage of the app's signalling, an offer was dropped, and a call stayed on hold for good
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of pages, phones and rooms, in 0.3.0. [The report](../../experiments/rooms-and-phones-tried-from-outside.md) has the method.
 
@@ -10,8 +10,12 @@ Status: open.
 
 **Seen.** B's answer is sent again, as documented, and A's failed offer then never is. In `resume`, B gets no audio for 40 s: A is `stable`, with `sendrecv` asked and `inactive` in force. In `camera`, B gets no video, and A stays in `have-local-offer`. Each showed in 2 runs of 2, and held when B's request succeeded.
 
-**Cause.** `SignalledCall.handle` empties the outbox at any answer, and `Negotiation.handle` takes any answer for that of the open offer. The package's own retries make such repeats.
+**Cause,** in 0.3.0. `SignalledCall.handle` empties the outbox at any answer, and `Negotiation.handle` takes any answer for that of the open offer. The package's own retries make such repeats.
 
-**Proposed fix.** Ignore an answer that is the same as the last one taken, as by its `o=` line, before touching the outbox.
+**Fix.** An answer that is the same as the last leaves the outbox alone. It is taken only if no other has come 3 s after the offer was carried.
+To ignore it for good, as the tester proposed, would strand a party whose answer to the new offer has not changed, which RFC 3264 allows.
+A repeated offer had the mirror image of this fault: its second answer could be taken for that of the next offer. It now gets the same answer again.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `apps/signalling.mjs resume`, `apps/signalling.mjs camera`.
+**Cost.** An unchanged answer takes effect 3 s late. Browsers and libwebrtc give each answer a new version, so they never wait.
+
+**Tests.** `clients/js/test/signalled.test.mjs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `apps/signalling.mjs resume`, `apps/signalling.mjs camera`.

@@ -1,6 +1,6 @@
-# A page and a phone get no event at all when the relays can start no call
+# A page and a phone got no event at all when the relays could start no call
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of pages, phones and rooms, in 0.3.0. [The report](../../experiments/rooms-and-phones-tried-from-outside.md) has the method.
 
@@ -10,8 +10,11 @@ Status: open.
 
 **Seen.** In 90 s neither gets `refused`, `error`, `admitted` or `ending`. `meshline connect` on the same fleet gets `refused`, `unreachable`, `retry_after_ms: 5000`, after 4 s and 24 s. With `sendDescription`, the first case was also silent (for the 20 s that I watched), and the second gave `unreachable`. Each case showed in 2 runs of 2. With two relays dead, both are `admitted`.
 
-**Cause.** In `no-lease`, the relays answer sockets and ICE's checks, and `page_status` has no refusal; the package has no limit of its own on that wait. In `restarted`, a relay accepts the WebSocket and then closes it (`verify` in `web/socket.rs`: `CloseCode::Again`). `Transport` calls `Reach.noteSocket` when a socket *opens*, so that counts as an edge reached, for good.
+**Cause,** in 0.3.0. In `no-lease`, the relays answer sockets and ICE's checks, and `page_status` has no refusal; the package has no limit of its own on that wait. In `restarted`, a relay accepts the WebSocket and then closes it (`verify` in `web/socket.rs`: `CloseCode::Again`). `Transport` calls `Reach.noteSocket` when a socket *opens*, so that counts as an edge reached, for good.
 
-**Proposed fix.** Count a socket only once it has answered. A relay without a lease should tell a page `unreachable` in its status, as the library concludes. A relay that is full or stopping closes sockets in the same way (`Unwelcome::Busy`).
+**Fix.** An edge counts as reached only once it has answered with a status. A relay without a lease tells a page whose call is not admitted to use another (`is_cut_off`).
+If no edge has said otherwise for 4 s, the app gets an `error` with the `code` `unreachable`, and the call keeps trying.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `apps/silence.mjs no-lease`, `apps/silence.mjs restarted`.
+**Set aside.** A refusal in the status, as the library concludes. A page takes one edge's refusal for the call's, and that edge may be the only one without a lease.
+
+**Tests.** "a party is told once, within 5 s, if its edges answer and can start no call" in `clients/js/test/reach.test.mjs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `apps/silence.mjs no-lease`, `apps/silence.mjs restarted`.
