@@ -43,6 +43,9 @@ const SEARCH_MS = 400;
 /** libwebrtc gives up a candidate after 15 s, and it is offered again this soon after. */
 const RENEW_MS = 2000;
 
+/** By TURN, each restart makes Firefox's next slower: see `reach.js`. After so many it no longer restarts for what may be a mute. */
+const MOST_IDLE_RESTARTS = 4;
+
 /** Each renewal makes the remote description longer. A restart clears it. */
 const MOST_RENEWALS = 200;
 
@@ -157,8 +160,9 @@ export class Failover {
     this.#seeksSince = isSeeking ? Math.min(this.#seeksSince, performance.now()) : Infinity;
     const isBroken = ["disconnected", "failed"].includes(this.#peer.iceConnectionState) || performance.now() - this.#seeksSince > SEEK_MS;
     this.#hasTried &&= isSilent;
+    const isWorn = IS_FIREFOX && this.restarts >= MOST_IDLE_RESTARTS && selectedCandidate(stats, "localCandidateId")?.candidateType === "relay";
     // A silence that is probably the other party's own is no reason to withdraw an offer.
-    if (isSilent && !this.#hasTried && !(isEdgeWell && this.#negotiation.isOffering)) this.#hasTried = this.leave(standbys);
+    if (isSilent && !this.#hasTried && !(isEdgeWell && (this.#negotiation.isOffering || isWorn))) this.#hasTried = this.leave(standbys);
     else if (this.isBlind && (isUnanswered || this.#uplink.hasFailed)) this.leave(standbys);
     else if (isBroken && !this.#isRestarting) this.restart();
     else if (this.edge && !IS_FIREFOX) this.#renew(stats);

@@ -3,6 +3,9 @@
 // They are not used from the start, since every call would then take allocations that few need.
 // See journal/decisions/clients/one-way-to-join.md.
 
+import { selectedCandidate } from "./arrivals.js";
+import { IS_FIREFOX } from "./description.js";
+
 /** An edge answers a check at once, whether or not the other party has come. By TCP that takes Chromium up to 1.3 s. */
 const TURN_AFTER_MS = 1500;
 
@@ -11,6 +14,9 @@ const ERROR_AFTER_MS = 4000;
 
 /** A hidden page runs once a second. One that has stood still for longer can't blame the network for that time. */
 const LONGEST_STEP_MS = 1000;
+
+/** What a TURN server's URL reaches it by, as a candidate's `relayProtocol` says that. @param {string} url */
+const protocolOf = (url) => (url.startsWith("turns:") ? "tls" : url.includes("transport=tcp") ? "tcp" : "udp");
 
 /**
  * @typedef {object} Hooks
@@ -34,7 +40,12 @@ export class Reach {
   #answeredRestarts;
   /** @type {Map<string, number>} How many answers have come on each candidate pair. */
   #counts = new Map();
-  #usesTurn = false;
+  /**
+   * Which of the servers' URLs the connection has: none, all, or those of one protocol. Firefox is left only with what works.
+   * It gathers from each 20 ms later than from the last, and never resets that delay, so each URL makes every later restart slower.
+   * @type {"none" | "all" | "udp" | "tcp" | "tls"}
+   */
+  #given = "none";
   /** The app is told once for each connection, and only before that has reached an edge. After that it has `interrupted`. */
   #mayTell = true;
 
@@ -54,14 +65,14 @@ export class Reach {
   renew(peer, { username, credential }) {
     this.#servers = this.#servers.map((it) => ({ ...it, username, credential }));
     // Its last try may have been with an expired one.
-    if (this.#usesTurn && this.#addServers(peer) && this.#soughtMs > 0) this.#hooks.restart();
+    if (this.#given !== "none" && this.#addServers(peer) && this.#soughtMs > 0) this.#hooks.restart();
   }
 
   /** This `peer` replaces the last, and needs whatever that did. @param {RTCPeerConnection} peer */
   noteConnection(peer) {
     [this.#soughtMs, this.#answeredRestarts, this.#counts] = [0, undefined, new Map()];
     this.#mayTell = this.#hasHadSocket || this.#mayTell;
-    if (this.#usesTurn) this.#addServers(peer);
+    if (this.#given !== "none") this.#addServers(peer);
   }
 
   /**
@@ -80,13 +91,13 @@ export class Reach {
     if (this.#isTurnedAway) this.#turnedAwayMs += stepMs;
     if (!wasTold && this.#turnedAwayMs > ERROR_AFTER_MS) this.#hooks.unreachable("no edge can start a call: each is drained, or cut off from its fleet");
 
-    if (this.#soughtMs > TURN_AFTER_MS && !this.#usesTurn && this.#servers.length > 0) {
-      this.#usesTurn = true;
+    if (this.#soughtMs > TURN_AFTER_MS && this.#given !== "all" && this.#servers.length > 0) {
+      this.#given = "all";
       if (this.#addServers(peer)) this.#hooks.restart();
-    }
+    } else if (IS_FIREFOX && this.#given === "all" && this.#soughtMs === 0) this.#keepWhatWorks(peer, stats);
     if (this.#dialledMs > ERROR_AFTER_MS && !this.#hasHadSocket) this.#tell("no edge can be reached: none of their WebSockets answers");
     else if (this.#soughtMs > ERROR_AFTER_MS) {
-      const turn = this.#usesTurn ? "or TURN" : "and the credential has no `iceServers`";
+      const turn = this.#servers.length > 0 ? "or TURN" : "and the credential has no `iceServers`";
       this.#tell(`no edge can be reached: none answers by UDP, TCP ${turn}`);
     }
   }
@@ -100,14 +111,24 @@ export class Reach {
     return [...this.#counts].some(([id, count]) => count > (before.get(id) ?? 0));
   }
 
+  /** @param {RTCPeerConnection} peer @param {any[]} stats */
+  #keepWhatWorks(peer, stats) {
+    const own = selectedCandidate(stats, "localCandidateId");
+    if (!own || peer.iceConnectionState !== "connected") return;
+    this.#given = own.relayProtocol ?? (own.candidateType === "relay" ? "all" : "none");
+    if (this.#given !== "all") this.#addServers(peer);
+  }
+
   /** Says whether the connection took them. @param {RTCPeerConnection} peer */
   #addServers(peer) {
     // React Native has no `getConfiguration`.
     const configuration = peer.getConfiguration?.() ?? { bundlePolicy: "max-bundle" };
     const urls = this.#servers.flatMap((it) => it.urls);
     const others = (configuration.iceServers ?? []).filter((it) => ![it.urls].flat().some((url) => urls.includes(url)));
+    const isGiven = (/** @type {string} */ url) => ["all", protocolOf(url)].includes(this.#given);
+    const own = this.#servers.map((it) => ({ ...it, urls: [it.urls].flat().filter(isGiven) })).filter((it) => it.urls.length > 0);
     try {
-      peer.setConfiguration({ ...configuration, iceServers: [...others, ...this.#servers] });
+      peer.setConfiguration({ ...configuration, iceServers: [...others, ...own] });
       return true;
     } catch (error) {
       this.#hooks.trouble(`the connection does not take the credential's \`iceServers\`: ${error}`);

@@ -40,7 +40,8 @@ export class RoomMail {
   #listed = new Set();
   /** @type {string | undefined} */
   #user;
-  #isClosed = false;
+  /** @type {"hung-up" | "superseded" | undefined} */
+  #closed;
   #unsettled;
   #hooks;
 
@@ -81,13 +82,13 @@ export class RoomMail {
       throw error;
     }
     this.#tasks.set(key, task);
-    task.call.on("ended", ({ isSettled }) => this.#onEnded(task, isSettled));
+    task.call.on("ended", ({ isSettled, reason }) => this.#onEnded(task, isSettled, reason === "lost"));
     return task.call;
   }
 
   /** Takes the backend's list, and tries each stored call that does not run. @param {Entry[]} entries */
   review(entries) {
-    if (this.#isClosed) return;
+    if (this.#closed) return;
     this.#user = entries.map(({ credential }) => userOf(credential))[0] ?? this.#user;
     this.#noteList(entries);
     for (const entry of this.#unsettled.of(this.#user)) {
@@ -98,19 +99,19 @@ export class RoomMail {
 
   /** Makes at once each attempt that was to come. */
   retry() {
-    if (!this.#isClosed) this.#tasks.forEach((task) => ((task.pauseMs = RETRY_MS), this.#attempt(task)));
+    if (!this.#closed) this.#tasks.forEach((task) => ((task.pauseMs = RETRY_MS), this.#attempt(task)));
   }
 
   /** Hangs up the calls of the last list, and makes one last attempt at each that does not run. */
   hangUp() {
     this.#noteList([]);
     this.retry();
-    this.#isClosed = true;
+    this.#closed = "hung-up";
   }
 
   /** Leaves all calls to a later tab. */
   stop() {
-    this.#isClosed = true;
+    this.#closed = "superseded";
     this.#tasks.forEach(({ timer, attempt }) => (clearTimeout(timer), attempt?.abort()));
   }
 
@@ -125,12 +126,12 @@ export class RoomMail {
     }
   }
 
-  /** @param {Task} task */
-  async #attempt(task) {
+  /** @param {Task} task @param {boolean} [hasJustEnded] Its lock may still be held, by the call that this room ran. */
+  async #attempt(task, hasJustEnded = false) {
     if (task.call || task.attempt) return;
     const [key, { signal }] = [keyOf(task.entry), (task.attempt = new AbortController())];
     clearTimeout(task.timer);
-    task.isElsewhere = await isRunning(task.entry.credential);
+    task.isElsewhere = (await isRunning(task.entry.credential)) && !hasJustEnded;
     const kept = this.#unsettled.get(key);
     if (!kept || task.isElsewhere || signal.aborted) return this.#onEnded(task, false);
     const missingSince = this.#listed.has(key) ? undefined : (kept.missingSince ?? Date.now());
@@ -145,15 +146,17 @@ export class RoomMail {
     }
   }
 
-  /** @param {Task} task @param {boolean} isSettled */
-  #onEnded(task, isSettled) {
+  /** @param {Task} task @param {boolean} isSettled @param {boolean} [isLost] It has not waited for its mail, so even a closed room tries once more. */
+  #onEnded(task, isSettled, isLost = false) {
     const key = keyOf(task.entry);
     if (this.#tasks.get(key) !== task) return;
     [task.call, task.attempt] = [undefined, undefined];
     if (isSettled || !this.#unsettled.get(key) || isVoid(task.entry.credential)) {
       this.#tasks.delete(key);
       this.#unsettled.drop(key);
-    } else if (!this.#isClosed) {
+    } else if (isLost && this.#closed === "hung-up") {
+      this.#attempt(task, true);
+    } else if (!this.#closed) {
       task.timer = setTimeout(() => this.#attempt(task), task.pauseMs);
       task.pauseMs = Math.min(2 * task.pauseMs, LONGEST_RETRY_MS);
     }

@@ -6,6 +6,7 @@ import { test } from "node:test";
 Object.defineProperty(globalThis, "navigator", { value: { userAgent: "Firefox/153.0" } });
 const { Arrivals } = await import("../src/arrivals.js");
 const { Failover } = await import("../src/failover.js");
+const { Reach } = await import("../src/reach.js");
 const { failOverTurn, join } = await import("../src/index.js");
 
 let now = 0;
@@ -98,6 +99,38 @@ test("ICE that finds no edge is restarted before it can fail", () => {
   for (let seconds = 1; seconds <= 30; seconds++) {
     for (let step = 0; step < 10; step++) (now += 100), failover.review(new Arrivals(), [], edges, 0);
     assert.ok(restarts.length >= Math.floor(seconds / 5), `${restarts.length} restarts in ${seconds} s`);
+  }
+});
+
+test("a connection keeps only the TURN URLs that work, and gets all again when those do not", () => {
+  const urls = ["turn:a", "turn:a?transport=tcp", "turns:a:443?transport=tcp"];
+  const peer = Object.assign(new Connection(), { iceConnectionState: "checking", setConfiguration: (it) => (peer.urls = it.iceServers.flatMap((it) => it.urls)) });
+  let [restarts, answers] = [0, 0];
+  const reach = new Reach([{ urls }], { restart: () => restarts++, unreachable() {} });
+  const after = (own) => {
+    peer.iceConnectionState = own ? "connected" : "checking";
+    for (let step = 0; step < 20; step++, now += 100) {
+      const pair = { type: "candidate-pair", selected: true, localCandidateId: "own", responsesReceived: own ? ++answers : answers };
+      reach.review(peer, [pair, { id: "own", ...own }], { hasBegun: true, restarts });
+    }
+    restarts++;
+    return peer.urls;
+  };
+  assert.deepEqual([after(), after({ candidateType: "relay", relayProtocol: "tls" })], [urls, [urls[2]]]);
+  assert.deepEqual([after(), after({ candidateType: "host" }), after()], [urls, [], urls]);
+});
+
+test("by TURN, only the first few silences of the other party restart ICE", () => {
+  for (const [candidateType, expected] of [["relay", 4], ["host", 8]]) {
+    const { failover, restarts } = watched();
+    const way = [{ type: "candidate-pair", selected: true, localCandidateId: "own", remoteCandidateId: "edge" }, { id: "own", port: 1, candidateType }];
+    const stats = [...way, { id: "edge", address: "192.0.2.1", port: 7000 }, { type: "inbound-rtp", kind: "audio", packetsReceived: 1 }];
+    for (const silenceMs of Array(8).fill([0, 2000]).flat()) {
+      now += 10_000;
+      failover.noteAnswer(edges[0], { isAdmitted: true, isHeard: true, isEdge: true });
+      failover.review(Object.assign(new Arrivals(), { silenceMs }), stats, edges, 0);
+    }
+    assert.equal(restarts.length, expected);
   }
 });
 

@@ -271,7 +271,7 @@ class History {
 }
 
 /** Histories that once showed a bug. */
-const PINNED = [167, 180];
+const PINNED = [167, 180, 1313];
 
 test("in any history of a room, every acknowledged message reaches a receiver who comes back", async () => {
   const [first, end] = (process.env.HISTORIES ?? "0..30").split("..").map(Number);
