@@ -1,6 +1,6 @@
 # A party that joins again 13 minutes after a clean hang-up is told that mail may be lost
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of call control and the mailbox, in 0.3.0. [The report](../../experiments/packed-mail-tried-from-outside.md) has the method.
 
@@ -15,4 +15,6 @@ Nothing was lost. By the code 0.2.1 does the same for the library, but it promis
 
 **Proposed fix.** Forget no call within an hour of its last write, or give the true rule in the manual.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `mail/forgotten.py soon`.
+**Fix.** With the default retention or more, a ledger's `mail_s` is at least an hour, whatever its token (`Lifetimes::new`). That costs nothing with tokens of an hour. With tokens of a minute, a call's two ledgers stay on their shelf for 60 minutes and not 12.
+
+**Tests.** `a_call_with_short_tokens_and_no_mail_is_whole_for_an_hour_after_both_have_hung_up`. Among [the findings' cases](../../../tests/outside/findings/README.md): `mail/forgotten.py soon`.

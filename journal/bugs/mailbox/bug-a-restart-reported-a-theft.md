@@ -1,6 +1,6 @@
 # With a very short `memory_s`, a follower's restart puts the cell in doubt, and its log reports a theft
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of call control and the mailbox, in 0.3.0. [The report](../../experiments/packed-mail-tried-from-outside.md) has the method.
 
@@ -15,4 +15,6 @@ It depends on timing: 2 of 2 runs of `false_loss.py restart` as it is, and 1 of 
 
 **Proposed fix.** Count the clock's longest step into `surely_kept_s`, or refuse so short a `memory_s`.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `mail/false_loss.py restart`.
+**Fix.** The guard dates a shelved ledger 30 s earlier, which is the clock's longest step in a cell of shelves. So it guards each for 30 s less of its day.
+
+**Tests.** `a_shelved_ledger_is_not_guarded_beyond_what_a_late_tick_allows`. Among [the findings' cases](../../../tests/outside/findings/README.md): `mail/false_loss.py restart`.

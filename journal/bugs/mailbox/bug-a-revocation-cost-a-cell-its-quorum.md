@@ -1,6 +1,6 @@
 # Removing a dead proxy while one store is down takes the cell down for 5 s or more
 
-Status: open.
+Status: partly mended.
 
 **Found by** a tester of call control and the mailbox, in 0.3.0. [The report](../../experiments/packed-mail-tried-from-outside.md) has the method.
 
@@ -16,4 +16,16 @@ No message was lost. The pause is two starts of etcd, so a cell of some GB shoul
 
 **Proposed fix.** Don't restart while that costs the quorum, unless the revoked certificate has a connection or the operator asks for it. Always start etcd with a revocation list, even an empty one, so that new handshakes are refused without a restart.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `mail/removal.py down`.
+**Mended.** etcd always starts with a revocation list, so new connections are refused at once, and not only after the restart. A store that has waited for another waits for its place in the order again, so two no longer restart together.
+
+**What is left** is the pause itself. A restart is the only way that was found to close a thief's open connection:
+
+| option | why not |
+|---|---|
+| Never restart while a store is out | A thief with a connection could then delete mail for as long as that store stays out. That is a worse fault than a pause |
+| Restart only if the revoked certificate has a connection | etcd does not tell. Addresses don't either, behind NAT or on a shared host |
+| Take etcd's sockets by `pidfd_getfd`, and shut them down | The store's unit of 0.3.0 kills a process for that call, so a copied unit would stop all three stores together. Docker refuses it too |
+
+Untried: have every proxy and gate connect again after a revocation, and restart only if an older connection is left on the client port.
+
+**Tests.**  Among [the findings' cases](../../../tests/outside/findings/README.md): `mail/removal.py down`.

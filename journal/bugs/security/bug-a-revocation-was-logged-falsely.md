@@ -1,6 +1,6 @@
 # The stores log that a stolen proxy's certificate is revoked, and it still opens them
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, in 0.3.0. [The report](../../experiments/the-operators-tools-under-an-autoscaler.md) has the method.
 
@@ -16,4 +16,9 @@ Status: open.
 
 **Proposed fix.** Log, for each removed proxy by name, whether it had ever shown its certificate or is known to have a derived serial. Warn otherwise, also in `status`.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/revocation_is_logged_falsely.py upgrade`.
+**Fix.** A notice keeps apart the certificates that a proxy was *seen* with, and those that are only derived from its name. A store logs one line for each removed proxy, by name, once its etcd has started with the list.
+It says that the certificate is revoked only if that proxy was seen with one, and all such are on the list. Otherwise it warns that the proxy may still have access. That also covers a certificate that proxies share.
+
+`meshline status` says nothing of this. A proxy that died before it ever reached its cell would be a trouble there for good, and the runbook's check is the log.
+
+**Tests.** `a_proxy_is_not_called_shut_out_if_it_never_showed_its_certificate_or_shares_it`. Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/revocation_is_logged_falsely.py upgrade`.

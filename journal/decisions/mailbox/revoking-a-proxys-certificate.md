@@ -35,6 +35,8 @@ etcd reads that list only at a handshake. So the stores restart it, 4 s apart, e
 
 ## What is left
 
+[Proxies now remember too](../mailbox/who-remembers-a-revocation.md), and the stores log each removed proxy by name.
+
 - Notices are not signed. Until he is shut out, a thief can have honest proxies revoked, just as he can delete mail. The cell is then down, which shows, and must be replaced.
 - A certificate from before, whose proxy never reached the cell with this version, is not known. The stores then log no revocation, and the runbook says to replace the cell.
 - A proxy that is listed again with `--readmit` needs a certificate with another serial number.

@@ -55,7 +55,7 @@ pub(crate) fn role(settings: &Settings, cell: CellId) -> Role {
     let roster = listed.map(|cell| Roster {
         own: tenant(&directory.unique_name(settings.id)),
         proxies: cell.proxies.iter().map(|&it| tenant(&directory.unique_name(it))).collect(),
-        removed: removed.iter().map(|it| tenant(it)).collect(),
+        removed: removed.into_iter().map(|it| (tenant(&it), it)).collect(),
     });
     Role {
         mark: Some(mark_file(&settings.config.directory, cell)),

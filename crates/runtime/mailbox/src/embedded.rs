@@ -373,7 +373,9 @@ impl<'t> OpenTables<'t> {
         Ok(verdict)
     }
 
+    /// Writes an entry that lasts `until` then, or as long as the one that it replaces.
     fn set(&mut self, key: &[u8], value: &[u8], until: u64) -> Result<(), redb::Error> {
+        let until = until.max(self.entries.get(key)?.map_or(0, |earlier| earlier.value().0));
         if let Some(earlier) = self.entries.insert(key, (until, value))? {
             self.due.remove((earlier.value().0, key))?;
         }

@@ -32,6 +32,8 @@ struct Frontend {
 
 /// What the backend has last seen of its cell.
 struct News {
+    /// The stores' addresses, in the order of their `terms`.
+    stores: Vec<String>,
     terms: watch::Receiver<etcd::Terms>,
     sight: watch::Receiver<etcd::Sight>,
 }
@@ -86,7 +88,8 @@ impl Mailbox {
         let (role, roles) = watch::channel(role);
         let ((send_terms, terms), (send_sight, sight)) =
             (watch::channel(Vec::new()), watch::channel(etcd::Sight::default()));
-        let news = News { terms, sight };
+        let stores = if let Backend::Etcd { endpoints, .. } = &config.backend { &endpoints[..] } else { &[] };
+        let news = News { stores: stores.into(), terms, sight };
         match &config.backend {
             Backend::Redb { path } => {
                 let embedded = Embedded::open(path, config.limits);
@@ -172,8 +175,18 @@ impl Mailbox {
     /// How many of the cell's stores do not serve, as far as this proxy can tell. A file has none.
     /// While their databases differ, at least one can't be counted on.
     pub fn stores_out(&self) -> usize {
-        let silent = self.0.news.terms.borrow().iter().filter(|term| term.is_none()).count();
-        silent.max(self.history().is_some_and(|it| it.are_nodes_apart).into())
+        self.silent_stores().len().max(self.history().is_some_and(|it| it.are_nodes_apart).into())
+    }
+
+    /// The addresses of the stores that do not answer this proxy, or say that they do not serve.
+    pub fn silent_stores(&self) -> Vec<String> {
+        let News { stores, terms, .. } = &self.0.news;
+        let terms = terms.borrow();
+        let silent = stores.iter().zip(terms.iter()).filter(|it| it.1.is_none());
+        let mut silent = Vec::from_iter(silent.map(|it| it.0.clone()));
+        // Each proxy lists the nearest first, and their reports are compared.
+        silent.sort();
+        silent
     }
 
     /// Whether the cell answers no caller of this proxy, whatever its stores say of themselves.

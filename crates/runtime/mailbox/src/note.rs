@@ -1,7 +1,7 @@
 //! A few numbers in a small file, with a checksum. One that is torn or damaged reads as absent.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -19,6 +19,17 @@ pub fn read<const N: usize>(path: &Path) -> Option<[u64; N]> {
     let text = fs::read_to_string(path).ok()?;
     let numbers: Option<Vec<_>> = text.split(' ').take(N).map(|word| word.parse().ok()).collect();
     numbers?.try_into().ok().filter(|&numbers| line(numbers) == text)
+}
+
+/// Gives the file at `path` these `bytes`, wholly or not at all, unless it has them.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    if fs::read(path).is_ok_and(|it| it == bytes) {
+        return Ok(());
+    }
+    let draft = path.with_added_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes).and_then(|()| file.sync_all())?;
+    fs::rename(draft, path)
 }
 
 /// Updates the file in place. It is for numbers whose earlier values stay true, so only the first are synced: a power cut

@@ -169,12 +169,13 @@ fn promtool_accepts_the_metrics_and_the_alerts_which_name_only_real_ones() {
 #[test]
 fn stores_that_do_not_serve_show_in_the_status_and_the_metrics() {
     let mut fleet = Deployment::plan(&["london"], ipv4, "");
-    let endpoints = (0..3).map(|_| ipv4().to_string()).collect();
+    let mut endpoints = Vec::from_iter((0..3).map(|_| ipv4().to_string()));
+    endpoints.sort();
+    let expected = format!("stores of cell 0 that do not serve: 3 ({})", endpoints.join(", "));
     fleet.configure("london/0", |config| config.mailbox[0].store = mailbox::Config::etcd(endpoints));
     fleet.start();
     eventually("the status says so", || {
-        String::from_utf8_lossy(&fleet.attempt("status").stdout)
-            .contains("stores of cell 0 that do not serve: 3")
+        String::from_utf8_lossy(&fleet.attempt("status").stdout).contains(&expected)
     });
     let metrics = fetch("GET", &format!("{}/metrics", url(&fleet)));
     assert!(metrics.contains("\nmeshline_mailbox_stores_out{cell=\"0\"} 3\n"));

@@ -7,6 +7,7 @@ use std::sync::mpsc;
 
 use mailbox::Mailbox;
 use mailbox::store::{Config, LocalCell};
+use nix::sys::signal::Signal;
 use rcgen::{CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, Issuer, KeyPair};
 use wire::mail::Request;
 use wire::{CallId, Leg, Numbering, Party};
@@ -113,4 +114,19 @@ fn the_stores_shut_out_a_removed_proxy_whether_or_not_it_ever_reached_them() {
     fs::remove_dir_all(&cell.config(0).data_dir).unwrap();
     cell.start(0).unwrap();
     assert_shut_out(&cell);
+
+    // No store remembers, and nor does any process.
+    let remaining = [stays, "paris/0", "frankfurt/0"];
+    remaining.iter().for_each(|relay| _ = fleet.stop(relay, Signal::SIGKILL));
+    for place in 0..3 {
+        cell.crash(place);
+        fs::remove_dir_all(&cell.config(place).data_dir).unwrap();
+        fs::remove_file(cell.config(place).witness.as_ref().unwrap()).unwrap();
+    }
+    (0..3).for_each(|place| cell.start(place).unwrap());
+    eventually("the empty cell serves", || open_ports(&fleet, ran, &cell) == 9);
+    remaining.iter().for_each(|relay| fleet.spawn(relay));
+    eventually("they are shut out again", || {
+        [stays, ran, never_came].map(|relay| open_ports(&fleet, relay, &cell)) == [9, 0, 0]
+    });
 }

@@ -37,6 +37,9 @@ pub struct Report {
     /// How many stores do not serve it, in each of those cells that the directory lists.
     #[serde(default)]
     pub stores_out: Vec<(wire::CellId, usize)>,
+    /// The addresses of those. A store that serves with a damaged database is not among them.
+    #[serde(default)]
+    pub silent_stores: Vec<(wire::CellId, String)>,
     /// The listed cells that answer none of its callers.
     #[serde(default)]
     pub cells_down: Vec<wire::CellId>,
@@ -90,7 +93,10 @@ impl Report {
             troubles.push((cell, format!("cell {} answers no caller: read its stores' logs", cell.0)));
         }
         for &(cell, count) in self.stores_out.iter().filter(|(_, count)| *count > 0) {
-            troubles.push((cell, format!("stores of cell {} that do not serve: {count}", cell.0)));
+            let silent =
+                Vec::from_iter(self.silent_stores.iter().filter(|it| it.0 == cell).map(|it| &it.1[..]));
+            let which = if silent.is_empty() { String::new() } else { format!(" ({})", silent.join(", ")) };
+            troubles.push((cell, format!("stores of cell {} that do not serve: {count}{which}", cell.0)));
         }
         troubles
     }

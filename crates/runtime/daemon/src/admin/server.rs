@@ -145,6 +145,10 @@ async fn status(State(node): Shared) -> Answer<Json<Report>> {
         directory: node.spread.report(&node.settings()),
         limits: node.settings().config.mailbox.iter().map(|it| (it.cell, it.store.limits)).collect(),
         stores_out: cells.iter().map(|(cell, it)| (*cell, it.stores_out())).collect(),
+        silent_stores: cells
+            .iter()
+            .flat_map(|(cell, it)| it.silent_stores().into_iter().map(|it| (*cell, it)))
+            .collect(),
         cells_down: cells.iter().filter(|(_, it)| it.is_down()).map(|(cell, _)| *cell).collect(),
         epochs: crate::proxy::epochs(&node.settings(), &node.services.mailboxes),
         price_ms: Some(node.settings().config.policy.price_ms),

@@ -12,7 +12,8 @@ use wire::mail::FETCH_LIMIT;
 
 use super::clock::Clock;
 use super::history::Epoch;
-use super::kept::{Kept, Lifetimes};
+use super::kept::Kept;
+use super::lifetimes::Lifetimes;
 use super::proto::{KeyValue, Operation, Range, Txn};
 use super::shelf::Shelf;
 use super::watermark::Stamp;
@@ -214,7 +215,10 @@ async fn losses_at<D: Database>(nodes: [&D; 2], key: &[u8]) -> Result<[Evidence;
 /// Whether both entries are ledgers, and the `other` has all that this `own` one has, and more.
 fn is_outgrown(own: Option<&KeyValue>, other: Option<&KeyValue>) -> bool {
     let follows = |later: &Kept, earlier: &Kept| {
-        later.ledger.follows(&earlier.ledger) && later.lifetimes >= earlier.lifetimes
+        later.ledger.follows(&earlier.ledger)
+            && earlier
+                .lifetimes
+                .is_none_or(|it| later.lifetimes.is_some_and(|later| later.may_come_after(it)))
     };
     let both = own.and_then(kept).zip(other.and_then(kept));
     both.is_some_and(|(own, other)| follows(&other, &own) && !follows(&own, &other))

@@ -22,7 +22,7 @@ use crate::{Limits, keys};
 /// Most keys in one group. etcd visits them all to list the first few.
 const MAX_KEYS: usize = 100_000;
 /// A group accepts keys for 1/16 of their lifetime, so a key may be kept that much too long.
-const WINDOWS_IN_A_LIFETIME: u32 = 16;
+pub(super) const WINDOWS_IN_A_LIFETIME: u32 = 16;
 /// How often a store reads the countdowns.
 pub const LOOK: Duration = Duration::from_millis(500);
 /// Most time that is counted from one look to the next. It is less than the margin of a countdown.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use tonic::Status;
 use tracing::warn;
 use wire::Leg;
-use wire::mail::{Assurance, RECORD};
+use wire::mail::Assurance;
 
 use super::Client;
 use super::clock::Clock;
@@ -24,7 +24,7 @@ use super::history::{self, Epoch, Recorded};
 use super::kept::Kept;
 use super::proto::{KeyValue, Operation, Range, Txn};
 use super::shelf::Shelf;
-use super::sweep::{Cursor, PAGE};
+use super::sweep::{Cursor, PAGE, TICK_WITH_SHELVES_ALONE};
 use crate::job::REQUEST_TIMEOUT;
 use crate::keys;
 use crate::rules::Ledger;
@@ -87,7 +87,7 @@ impl Memory {
         if known.is_some_and(|it| !it.is_in(&kept) || kept.is_forgotten && it.outline.is_some()) {
             return self.suspect(sender);
         }
-        let has_mail = kept.ledger.lists_from(RECORD + 1) && kept.assurance() == Assurance::Replicated;
+        let has_mail = kept.has_mail() && kept.assurance() == Assurance::Replicated;
         if let Some((lifetimes, written)) = kept.lifetimes.zip(written).filter(|_| has_mail) {
             let until_s =
                 written.saturating_add_unsigned(lifetimes.surely_kept_s()).clamp(0, u32::MAX.into());
@@ -115,7 +115,8 @@ impl Memory {
         self.see_entry(entry, Some(date(clock.date(entry.mod_revision).unwrap_or(u64::MAX))));
         let shelf = keys::senders_on(&entry.key).and_then(|_| Shelf::at(&entry.key, Some(entry)));
         for (sender, kept, written) in shelf.iter().flat_map(Shelf::ledgers) {
-            self.see(sender, Some(kept), Some(date(written)));
+            // The clock may have been just about to tick.
+            self.see(sender, Some(kept), Some(date(written) - TICK_WITH_SHELVES_ALONE.as_secs() as i64));
         }
     }
 
@@ -299,5 +300,38 @@ impl Guard {
             history::record_loss(own).await?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::mail::{FIRST_NUMBER, MessageFragment};
+    use wire::{CallId, Party};
+
+    use super::*;
+    use crate::Limits;
+    use crate::etcd::lifetimes::Lifetimes;
+    use crate::rules::Account;
+
+    #[test]
+    fn a_shelved_ledger_is_not_guarded_beyond_what_a_late_tick_allows() {
+        let (sender, mut account) = (Leg { call: CallId(7), party: Party::A }, Account::default());
+        account.admit(&MessageFragment { number: FIRST_NUMBER, body: vec![1] }, None, None, 1).unwrap();
+        let lifetimes = Lifetimes::new(Limits { retention_s: 100, memory_s: 1, quota: 1 }, 0);
+        let mut shelf = Shelf::new(&keys::shelf(sender.call));
+        shelf.insert(
+            sender,
+            &Kept { ledger: account.ledger, lifetimes: Some(lifetimes), ..Kept::default() },
+            0,
+        );
+        let Operation::Put(put) = shelf.store() else { panic!("it is empty") };
+        let mut memory = Memory::default();
+        memory.see_old(
+            &KeyValue { key: put.key, value: put.value, ..KeyValue::default() },
+            &Clock::default(),
+            0,
+        );
+        let soonest_expiry_s = lifetimes.ledger_s - TICK_WITH_SHELVES_ALONE.as_secs();
+        assert!((1..soonest_expiry_s).contains(&memory.known[&sender].until_s.into()));
     }
 }

@@ -10,7 +10,6 @@
 //! Earlier readers would take packed fragments for expired. So that form has its checksum inverted, and they give no answer.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tonic::Status;
@@ -18,19 +17,17 @@ use tracing::warn;
 use wire::Leg;
 use wire::mail::{Assurance, RECORD};
 
+use super::Client;
 use super::confirm::read;
+use super::lifetimes::Lifetimes;
 use super::proto::{KeyValue, Range, Ranged};
 use super::shelf::Shelf;
 use super::watermark::Stamp;
-use super::{Client, expiry};
-use crate::job::REQUEST_TIMEOUT;
 use crate::rules::{Ledger, checked, with_checksum};
 use crate::{Limits, keys};
 
 /// Most ledgers that are read in one transaction, at two operations each.
 const SENDERS_AT_ONCE: usize = 60;
-/// More than the margins within [`Lifetimes`], and than a step of the cell's clock where those are short.
-const MARGIN_S: u64 = 10;
 
 /// A sender's ledger, and what a cell needs to know of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -44,16 +41,6 @@ pub struct Kept {
     pub may_pack: bool,
     /// The bodies of the fragments that have no key of their own, by number.
     pub packed: BTreeMap<u64, Vec<u8>>,
-}
-
-/// For how many seconds after a ledger's last write each thing must be kept.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Lifetimes {
-    pub ledger_s: u64,
-    pub mail_s: u64,
-    /// How much of that is only for mail that has yet to be collected.
-    #[serde(default)]
-    pub collection_s: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,24 +60,20 @@ fn with_checksum_inverted(mut value: Vec<u8>) -> Vec<u8> {
     value
 }
 
-impl Lifetimes {
-    /// Those of a sender whose token lasts `token_s`. The margin is for the time from the commit to the acknowledgement.
-    pub fn new(limits: Limits, token_s: u64) -> Self {
-        let mail = limits.outlasting(token_s).fragment_lifetime();
-        // A fragment may be kept one window too long, and its ledger must outlast it.
-        let mail_s = (mail + expiry::window(mail) + REQUEST_TIMEOUT).as_secs() + 1;
-        Self { ledger_s: mail_s + limits.memory_s, mail_s, collection_s: 0 }
-    }
-
-    /// For how long its mail may be collected, and no store drops it.
-    pub fn surely_kept_s(self) -> u64 {
-        let spare_s =
-            self.collection_s.saturating_add(expiry::window(Duration::from_secs(self.mail_s)).as_secs());
-        self.mail_s.min(self.ledger_s.saturating_sub(spare_s)).saturating_sub(MARGIN_S)
-    }
-}
-
 impl Kept {
+    /// Whether its sender has ever stored more than its record.
+    pub fn has_mail(&self) -> bool {
+        self.ledger.lists_from(RECORD + 1)
+    }
+
+    /// Lengthens its lifetimes for a write that is to last `extra_s` beyond the retention. It `had_mail` before that write.
+    pub fn outlast(&mut self, limits: Limits, extra_s: u64, had_mail: bool) {
+        let collection_s = if self.has_mail() { limits.collection_within(extra_s) } else { 0 };
+        let new = Lifetimes { collection_s, ..Lifetimes::new(limits, extra_s) };
+        let earlier = self.lifetimes.map(|it| if had_mail { it.of_mail() } else { it });
+        self.lifetimes = Some(earlier.map_or(new, |earlier| new.covering(earlier)));
+    }
+
     pub fn encode(&self, sender: Leg) -> Vec<u8> {
         let Self { ledger, lifetimes, is_forgotten, may_pack, packed } = self.clone();
         let checksum = crc32c::crc32c(&keys::ledger(sender));

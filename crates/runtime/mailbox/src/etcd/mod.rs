@@ -18,6 +18,7 @@ mod fetching;
 pub(crate) mod guard;
 pub mod history;
 pub mod kept;
+pub mod lifetimes;
 mod memory;
 mod packing;
 pub mod proto;

@@ -12,6 +12,7 @@ use prost::Message;
 use wire::{CallId, Leg, Party};
 
 use super::kept::Kept;
+use super::lifetimes::Lifetimes;
 use super::proto::{Delete, KeyValue, Operation, Put};
 use crate::rules::{checked, with_checksum};
 
@@ -51,11 +52,22 @@ impl Shelved {
 
     /// Whether it has said goodbye, and none of its mail is kept any more for its `receiver`.
     fn is_over(&self, receiver: &Self, now: u64) -> bool {
-        let spared = || {
-            let [own, theirs] = [self, receiver].map(|it| Kept::decode(it.sender(), &it.value));
-            own.filter(|own| theirs.is_some_and(|it| it.ledger.has_collected_all(&own.ledger)))?.lifetimes
-        };
-        self.ends.is_some_and(|ends| ends <= now + spared().map_or(0, |it| it.collection_s))
+        let [own, theirs] = [self, receiver].map(|it| Kept::decode(it.sender(), &it.value));
+        let end = own.as_ref().and_then(|own| {
+            let lifetimes = own.lifetimes?.of_mail();
+            let is_collected =
+                !own.has_mail() || theirs.is_some_and(|it| it.ledger.has_collected_all(&own.ledger));
+            Some(
+                self.written(lifetimes)
+                    + if is_collected { lifetimes.collected_s() } else { lifetimes.mail_s },
+            )
+        });
+        self.ends.is_some_and(|ends| end.unwrap_or(ends) <= now)
+    }
+
+    /// When it was written, if it has these `lifetimes`.
+    fn written(&self, lifetimes: Lifetimes) -> u64 {
+        self.until.saturating_sub(lifetimes.ledger_s)
     }
 }
 
@@ -91,7 +103,7 @@ impl Shelf {
     pub fn ledgers(&self) -> impl Iterator<Item = (Leg, Kept, u64)> {
         self.ledgers.iter().filter_map(|it| {
             let kept = Kept::decode(it.sender(), &it.value)?;
-            let written = it.until.saturating_sub(kept.lifetimes?.ledger_s);
+            let written = it.written(kept.lifetimes?);
             Some((it.sender(), kept, written))
         })
     }
@@ -124,7 +136,7 @@ impl Shelf {
                 continue;
             };
             let has_expired =
-                kept.lifetimes.is_some_and(|it| shelved.until.saturating_sub(it.ledger_s) + it.mail_s <= now);
+                kept.lifetimes.is_some_and(|it| shelved.written(it) + it.of_mail().mail_s <= now);
             let receiver = self.get(sender.other()).filter(|_| kept.ledger.has_goodbye()).unwrap_or_default();
             let count = kept.packed.len();
             kept.packed
@@ -156,7 +168,6 @@ mod tests {
     use wire::mail::{Assurance, CLOSING, Claim, FIRST_NUMBER, MessageFragment, OPEN, RECORD, SUMMARY};
 
     use super::*;
-    use crate::etcd::kept::Lifetimes;
     use crate::etcd::proto::Ranged;
     use crate::keys;
     use crate::rules::{Account, Ledger};
@@ -170,7 +181,7 @@ mod tests {
             let record = MessageFragment { number: RECORD, body: vec![first, 9] };
             account.admit(&record, Some(Claim::new(1, after)), None, 1).unwrap();
         }
-        let lifetimes = Some(Lifetimes { ledger_s: 1_000, mail_s: 100, collection_s: 0 });
+        let lifetimes = Some(Lifetimes { ledger_s: 1_000, mail_s: 100, collection_s: 0, is_exact: true });
         Kept { ledger: account.ledger, lifetimes, ..Kept::default() }
     }
 
@@ -193,7 +204,7 @@ mod tests {
     #[test]
     fn a_call_is_whole_for_the_day_only_if_it_has_mail_that_was_not_collected() {
         let (last, lifetimes) =
-            (FIRST_NUMBER + 2, Lifetimes { ledger_s: 1_000, mail_s: 900, collection_s: 700 });
+            (FIRST_NUMBER + 2, Lifetimes { ledger_s: 1_000, mail_s: 900, collection_s: 700, is_exact: true });
         let put = |kept: Kept, number, claim| {
             let mut account = Account { ledger: kept.ledger, waiting: 0 };
             account.admit(&MessageFragment { number, body: vec![CLOSING] }, Some(claim), None, 1).unwrap();

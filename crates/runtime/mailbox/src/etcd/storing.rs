@@ -14,7 +14,8 @@ use wire::mail::{MessageFragment, RECORD, Rejection, Reply, Validity};
 use super::confirm::{Opinions, Reading, read};
 use super::contact::Nodes;
 use super::expiry::{self, Group};
-use super::kept::{Kept, Lifetimes};
+use super::kept::Kept;
+use super::lifetimes::Lifetimes;
 use super::memory::Uses;
 use super::proto::{Compare, KeyValue, Operation, Put, Range, Ranged, Txn};
 use super::task::{Holds, Task};
@@ -22,7 +23,7 @@ use super::watermark::Stamp;
 use super::{Client, NO_SPACE, Proxy, history, is_full, level};
 use crate::job::{Job, Posting};
 use crate::rules::{Account, receipt};
-use crate::{keys, unix_time};
+use crate::{Limits, keys, unix_time};
 
 /// Most puts whose calls are looked for in one transaction, at three operations each.
 const CALLS_AT_ONCE: usize = 40;
@@ -39,6 +40,8 @@ struct Draft {
     fragments: BTreeMap<u64, Vec<u8>>,
     /// How many of those are not there yet.
     added: u64,
+    /// Whether one of them was stored before, perhaps for longer.
+    has_repeat: bool,
     /// The longest lifetime of its tasks' tokens.
     token_s: u64,
     /// When its call began, at the latest.
@@ -105,16 +108,15 @@ impl Proxy {
                 },
             };
             let put = job.put().expect("puts and fetches are batched apart");
+            let had_mail = draft.kept.has_mail();
             if let Err(why) = draft.admit(put, &found, job.quota(self.limits)) {
                 refusals.push(Refusal { task: place, replies: receipt(put.1, Err(why)), grounds: found });
                 continue;
             }
-            let has_mail = draft.kept.ledger.lists_from(1);
+            let has_mail = draft.kept.has_mail();
             draft.token_s = draft.token_s.max(if has_mail { job.mail_s(self.limits) } else { job.token_s() });
-            let collection_s = if has_mail { self.limits.collection_within(draft.token_s) } else { 0 };
-            let lifetimes = Lifetimes { collection_s, ..Lifetimes::new(self.limits, draft.token_s) };
+            draft.kept.outlast(self.limits, draft.token_s, had_mail);
             draft.kept.may_pack = true;
-            draft.kept.lifetimes = draft.kept.lifetimes.max(Some(lifetimes));
             let token = job.validity.filter(|token| token.since != Validity::UNDATED);
             draft.since = draft.since.max(token.map_or(history::date_of_loss(unix_time()), |it| it.since));
             draft.tasks.push(place);
@@ -174,8 +176,9 @@ impl Proxy {
         space: Space,
         stamp: Stamp,
     ) -> Result<Reading<1>, Status> {
-        let group =
-            |it: &Draft| (!it.fragments.is_empty()).then(|| self.groups.take(it.token_s, it.fragments.len()));
+        let group = |it: &Draft| {
+            (!it.fragments.is_empty()).then(|| self.groups.take(it.extra_s(self.limits), it.fragments.len()))
+        };
         let groups: Vec<_> = drafts.values().map(group).collect();
         let steps = drafts.iter().zip(&groups).map(|((&sender, draft), &group)| draft.txn(sender, group));
         let countdowns = expiry::wind_up(groups.iter().flatten().copied());
@@ -280,6 +283,7 @@ impl Draft {
             shelf_revision: shelf.map(revision),
             fragments: BTreeMap::new(),
             added: 0,
+            has_repeat: false,
             token_s: 0,
             since: 0,
             tasks: Vec::new(),
@@ -301,9 +305,17 @@ impl Draft {
         self.kept.ledger = account.ledger;
         if verdict.is_ok() && (*number != RECORD || claim.is_none()) {
             self.added += u64::from(self.kept.packed.remove(number).is_some() || present.is_none());
+            self.has_repeat |= present.is_some();
             self.fragments.insert(*number, body.clone());
         }
         verdict
+    }
+
+    /// For how long beyond the retention its fragments are kept. A repeat replaces the earlier put, so it must outlast that.
+    fn extra_s(&self, limits: Limits) -> u64 {
+        let own_s = Lifetimes::new(limits, self.token_s).mail_s;
+        let longer = self.kept.lifetimes.filter(|it| self.has_repeat && it.mail_s > own_s);
+        self.token_s.max(longer.map_or(0, |it| it.of_group_s().saturating_sub(limits.retention_s)))
     }
 
     /// Whether a node that has this `ledger` has applied the draft.

@@ -31,6 +31,8 @@ const REST: Duration = Duration::from_secs(1);
 /// The longest time between two ticks, in a cell with shelves and in one without. A store that starts again counts from the last.
 const TICK_WITH_SHELVES: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_secs(300);
+/// The same, in a cell whose ledgers are all on shelves.
+pub(super) const TICK_WITH_SHELVES_ALONE: Duration = Duration::from_secs(30);
 /// A ledger without a goodbye is idle after this long. Most calls are shorter.
 const IDLE_S: u64 = 600;
 /// Keys that are read at once, and the rest for each: 200,000 take ten seconds.
@@ -136,7 +138,7 @@ async fn pass(own: &Client, shelve_above: u64) -> Result<Census, Status> {
     let has_shelves = in_time(async { Sweep::begin(own).await?.prune_some().await }).await?;
     let Recorded::History(history) = in_time(history::read(own)).await? else { return Ok(census) };
     if history.has_shelves && (has_shelves || census.ledgers > 0) {
-        census.tick_every(if census.ledgers > 0 { TICK_WITH_SHELVES } else { TICK / 10 });
+        census.tick_every(if census.ledgers > 0 { TICK_WITH_SHELVES } else { TICK_WITH_SHELVES_ALONE });
     } else if has_shelves || census.ledgers > shelve_above {
         info!("the cell is crowded, so it shelves idle ledgers from now on");
         in_time(history.allow_shelves(own)).await?;

@@ -89,6 +89,33 @@ async fn mail_is_kept_for_the_day_in_which_it_may_be_collected_and_a_record_alon
     assert!(expiry::time_left(&countdowns[0].value).unwrap().as_secs() > 90_000);
 }
 
+#[tokio::test]
+async fn a_proxy_with_lower_limits_shortens_neither_a_ledgers_mail_nor_a_fragment_that_it_stores_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_stores, client, config) = crowded_cell(&dir);
+    let leg = Leg { call: CallId(1), party: Party::A };
+    let put = async |retention_s, memory_s, number| {
+        let limits = Limits { retention_s, memory_s, ..Limits::default() };
+        let proxy = Mailbox::open(&Config { limits, ..config.clone() }).unwrap();
+        let put = Request::Put(MessageFragment { number, body: vec![0, 1] }, Some(Claim::new(7, 0)));
+        insist(async || {
+            let (sender, replies) = tokio::sync::oneshot::channel();
+            let token = Validity { since: unix_time(), lasts_s: 30, overdue_s: 0 };
+            proxy.ask(leg, Numbering::First, Some(token), put.clone(), |replies| _ = sender.send(replies));
+            replies.await.ok()?.pop()
+        })
+        .await
+    };
+    put(5, 604_800, RECORD).await;
+    put(600, 86_400, FIRST_NUMBER).await;
+    put(5, 5, FIRST_NUMBER).await;
+    let kept = insist(async || kept::Kept::of_each(&client, &[leg]).await.ok()?.pop()?).await;
+    assert!(kept.lifetimes.is_some_and(|it| it.mail_s > 87_000 && it.ledger_s > 604_800));
+    let countdowns = insist(async || expiry::list(&client, keys::countdowns(), 0).await.ok()).await;
+    assert!(!countdowns.is_empty());
+    assert!(countdowns.iter().all(|it| expiry::time_left(&it.value).unwrap().as_secs() > 86_400));
+}
+
 /// More is left than a store looks at in one round, and it comes first.
 #[tokio::test]
 async fn only_mail_that_was_not_collected_is_kept_for_the_day() {

@@ -62,7 +62,7 @@ async fn greet(
         Some((tls, revoked)) => {
             let stream = tls.get().1.accept(stream).await?;
             let serial = stream.get_ref().1.peer_certificates().and_then(|chain| serial_of(chain.first()?));
-            if serial.is_some_and(|it| revoked.borrow().contains(&it)) {
+            if serial.is_some_and(|it| revoked.borrow().serials.contains(&it)) {
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
             Box::new(stream)

@@ -3,35 +3,62 @@
 //! etcd reads its revocation list (RFC 5280) at each handshake, and keeps the connections that it has. So it is started
 //! again after each revocation.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use rcgen::{CertificateParams, CertificateRevocationListParams, Issuer, KeyPair, RevokedCertParams};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
-use tracing::warn;
+use tracing::{info, warn};
 
 use super::Config;
 use crate::etcd::Client;
-use crate::etcd::access::Notice;
-use crate::etcd::proto::{KeyValue, Range};
-use crate::keys;
+use crate::etcd::access::{Notice, read_notices};
+use crate::etcd::proto::KeyValue;
 use crate::tls::Serial;
+use crate::{keys, note};
 
 /// The rest after a watch has ended.
 const REST: Duration = Duration::from_millis(250);
 /// How long a store that starts waits for another's notice.
 const SLOWEST_NOTICE: Duration = Duration::from_secs(1);
 
-/// The certificates that new connections can't use.
-pub type Revoked = watch::Receiver<BTreeSet<Serial>>;
+/// What the revocation list has.
+#[derive(Clone, Default, PartialEq)]
+pub struct Revocations {
+    /// The certificates that new connections can't use.
+    pub serials: BTreeSet<Serial>,
+    /// See [`Notice::verdicts`].
+    verdicts: BTreeMap<String, bool>,
+}
+
+pub type Revoked = watch::Receiver<Revocations>;
+
+impl Revocations {
+    /// Takes these as what etcd enforces, and logs what is new for each removed proxy.
+    pub fn enforce(&mut self, latest: &Self) {
+        for (proxy, &is_shut_out) in latest.verdicts.iter().filter(|it| self.verdicts.get(it.0) != Some(it.1))
+        {
+            match is_shut_out {
+                true => {
+                    info!(proxy, "a removed proxy's certificate is revoked, and its connections are closed")
+                }
+                false => warn!(
+                    proxy,
+                    "a removed proxy may still have access: it never showed this cell its certificate, or shares \
+                     it with another. If that may be stolen, replace the cell"
+                ),
+            }
+        }
+        self.clone_from(latest);
+    }
+}
 
 impl Config {
-    /// The revocation list for etcd. There is none until a certificate is revoked.
+    /// The revocation list for etcd. It is there even while it is empty, since etcd takes its name only as it starts.
     pub(super) fn revocation_list(&self) -> PathBuf {
         self.data_dir.join("revoked.crl")
     }
@@ -45,20 +72,19 @@ impl Config {
 pub struct Revoker {
     config: Config,
     known: Notice,
-    revoked: watch::Sender<BTreeSet<Serial>>,
+    revoked: watch::Sender<Revocations>,
 }
 
 impl Revoker {
     /// Learns what the disk and the `others` know, since the disk may be old or empty.
     pub async fn open(config: &Config, others: [&Client; 2]) -> (Self, Revoked) {
-        let (revoked, receiver) = watch::channel(BTreeSet::new());
+        let (revoked, receiver) = watch::channel(Revocations::default());
         let mut this = Self { config: config.clone(), known: Notice::default(), revoked };
         let Some(tls) = &config.tls else { return (this, receiver) };
         this.known.own = tls.serial().unwrap_or_default();
-        let saved = fs::read(config.notice_file()).ok().and_then(|it| Notice::decode(&it));
-        this.known.learn(saved.unwrap_or_default());
+        this.known.learn(Notice::load(&config.notice_file()).unwrap_or_default());
         for other in others {
-            let found = timeout(SLOWEST_NOTICE, read(other)).await.ok().and_then(Result::ok);
+            let found = timeout(SLOWEST_NOTICE, read_notices(other)).await.ok().and_then(Result::ok);
             this.learn(found.unwrap_or_default());
         }
         this.save();
@@ -76,10 +102,10 @@ impl Revoker {
     /// A watch shows even a notice that is deleted at once.
     async fn follow(&mut self, own: &Client, place: usize) -> Result<(), Status> {
         let mut changes = own.watch(keys::notices()).await?;
-        let (mut entries, mut posted) = (read(own).await?, None);
+        let (mut entries, mut posted) = (read_notices(own).await?, None);
         loop {
             self.learn(entries);
-            if posted.as_ref() != Some(&self.known) || *self.revoked.borrow() != self.known.revoked {
+            if posted.as_ref() != Some(&self.known) || self.revoked.borrow().serials != self.known.revoked {
                 self.save();
                 posted.insert(self.known.clone()).post(own, Some(place)).await?;
             }
@@ -99,26 +125,13 @@ impl Revoker {
     }
 
     fn write_files(&self) -> io::Result<()> {
-        if *self.revoked.borrow() != self.known.revoked {
-            let list = revocation_list(&self.known.revoked).map_err(io::Error::other)?;
-            replace(&self.config.revocation_list(), &list)?;
-            self.revoked.send_replace(self.known.revoked.clone());
+        let (serials, path) = (self.known.revoked.clone(), self.config.revocation_list());
+        if self.revoked.borrow().serials != serials || !path.exists() {
+            note::replace(&path, &revocation_list(&serials).map_err(io::Error::other)?)?;
         }
-        let (path, bytes) = (self.config.notice_file(), self.known.encode());
-        if fs::read(&path).is_ok_and(|it| it == bytes) { Ok(()) } else { replace(&path, &bytes) }
+        self.revoked.send_replace(Revocations { serials, verdicts: self.known.verdicts() });
+        self.known.save(&self.config.notice_file())
     }
-}
-
-async fn read(node: &Client) -> Result<Vec<KeyValue>, Status> {
-    let [key, end] = keys::notices();
-    Ok(node.range(Range { end, ..Range::local(key) }).await?.found)
-}
-
-fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(bytes).and_then(|()| file.sync_all())?;
-    fs::rename(draft, path)
 }
 
 /// etcd reads only the serial numbers. It checks neither dates nor the signature, for which no store has the key.

@@ -28,6 +28,13 @@ const TURN: Duration = Duration::from_secs(4);
 /// How much longer a store waits if another does not serve, since the cell is then down until its etcd is back.
 const LONGEST_WAIT_FOR_TURN: Duration = Duration::from_secs(60);
 
+/// When a store restarts its etcd after a revocation.
+struct Turn {
+    /// If both others serve until then.
+    due: Instant,
+    latest: Instant,
+}
+
 impl StartupGate {
     /// Runs etcd until it exits, or until the cell needs this node back at the gate.
     pub(super) async fn run(&mut self, entry: &Entry) -> Result<(), Error> {
@@ -113,19 +120,24 @@ impl StartupGate {
     }
 
     /// Restarts etcd if a certificate has been revoked and this store's `turn` has come, and says whether it did.
-    async fn drop_connections_in_turn(&mut self, turn: &mut Option<Instant>) -> Result<bool, Error> {
-        let has_news = self.revoked.has_changed().unwrap_or(false);
-        *turn = has_news.then(|| turn.unwrap_or_else(|| Instant::now() + TURN * self.place as u32));
-        let Some(late) = turn.and_then(|due| Instant::now().checked_duration_since(due)) else {
+    async fn drop_connections_in_turn(&mut self, turn: &mut Option<Turn>) -> Result<bool, Error> {
+        if self.revoked.borrow().serials == self.enforced.serials {
+            self.enforced.enforce(&self.revoked.borrow());
+            *turn = None;
             return Ok(false);
-        };
-        let do_others_serve = self.look().await.is_some_and(|it| it.iter().all(|it| it.store_status.serving));
-        if !do_others_serve && late < LONGEST_WAIT_FOR_TURN {
+        }
+        let in_order = TURN * self.place as u32;
+        let next = || Instant::now() + in_order;
+        let turn = turn.get_or_insert_with(|| Turn { due: next(), latest: next() + LONGEST_WAIT_FOR_TURN });
+        if !self.look().await.is_some_and(|it| it.iter().all(|it| it.store_status.serving)) {
+            // Else two stores that are both past their turn would restart together, as soon as the third serves.
+            turn.due = next() + GLANCE;
+        }
+        if Instant::now() < turn.due.min(turn.latest) {
             return Ok(false);
         }
         self.note(None);
         self.etcd.stop().await;
-        info!("a removed proxy's certificate is revoked, and its connections are closed");
         self.restart_etcd(Start::Resume).map(|()| true)
     }
 
