@@ -1,6 +1,6 @@
 # A refusal by a relay that was cut off ends WebRTC calls that another relay has admitted
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the media path, in 0.3.0. [The report](../../experiments/the-media-path-under-cuts-and-restarts.md) has the method.
 
@@ -19,4 +19,12 @@ It depends on the cut's length: single rounds of 1.8, 3.5 and 4 s ended none. Mo
 
 **Proposed fix.** A lead that is refused for capacity, or is still waiting, must never replace one that has a ticket: answer it with the admitted lead. A refused session should likewise accept a lead with a ticket; now `on_lead` returns at once, so that candidate is lost to the call.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/late_refusal.py one-way`, `failover/late_refusal.py both-ways`.
+**Fix.** A lead with a ticket outranks one without, whatever their epochs (`Lead::outranks`). Only a denial, or the word of that lead's own edge, takes a ticket away.
+A candidate with a ticket ignores such a rival. The edge takes an epoch above the rival's, and tells all candidates. A refused candidate follows that lead, if it comes from the edge itself.
+
+The first plan was to change the order of leads itself. But relays of 0.3.0 would then have disagreed for good, and the other party's edge orders by epochs too. Raising the epoch keeps one order for all.
+The rule also covers a rival that is still *waiting*, which the report had only suspected: it took the ticket from the edge that followed it.
+
+**Cost.** One more takeover, which moves no media, for each such rival. A candidate that has already answered 403 stays lost to a party that gives it up.
+
+**Tests.** `a_lead_without_a_ticket_takes_nothing_from_an_admitted_call`. Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/late_refusal.py one-way`, `failover/late_refusal.py both-ways`.

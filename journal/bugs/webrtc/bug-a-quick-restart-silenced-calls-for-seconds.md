@@ -1,6 +1,6 @@
 # An edge with no standby at its site restarts at once, and WebRTC calls are silent for up to 6 s
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the media path, in 0.3.0. [The report](../../experiments/the-media-path-under-cuts-and-restarts.md) has the method.
 
@@ -19,4 +19,11 @@ So successors that are not the watcher don't take over, and the call waits for t
 
 **Proposed fix.** A verdict should say that it is a restart, which hearing the target does not refute. Or each candidate acts on its own trunk's `Restarted`, as `Agent::handle_restart` does for siblings only. That would cover the whole site too.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/quick_restart.py lone`, `failover/quick_restart.py site`.
+**Fix.** A restart is no longer disguised as a failure for a second, which hearing the relay refuted. It is news of its own. A candidate learns it from its own trunk, or from its site's watcher (`Local::Restarted`).
+It strikes that relay from the lead's successors. If the edge has restarted, and no sibling of it is left there, the candidate takes its turn as if the site were dark. So a whole site's restart is covered too. `Detector::on_restart` and its timer are gone.
+
+**Cost.** One new signal, which 0.3.0 ignores. Each restart of a neighbour makes a lane look once at each of its sessions.
+
+**What is left.** In a site of over 16 relays the watcher has trunks to only some, so a restart of all of those at once is not seen whole. Parties on a floating address still wait for its heir.
+
+**Tests.** `calls_go_on_within_a_second_when_all_relays_of_their_site_restart_at_once`, which had a gap of 1.7 s before. Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/quick_restart.py lone`, `failover/quick_restart.py site`.

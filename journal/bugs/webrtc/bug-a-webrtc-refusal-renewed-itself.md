@@ -14,10 +14,11 @@ Status: partly mended
 And a successor who came within a second of the denial was still refused, or was cut off 4 s later, when the relay closed the denied user's session and with it hers. Her checks now wait until that user's leg has been ended, and the closing spares a later session.
 A third found that they then waited for good after a denial that was undone within a second. A session now forgets that with its denial (`a_denial_that_is_undone_at_once_does_not_keep_a_later_user_from_the_leg`, `stock/undone.py`).
 
-**What is left.** A party gives up each candidate that answers 403. It can so lack some if it dials just as a refusal ends, or if one was paused across the denial. A refusal that named its dial would end that, which has not been tried. Relays of earlier versions still renew refusals.
+**A fourth tester** found that a party which dials again gets in with a single candidate, if its dial straddles the end of the refusal. It gives up each candidate that answers 403. In `stock/redial.py full RETRY=1.0` the death of one edge then ended 3 to 5 calls of 8.
+That was first taken for a regression since `6a4c57e6`, which fails in the same way [at another pause](../../experiments/the-media-path-under-cuts-and-restarts.md).
+A refusal now names its dial, by the party's own ufrag. A check of another dial ends the refused session, and a candidate takes no refusal of a dial that is not its party's latest. The dial goes in a field that a lead already had.
+With that the case's 16 parties had gaps of at most 0.06 s. A party that dials again at once now asks for admission each time, as one with the library does.
 
-**It has grown worse since `6a4c57e6`.** In `stock/redial.py full RETRY=1.0`, parties dial again a second after each refusal, and most of them now get in with a single candidate.
-The death of one edge then ended 5, 4 and 3 calls of 8 at `da657ad9`, and 3 and 5 at `0a16e932`. With `6a4c57e6`, run beside four of those, it ended 1, 0, 0 and 0.
-The change that did it has not been found. A party that waits out the refusal's 5 s should not meet it. The case is not marked as open, so it fails the run.
+**What is left.** A denial still belongs to the leg. A successor can lack a candidate that was paused across it. Relays of earlier versions name no dial, and the oldest still renew refusals.
 
-**Tests.** Expected to fail: `stock/heir.py` with `PAUSE`. Its other case, `stock/redial.py`, `the_end_of_a_denied_users_session_does_not_end_her_successors`, `a_party_that_dials_again_and_again_is_admitted_once_there_is_capacity`, `a_users_denial_does_not_refuse_the_successor_who_comes_just_after_it`, and `stock/refusal.py`.
+**Tests.** Expected to fail: `stock/heir.py` with `PAUSE`. Its other case, `stock/redial.py`, `a_new_dial_is_refused_by_no_candidate_for_an_earlier_one_and_has_a_standby`, which sweeps its pause, `the_end_of_a_denied_users_session_does_not_end_her_successors`, `a_party_that_dials_again_and_again_is_admitted_once_there_is_capacity`, `a_users_denial_does_not_refuse_the_successor_who_comes_just_after_it`, and `stock/refusal.py`.

@@ -209,6 +209,8 @@ pub enum Local {
     Suspects { siblings: Vec<RelayId>, are_lossy: bool },
     /// New site leader to all: the ledgers that may be over half full. A successor may grant one in so many shares of any other.
     Inherited { tight: BTreeSet<Resource>, shares: u8 },
+    /// From a gateway to those who watch its site: "this relay there has restarted."
+    Restarted(RelayId),
 }
 
 /// The start of an encoded [`Envelope`].

@@ -67,6 +67,13 @@ impl Agent {
             }
             self.sessions.remove(slot);
         }
+        // A party gives up each candidate that refuses it, so an earlier dial's refusal would cost this one its standbys.
+        let is_outdated = |it: &Session| {
+            it.election.is_refused() && !is_denial(it) && it.paths.is_new_generation(check.origin)
+        };
+        if let Some(slot) = self.sessions.of(claims.leg).filter(|&slot| is_outdated(&self.sessions[slot])) {
+            self.sessions.remove(slot);
+        }
         let slot = self.sessions.of(claims.leg).unwrap_or_else(|| {
             self.sessions.insert(now, |slot| Session::new(now, slot, claims, key.clone()))
         });

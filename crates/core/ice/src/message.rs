@@ -38,7 +38,8 @@ pub enum Message {
         lead: Lead,
         /// The edge asks the reader to take over now.
         hands_over: bool,
-        /// From the edge: where it knows the party, unless that has fallen silent there.
+        /// From the edge: where it knows the party, unless that has fallen silent there. With a refusal it has only the
+        /// generation of the dial that was refused.
         #[serde(default)]
         party: Option<Sighting>,
         /// From the edge: the password with which the party can prove itself, if its page has given that.
@@ -207,6 +208,13 @@ impl Lead {
     /// Orders all announcements for one party, so that its candidates agree on the latest.
     pub(crate) fn order(&self) -> impl Ord + use<> {
         (self.epoch.moves, self.epoch.incarnation, self.edge, self.revision)
+    }
+
+    /// Whether it has a ticket, and `other` only says that another relay has not admitted the call. That is no proof against
+    /// a ticket, whatever its epoch. A denial is, and so is the word of this lead's own edge.
+    pub(crate) fn outranks(&self, other: &Self) -> bool {
+        let is_own_word = (self.edge, self.epoch) == (other.edge, other.epoch);
+        self.ticket().is_some() && other.ticket().is_none() && !other.is_denied() && !is_own_word
     }
 
     /// The first successor at the edge's site, and the first elsewhere.

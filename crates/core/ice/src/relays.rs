@@ -36,9 +36,11 @@ impl Agent {
                 });
             }
             Message::Lead { leg, lead, hands_over, party, password } => {
+                let (dial, party) =
+                    (party.as_ref().map(|it| it.generation), party.filter(|_| !lead.is_refused()));
                 let has_named_all = party.is_some();
                 self.with(self.sessions.of(leg), |it, shared| {
-                    it.on_lead(now, shared, from, lead, hands_over);
+                    it.on_lead(now, shared, from, (lead, dial), hands_over);
                     it.on_whereabouts(now, from, party);
                     if password.is_some() && it.election.lead().is_some_and(|lead| lead.edge == from) {
                         it.own_password = password;
@@ -138,6 +140,13 @@ impl Agent {
             self.shared.succession.note_failure(now);
             for slot in self.sessions.slots() {
                 self.with(Some(slot), |session, shared| session.on_sibling_restart(now, shared, relay));
+            }
+            return;
+        }
+        for slot in self.sessions.slots() {
+            let lead = self.sessions.get(slot).and_then(|it| it.election.lead());
+            if lead.is_some_and(|lead| lead.edge.site == relay.site) {
+                self.with(Some(slot), |session, shared| session.on_restart_abroad(now, shared, relay));
             }
         }
     }

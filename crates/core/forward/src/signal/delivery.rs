@@ -111,6 +111,7 @@ impl Local {
             | Self::Crowded
             | Self::Incumbent
             | Self::Unfit
+            | Self::Restarted(_)
             | Self::Verdict { .. } => Audience::All,
             Self::Suspects { .. } => Audience::AllOrFacing,
             Self::Readings(_)

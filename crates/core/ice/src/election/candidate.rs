@@ -107,9 +107,7 @@ impl Session {
 
     /// Takes the turn that it may have let pass while it was cut off.
     pub fn resume_watch(&mut self, now: Instant, shared: &Shared) {
-        if let Some((_, turn)) =
-            self.watch(shared).filter(|&(watched, _)| shared.liveness.has_failed(watched))
-        {
+        if let Some((_, turn)) = self.watch(shared).filter(|_| self.has_edge_failed(shared)) {
             self.election.timers.set(Timer::Turn, Some(now + TURN * (turn + 1)));
         }
     }
@@ -119,7 +117,7 @@ impl Session {
         let (edge, is_listed) = (lead.edge, lead.successors.contains(&shared.me));
         lead.successors.iter().chain([&edge]).for_each(|&it| self.note_candidate(it, now));
         let is_refused = lead.is_refused();
-        self.election.vain_offers = 0;
+        (self.election.vain_offers, self.election.has_edge_restarted) = (0, false);
         let incarnation = lead.epoch.incarnation;
         // The other party's edge may have heard from this one last, so the real edge must know that it had a rival.
         if self.own_lead().is_some_and(|own| own.epoch.incarnation != incarnation) && edge != shared.me {
@@ -228,6 +226,27 @@ impl Session {
         }
     }
 
+    /// The same for a `relay` at the edge's site, which is not this one. It answers probes, so no watch would find it failed.
+    pub fn on_restart_abroad(&mut self, now: Instant, shared: &mut Shared, relay: RelayId) {
+        let Some(lead) = &mut self.election.lead else { return };
+        lead.successors.retain(|&it| it != relay);
+        self.election.has_edge_restarted |= lead.edge == relay;
+        let Some((watched, turn)) = self.watch(shared) else { return };
+        shared.liveness.watch(now, watched);
+        if self.has_edge_failed(shared) && !self.election.timers.is_set(Timer::Turn) {
+            shared.succession.note_failure(now);
+            self.election.timers.set(Timer::Turn, Some(now + TURN * turn + self.news_delay(shared)));
+        }
+    }
+
+    /// Whether what this candidate watches has failed, or has lost the party by a restart.
+    pub(super) fn has_edge_failed(&self, shared: &Shared) -> bool {
+        self.watch(shared).is_some_and(|(watched, _)| {
+            shared.liveness.has_failed(watched)
+                || (self.election.has_edge_restarted && matches!(watched, Watched::Relay(_)))
+        })
+    }
+
     pub(super) fn has_sibling_failed(&self, shared: &Shared) -> bool {
         matches!(self.watch(shared), Some((edge @ Watched::Sibling(_), _)) if shared.liveness.has_failed(edge))
     }
@@ -243,7 +262,7 @@ impl Session {
     /// Takes over from an edge that is silent over the overlay, but only if the party answers and the edge still does
     /// not. If both are silent, or both are late, then this relay's own path to them has failed.
     pub(super) fn investigate(&mut self, now: Instant, shared: &mut Shared) {
-        let is_silent = self.watch(shared).is_some_and(|(watched, _)| shared.liveness.has_failed(watched));
+        let is_silent = self.has_edge_failed(shared);
         let is_able = self.is_able(now) && !shared.is_cut_off;
         if self.election.is_edge() || !is_able || !(is_silent || self.is_unanswered(shared)) {
             return self.election.suspicion = None;
@@ -299,7 +318,7 @@ impl Session {
     /// Ends a bid that a working edge asked for when it lost its party. The party has since shown up at a new address, or
     /// with a new connection, which may not know this relay yet.
     pub fn end_requested_bid(&mut self, shared: &Shared) {
-        if self.watch(shared).is_some_and(|(watched, _)| !shared.liveness.has_failed(watched)) {
+        if self.watch(shared).is_some() && !self.has_edge_failed(shared) {
             self.election.timers.set(Timer::Bid, None);
         }
     }

@@ -161,6 +161,8 @@ pub struct Session {
     pub alarm: Instant,
     /// See [`Check::follows_media`].
     pub follows_media: bool,
+    /// The generation of its latest check. A party that dials again has another.
+    pub dial: u64,
     /// Its latest check was a sidecar's.
     pub is_sidecar: bool,
     /// Its credential has expired, or its issuer was removed, so it gets no answer unless its edge says that the call was admitted.
@@ -216,6 +218,7 @@ impl Session {
             alarm: Instant::NEVER,
             counted_edge: None,
             follows_media: false,
+            dial: 0,
             is_sidecar: false,
             is_expired: false,
             is_announced: false,
@@ -273,7 +276,7 @@ impl Session {
         bytes: usize,
     ) -> Option<SocketAddr> {
         (self.follows_media, self.wrong_guesses) = (check.follows_media(), 0);
-        self.is_sidecar = check.is_sidecar;
+        (self.dial, self.is_sidecar) = (check.origin.generation, check.is_sidecar);
         if self.paths.is_new_generation(check.origin) {
             self.end_requested_bid(shared);
         }

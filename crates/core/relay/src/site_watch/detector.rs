@@ -34,9 +34,6 @@ const LONGEST_WAY_ROUND: Span = Span::from_millis(150);
 /// The first ping may take the RTT of the longest link.
 const FIRST_ANSWER: Span = Span::from_millis(450);
 
-/// A relay that has restarted is alive, but is nobody's edge. So it counts as failed, for long enough to take over.
-const AMNESIA: Span = Span::from_secs(1);
-
 /// The stall that is allowed a lone relay which has shown none. With much more, its death would be heard.
 const FIRST_STALL: Span = Span::from_millis(40);
 
@@ -92,25 +89,19 @@ pub(super) struct Detector {
     ponged: Instant,
     next_ping: Instant,
     doubt: Option<Doubt>,
-    /// Until then the target's answers prove nothing.
-    deaf_until: Instant,
 }
 
 impl Detector {
     pub fn new(now: Instant) -> Self {
-        Self { began: now, ponged: Instant(0), next_ping: now, doubt: None, deaf_until: now }
+        Self { began: now, ponged: Instant(0), next_ping: now, doubt: None }
     }
 
-    pub fn has_failed(&self, now: Instant) -> bool {
-        now < self.deaf_until || self.doubt.is_some_and(|it| it.is_upheld)
+    pub fn has_failed(&self) -> bool {
+        self.doubt.is_some_and(|it| it.is_upheld)
     }
 
     pub fn on_pong(&mut self, now: Instant) {
         self.ponged = now;
-    }
-
-    pub fn on_restart(&mut self, now: Instant) {
-        self.deaf_until = now + AMNESIA;
     }
 
     /// Brings the verdict up to date, and returns when to do so again.

@@ -6,7 +6,7 @@
 
 mod detector;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ice::Watched;
 use trunk::{Health, Peer};
@@ -148,12 +148,11 @@ impl SiteWatch {
         }
     }
 
-    /// `relay` has restarted.
-    pub fn on_restart(&mut self, now: Instant, relay: RelayId) {
-        if let Some(duty) = self.duties.get_mut(&Watched::Relay(relay)) {
-            duty.detector.on_restart(now);
-            self.hurry(now);
-        }
+    /// Tells those who watch its site that `relay` has restarted. They may have no trunk to it.
+    pub fn on_restart(&self, parts: &mut Parts, relay: RelayId) {
+        let duties = self.duties.iter().filter(|(target, _)| target.site() == relay.site);
+        let clients: BTreeSet<_> = duties.flat_map(|(_, duty)| duty.clients.keys().copied()).collect();
+        clients.into_iter().for_each(|client| parts.out.tell(client, Signal::Local(Local::Restarted(relay))));
     }
 
     /// Has the verdicts reviewed at once, as when a trunk has changed its health.
@@ -179,7 +178,7 @@ impl SiteWatch {
             let due = detector.review(now, target, parts);
             next = Some(due.min(next.unwrap_or(due)));
             probed.extend(detector::trunk_to_probe(target, &parts.neighbours));
-            if std::mem::replace(has_failed, detector.has_failed(now)) != *has_failed {
+            if std::mem::replace(has_failed, detector.has_failed()) != *has_failed {
                 let verdict = Local::Verdict { target, has_failed: *has_failed, dated: now };
                 clients.keys().for_each(|&client| parts.out.tell(client, Signal::Local(verdict.clone())));
             }

@@ -1,0 +1,103 @@
+//! What a WebRTC party's candidates make of refusals and of restarts.
+
+use attack::{Handle, World, address, directory, identity};
+use forward::signal::{Envelope, Signal};
+use ice::{Admission, Lead, Message};
+use wire::access::{Epoch, Reason, Refusal};
+use wire::{Address, Directory, Header, IceClaims, Kind, Lane, Path, Rate, SiteId, Span, VideoRate};
+
+use crate::ms;
+use crate::webrtc::{call, edge_of};
+
+/// The longest gap of either party, which has been silent for no longer than that by now.
+fn longest_gap(world: &mut World, parties: [Handle; 2]) -> Span {
+    let heard = parties.map(|party| world.browser(party).heard[0]);
+    world.run(ms(100));
+    for (party, heard) in parties.into_iter().zip(heard) {
+        assert!(
+            world.browser(party).heard[0] > heard && !world.browser(party).is_refused,
+            "the call has ended"
+        );
+    }
+    parties.map(|party| world.browser(party).longest_gap).into_iter().max().unwrap()
+}
+
+/// A candidate that was cut off has taken the call for a new one, under a higher epoch, and says so when it is back.
+#[test]
+fn a_lead_without_a_ticket_takes_nothing_from_an_admitted_call() {
+    let refusal = |reason| Admission::Refused(Refusal { reason, retry_after: Span::from_secs(5) });
+    for admission in [refusal(Reason::Capacity), refusal(Reason::Unreachable), Admission::Waiting] {
+        let mut world = World::new(directory(&[4, 4], 100.0));
+        let (credentials, parties) = call(&mut world, VideoRate::NONE);
+        let (edge, relays) = (edge_of(&mut world, parties[0]), world.directory.clone());
+        let rival = relays.relays_at(edge.site).filter(|&it| it != edge).last().unwrap();
+        let rogue = world.pose(rival, &identity(rival));
+        world.run(Span::from_secs(3));
+        let lead = Lead {
+            edge: rival,
+            epoch: Epoch { incarnation: 7, moves: 1_000 },
+            revision: 1,
+            successors: Vec::new(),
+            admission,
+            repeats_within: Span::ZERO,
+            has_heir: false,
+            home: None,
+        };
+        let leg = IceClaims::parse(&credentials[0].ice.as_ref().unwrap().ufrag).unwrap().leg;
+        let message = Message::Lead { leg, lead, hands_over: false, party: None, password: None };
+        let envelope = Envelope { from: rival, signal: Signal::Ice(message), lane: Lane::default() };
+        for to in relays.relays_at(edge.site).filter(|&it| it != rival) {
+            let header = Header::new(Kind::Signal, Address::Relay(to.index), Path::new([to.site]).unwrap());
+            world.rogue(rogue).pass(to, header, &wire::encode(&envelope));
+        }
+        world.run(Span::from_secs(6));
+        assert!(longest_gap(&mut world, parties) < ms(200));
+
+        world.kill(rogue);
+        let edge = edge_of(&mut world, parties[0]);
+        world.kill(address(edge));
+        world.run(Span::from_secs(2));
+        assert!(longest_gap(&mut world, parties) < Span::from_secs(1));
+    }
+}
+
+#[test]
+fn a_new_dial_is_refused_by_no_candidate_for_an_earlier_one_and_has_a_standby() {
+    for pause_ms in (0..2_400).step_by(130) {
+        let mut world = World::new(directory(&[3, 3], 3.0));
+        call(&mut world, VideoRate::USUAL);
+        let (credentials, refused) = call(&mut world, VideoRate::USUAL);
+        assert!(refused.iter().all(|&party| world.browser(party).is_refused));
+        refused.into_iter().for_each(|party| world.kill(party));
+        world.reload(Directory { link_rate: Rate::from_mbps(100.0), ..Directory::clone(&world.directory) });
+        world.run(ms(1_200 + pause_ms));
+
+        let parties = credentials.each_ref().map(|it| world.browse(it));
+        world.run(Span::from_secs(4));
+        assert!(parties.iter().all(|&party| !world.browser(party).is_refused), "after {pause_ms} ms");
+        let edge = edge_of(&mut world, parties[0]);
+        world.kill(address(edge));
+        world.run(Span::from_secs(2));
+        assert!(longest_gap(&mut world, parties) < ms(200), "after {pause_ms} ms");
+    }
+}
+
+/// The next sites are a mesh with it, or have so many relays that few have a trunk to it.
+#[test]
+fn calls_go_on_within_a_second_when_all_relays_of_their_site_restart_at_once() {
+    for sizes in [[3, 1, 3], [3, 3, 3], [18, 1, 18]] {
+        let mut world = World::new(directory(&sizes, 1_000.0));
+        let calls: Vec<_> = (0..12)
+            .map(|nth| {
+                let credentials = world.mint_ice(VideoRate::NONE, [1, nth % 2]);
+                world.run(ms(170));
+                credentials.each_ref().map(|it| world.browse(it))
+            })
+            .collect();
+        world.run(Span::from_secs(8));
+        world.directory.clone().relays_at(SiteId(1)).for_each(|relay| world.restart(relay, true));
+        world.run(Span::from_secs(7));
+        let longest = calls.into_iter().map(|parties| longest_gap(&mut world, parties)).max().unwrap();
+        assert!(longest < Span::from_secs(1), "{longest:?} with {sizes:?}");
+    }
+}
