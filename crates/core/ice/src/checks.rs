@@ -68,8 +68,10 @@ impl Agent {
             self.sessions.remove(slot);
         }
         // A party gives up each candidate that refuses it, so an earlier dial's refusal would cost this one its standbys.
+        // A sidecar is also told when the other party is denied. A check with a denied credential does not get this far.
         let is_outdated = |it: &Session| {
-            it.election.is_refused() && !is_denial(it) && it.paths.is_new_generation(check.origin)
+            let is_own_denial = it.is_denied || (it.election.is_denied() && !it.is_sidecar);
+            it.election.is_refused() && !is_own_denial && it.paths.is_new_generation(check.origin)
         };
         if let Some(slot) = self.sessions.of(claims.leg).filter(|&slot| is_outdated(&self.sessions[slot])) {
             self.sessions.remove(slot);

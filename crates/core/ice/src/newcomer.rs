@@ -112,6 +112,12 @@ impl Agent {
     pub(crate) fn review_newcomer(&mut self, slot: usize, from: SocketAddr) {
         self.sessions[slot].confirm_new_streams(from);
         let newcomer = self.sessions[slot].newcomer.take_if(|it| it.address == from);
+        // Its own stream has only skipped ahead, to where an SFU has got to in another call.
+        if let Some((newcomer, position)) = newcomer.zip(self.sessions[slot].media.position.as_mut())
+            && position.0 == newcomer.latest.0
+        {
+            *position = newcomer.latest;
+        }
         if let Some(other) = newcomer.and_then(|it| self.sessions.get(it.slot)) {
             let (named, streams) = (other.named_streams.clone(), other.media.classifier.streams());
             [named, streams].iter().for_each(|it| self.sessions[slot].media.classifier.learn(it));

@@ -115,8 +115,17 @@ impl Edges {
         self.refusal.as_deref()
     }
 
+    pub fn is_denied(&self) -> bool {
+        self.refusal() == Some(Reason::Denied.name())
+    }
+
+    /// Takes a denial that an earlier run was told of.
+    pub fn restore_denial(&mut self) {
+        self.refusal = Some(Reason::Denied.name().into());
+    }
+
     /// A new call that is refused is over, as a browser's is. One that was admitted keeps trying.
-    fn has_given_up(&self) -> bool {
+    pub fn has_given_up(&self) -> bool {
         self.refusal.is_some() && !self.is_admitted
     }
 
@@ -166,24 +175,26 @@ impl Edges {
         }
     }
 
-    /// Handles STUN of so many `bytes`. Returns nothing if it is not from a candidate.
-    pub fn on_stun(
+    /// The echo of a `challenge` of so many `bytes`, if that is from a candidate and is to be answered.
+    pub fn on_challenge(
         &mut self,
-        cx: &mut Context,
+        now: Instant,
         from: SocketAddr,
-        message: &Binding,
+        challenge: &Binding,
         bytes: usize,
-    ) -> Option<()> {
+    ) -> Option<Vec<u8>> {
         let index = self.find(from)?;
-        if self.has_given_up() {
-            return Some(());
+        let echo = self.signer.echo(challenge, from).filter(|it| it.len() <= bytes)?;
+        if self.edge == Some(index) {
+            self.heard = now;
         }
-        if message.is_request() {
-            cx.send(Side::Overlay, from, &self.signer.echo(message, from).filter(|it| it.len() <= bytes)?);
-            if self.edge == Some(index) {
-                self.heard = cx.now;
-            }
-        } else if self.candidates[index].awaits(message.id()) {
+        Some(echo)
+    }
+
+    /// Handles any other STUN. Returns nothing if it is not from a candidate.
+    pub fn on_answer(&mut self, cx: &mut Context, from: SocketAddr, message: &Binding) -> Option<()> {
+        let index = self.find(from)?;
+        if !self.has_given_up() && self.candidates[index].awaits(message.id()) {
             let refusal = match self.signer.read(message)? {
                 Answer::Success => None,
                 Answer::Refusal(reason) => Some(reason),
@@ -193,7 +204,7 @@ impl Edges {
             cx.counters.refused += u64::from(refusal.is_some() && self.refusal.is_none());
             // A denial of the other party ends even an admitted call.
             if refusal.as_deref() == Some(Reason::Denied.name()) {
-                cx.has_changed |= std::mem::take(&mut self.is_admitted);
+                (cx.has_changed, self.is_admitted) = (true, false);
             }
             self.refusal = refusal;
             if !self.is_admitted && self.target(cx.now) == Some(from) {

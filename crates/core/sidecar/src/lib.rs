@@ -15,6 +15,7 @@
 //! - `probe`, [`stun`]: the checks of one address, and their messages
 //! - `request`, `status`, `saved`: what the app gives, what it is told, and what outlives a restart
 
+mod echoes;
 mod edges;
 mod flight;
 mod party;

@@ -8,6 +8,7 @@ use rtp::age::Stalls;
 use rtp::{Protocol, RecentPackets};
 use wire::{IceClaims, IceCredential, Instant, Leg, Span};
 
+use crate::echoes::Echoes;
 use crate::edges::Edges;
 use crate::flight::FirstFlight;
 use crate::renewal::Renewal;
@@ -30,6 +31,7 @@ const TAKEOVER: Span = Span::from_millis(500);
 pub struct Party {
     server: Server,
     edges: Edges,
+    echoes: Echoes,
     /// The packets lately sent to the server. The network may copy one after its edge.
     delivered: RecentPackets,
     /// The packets passed to each side.
@@ -51,10 +53,11 @@ impl Party {
     pub fn new(now: Instant, given: SavedParty, ips: [IpAddr; 2]) -> Result<Self, Error> {
         let (credential, server) = (Some(given.credential.clone()), given.server.clone());
         Request { credential, server, generation: None }.check(&given.name, ips)?;
-        let (claims, signer, addresses) = read_credential(&given.credential, &given.ufrag, ips[1]);
+        let (claims, signer, addresses) = read_credential(&given.credential, &given.dial(), ips[1]);
         let mut party = Self {
             server: Server::new(&given.own_parameters()[1]),
             edges: Edges::new(now, signer, &addresses, given.learned.edge),
+            echoes: Echoes::default(),
             delivered: RecentPackets::new(claims.deadline.span()),
             passed: [0; 2],
             first_flight: Some(FirstFlight::default()),
@@ -67,6 +70,9 @@ impl Party {
         };
         party.server.is_controlling = !party.given.learned.server_controls;
         party.edges.is_admitted = party.given.learned.is_admitted;
+        if party.given.learned.is_denied {
+            party.edges.restore_denial();
+        }
         party.describe_server(now);
         Ok(party)
     }
@@ -85,6 +91,8 @@ impl Party {
             edge: self.edges.edge(),
             server_controls: !self.server.is_controlling,
             is_admitted: self.edges.is_admitted,
+            is_denied: self.edges.is_denied(),
+            redials: self.given.learned.redials,
         };
         SavedParty { learned, ..(*self.given).clone() }
     }
@@ -96,7 +104,7 @@ impl Party {
         match &request.credential {
             Some(_) if self.renewal.is_some() => return Err(Error::Renewing),
             Some(new) if may_work && (&new.ufrag, &new.pwd) != (&old.ufrag, &old.pwd) => {
-                let (_, signer, candidates) = read_credential(new, &self.given.ufrag, self.ips[1]);
+                let (_, signer, candidates) = read_credential(new, &self.given.dial(), self.ips[1]);
                 self.renewal = Some(Renewal::new(cx, request, signer, candidates).into());
             }
             _ => self.carry_out(cx, request),
@@ -115,8 +123,10 @@ impl Party {
         self.renewal.iter_mut().for_each(|earlier| earlier.give_way_to(&request));
         if let Some(credential) = request.credential {
             self.given.credential = credential;
+            let redials = &mut self.given.learned.redials;
+            *redials = redials.wrapping_add(self.edges.has_given_up().into());
             let (claims, signer, addresses) =
-                read_credential(&self.given.credential, &self.given.ufrag, self.ips[1]);
+                read_credential(&self.given.credential, &self.given.dial(), self.ips[1]);
             self.claims = claims;
             self.delivered.lengthen(claims.deadline.span());
             self.edges.renew(cx.now, signer, &addresses);
@@ -135,7 +145,7 @@ impl Party {
         if is_restart {
             given.learned.server = None;
             self.server = Server::new(&given.own_parameters()[1]);
-            self.first_flight = Some(FirstFlight::default());
+            (self.first_flight, self.echoes) = (Some(FirstFlight::default()), Echoes::default());
         }
         self.describe_server(cx.now);
     }
@@ -188,9 +198,16 @@ impl Party {
             return (echo.len() <= datagram.len()).then(|| cx.send(side, from, &echo));
         }
         match side {
+            Side::Server if !message.is_request() && self.echoes.awaits(message.id()) => {
+                self.server.has_signed(&message).then(|| self.echoes.release(cx, message.id()))?;
+            }
             Side::Server => self.server.on_stun(cx, from, &message, datagram.len())?,
-            Side::Overlay if was_present => self.edges.on_stun(cx, from, &message, datagram.len())?,
-            Side::Overlay => {}
+            Side::Overlay if !was_present => {}
+            Side::Overlay if message.is_request() && !self.edges.has_given_up() => {
+                let echo = self.edges.on_challenge(cx.now, from, &message, datagram.len())?;
+                self.echoes.send(cx, from, echo).into_iter().for_each(|id| self.server.ask(cx, id));
+            }
+            Side::Overlay => self.edges.on_answer(cx, from, &message)?,
         }
         if side == Side::Server && (message.is_request() || self.is_present(cx.now)) {
             self.leaves_port = Instant::NEVER;
@@ -214,7 +231,12 @@ impl Party {
         let is_servers = self.server.on_data(cx, from, packet.len());
         match self.first_flight.as_mut().filter(|_| rtp::is_handshake(packet)) {
             Some(flight) if is_servers || self.server.is_pending(from) => flight.add(cx.now, packet),
-            _ if is_servers => self.forward(cx, arrived, Side::Overlay, self.edges.target(cx.now), packet),
+            _ if is_servers => {
+                if rtp::position(packet).is_some() {
+                    self.echoes.note_media(cx.now);
+                }
+                self.forward(cx, arrived, Side::Overlay, self.edges.target(cx.now), packet);
+            }
             _ => {
                 // It may have paid for a check of its address.
                 self.server.advance(cx);

@@ -50,6 +50,10 @@ pub struct Learned {
     pub edge: Option<SocketAddr>,
     pub server_controls: bool,
     pub is_admitted: bool,
+    /// The other party was denied, and the app has given no credential since.
+    pub is_denied: bool,
+    /// How often the app has given a credential after a refusal.
+    pub redials: u32,
 }
 
 impl SavedParty {
@@ -58,6 +62,14 @@ impl SavedParty {
         let [ufrag, pwd] = [8, 24].map(|length| Alphanumeric.sample_string(random, length));
         let (generation, server, learned) = Default::default();
         Self { name: name.into(), credential, ufrag, pwd, generation, server, learned }
+    }
+
+    /// The ufrag that edges see. A refusal is of one dial, which that names.
+    pub fn dial(&self) -> String {
+        match self.learned.redials {
+            0 => self.ufrag.clone(),
+            redials => format!("{}+{redials}", self.ufrag),
+        }
     }
 
     /// The ufrag and the password that the server is given.

@@ -9,7 +9,7 @@ use wire::{IP_UDP_OVERHEAD, Instant, Span};
 
 use crate::probe::Probe;
 use crate::request::MOST_CANDIDATES;
-use crate::stun::{Answer, Binding, Key, Role, Signer};
+use crate::stun::{Answer, Binding, Key, Role, Signer, TransactionId};
 use crate::{Context, Side};
 
 /// The first wait for an answer. The server is near, but ignores checks until it has the other party's description.
@@ -174,6 +174,19 @@ impl Server {
         }
         self.review_selection(cx);
         Some(())
+    }
+
+    /// Sends one more check to the address that media goes to. Its answer says nothing about consent.
+    pub fn ask(&self, cx: &mut Context, id: TransactionId) {
+        if let Some((signer, address)) = self.signer.as_ref().zip(self.address(cx.now)) {
+            let role = if self.is_controlling { Role::Controlling } else { Role::Controlled };
+            cx.send(Side::Server, address, &signer.check(id, role));
+        }
+    }
+
+    /// Whether the server has signed this `answer`.
+    pub fn has_signed(&self, answer: &Binding) -> bool {
+        self.signer.as_ref().is_some_and(|it| it.read(answer).is_some())
     }
 
     pub fn advance(&mut self, cx: &mut Context) {

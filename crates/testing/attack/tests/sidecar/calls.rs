@@ -166,9 +166,8 @@ fn a_denied_call_ends() {
     assert!(before.refusal.as_deref().or(before.why).unwrap().contains("denied"), "{before:?}");
 }
 
-#[test]
-fn a_call_whose_other_party_is_denied_stays_refused_until_it_is_tried_again() {
-    let mut stage = Stage::new();
+/// A call whose other party has just been denied.
+fn call_with_denied_party(stage: &mut Stage) -> crate::Call {
     let [credential, other] = stage.world.mint(VideoRate::NONE, HOMES);
     let claims = wire::Claims { sub: Some("eve".into()), ..wire::Claims::peek(&other.token).unwrap() };
     let other =
@@ -177,6 +176,34 @@ fn a_call_whose_other_party_is_denied_stays_refused_until_it_is_tried_again() {
     stage.assert_heard(&call);
     let denied = Denied { users: [wire::UserId::named("eve")].into(), ..Denied::default() };
     stage.world.reload(Directory { denied, ..(*stage.world.directory).clone() });
+    call
+}
+
+#[test]
+fn such_a_refusal_outlives_a_restart_and_can_be_tried_again_at_once() {
+    for restarts in [false, true] {
+        let mut stage = Stage::new();
+        let call = call_with_denied_party(&mut stage);
+        while stage.status(&call).state != State::Refused {
+            stage.world.run(ms(50));
+        }
+        if restarts {
+            stage.world.run(ms(7_000));
+            let now = stage.world.now;
+            stage.world.sidecar(stage.sidecar).restart(now, true);
+            stage.world.run(ms(2_000));
+            assert_eq!(stage.status(&call).state, State::Refused);
+        }
+        stage.renew(&call.credential);
+        stage.world.run(ms(8_000));
+        assert_eq!(stage.status(&call).state, State::Waiting);
+    }
+}
+
+#[test]
+fn a_call_whose_other_party_is_denied_stays_refused_until_it_is_tried_again() {
+    let mut stage = Stage::new();
+    let call = call_with_denied_party(&mut stage);
     for wait_ms in [4_000, 30_000] {
         stage.world.run(ms(wait_ms));
         let status = stage.status(&call);

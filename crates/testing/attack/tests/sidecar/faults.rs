@@ -87,6 +87,24 @@ fn a_party_leaves_an_edge_that_only_it_cannot_reach_within_a_second() {
     }
 }
 
+/// The browser asserts that no packet is late.
+#[test]
+fn a_queue_between_a_server_and_its_sidecar_makes_no_packet_late() {
+    for kind in KINDS {
+        let mut stage = Stage::new();
+        let call = stage.call(kind);
+        let [port, _] = stage.ports(&call);
+        stage.world.run(ms(3_000));
+        for queue_ms in (0..1_000).step_by(4).chain([1_000; 100]).chain((0..1_000).rev().step_by(10)) {
+            stage.world.slow_paths.insert([call.server, port], ms(queue_ms));
+            stage.world.run(ms(20));
+        }
+        stage.world.slow_paths.clear();
+        stage.world.run(ms(2_000));
+        stage.assert_heard(&call);
+    }
+}
+
 #[test]
 fn a_sidecar_that_restarts_carries_on_unasked_at_the_edges_that_it_had() {
     let mut stage = Stage::new();

@@ -50,6 +50,36 @@ fn further_streams_of_audio_are_reserved_as_video_is_and_dated_like_the_first() 
     }
 }
 
+#[test]
+fn a_listener_hears_a_stream_again_after_it_has_skipped_to_where_that_is_in_another_call() {
+    let mut stage = Stage::new();
+    let first = stage.call(Lite);
+    let second = loop {
+        let call = stage.call(Lite);
+        if stage.edge(&call) == stage.edge(&first) {
+            break call;
+        }
+        stage.world.kill(call.server);
+    };
+    let calls = [first, second];
+    let ports = calls.each_ref().map(|call| stage.ports(call)[0]);
+    calls.iter().for_each(|call| stage.world.browser(call.server).is_muted = true);
+    let mut heard = 0;
+    for frame in 0..650 {
+        let mut packet = [0x806f_0000 + frame, frame * 960, 7].map(u32::to_be_bytes).concat();
+        packet.resize(BYTES, 0);
+        if !(100..250).contains(&frame) {
+            stage.world.inject(calls[0].server, ports[0], &packet);
+        }
+        let mut sent = stage.capture(ms(10));
+        stage.world.inject(calls[1].server, ports[1], &packet);
+        sent.extend(stage.capture(ms(10)));
+        heard +=
+            sent.iter().filter(|it| frame >= 450 && it.1 == calls[0].browser && it.2.len() == BYTES).count();
+    }
+    assert_eq!(heard, 200);
+}
+
 /// An edge takes such a stream for that of another call, whose party a NAT has moved, until the next check.
 #[test]
 fn a_stream_that_another_call_already_has_under_the_same_ssrc_loses_at_most_its_first_packet() {
