@@ -1,6 +1,6 @@
 # A fleet that has removed 200,000 relays revokes no more certificates
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, on real processes at `bf85ed7c`.
 

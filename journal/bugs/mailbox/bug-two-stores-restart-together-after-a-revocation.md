@@ -1,6 +1,6 @@
 # After a revocation, two stores restart etcd at the same moment
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, on real processes at `bf85ed7c`.
 

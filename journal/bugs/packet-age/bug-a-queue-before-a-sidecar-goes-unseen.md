@@ -1,6 +1,6 @@
 # A server's media comes late if it queues on the way to its sidecar
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the clients and connectors, on real processes.
 

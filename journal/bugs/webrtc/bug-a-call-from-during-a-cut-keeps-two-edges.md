@@ -1,6 +1,6 @@
 # A WebRTC call that begins while a relay is cut off keeps two edges
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the clients and connectors, on real processes. It is probably the cause of [an earlier gap](bug-a-sidecars-call-from-during-a-cut.md).
 
@@ -13,4 +13,9 @@ The other party's edge sends to whichever attached last. Nobody watches the firs
 
 **A possible fix.** An edge sends its lead, now and then and when a cut ends, to each listed candidate that is not its successor.
 
-**Tests.** Among the findings' cases: `servers/two_edges.py sidecar` and `browser`. They are races.
+**Fix.** An edge makes no offers, so two edges never heard of each other. Now every edge gives its lead to one candidate that makes no offers, by turns, every 2 s (`remind_candidate`). Only an edge that was not listed did so before.
+A relay that finds the others again also tells all candidates at once. The higher epoch then wins, as always.
+
+**Cost.** Nothing while all candidates offer. While one is down, each of its parties' edges sends a signal every 2 s.
+
+**Tests.** `no_party_is_left_with_two_edges_after_a_cut`. Among the findings' cases: `servers/two_edges.py sidecar` and `browser`. They are races.

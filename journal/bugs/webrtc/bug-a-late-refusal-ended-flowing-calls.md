@@ -25,6 +25,9 @@ A candidate with a ticket ignores such a rival. The edge takes an epoch above th
 The first plan was to change the order of leads itself. But relays of 0.3.0 would then have disagreed for good, and the other party's edge orders by epochs too. Raising the epoch keeps one order for all.
 The rule also covers a rival that is still *waiting*, which the report had only suspected: it took the ticket from the edge that followed it.
 
+With only that, no call of 42 ended, but one was silent for 3.1 s. The rival also tells the *other* party's edge where its party is, and that edge can't compare two incarnations.
+It now ignores such a state without admission, for as long as the admitted edge brings the party's packets (`CallLeg::is_rival`).
+
 **Cost.** One more takeover, which moves no media, for each such rival. A candidate that has already answered 403 stays lost to a party that gives it up.
 
 **Tests.** `a_lead_without_a_ticket_takes_nothing_from_an_admitted_call`. Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/late_refusal.py one-way`, `failover/late_refusal.py both-ways`.

@@ -1,6 +1,6 @@
 # After a cut has healed, a WebRTC party keeps two edges, and the next cut can silence it
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the core under faults of whole sites, in 0.3.0. [The report](../../experiments/whole-sites-and-only-links-under-faults.md) has the method.
 
@@ -18,4 +18,6 @@ In the next cut, the other party's edge probably keeps to London's epoch, if tha
 
 **Proposed fix.** An edge sends its lead to each candidate that has stopped offering, every few seconds and when its site comes back into reach. An edge at an isolated site stops drawing back a party whose peer is elsewhere, as for [a deaf site](bug-webrtc-callers-stayed-at-a-deaf-site.md).
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `whole_sites/only_link.py heals`, `whole_sites/only_link.py flaps`.
+**Fix.** As for [a call that begins during a cut](../webrtc/bug-a-call-from-during-a-cut-keeps-two-edges.md): an edge gives its lead to the candidates that make no offers.
+
+**Tests.** `no_party_is_left_with_two_edges_after_a_cut`. Among [the findings' cases](../../../tests/outside/findings/README.md): `whole_sites/only_link.py heals`, `whole_sites/only_link.py flaps`.

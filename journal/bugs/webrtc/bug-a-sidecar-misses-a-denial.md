@@ -1,6 +1,6 @@
 # A sidecar that is away for 5 s misses the other party's denial
 
-Status: open.
+Status: partly mended.
 
 **Found by** a tester of the clients and connectors, on real processes.
 
@@ -12,4 +12,8 @@ A sidecar that did say `refused` said `waiting` after a restart, and was on the 
 
 **A possible fix.** An answer to a sidecar says whether the call is admitted, and the sidecar saves a refusal.
 
-**Tests.** Among the findings' cases: `servers/denied.py paused`, `killed` and `restarted`.
+**Mended.** The sidecar saves a denial, so it still says `refused` after a restart (`such_a_refusal_outlives_a_restart_and_can_be_tried_again_at_once`).
+
+**What is left.** One that is away for the 5 s of the refusal never learns of it, and says `admitted`. That needs the edge's answer to a check to say whether the call is admitted, which has not been tried.
+
+**Tests.**  Among the findings' cases: `servers/denied.py paused`, `killed` and `restarted`.

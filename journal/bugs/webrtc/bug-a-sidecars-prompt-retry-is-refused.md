@@ -1,6 +1,6 @@
 # A sidecar's party that is tried again at once stays refused
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the clients and connectors, on real processes.
 

@@ -19,6 +19,8 @@ That was first taken for a regression since `6a4c57e6`, which fails in the same 
 A refusal now names its dial, by the party's own ufrag. A check of another dial ends the refused session, and a candidate takes no refusal of a dial that is not its party's latest. The dial goes in a field that a lead already had.
 With that the case's 16 parties had gaps of at most 0.06 s. A party that dials again at once now asks for admission each time, as one with the library does.
 
+The longer refusal shifted the luck of `webrtc-roams-then-edge-dies` at seed 30, where a party roams 30 ms after its admission, before it has any stream. That is the known wait of a new address for a check: 9 of 60 nudges show it in 0.3.0, and 8 with this change. Later changes shifted the seed back.
+
 **What is left.** A denial still belongs to the leg. A successor can lack a candidate that was paused across it. Relays of earlier versions name no dial, and the oldest still renew refusals.
 
 **Tests.** Expected to fail: `stock/heir.py` with `PAUSE`. Its other case, `stock/redial.py`, `a_new_dial_is_refused_by_no_candidate_for_an_earlier_one_and_has_a_standby`, which sweeps its pause, `the_end_of_a_denied_users_session_does_not_end_her_successors`, `a_party_that_dials_again_and_again_is_admitted_once_there_is_capacity`, `a_users_denial_does_not_refuse_the_successor_who_comes_just_after_it`, and `stock/refusal.py`.

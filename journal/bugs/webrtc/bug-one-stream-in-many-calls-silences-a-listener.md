@@ -1,6 +1,6 @@
 # A listener is silent for good if an SFU sends one stream in several calls
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the clients and connectors, in random faults under calls of two sidecars.
 
@@ -19,4 +19,6 @@ The sidecar's signed echo lifts the verdict, but `review_newcomer` only learns t
 
 **A possible fix.** When the party proves its address, its position becomes the supposed newcomer's.
 
-**Tests.** Among the findings' cases: `servers/one_stream.py skip`, `restart` and `return`.
+**Fix.** When the party proves its address, its position moves to where the supposed newcomer's was (`review_newcomer`). A first test passed without the fix, since its two calls had different edges.
+
+**Tests.** `a_listener_hears_a_stream_again_after_it_has_skipped_to_where_that_is_in_another_call`. Among the findings' cases: `servers/one_stream.py skip`, `restart` and `return`.

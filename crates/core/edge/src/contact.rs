@@ -20,6 +20,9 @@ const LATER_RETRIES: Span = Span::from_secs(1);
 /// A caller sends something each second, so after this long without packets the other party may have moved.
 const STARVED: Span = Span::from_secs(3);
 
+/// The other party's packets flow if one has come within this time. A muted Opus sender sends one every 400 ms.
+const FLOWING: Span = Span::from_millis(500);
+
 /// Leg state is sent only for a caller that has been heard within this time, and that has not been silent for longer
 /// than a stall. Otherwise the caller may have moved on, or restarted.
 const PRESENT: Span = Span::from_secs(2);
@@ -96,7 +99,7 @@ impl Contact {
 impl CallLeg {
     pub fn on_leg_state(&mut self, cx: &mut Context, leg_state: LegState, first_hand: bool) {
         let known = self.contact.peer;
-        if known.is_some_and(|known| leg_state.is_before(&known)) {
+        if known.is_some_and(|known| leg_state.is_before(&known) || self.is_rival(cx, &leg_state, &known)) {
             return;
         }
         // An entry at the rendezvous point may be seconds old, so it must not replace leg state from the edge itself.
@@ -134,6 +137,15 @@ impl CallLeg {
             || known.is_some_and(|known| known.receivable != leg_state.receivable);
         self.has_news |= (has_moved || has_new_rate) && self.route_state.is_some();
         self.has_news |= self.peer_denial().is_some();
+    }
+
+    /// Whether a `new` state is from a candidate that has taken the other party's call for a new one, while the `known`
+    /// edge still brings its packets. A party that has really begun anew stops those, and the state is repeated.
+    fn is_rival(&self, cx: &Context, new: &LegState, known: &LegState) -> bool {
+        let is_denial = matches!(new.stage, Stage::Refused(Refusal { reason: Reason::Denied, .. }));
+        (known.is_webrtc == Some(true) && known.is_admitted() && known.location.edge != new.location.edge)
+            && (known.epoch.incarnation != new.epoch.incarnation && !new.is_admitted() && !is_denial)
+            && cx.flows.get(&self.pass.leg).is_some_and(|flow| cx.now < flow.last_packet + FLOWING)
     }
 
     /// Tells the other party's edge and standby that this party of an admitted call is denied. Its app may be dead or

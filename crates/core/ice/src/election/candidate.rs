@@ -105,8 +105,11 @@ impl Session {
             && !self.election.is_refused()
     }
 
-    /// Takes the turn that it may have let pass while it was cut off.
-    pub fn resume_watch(&mut self, now: Instant, shared: &Shared) {
+    /// Takes the turn that it may have let pass while it was cut off. As an edge, it may have got a rival meanwhile.
+    pub fn resume_watch(&mut self, now: Instant, shared: &mut Shared) {
+        if self.election.is_edge() {
+            self.send_lead_to_all(shared);
+        }
         if let Some((_, turn)) = self.watch(shared).filter(|_| self.has_edge_failed(shared)) {
             self.election.timers.set(Timer::Turn, Some(now + TURN * (turn + 1)));
         }

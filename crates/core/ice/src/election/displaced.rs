@@ -14,7 +14,7 @@ use crate::session::{Session, Shared};
 /// A displaced edge whose party has sent nothing for the first span looks for a rival, and again after each second span.
 const SEARCH: (Span, Span) = (Span::from_secs(1), Span::from_secs(4));
 
-/// An edge that is not listed reminds one missing candidate this often.
+/// An edge reminds one missing candidate this often.
 const REMINDER_INTERVAL: Span = Span::from_secs(2);
 
 impl Session {
@@ -28,22 +28,32 @@ impl Session {
         }
     }
 
-    /// As an edge that is not listed, gives the password and its lead to the candidates that have stopped offering, by
-    /// turns. One that has restarted may have no other way to get either.
+    /// As the edge, gives its lead to the candidates that make no offers, by turns. One that was cut off may have become an
+    /// edge too, and an edge makes none. One that has restarted may have no other way to find an edge that is not listed, or
+    /// to get the password.
     pub(super) fn remind_candidate(&mut self, now: Instant, shared: &mut Shared) {
         if self.election.timers.is_running(now, Period::AfterReminder) || self.election.ticket().is_none() {
             return;
         }
         self.election.timers.run_until(Period::AfterReminder, now + REMINDER_INTERVAL);
+        let listed = self.candidates(shared).into_owned();
+        // The others have one more interval for their first offers. A party that follows no media checks few of them.
+        for &candidate in &listed {
+            if self.follows_media && self.election.known.iter().all(|it| it.0 != candidate) {
+                self.note_candidate(candidate, now + REMINDER_INTERVAL - OFFER_INTERVAL);
+            }
+        }
         let is_missing = |(relay, heard): &(RelayId, Instant)| {
-            *relay != shared.me && now > *heard + OFFER_INTERVAL && shared.directory.member(*relay).is_some()
+            *relay != shared.me && now >= *heard + OFFER_INTERVAL && shared.directory.member(*relay).is_some()
         };
         let Some(index) = self.election.known.iter().position(is_missing) else { return };
-        if !self.candidates(shared).contains(&shared.me) {
-            let to = self.election.known[index].0;
-            self.election.known[index..].rotate_left(1);
+        let (to, is_listed) = (self.election.known[index].0, listed.contains(&shared.me));
+        self.election.known[index..].rotate_left(1);
+        if !is_listed {
             let (leg, ufrag, password) = (self.leg(), self.claims.ufrag(), self.key.password.clone());
             shared.tell(to, Message::Password { leg, ufrag, password });
+        }
+        if !is_listed || self.follows_media {
             self.send_lead(shared, to, false);
         }
     }

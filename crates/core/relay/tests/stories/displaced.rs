@@ -87,9 +87,8 @@ fn goes_home(has_third: bool, is_expired: bool) {
     assert_eq!(edge_of(&mut world, parties[0]), AWAY);
     world.start(HOME);
     world.run(Span::from_secs(6));
-    // With nobody to tell it of the edge, the home relay first takes the party for a new one.
-    let admissions = world.status(HOME).counters.admitted;
-    assert_eq!(admissions, u64::from(!has_third && !is_expired), "the call was admitted again");
+    // With nobody to tell it of the edge, the home relay first takes the party for a new one. The other party's edge does not.
+    assert_eq!(world.status(HOME).counters.admitted, 0, "the call was admitted again");
     settles(&mut world, parties);
 }
 
