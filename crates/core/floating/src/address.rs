@@ -141,7 +141,8 @@ impl Address {
     fn seniority(&self, now: Instant) -> Option<Seniority> {
         match &self.role {
             Role::Holder(it) if !it.is_superseded => {
-                Some(it.lineage.seniority(now, !it.records.is_empty(), self.probes.until()))
+                let has_clients = it.records.range(..Key::Port(0)).next().is_some();
+                Some(it.lineage.seniority(now, has_clients, self.probes.until()))
             }
             Role::Heir(heir) => heir.seniority(now),
             _ => None,
@@ -681,7 +682,7 @@ impl Address {
         let is_probing = role != crate::Role::Spare || other.is_none();
         let silent_routers = self.probes.silent_routers(now).filter(|_| is_probing).collect();
         let has_allocations = records.range(Key::Allocation(0)..=Key::Allocation(u16::MAX)).next().is_some();
-        let (floating, term, records) = (self.floating, self.known, records.len());
+        let (floating, term, records) = (self.floating, self.known, records.range(..Key::Port(0)).count());
         let is_claimed_in_vain =
             self.claims.lacking_since.is_some_and(|it| self.claims.began >= it + SLOWEST_REPEAT);
         Status {

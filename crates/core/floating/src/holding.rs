@@ -65,6 +65,8 @@ pub enum Key {
     Allocation(u16),
     /// A party of ICE.
     Party(Leg),
+    /// A relayed port that is in quarantine, or is kept for a token. It is no client.
+    Port(u16),
 }
 
 /// One of the state machines that serve an address.

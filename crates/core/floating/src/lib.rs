@@ -118,7 +118,7 @@ pub struct Status {
     pub heir: Option<RelayId>,
     /// The latest term that is known here.
     pub term: u64,
-    /// How many records this relay has.
+    /// How many clients' records this relay has.
     pub records: usize,
     /// Some of those are of TURN's allocations.
     pub has_allocations: bool,

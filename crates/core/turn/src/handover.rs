@@ -13,7 +13,7 @@ use crate::allocation::Allocation;
 use crate::authenticator::Login;
 use crate::overlay::Far;
 use crate::peers::Way;
-use crate::ports::Grant;
+use crate::ports::{self, Grant};
 use crate::{Client, Server, Sockets, is_barred, worker_of};
 
 /// The time of writing, in a record's own times. It is later than any allocation is old.
@@ -38,6 +38,8 @@ pub struct Handover {
     answers: VecDeque<(u64, Client, Vec<u8>)>,
     /// The inherited allocations whose ports are not open yet. The last is opened first.
     unopened: Vec<u16>,
+    /// The ports that have a record though they are not in use, each with when that was written. The oldest is first.
+    resting: VecDeque<(Instant, u16)>,
     /// When it last found that it had no lease.
     unleased_at: Option<Instant>,
     /// A lease has come for which packets were waiting.
@@ -51,6 +53,13 @@ impl Server {
         self.authenticator.float_at((now, self.wall_clock.unix_time(now)), term.floating.address);
         self.overlay.begin_term(Holding::new(term, Shard::Turn(worker)));
         self.handover.unleased_at = Some(now);
+        self.commons.ports.lock().inherit(&term.records);
+        let resting = term.records.iter().filter(|_| worker == 0).filter_map(|it| match it.key {
+            Key::Port(port) => Some((it.written, port)),
+            _ => None,
+        });
+        self.handover.resting = resting.collect();
+        self.handover.resting.make_contiguous().sort_unstable();
         let mut with_calls = Vec::new();
         for record in term.records.iter() {
             let Key::Allocation(port) = record.key else { continue };
@@ -63,7 +72,7 @@ impl Server {
             match state.and_then(|state| self.adopt(now, port, record, state)) {
                 Some(()) if has_call => with_calls.push(port),
                 Some(()) => self.handover.unopened.push(port),
-                None => self.overlay.touch(port),
+                None => self.rest_port(now, port),
             }
         }
         self.handover.unopened.splice(..0, with_calls);
@@ -98,7 +107,6 @@ impl Server {
                 ((allocation.near(), Far { address: pairing.far, site }), allocation.user.calls(&self.rules));
             self.overlay.resume(now, ends, (pairing, &calls, record), quotas, &mut self.counters);
         }
-        self.commons.ports.lock().retake(port);
         self.allocations.insert(allocation);
         self.counters.inherited += 1;
         Some(())
@@ -133,7 +141,7 @@ impl Server {
     pub fn end_term(&mut self, now: Instant, sockets: &mut dyn Sockets) {
         for port in self.allocations.ports() {
             self.allocations.remove(port);
-            self.free_port(now, port, sockets);
+            self.close_port(port, sockets);
         }
         self.overlay.end_term(now, &mut self.counters);
         self.handover = Handover::default();
@@ -219,6 +227,7 @@ impl Server {
         {
             self.reply(client, &message, sockets);
         }
+        self.forget_rested(now);
         let unopened = &mut self.handover.unopened;
         for port in unopened.split_off(unopened.len().saturating_sub(OPENED_AT_ONCE)) {
             let is_second = self.allocations.at(port).is_some_and(|it| it.grant.is_second);
@@ -237,11 +246,36 @@ impl Server {
         }
     }
 
-    pub(crate) fn free_port(&mut self, now: Instant, port: u16, sockets: &mut dyn Sockets) {
+    pub(crate) fn close_port(&mut self, port: u16, sockets: &mut dyn Sockets) {
         match self.handover.unopened.iter().position(|&it| it == port) {
             Some(index) => _ = self.handover.unopened.swap_remove(index),
             None => sockets.close(port),
         }
+    }
+
+    /// Begins the quarantine of a port whose allocation has gone, here and at the heir.
+    pub(crate) fn rest_port(&mut self, now: Instant, port: u16) {
         self.commons.ports.lock().rest(now, port);
+        self.record_port(now, port, None);
+        self.overlay.touch(port);
+    }
+
+    /// Tells the heir that a port has been freed, or is kept under a `token`.
+    pub(crate) fn record_port(&mut self, now: Instant, port: u16, token: Option<u64>) {
+        if let Some(holding) = self.overlay.holding_mut() {
+            holding.write(Key::Port(port), Some(wire::encode(&token)));
+            self.handover.resting.push_back((now, port));
+        }
+    }
+
+    /// Deletes the records of ports whose quarantine is over. A port that has been freed again has a newer one.
+    fn forget_rested(&mut self, now: Instant) {
+        let (resting, holding) = (&mut self.handover.resting, self.overlay.holding_mut());
+        let Some(holding) = holding else { return };
+        while let Some((_, port)) = resting.pop_front_if(|it| now >= it.0 + ports::REMEMBERED) {
+            if !self.commons.ports.lock().is_resting(now, port) {
+                holding.write(Key::Port(port), None);
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
-//! Relayed ports. They are chosen at random, so that they can't be guessed, and are quarantined between owners.
+//! Relayed ports. Each is the first free one from a random place, so that it can't be guessed, and is quarantined between owners.
 
+use floating::{Key, Record};
 use rand::Rng;
 use wire::{Instant, Span};
 
@@ -9,11 +10,14 @@ use crate::Sockets;
 /// last owner's calls to have ended.
 const RESTS: [Span; 2] = [Span::from_secs(120), Span::from_secs(10)];
 
-/// With a quarter of the ports in use, this many draws miss once in 10^19 times.
-const DRAWS: usize = 32;
+/// A request is refused once so many free ports have failed to open. The relay is then out of descriptors.
+const MOST_TRIES: usize = 32;
 
 /// How long the port above an even one is kept for its RTCP (RFC 8656, section 7.2).
 const RESERVED_FOR: Span = Span::from_secs(30);
+
+/// How long an heir needs to know of a port that has been freed or kept.
+pub const REMEMBERED: Span = Span(RESERVED_FOR.0 + RESTS[0].0);
 
 /// The port that a client wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,11 +54,12 @@ enum State {
 pub struct Ports {
     first: u16,
     states: Vec<State>,
+    has_inherited: bool,
 }
 
 impl Ports {
     pub fn new((first, last): (u16, u16)) -> Self {
-        Self { first, states: vec![State::Fresh; (first..=last).len()] }
+        Self { first, states: vec![State::Fresh; (first..=last).len()], has_inherited: false }
     }
 
     /// Opens a port, for the relay's second address if it `is_second`. One that was kept is for the address that it was kept at.
@@ -88,28 +93,62 @@ impl Ports {
                 Grant { port, token: None, is_second: token >> 16 & 1 == 1 }
             });
         }
-        for rest in RESTS.into_iter().flat_map(|rest| [rest; DRAWS]) {
-            let drawn = self.first + random.random_range(0..self.states.len()) as u16;
-            let port = if wish == Wish::Any { drawn } else { drawn & !1 };
-            if !self.open(now, port, rest, sockets) {
-                continue;
-            } else if wish != Wish::EvenAndNext {
-                return Some(Grant { port, token: None, is_second });
-            } else if self.open(now, port + 1, rest, sockets) {
-                // The token's low bits are its port and its address, so that it needs no table.
-                let token = random.random::<u64>() << 17 | u64::from(is_second) << 16 | u64::from(port + 1);
-                self.set(port + 1, State::Kept { token, until: now + RESERVED_FOR });
-                sockets.close(port + 1);
-                return Some(Grant { port, token: Some(token), is_second });
+        let (count, mut tries) = (self.states.len(), 0);
+        let drawn = random.random_range(0..count.max(1));
+        for rest in RESTS {
+            for index in (drawn..count).chain(0..drawn) {
+                let port = self.first + index as u16;
+                let is_wanted = wish == Wish::Any || port.is_multiple_of(2);
+                let is_free = |port| self.is_rested(now, port, rest);
+                if !is_wanted || !is_free(port) || (wish == Wish::EvenAndNext && !is_free(port + 1)) {
+                    continue;
+                }
+                tries += 1;
+                if tries > MOST_TRIES {
+                    return None;
+                } else if !sockets.open(port) {
+                    continue;
+                } else if wish != Wish::EvenAndNext {
+                    self.set(port, State::Taken);
+                    return Some(Grant { port, token: None, is_second });
+                } else if sockets.open(port + 1) {
+                    // The token's low bits are its port and its address, so that it needs no table.
+                    let token =
+                        random.random::<u64>() << 17 | u64::from(is_second) << 16 | u64::from(port + 1);
+                    self.set(port, State::Taken);
+                    self.set(port + 1, State::Kept { token, until: now + RESERVED_FOR });
+                    sockets.close(port + 1);
+                    return Some(Grant { port, token: Some(token), is_second });
+                }
+                sockets.close(port);
             }
-            self.free(now, port, sockets);
         }
         None
     }
 
-    /// Notes a port that a former holder of the address has handed out. It may be outside this relay's range.
-    pub fn retake(&mut self, port: u16) {
-        self.set(port, State::Taken);
+    /// Takes the state of every port from the `records` of a floating address. Some may be outside this relay's range.
+    ///
+    /// Only the first call counts. Each worker makes one before it serves, so none hands out a port that another has yet to adopt.
+    pub fn inherit(&mut self, records: &[Record]) {
+        if std::mem::replace(&mut self.has_inherited, true) {
+            return;
+        }
+        for Record { key, written, bytes, .. } in records {
+            match *key {
+                Key::Allocation(port) => self.set(port, State::Taken),
+                Key::Port(port) if self.state(port) != Some(State::Taken) => {
+                    let kept = |token| State::Kept { token, until: *written + RESERVED_FOR };
+                    let token = wire::decode::<Option<u64>>(bytes).unwrap_or_default();
+                    self.set(port, token.map_or(State::Freed(*written), kept));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether a port is kept or in quarantine.
+    pub fn is_resting(&self, now: Instant, port: u16) -> bool {
+        self.state(port).is_some_and(|it| it != State::Taken) && !self.is_rested(now, port, RESTS[0])
     }
 
     /// Begins the quarantine of a port that has been closed.
@@ -122,17 +161,12 @@ impl Ports {
         self.rest(now, port);
     }
 
-    fn open(&mut self, now: Instant, port: u16, rest: Span, sockets: &mut dyn Sockets) -> bool {
-        let is_rested = match self.state(port) {
+    fn is_rested(&self, now: Instant, port: u16, rest: Span) -> bool {
+        match self.state(port) {
             Some(State::Fresh) => true,
             Some(State::Freed(since) | State::Kept { until: since, .. }) => now - since >= rest,
             _ => false,
-        };
-        let is_open = is_rested && sockets.open(port);
-        if is_open {
-            self.set(port, State::Taken);
         }
-        is_open
     }
 
     fn state(&self, port: u16) -> Option<State> {

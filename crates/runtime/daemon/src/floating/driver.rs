@@ -178,7 +178,9 @@ impl Driver {
             Event::Claim(floating) => self.claim(now, floating),
             Event::Began(term) => {
                 let (address, lease) = (term.floating.address, self.addresses.lease(term.floating.address));
-                info!(address = %term.floating, term = term.number, clients = term.records.len(), "took a floating address");
+                let clients =
+                    term.records.iter().filter(|it| !matches!(it.key, floating::Key::Port(_))).count();
+                info!(address = %term.floating, term = term.number, clients, "took a floating address");
                 self.leases.insert(address, lease);
                 self.tell_all(&News::Began(term, lease));
                 self.review(now);

@@ -32,6 +32,7 @@ pub(super) struct Served {
 /// What the workers share for each term, which the first to begin it makes.
 pub(super) struct AllCommons {
     own: Arc<Commons>,
+    /// `turn.rules.ports`. Each term has those that are safe when it begins.
     ports: (u16, u16),
     of_terms: Mutex<BTreeMap<(IpAddr, u64), Weak<Commons>>>,
 }
@@ -51,14 +52,14 @@ pub(super) struct FloatingServers {
 
 impl AllCommons {
     pub fn new(own: Arc<Commons>, config: &TurnConfig) -> Arc<Self> {
-        Arc::new(Self { own, ports: ports_for(config), of_terms: Mutex::default() })
+        Arc::new(Self { own, ports: config.rules.ports, of_terms: Mutex::default() })
     }
 
     fn of(&self, term: &Term) -> Arc<Commons> {
         let mut all = self.of_terms.lock().expect("no thread panics while it holds this");
         all.retain(|_, it| it.strong_count() > 0);
         let shared = all.entry((term.floating.address, term.number)).or_default();
-        let commons = shared.upgrade().unwrap_or_else(|| Arc::new(self.own.beside(self.ports)));
+        let commons = shared.upgrade().unwrap_or_else(|| Arc::new(self.own.beside(ports_for(self.ports))));
         *shared = Arc::downgrade(&commons);
         commons
     }
@@ -142,7 +143,7 @@ pub(crate) fn check_floating(config: &TurnConfig, addresses: usize, lanes: u8) -
             "a relay with {lanes} lanes can't serve TURN at the {addresses} floating addresses that it may hold"
         );
         Err(Problem::new(what, "give the site's relays fewer floating addresses, or fewer lanes"))
-    } else if count(ports_for(config)) < FEWEST_PORTS.min(count(config.rules.ports)) {
+    } else if count(ports_for(config.rules.ports)) < FEWEST_PORTS.min(count(config.rules.ports)) {
         Err(Problem::new(
             "the kernel gives `turn.rules.ports` to other sockets too, so an heir could find a relayed port taken",
             "list them in net.ipv4.ip_local_reserved_ports, or move them out of net.ipv4.ip_local_port_range",
@@ -153,9 +154,9 @@ pub(crate) fn check_floating(config: &TurnConfig, addresses: usize, lanes: u8) -
 }
 
 /// The relayed ports for a floating address. An heir must be able to open each, so none may be one that the kernel hands out.
-fn ports_for(config: &TurnConfig) -> (u16, u16) {
+fn ports_for(wanted: (u16, u16)) -> (u16, u16) {
     let read = |name| std::fs::read_to_string(format!("/proc/sys/net/ipv4/{name}")).unwrap_or_default();
-    longest_safe_run(config.rules.ports, &read("ip_local_port_range"), &read("ip_local_reserved_ports"))
+    longest_safe_run(wanted, &read("ip_local_port_range"), &read("ip_local_reserved_ports"))
 }
 
 /// The longest run of the `wanted` ports that are not `ephemeral`, or are `reserved`. Both are as Linux prints them.

@@ -10,6 +10,8 @@ use turn_types::attribute::{Lifetime, RequestedTransport};
 use turn_types::message::{ALLOCATE, REFRESH};
 use wire::{Instant, RelayId, Span, UserId};
 
+mod ports;
+
 use super::{AUDIO, Conversation, VIDEO, calls, cameras};
 use crate::client::{CHANNEL, User};
 use crate::world::{LONDON, NEW_YORK, UNIX_START, World, floating_address};
@@ -54,6 +56,11 @@ impl Tenure {
 
 /// Has `relay` serve the floating address of its site's first relay, in place of its own.
 fn begin_term(world: &mut World, relay: RelayId, records: BTreeMap<Key, Record>) {
+    begin_term_as(world, relay, records, (0, 1));
+}
+
+/// The same, as one worker of several. The others have yet to begin.
+fn begin_term_as(world: &mut World, relay: RelayId, records: BTreeMap<Key, Record>, place: (u8, u8)) {
     let (now, number) = (world.now, world.now.0);
     let host = world.host(relay);
     let (settings, commons) = (host.settings.clone(), Commons::new(&host.settings.rules, 1));
@@ -62,7 +69,7 @@ fn begin_term(world: &mut World, relay: RelayId, records: BTreeMap<Key, Record>)
     host.server.begin_term(
         now,
         &Term { floating, number, is_failover: true, records: records.values().cloned().collect() },
-        (0, 1),
+        place,
     );
     let heir = Some(RelayId { index: 1 - relay.index, ..relay });
     let lease = Lease { term: number, from: now + floating::LEASE, until: now, heir, trusts_floors: true };
@@ -78,6 +85,10 @@ fn floating_world(rules: Rules) -> World {
 
 fn records(world: &mut World, relay: RelayId) -> BTreeMap<Key, Record> {
     world.host(relay).tenure.as_ref().unwrap().records.clone()
+}
+
+fn recorded_allocations(world: &mut World, relay: RelayId) -> usize {
+    records(world, relay).keys().filter(|it| matches!(it, Key::Allocation(_))).count()
 }
 
 /// London's first relay dies, and its heir notices a lease later.
@@ -276,7 +287,7 @@ fn the_heir_carries_on_no_allocation_that_was_released_has_expired_or_is_denied(
     users.iter_mut().for_each(|it| it.server = HEIR);
     let refreshed = users.map(|mut it| it.refresh(&mut world, 600).is_ok());
     assert_eq!(refreshed, [true, false, false, false]);
-    assert_eq!((self::records(&mut world, HEIR).len(), world.host(HEIR).wires.open.len()), (1, 1));
+    assert_eq!((recorded_allocations(&mut world, HEIR), world.host(HEIR).wires.open.len()), (1, 1));
 }
 
 #[test]
@@ -319,6 +330,6 @@ proptest::proptest! {
         let (key, bytes) = (Key::Allocation(50_000), [&[1][..], &bytes].concat().into());
         begin_term(&mut world, LONDON, [(key, Record { key, written: Instant(0), moves: 1, bytes })].into());
         world.run(ms(1));
-        assert!(records(&mut world, LONDON).is_empty());
+        assert_eq!(recorded_allocations(&mut world, LONDON), 0);
     }
 }
