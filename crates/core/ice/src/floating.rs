@@ -35,6 +35,9 @@ pub const LOOK_EVERY: Span = Span::from_millis(10);
 /// A party's record says since when it has been silent, once that is this long. An heir takes any other to be there.
 const SILENT: Span = Span::from_secs(1);
 
+/// A party's record has the queue on its last mile in these steps, so that jitter writes none.
+const QUEUE_STEP: Span = Span::from_millis(100);
+
 /// The other parties' edges have heard of a move within this long.
 const HANDING_ON: Span = Span::from_secs(1);
 
@@ -75,6 +78,7 @@ struct Summary {
     path: (SocketAddr, Origin, bool),
     streams: u32,
     silent_since: Option<Instant>,
+    queue: Span,
 }
 
 /// A party's record.
@@ -95,6 +99,9 @@ struct Party {
     /// For how long it had been [`SILENT`], at the writing.
     #[serde(default)]
     silence: Option<Span>,
+    /// The [queue](Session::standing_queue) on its last mile.
+    #[serde(default)]
+    queue: Span,
 }
 
 /// The datagrams for parties.
@@ -182,7 +189,15 @@ impl Session {
             path: (path.address, path.origin, path.signer.is_some()),
             streams: self.media.classifier.digest(),
             silent_since: self.silent_since(now),
+            queue: self.standing_queue(now),
         })
+    }
+
+    /// The queue that its latest echoes have all met, rounded up to a [`QUEUE_STEP`]. A shorter one than that is none.
+    fn standing_queue(&self, now: Instant) -> Span {
+        let last_mile = self.paths.peek_best(now).map(|it| &it.last_mile);
+        let queue = last_mile.map_or(Span::ZERO, |it| it.round_trip() - it.least().unwrap_or_default());
+        if queue < QUEUE_STEP { Span::ZERO } else { Span(queue.0.next_multiple_of(QUEUE_STEP.0)) }
     }
 
     fn silent_since(&self, now: Instant) -> Option<Instant> {
@@ -364,15 +379,14 @@ impl Agent {
             let origin = Origin { generation: proof.generation, priority: proof.priority };
             let (path, evicted) = session.paths.note_check(heard, from, origin, 0, claims.user);
             path.set_signer(signer);
-            path.vouch(now, least_round_trip, &proof.users);
+            path.vouch(now, (least_round_trip, party.queue), &proof.users);
             if !proof.follows_media {
                 path.expect_keepalives();
             }
             session.media.classifier.learn(&carried.streams);
-            party
-                .audio_clock
-                .into_iter()
-                .for_each(|it| session.media.audio_clock.on_message(record.written, it));
+            if let Some(clock) = party.audio_clock {
+                session.media.inherit_clock(ClockReading { clock, at: record.written });
+            }
             if !std::mem::replace(&mut session.is_announced, true) {
                 shared.actions.push_back(Action::Arrived(claims));
             }
@@ -476,6 +490,7 @@ impl Agent {
             audio_clock,
             home: lead.home,
             silence: session.silent_since(now).map(|since| now - since),
+            queue: session.standing_queue(now),
         })
     }
 }

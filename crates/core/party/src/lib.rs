@@ -25,12 +25,16 @@ mod shaper;
 mod state;
 mod terms;
 
-pub use self::audio_clock::{AudioClock, ClockReading};
+pub use rtp::age::ClockReading;
+
+pub use self::audio_clock::AudioClock;
 pub use self::floor::Floor;
 pub use self::grants::{Grants, MOST_PEERS, Ungranted};
 pub use self::last_mile::{AWAY_INTERVAL, LastMile};
 pub use self::rate::Follower;
 pub use self::record::{DTLS_LIFETIME, Dated, MOST_HELD, Media, MediaRecord, News, Sending, Verdict};
 pub use self::shaper::{Shaper, Verdict as Shaped};
-pub use self::state::{Carried, FarEnd, Habits, IceProof, Pairing, Proof, Signing, State, TurnProof};
+pub use self::state::{
+    Attendance, Carried, FarEnd, Habits, IceProof, Pairing, Proof, Signing, State, TurnProof,
+};
 pub use self::terms::Terms;

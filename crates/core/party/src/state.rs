@@ -83,6 +83,21 @@ pub struct TurnProof {
     pub is_in_doubt: bool,
     /// The allocations of the fleet that it has named or heard.
     pub pairs: Vec<Pairing>,
+    /// Whether its client is still at its address.
+    #[serde(default)]
+    pub attendance: Attendance,
+    /// Its client has gone unheard, and is told short lifetimes so that it can be timed.
+    #[serde(default)]
+    pub has_lagged: bool,
+}
+
+/// What a TURN client's silences have shown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attendance {
+    /// It has stopped answering, and is sent no data.
+    pub is_absent: bool,
+    /// How many absences have ended since its last echo.
+    pub returns: u8,
 }
 
 /// One allocation's side of a pair.
@@ -108,8 +123,8 @@ pub struct Pairing {
     pub habits: Habits,
     /// The RTT that this has shown, with no queue.
     pub least_round_trip: Span,
-    /// The [clock](crate::ClockReading::clock) of the client's audio, at the writing.
-    pub audio_clock: Option<[u32; 3]>,
+    /// The [clock](crate::ClockReading::clock) of the client's audio, or else of its video, at the writing.
+    pub clock: Option<[u32; 3]>,
 }
 
 /// The other allocation of a pair.
@@ -136,6 +151,12 @@ pub struct Habits {
     pub echoes: bool,
     /// It has sent more than checks and handshakes.
     pub has_sent_data: bool,
+    /// It answers its peer's checks, so one of those can ask whether it is still there.
+    #[serde(default)]
+    pub has_answered_check: bool,
+    /// It has answered one with success.
+    #[serde(default)]
+    pub has_accepted: bool,
 }
 
 /// What a party's checks have shown.

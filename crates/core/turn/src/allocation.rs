@@ -141,6 +141,19 @@ impl Allocation {
         }
     }
 
+    /// Notes a `packet` from its client for a peer, and says whether that changes its record.
+    #[inline]
+    pub fn note_data(&mut self, now: Instant, packet: &[u8]) -> bool {
+        // A newcomer at this address has no allocation, and so sends no data.
+        let (was_in_doubt, before) = (std::mem::take(&mut self.is_in_doubt), self.presence.attendance);
+        self.presence.on_heard(now);
+        // The answer to a check, or to a challenge.
+        if matches!(packet, [1, 1 | 0x11, ..]) {
+            self.presence.on_echo();
+        }
+        was_in_doubt || self.presence.attendance != before
+    }
+
     /// Whether the RTT to its client is known well enough to admit a call by.
     pub fn is_timed(&self) -> bool {
         self.round_trip <= DOUBTFUL || self.is_timed_again

@@ -11,7 +11,7 @@ use aws_lc_rs::{constant_time, hmac};
 use base64::prelude::{BASE64_STANDARD, BASE64_URL_SAFE_NO_PAD, Engine};
 use stun_types::attribute::{AttributeStaticType, ErrorCode, MessageIntegrity, Nonce, Realm, Username};
 use stun_types::message::{IntegrityAlgorithm, IntegrityKey, LongTermKeyCredentials, Message};
-use turn_types::message::{ALLOCATE, CHANNEL_BIND, CREATE_PERMISSION};
+use turn_types::message::{CHANNEL_BIND, CREATE_PERMISSION};
 use wire::access::Reason;
 use wire::{Bucket, Directory, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
@@ -176,9 +176,10 @@ impl Authenticator {
             let ours = self.nonce(period, from);
             constant_time::verify_slices_are_equal(ours.as_bytes(), proof).is_ok()
         };
-        // Any other request is asked again, which times its client.
         let is_current = is_nonce_of(period) || is_nonce_of(period.wrapping_sub(1));
-        if !is_current || !(is_own || request.has_method(ALLOCATE)) {
+        // After a move a permission or a channel is asked for again, which times its client. pion would not repeat an Allocate,
+        // nor werift a Refresh.
+        if !is_current || (is_for_peer && !is_own) {
             return Err(Denial::StaleNonce);
         }
         let username = username.username();

@@ -1,7 +1,7 @@
 //! A server on a floating address: it copies each allocation to the heir, and carries on those of a former holder.
 //!
 //! Such a server lasts for one term. It sends to clients only under the lease, and answers a request only once the heir has
-//! its effect. Windows of copies and the dating of streams begin afresh, and a former holder's nonce is good only for an Allocate.
+//! its effect. Windows of copies begin afresh, and a former holder's nonce is good only for an Allocate or a Refresh.
 
 use std::collections::VecDeque;
 
@@ -101,6 +101,7 @@ impl Server {
         allocation.resume(own_time(proof.made_at)..own_time(proof.expires), least_round_trip, proof.is_timed);
         (allocation.peers, allocation.is_in_doubt) = (grants.with_times(own_time), proof.is_in_doubt);
         allocation.presence.on_heard(now);
+        (allocation.presence.attendance, allocation.has_lagged) = (proof.attendance, proof.has_lagged);
         for pairing in proof.pairs {
             let Way::Overlay(site) = self.peers.way_to(pairing.far) else { continue };
             let (ends, quotas) =
@@ -131,6 +132,8 @@ impl Server {
             is_timed: it.is_timed(),
             is_in_doubt: it.is_in_doubt,
             pairs,
+            attendance: it.presence.attendance,
+            has_lagged: it.has_lagged,
         };
         let (address, least_round_trip, grants) =
             (it.client.address, it.round_trip, it.peers.with_times(record_time));

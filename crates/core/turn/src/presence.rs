@@ -2,6 +2,7 @@
 //!
 //! TURN lets a client be silent for minutes. But one whose ICE agent has answered a challenge, or its peer's check, can be asked again.
 
+use party::Attendance;
 use wire::{Instant, Span};
 
 /// A client that is sent data is challenged once it has been silent for this long, and then at this interval.
@@ -19,31 +20,31 @@ pub struct Presence {
     heard: Instant,
     /// The challenges of the present silence: how many, and when the first and the last were sent.
     unanswered: (u64, Instant, Instant),
-    is_absent: bool,
-    /// How many absences have ended since its last echo.
-    returns: u8,
+    /// The heir of a floating address is told this.
+    pub attendance: Attendance,
 }
 
 impl Presence {
     /// Notes data or a request from the client.
     pub fn on_heard(&mut self, now: Instant) {
-        self.returns = self.returns.saturating_add(std::mem::take(&mut self.is_absent).into());
+        let Attendance { is_absent, returns } = &mut self.attendance;
+        *returns = returns.saturating_add(std::mem::take(is_absent).into());
         (self.heard, self.unanswered.0) = (now, 0);
     }
 
     pub fn on_echo(&mut self) {
-        self.returns = 0;
+        self.attendance.returns = 0;
     }
 
     /// Notes a packet for the client, and says whether to challenge it.
     pub fn is_challenge_due(&mut self, now: Instant, round_trip: Span) -> bool {
         let (count, first, last) = self.unanswered;
-        let interval = if self.is_absent { QUIET.0 } else { QUIET.1 };
-        if self.returns >= DEAF || now < self.heard + QUIET.0 || now < last + interval {
+        let interval = if self.attendance.is_absent { QUIET.0 } else { QUIET.1 };
+        if self.attendance.returns >= DEAF || now < self.heard + QUIET.0 || now < last + interval {
             return false;
         }
         self.unanswered = (count + 1, if count == 0 { now } else { first }, now);
-        self.is_absent |= count >= UNANSWERED.0 && now >= first + UNANSWERED.1 + round_trip;
+        self.attendance.is_absent |= count >= UNANSWERED.0 && now >= first + UNANSWERED.1 + round_trip;
         true
     }
 
@@ -52,6 +53,6 @@ impl Presence {
     }
 
     pub fn is_absent(&self) -> bool {
-        self.is_absent
+        self.attendance.is_absent
     }
 }

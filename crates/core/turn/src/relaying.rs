@@ -55,7 +55,9 @@ impl Server {
                 is_shed,
             )
         {
-            allocation.presence.on_heard(now);
+            if allocation.note_data(now, data.data()) {
+                self.overlay.touch(allocation.grant.port);
+            }
             self.counters.shed += 1;
             return true;
         }
@@ -96,12 +98,8 @@ impl Server {
             self.counters.unpermitted += 1;
             return;
         };
-        // A newcomer at this address has no allocation, and so sends no data.
-        allocation.is_in_doubt = false;
-        allocation.presence.on_heard(now);
-        // The answer to a check, or to a challenge.
-        if matches!(packet.payload, [1, 1 | 0x11, ..]) {
-            allocation.presence.on_echo();
+        if allocation.note_data(now, packet.payload) {
+            self.overlay.touch(allocation.grant.port);
         }
         let near @ Near { port, .. } = allocation.near();
         let payload = packet.payload;
@@ -239,12 +237,16 @@ impl Server {
         else {
             return !allocation.presence.is_absent();
         };
+        let was_absent = allocation.presence.is_absent();
         let is_due = allocation
             .presence
             .is_challenge_due(now, allocation.round_trip.min(allocation.login.terms.deadline.max_age()));
         let is_absent = allocation.presence.is_absent();
         if let Some(payload) = &is_due.then(|| last_mile.probe(now)).flatten() {
             self.deliver(now, port, peer, Packet { sent_at: now, payload }, sockets);
+        }
+        if is_absent != was_absent {
+            self.overlay.touch(port);
         }
         self.counters.unpermitted += u64::from(is_absent);
         !is_absent

@@ -9,6 +9,9 @@ use wire::{Instant, Span};
 /// A trunk's timestamps wrap after so many µs.
 const WRAP: u64 = 1 << 32;
 
+/// The clock begins after so many wraps, which is three days. What a relay inherits may be a day old, and must have a time on it.
+const FIRST_WRAP: u64 = 64;
+
 /// Sleeps until the next multiple of `period`. Periodic tasks that do so share their wake-ups, and those of the lanes
 /// that they ask, which are most of an idle relay's cost.
 pub(crate) async fn next_period(period: Duration) {
@@ -31,7 +34,7 @@ impl Clock {
         // A pause between two readings would set it wrong, so the quickest pair of three is taken.
         let read = |_| (since_boot(), unix_time(), since_boot());
         let (started, unix, _) = (0..3).map(read).min_by_key(|it| it.2 - it.0).expect("there are three");
-        Self { started, first_reading: Instant(WRAP + Span::from(unix).0 % WRAP) }
+        Self { started, first_reading: Instant(FIRST_WRAP * WRAP + Span::from(unix).0 % WRAP) }
     }
 
     pub fn now(&self) -> Instant {
@@ -89,4 +92,10 @@ mod tests {
             assert!(measured.cast_signed().abs_diff(step) < 20_000, "{measured}");
         }
     }
+}
+
+#[test]
+fn a_new_clock_can_tell_the_age_of_an_allocation_that_is_a_day_old() {
+    let (now, day) = (Clock::start().now(), Span::from_secs(24 * 3_600));
+    assert_eq!(now - (now - day), day);
 }

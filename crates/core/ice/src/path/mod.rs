@@ -238,9 +238,9 @@ impl Path {
     }
 
     /// Takes the word of a former holder of the floating address that the party is here, with this `round_trip`. It has shown
-    /// the credentials of these `users`.
-    pub fn vouch(&mut self, now: Instant, round_trip: Span, users: &[u64]) {
-        self.last_mile.note_round_trip(now, round_trip);
+    /// the credentials of these `users`. Its streams begin here as old as the `queue` that they were in, until it echoes.
+    pub fn vouch(&mut self, now: Instant, (round_trip, queue): (Span, Span), users: &[u64]) {
+        self.last_mile.note_round_trip(now - queue, round_trip);
         (self.worked, self.users) = (now, users.iter().copied().map(UserId).collect());
         self.note_proof(now);
     }

@@ -17,7 +17,7 @@ pub use self::from_party::{Dated, Media, News, Verdict};
 pub use self::to_party::{MOST_HELD, Sending};
 use crate::downlink::Downlink;
 use crate::shaper::Shaper;
-use crate::{AudioClock, Floor, Follower, LastMile, Terms};
+use crate::{AudioClock, ClockReading, Floor, Follower, LastMile, Terms};
 
 /// A handshake is repeated if it is lost. A packet that is older may belong to an earlier one, and would end a new one.
 pub const DTLS_LIFETIME: Span = Span::from_secs(1);
@@ -138,6 +138,12 @@ impl MediaRecord {
     /// See [`Uplink::audio_clock`].
     pub fn audio_clock_at(&self, now: Instant) -> Option<[u32; 3]> {
         self.uplink.audio_clock(now)
+    }
+
+    /// Takes the `reading` of its audio's clock from the former holder of its floating address.
+    pub fn inherit_clock(&mut self, reading: ClockReading) {
+        self.audio_clock.on_message(reading.at, reading.clock);
+        self.uplink.inherit(Some(reading));
     }
 
     /// See [`Uplink::stop_query`].

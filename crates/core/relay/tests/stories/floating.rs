@@ -253,3 +253,49 @@ fn a_socket_that_has_used_a_floating_address_is_later_served_at_the_hosts_own() 
     let sent = BTreeSet::from_iter(agent.outbox().with_expiry().map(|it| (it.2[0], it.3)));
     assert_eq!(sent, [(0, Instant::NEVER), (1, Instant::NEVER)].into(), "a challenge and an answer");
 }
+
+/// A packet of Opus, or of video, that was made at this time.
+fn media(ssrc: u32, number: u16, made: Instant, khz: u64, bytes: usize) -> Vec<u8> {
+    let counts =
+        [&number.to_be_bytes()[..], &((made.0 * khz / 1_000) as u32).to_be_bytes(), &ssrc.to_be_bytes()];
+    [&[0x80, 96][..], &counts.concat(), &vec![number as u8; bytes]].concat()
+}
+
+/// The party's echoes and its media are in a queue, which grows to 0.7 s. Its address moves meanwhile.
+#[test]
+fn a_queue_on_a_partys_uplink_still_counts_at_the_heir() {
+    for (khz, bytes) in [(48, 60), (90, 1_100)] {
+        let [ada] = credentials([None]);
+        let (mut holder, _) = Holder::admitting(&[&ada]);
+        let (mut uplink, mut ages) = (std::collections::VecDeque::new(), Vec::new());
+        for number in 0..450 {
+            if number == 400 {
+                holder = holder.heir(Denied::default());
+            }
+            let (now, queue) = (holder.now, ms(700.min(u64::from(number).saturating_sub(100) * 10)));
+            uplink.push_back((now + queue, now, media(7, number, now, khz, bytes)));
+            for (_, datagram) in holder.agent.outbox().iter().filter(|it| it.1.starts_with(&[0, 1])) {
+                uplink.push_back((now + queue, now, [&[1, 0x11, 0, 0], &datagram[4..20]].concat()));
+            }
+            holder.agent.outbox().clear();
+            if number % 100 == 0 {
+                uplink.push_back((
+                    now + queue,
+                    now,
+                    Signer::new(ada.ice.as_ref().unwrap(), 1).check(2 + u64::from(number), false),
+                ));
+            }
+            while let Some((_, sent, datagram)) = uplink.pop_front_if(|it| it.0 <= now) {
+                holder.agent.note_floating(now, ADDRESS, PARTY);
+                let media = holder.agent.handle_datagram(now, now, holder.agent.source(PARTY), &datagram);
+                ages.extend(media.filter(|_| number >= 400).map(|it| (now - sent, now - it.sent)));
+            }
+            holder.run(ms(20));
+        }
+        assert!(ages.len() >= 20, "{ages:?}");
+        assert!(
+            ages.iter().all(|&(age, believed)| believed + ms(40) >= age),
+            "packets pass for fresh: {ages:?}"
+        );
+    }
+}

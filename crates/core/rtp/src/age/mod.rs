@@ -8,6 +8,7 @@
 
 mod b_frames;
 mod clock_rate;
+mod clock_reading;
 mod gain;
 mod history;
 mod overtaking;
@@ -15,6 +16,7 @@ mod stalls;
 mod stream;
 mod uplink;
 
+pub use self::clock_reading::ClockReading;
 pub use self::history::OLDEST_RESENT;
 pub use self::overtaking::Overtaking;
 pub use self::stalls::Stalls;

@@ -8,11 +8,14 @@
 //!
 //! Timestamps can't show a queue that a stream was already in when it came here, as after a change of edge. But a packet
 //! that follows an echo was sent after that echo's challenge. So a stream begins as old as that, until the next echo.
-//! The same bound dates any packet whose timestamp is of no use, such as a B-frame's.
+//! The same bound dates any packet whose timestamp is of no use, such as a B-frame's. The heir of a floating address has had
+//! no echo, and begins from the clock that the former holder had read.
 
 use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
+use super::ClockReading;
+use super::clock_rate::Hertz;
 use super::stream::{Evidence, PAUSE, STOPPED, Stream};
 use crate::classifier::MOST_STREAMS;
 use crate::duplicates::digest;
@@ -38,6 +41,8 @@ pub struct Uplink {
     last: Option<(Instant, Span)>,
     /// The client has had a pause that was no stall, as muted Opus has.
     has_paused: bool,
+    /// One stream's clock, from the relay that the client had before. It counts until that stream or an echo comes.
+    inherited: Option<Box<ClockReading>>,
 }
 
 impl Uplink {
@@ -107,15 +112,39 @@ impl Uplink {
 
     /// The SSRC of the client's audio, the timestamp of a packet that would arrive `now` with no wait, and its ticks in a second.
     pub fn audio_clock(&self, now: Instant) -> Option<[u32; 3]> {
-        self.audio().filter(|it| it.rate.is_settled()).and_then(|_| self.likely_audio_clock(now))
+        self.audio().filter(|it| it.rate.is_settled() && now < it.arrived + STOPPED).map(|it| it.clock(now))
     }
 
-    /// The same, even before its rate is sure.
-    pub fn likely_audio_clock(&self, now: Instant) -> Option<[u32; 3]> {
-        let audio = self.audio().filter(|it| now < it.arrived + STOPPED)?;
-        let rate = audio.rate.likeliest();
-        let ticks = rate.ticks_in(now - audio.arrived + audio.wait);
-        Some([audio.ssrc, audio.timestamp.wrapping_add(ticks as u32), rate.0 as u32])
+    /// The same for the stream by which an heir can best date the client, which may be video. A stop may be a stall, so it counts.
+    pub fn clock(&self, now: Instant) -> Option<[u32; 3]> {
+        let head_start = |it: &Stream| if it.rate.is_audio() { STOPPED } else { Span::ZERO };
+        let best = self
+            .streams
+            .iter()
+            .filter(|it| it.rate.is_settled())
+            .max_by_key(|it| it.arrived + head_start(it));
+        let inherited = || {
+            let ClockReading { clock: [ssrc, timestamp, hertz], at } = **self.inherited.as_ref()?;
+            Some([ssrc, timestamp.wrapping_add(Hertz(hertz.into()).ticks_in(now - at) as u32), hertz])
+        };
+        best.map(|it| it.clock(now)).or_else(inherited)
+    }
+
+    /// Takes the `clock` that the client's former relay has read. Its stream begins here as far behind as that shows.
+    pub fn inherit(&mut self, clock: Option<ClockReading>) {
+        self.inherited = clock.map(Box::new);
+    }
+
+    /// Whether it waits for the stream of such a clock.
+    pub fn has_inherited(&self) -> bool {
+        self.inherited.is_some()
+    }
+
+    /// The wait of a `packet` that `arrived` then, if it is the first of that stream, and its timestamp has not leapt ahead.
+    pub fn inherited_wait(&self, arrived: Instant, packet: &[u8]) -> Option<Span> {
+        let reading = self.inherited.as_deref()?;
+        let header = Header::of(packet).filter(|it| it.ssrc == reading.clock[0])?;
+        reading.due(header.timestamp).filter(|&due| due < arrived + NOTABLE).map(|due| arrived - due)
     }
 
     /// Whether a `packet` is of a stream whose timestamps have been seen to keep time.
@@ -169,6 +198,7 @@ impl Uplink {
     /// The echo may have overtaken packets that are still in a queue of this length, `behind`.
     pub fn on_echo(&mut self, round_trip: Span, least: Span, behind: Span) {
         let (queue, fall) = (round_trip - least, least - round_trip);
+        self.inherited = None;
         // An echo that has taken a quicker way than the last may have overtaken packets, whose waits it does not limit.
         let last = self.queue.replace(queue).unwrap_or_default() + fall;
         let queue = behind.max(if last > queue + DRAINING { last } else { queue });
@@ -183,6 +213,7 @@ impl Uplink {
 
     /// Takes the `queue` that an answer has met, from a client that can't be asked again at will.
     pub fn limit(&mut self, queue: Span) {
+        self.inherited = None;
         self.streams.iter_mut().for_each(|it| it.limit(queue));
         self.last.iter_mut().for_each(|(_, wait)| *wait = queue.min(*wait));
     }
@@ -232,8 +263,12 @@ impl Uplink {
         let flowing =
             self.streams.iter().filter(|it| it.is_timed(evidence) && arrived < it.arrived + STOPPED);
         let present = flowing.max_by_key(|it| it.arrived).map(|it| it.wait);
-        let wait = self.bound(arrived, evidence).or(present).unwrap_or_default();
+        let by_clock = self.inherited_wait(arrived, packet);
+        let wait = by_clock.or(self.bound(arrived, evidence)).or(present).unwrap_or_default();
         let mut stream = Stream::new(arrived, header, is_video, wait);
+        if let Some(reading) = self.inherited.take_if(|it| it.clock[0] == header.ssrc && it.clock[2] > 0) {
+            stream.rate.settle_at(Hertz(reading.clock[2].into()));
+        }
         stream.first = evidence.has_echoes.then(|| digest(packet));
         if self.streams.len() < MOST_STREAMS {
             self.streams.reserve_exact(1);

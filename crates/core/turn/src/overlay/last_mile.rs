@@ -57,8 +57,6 @@ pub struct LastMile {
     first_packets: FirstPackets,
     /// None of those was sent before this.
     pub first_sent_after: Instant,
-    /// The clock of its audio, from a former holder of the address, until a packet has been dated by it.
-    inherited_clock: Option<ClockReading>,
     /// This call has had a packet that is neither STUN, DTLS nor RTP.
     has_own_format: bool,
     /// When the latest challenge that has been answered since then was sent.
@@ -113,7 +111,6 @@ impl LastMile {
             measured: Measured::default(),
             first_packets: FirstPackets::Awaited(now),
             first_sent_after: Instant(0),
-            inherited_clock: None,
             has_own_format: false,
             answered: None,
             data_since: None,
@@ -204,17 +201,20 @@ impl LastMile {
 
     /// If a `packet` can't be dated [until the client has answered](super::first_packets), the request that it is due, if any.
     pub fn doubt(&mut self, now: Instant, packet: &[u8]) -> Option<Option<Vec<u8>>> {
-        if let Some(clock) = self.inherited_clock {
-            self.date_by(now, clock, packet);
+        // What the inherited clock shows is as good as an answer.
+        if let Some(wait) = self.measured.uplink.inherited_wait(now, packet) {
+            (self.measured.asked, self.first_packets) =
+                (now - wait - self.least(), FirstPackets::Answered(now));
         }
         let (&Measured { asked, echoes, ref uplink, .. }, least) = (&self.measured, self.least());
         if let FirstPackets::Awaited(since) = self.first_packets {
             self.first_sent_after = since.max(asked);
         }
+        let can_answer = echoes || (self.has_answered_check && !self.peer_checks.is_empty());
         let is_held = !uplink.has_streams()
-            && self.is_ice
+            && (self.is_ice || uplink.has_inherited())
             && rtp::Header::of(packet).is_some()
-            && self.first_packets.holds(now, (asked, least), echoes || self.has_answered_check);
+            && self.first_packets.holds(now, (asked, least), can_answer);
         self.has_sent_data |= is_held;
         is_held.then(|| self.request(now, true))
     }
@@ -411,35 +411,30 @@ impl LastMile {
     }
 
     pub fn habits(&self) -> Habits {
-        Habits { is_ice: self.is_ice, echoes: self.measured.echoes, has_sent_data: self.has_sent_data }
+        let Self { is_ice, has_sent_data, has_answered_check, has_accepted, .. } = *self;
+        Habits { is_ice, echoes: self.measured.echoes, has_sent_data, has_answered_check, has_accepted }
     }
 
-    pub fn audio_clock(&self, now: Instant) -> Option<[u32; 3]> {
-        self.measured.uplink.likely_audio_clock(now)
+    pub fn clock(&self, now: Instant) -> Option<[u32; 3]> {
+        self.measured.uplink.clock(now)
     }
 
     /// Begins with what a former holder of its address had `written` then. The client has been sending all along, so its first
-    /// packets here may have waited. They are dated by the clock of its audio, or else held until it has answered.
+    /// packets here may have waited. They are dated by the clock of one of its streams, or else held until it has answered.
     pub fn resume(&mut self, now: Instant, pairing: &Pairing, written: Instant) {
-        Habits { is_ice: self.is_ice, echoes: self.measured.echoes, has_sent_data: self.has_sent_data } =
-            pairing.habits;
+        Habits {
+            is_ice: self.is_ice,
+            echoes: self.measured.echoes,
+            has_sent_data: self.has_sent_data,
+            has_answered_check: self.has_answered_check,
+            has_accepted: self.has_accepted,
+        } = pairing.habits;
         self.measured.delays.begin_with(pairing.least_round_trip);
         self.measured.asked = now - pairing.least_round_trip - self.max_age;
+        self.measured.uplink.inherit(pairing.clock.map(|clock| ClockReading { clock, at: written }));
         (self.first_packets, self.has_succeeded) = (FirstPackets::Awaited(Instant(0)), self.has_sent_data);
-        self.inherited_clock = pairing.audio_clock.map(|clock| ClockReading { clock, at: written });
         // No challenge can leave before the lease begins.
         self.challenges.1 = now + floating::LEASE + floating::INTERVAL / 2 - INTERVALS.0;
-    }
-
-    /// Takes a `packet` that the inherited `clock` shows to be fresh as if it were an answer.
-    fn date_by(&mut self, now: Instant, clock: ClockReading, packet: &[u8]) {
-        let Some(header) = rtp::Header::of(packet).filter(|it| it.ssrc == clock.clock[0]) else { return };
-        self.inherited_clock = None;
-        if let Some(due) = clock.due(header.timestamp).filter(|&due| due < now + NOTABLE && now < due + PAUSE)
-        {
-            self.measured.asked = self.measured.asked.max(due.min(now) - self.least());
-            self.first_packets = FirstPackets::Answered(now);
-        }
     }
 
     /// When a request is next due though no packet comes.

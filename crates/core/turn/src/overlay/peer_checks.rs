@@ -114,6 +114,11 @@ impl PeerChecks {
         (answered.unwrap_or(last) + interval).max(last + interval / 2)
     }
 
+    /// Whether it has no check, as just after a move.
+    pub fn is_empty(&self) -> bool {
+        self.checks.is_empty()
+    }
+
     pub fn is_peer_silent(&self, now: Instant) -> bool {
         now >= self.peer_heard + PEER_SILENCE
     }

@@ -17,6 +17,7 @@ use wire::Span;
 
 use crate::client::{CHANNEL, User};
 use crate::last_mile::{DATA, Fault, OPUS, REPORTS, Track, VIDEO, draw, rtp, undated_tracks};
+use crate::overlay::handover::{HEIR, floating_world, hand_over};
 use crate::overlay::{allocate_from_afar, far_user};
 use crate::world::{LONDON, NEW_YORK, World};
 
@@ -49,6 +50,8 @@ struct Story {
     checked_until: u64,
     /// B sends media until then. After that it only answers A's checks.
     talks_until: u64,
+    /// A's server is at a floating address, which moves then.
+    moves_at: Option<u64>,
 }
 
 /// When each packet that a party got was sent, and its age.
@@ -127,11 +130,15 @@ impl Story {
             refreshes_at: u64::MAX,
             checked_until: u64::MAX,
             talks_until: u64::MAX,
+            moves_at: None,
         }
     }
 
     fn play(&self) -> Outcome {
-        let mut world = World::new(100.0, Rules::default());
+        let mut world = match self.moves_at {
+            Some(_) => floating_world(Rules::default()),
+            None => World::new(100.0, Rules::default()),
+        };
         let mut a = User::new(LONDON, 1);
         a.client.connection = self.is_tcp.then_some(1);
         let a = allocate_from_afar(&mut world, a, 2 * self.one_way_ms);
@@ -148,6 +155,10 @@ impl Story {
         let [mut up, mut down] = [&self.up, &self.down].map(|fault| Way::new(fault, self.one_way_ms));
         let mut refreshes_at = self.refreshes_at;
         for now in 0..self.length_ms + LIFETIME_MS {
+            if self.moves_at == Some(now) {
+                hand_over(&mut world);
+                a.server = HEIR;
+            }
             if now == refreshes_at {
                 up.push(now, a.write(MessageClass::Request, REFRESH, &[], &[]));
                 outcome.refreshes.push(now);
@@ -193,22 +204,27 @@ impl Story {
                     if packet[..2] == [0, 4] { packet } else { [head.as_flattened(), &packet].concat() },
                     began + Span::from_millis(now.min(self.backlog_since)),
                 );
-                let (present, host) = (world.now, world.host(LONDON));
+                let (present, host) = (world.now, world.host(a.server));
                 host.server.handle_client(present, earliest, a.client, &message, &mut host.wires);
             }
-            for (_, message) in world.inboxes.remove(&b.client.address).unwrap_or_default() {
-                match message[4] {
-                    0 if now >= self.talks_until => {
-                        b.send_on_channel(&mut world, &[&[1, 1, 0, 0], &message[8..24]].concat())
-                    }
-                    0 => {}
-                    1 => *outcome.answers.entry(message).or_default() += 1,
-                    _ => outcome.by_b.note(now, &message[4..]),
-                }
-            }
+            self.listen(now, &mut world, &b, &mut outcome);
             world.run(Span::from_millis(1));
         }
-        Outcome { has_allocation: world.host(LONDON).server.serves(a.client), ..outcome }
+        Outcome { has_allocation: world.host(a.server).server.serves(a.client), ..outcome }
+    }
+
+    /// B takes what has come.
+    fn listen(&self, now: u64, world: &mut World, b: &User, outcome: &mut Outcome) {
+        for (_, message) in world.inboxes.remove(&b.client.address).unwrap_or_default() {
+            match message[4] {
+                0 if now >= self.talks_until => {
+                    b.send_on_channel(world, &[&[1, 1, 0, 0], &message[8..24]].concat())
+                }
+                0 => {}
+                1 => *outcome.answers.entry(message).or_default() += 1,
+                _ => outcome.by_b.note(now, &message[4..]),
+            }
+        }
     }
 
     /// Plays it. Nothing of A's is late or comes twice, and all is heard from a second after the faults.
@@ -753,4 +769,57 @@ fn a_clock_of_1_khz_loses_nothing_on_a_long_last_mile() {
             story.play().assert_sound(5_000..15_000, &story);
         }
     }
+}
+
+#[test]
+fn a_queue_or_a_stall_still_counts_after_a_move() {
+    for agent in AGENTS {
+        for tracks in [&[OPUS][..], &[VIDEO, OPUS], &[VIDEO]] {
+            for up in [
+                Fault::SlowQueue(4_000..11_000, 500),
+                Fault::Stall(7_600..9_100, 0),
+                Fault::Stall(6_100..9_100, 0),
+            ] {
+                Story { up, moves_at: Some(8_110), ..Story::new(agent, tracks) }.assert_sound();
+            }
+        }
+    }
+}
+
+#[test]
+fn with_no_queue_a_move_costs_a_client_only_what_was_on_its_way() {
+    for agent in AGENTS {
+        for tracks in [&[OPUS][..], &[VIDEO, OPUS], &[VIDEO]] {
+            let story = Story { moves_at: Some(8_110), ..Story::new(agent, tracks) };
+            story.play().assert_sound(8_110..15_000, &story);
+        }
+    }
+}
+
+/// It has gone at 5 s, and is missed by 6.8 s. Or it goes just after the move, and has answered nothing at the heir.
+#[test]
+fn a_client_that_has_vanished_is_sent_nothing_after_a_move_either() {
+    for (agent, moves_at) in
+        [Agent::Pion, Agent::Browser].into_iter().flat_map(|it| [(it, 9_000), (it, 4_900)])
+    {
+        let story =
+            Story { up: Fault::Loss(5_000..40_000), moves_at: Some(moves_at), ..Story::new(agent, &[OPUS]) };
+        assert_eq!(story.play().by_a.count(6_800..15_000), 0, "a newcomer is sent another's call: {story:?}");
+    }
+}
+
+#[test]
+fn one_that_is_back_before_the_move_is_sent_its_call() {
+    let story =
+        Story { up: Fault::Loss(3_000..6_900), moves_at: Some(8_110), ..Story::new(Agent::Pion, &[]) };
+    assert_eq!(story.play().by_a.count(8_200..10_000), 90);
+}
+
+/// werift can't repeat a Refresh. This one comes after 3 s of late packets with no answer.
+#[test]
+fn a_client_of_ice_is_not_asked_to_repeat_a_refresh() {
+    let (up, down) = (Fault::Queue(2_000..20_000), Fault::Loss(10_000..15_300));
+    let story =
+        Story { up, down, refreshes_at: 15_200, length_ms: 18_000, ..Story::new(Agent::Pion, &[OPUS]) };
+    assert_eq!(story.play().refreshes, [15_200]);
 }

@@ -16,7 +16,7 @@ use crate::users::CallQuotas;
 /// How often a call asks for a new ticket, as the library does.
 const TICKET_EVERY: Span = Span::from_secs(10);
 
-/// The clock of its audio is recorded again once it is off by this much.
+/// Its client's clock is recorded again once it is off by this much.
 const MOST_DRIFT: Span = Span::from_millis(30);
 
 /// What a call keeps so that another relay can carry it on.
@@ -26,7 +26,7 @@ pub struct Succession {
     pub standby: Option<RelayId>,
     attached: Instant,
     floor: Floor,
-    /// What its record says of its client and of its [disuse](Pair::disuse), and of the clock of its audio.
+    /// What its record says of its client and of its [disuse](Pair::disuse), and its clock.
     recorded: ((Habits, (bool, bool)), Option<ClockReading>),
 }
 
@@ -67,7 +67,7 @@ impl Pair {
             idle: self.call.as_ref().and_then(|it| it.usage.idle(now)),
             habits: self.last_mile.habits(),
             least_round_trip: self.last_mile.least(),
-            audio_clock: self.last_mile.audio_clock(now),
+            clock: self.last_mile.clock(now),
         }
     }
 
@@ -164,7 +164,7 @@ impl Pair {
         let Some(succession) = self.call.as_mut().and_then(|it| it.succession.as_deref_mut()) else {
             return false;
         };
-        let (habits, clock) = ((self.last_mile.habits(), disuse), self.last_mile.audio_clock(cx.now));
+        let (habits, clock) = ((self.last_mile.habits(), disuse), self.last_mile.clock(cx.now));
         let has_drifted = |clock| {
             succession.recorded.1.is_none_or(|it| it.error(cx.now, clock).is_none_or(|it| it > MOST_DRIFT))
         };

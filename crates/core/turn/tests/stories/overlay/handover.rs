@@ -16,7 +16,7 @@ use super::{AUDIO, Conversation, VIDEO, calls, cameras};
 use crate::client::{CHANNEL, User};
 use crate::world::{LONDON, NEW_YORK, UNIX_START, World, floating_address};
 
-const HEIR: RelayId = RelayId { index: 1, ..LONDON };
+pub const HEIR: RelayId = RelayId { index: 1, ..LONDON };
 
 const fn ms(millis: u64) -> Span {
     Span::from_millis(millis)
@@ -76,7 +76,7 @@ fn begin_term_as(world: &mut World, relay: RelayId, records: BTreeMap<Key, Recor
     host.tenure = Some(Tenure { lease, records, mark: 0, is_saving: true, lapsed_until: Instant(0) });
 }
 
-fn floating_world(rules: Rules) -> World {
+pub fn floating_world(rules: Rules) -> World {
     let mut world = World::with_floating_addresses(rules);
     [LONDON, NEW_YORK].into_iter().for_each(|relay| begin_term(&mut world, relay, BTreeMap::new()));
     world.run(ms(50));
@@ -98,6 +98,14 @@ fn crash(world: &mut World, call: &mut Conversation) {
     world.run(floating::LEASE);
     begin_term(world, HEIR, records);
     call.parties.iter_mut().filter(|it| it.server == LONDON).for_each(|it| it.server = HEIR);
+}
+
+/// London's first relay hands its address over, as in an upgrade.
+pub fn hand_over(world: &mut World) {
+    let records = records(world, LONDON);
+    begin_term(world, HEIR, records);
+    let (now, host) = (world.now, world.host(LONDON));
+    host.server.end_term(now, &mut host.wires);
 }
 
 #[test]
@@ -160,12 +168,9 @@ fn a_drained_holder_gives_its_call_up_without_ending_it() {
     let mut world = floating_world(Rules::default());
     let mut call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
     call.talk(&mut world, &[AUDIO], 2);
-    let records = records(&mut world, LONDON);
-    begin_term(&mut world, HEIR, records);
+    hand_over(&mut world);
     call.parties[0].server = HEIR;
-    let (now, host) = (world.now, world.host(LONDON));
-    host.server.end_term(now, &mut host.wires);
-    assert!(host.wires.open.is_empty());
+    assert!(world.host(LONDON).wires.open.is_empty());
     call.talk(&mut world, &[AUDIO], 12);
     assert_eq!(calls(&world), 1);
     let [fate] = call.fates(&mut world, [AUDIO]);
@@ -204,7 +209,7 @@ fn packets_that_come_while_the_lease_has_run_out_are_sent_when_it_is_back() {
     assert!((audio.lost, video.lost) == (0, 0) && audio.longest_gap_ms >= 100);
 }
 
-/// The client repeats its request, is given the heir's nonce, and asks anew. RFC 8656 has it take this answer for success.
+/// The client repeats its request. RFC 8656 has it take this answer for success.
 #[test]
 fn a_deletion_whose_answer_dies_with_the_holder_is_answered_with_437_by_the_heir() {
     let mut world = floating_world(Rules::default());
@@ -218,7 +223,19 @@ fn a_deletion_whose_answer_dies_with_the_holder_is_answered_with_437_by_the_heir
     begin_term(&mut world, HEIR, records);
     world.run(ms(50));
     user.server = HEIR;
-    assert_eq!((user.exchange(&mut world, &request), user.refresh(&mut world, 0)), (Err(438), Err(437)));
+    assert_eq!((user.exchange(&mut world, &request), user.refresh(&mut world, 0)), (Err(437), Err(437)));
+}
+
+/// werift can't repeat a Refresh.
+#[test]
+fn the_heir_takes_the_former_holders_nonce_for_a_refresh() {
+    let mut world = floating_world(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    hand_over(&mut world);
+    world.run(ms(50));
+    user.server = HEIR;
+    let request = user.write(MessageClass::Request, REFRESH, &[], &[]);
+    assert_eq!(user.exchange(&mut world, &request).err(), None);
 }
 
 /// pion repeats no Allocate that is answered with 438.
