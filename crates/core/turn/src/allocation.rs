@@ -14,6 +14,7 @@ use wire::{Bucket, Instant, Span, UserId};
 use crate::Client;
 use crate::authenticator::Login;
 use crate::by_port::{ByPort, PortTimers};
+use crate::handover::Unrecorded;
 use crate::message::Question;
 use crate::overlay::Near;
 use crate::ports::Grant;
@@ -57,8 +58,10 @@ pub struct Allocation {
     _permits: [Permit; 2],
     pub held: Vec<Held>,
     pub peers: Grants,
-    /// What its records have lately cost, on a floating address.
-    pub copied: Bucket,
+    /// On a floating address: the answers that wait for its next record.
+    pub unrecorded: Unrecorded,
+    /// The limit on replies to requests without a credential.
+    pub replies: Bucket,
 }
 
 /// The ChannelBind of a client without ICE, whose answer waits for the overlay to admit or refuse a call.
@@ -101,7 +104,8 @@ impl Allocation {
             _permits: permits,
             held: Vec::new(),
             peers: Grants::default(),
-            copied: Bucket::default(),
+            unrecorded: Unrecorded::default(),
+            replies: Bucket::default(),
         }
     }
 
@@ -239,11 +243,11 @@ impl Allocations {
         }
     }
 
-    /// Call this after changing an allocation's expiry or its held requests.
+    /// Call this after changing an allocation's expiry, or the answers that it holds.
     pub fn set_alarm(&mut self, port: u16) {
         let Some(Some(allocation)) = self.by_port.get_mut(port) else { return };
-        self.alarms
-            .set(port, allocation.held.iter().map(|held| held.until).fold(allocation.expires, Instant::min));
+        let due = allocation.expires.min(allocation.unrecorded.deadline());
+        self.alarms.set(port, allocation.held.iter().map(|held| held.until).fold(due, Instant::min));
     }
 
     /// An allocation whose timer is due. It is returned again until its timer is set anew.

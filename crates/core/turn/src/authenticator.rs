@@ -255,6 +255,11 @@ impl Authenticator {
     }
 }
 
+/// Whether one more reply may go to a client that has shown no credential, by its `bucket`.
+pub fn may_reply(now: Instant, bucket: &mut Bucket) -> bool {
+    bucket.take(now, 1, RATE_LIMIT, RATE_LIMIT_DEPTH)
+}
+
 /// Limits the replies to addresses that may be the victims of a reflection attack.
 pub struct ReplyLimit {
     buckets: Vec<Bucket>,
@@ -272,11 +277,6 @@ impl ReplyLimit {
             IpAddr::V4(ip) => ip.to_bits().into(),
             IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
         };
-        self.buckets[mix(self.salt, network) as usize % RATE_LIMITS].take(
-            now,
-            1,
-            RATE_LIMIT,
-            RATE_LIMIT_DEPTH,
-        )
+        may_reply(now, &mut self.buckets[mix(self.salt, network) as usize % RATE_LIMITS])
     }
 }

@@ -12,7 +12,7 @@ pub struct Counters {
     pub bindings: u64,
     /// Answers that asked a client for a credential or a fresh nonce.
     pub challenges: u64,
-    /// Replies to unverified addresses that the rate limit suppressed.
+    /// Requests that were not served, since their address or their user was beyond its rate.
     pub rationed: u64,
     /// Requests whose credential was wrong or had expired.
     pub bad_credentials: u64,

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use floating::{Holding, Key, Lease, Record, Shard, Term, Write};
 use party::{Proof, State, TurnProof};
-use wire::{Instant, Rate, Span};
+use wire::{Bucket, Instant, Rate, Span};
 
 use crate::allocation::Allocation;
 use crate::authenticator::Login;
@@ -25,7 +25,10 @@ const OPENED_AT_ONCE: usize = 16;
 /// The most answers that wait. A client on UDP asks again.
 const MOST_ANSWERS: usize = 4_096;
 
-/// The rate of one allocation's records, and for how long it may be ahead. That is enough to name 64 peers one by one.
+/// The same for one allocation's next record: enough for a permission and a channel for each peer.
+const MOST_UNRECORDED: usize = 2 * party::MOST_PEERS;
+
+/// The rate of the records that one allocation's requests cause, and for how long it may be ahead.
 const MOST_COPIED: (Rate, Span) = (Rate::from_kbps(256), Span::from_secs(8));
 
 /// How often a server with no lease looks for one.
@@ -44,6 +47,23 @@ pub struct Handover {
     unleased_at: Option<Instant>,
     /// A lease has come for which packets were waiting.
     has_news: bool,
+}
+
+/// The answers to one client whose effects are not in its record yet.
+///
+/// Each write copies the whole record, which a flood of requests must not multiply. So beyond a rate they share one write.
+#[derive(Default)]
+pub struct Unrecorded {
+    answers: Vec<Vec<u8>>,
+    copied: Bucket,
+    /// No record is written for them before this.
+    next: Instant,
+}
+
+impl Unrecorded {
+    pub fn deadline(&self) -> Instant {
+        if self.answers.is_empty() { Instant::NEVER } else { self.next }
+    }
 }
 
 impl Server {
@@ -175,13 +195,6 @@ impl Server {
         self.overlay.holding_mut()?.poll_write()
     }
 
-    /// Whether to take a request from `client`. Each has its whole record copied, which a flood of them must not multiply.
-    pub(crate) fn may_change(&mut self, now: Instant, client: Client) -> bool {
-        let may = self.allocations.of(client).is_none_or(|it| it.copied.debt(now) < MOST_COPIED.1);
-        self.counters.rationed += u64::from(!may);
-        may
-    }
-
     /// Sends a client a `message` that rests on no state.
     pub(crate) fn reply(&self, client: Client, message: &[u8], sockets: &mut dyn Sockets) {
         match self.overlay.holding() {
@@ -198,23 +211,56 @@ impl Server {
         message: Vec<u8>,
         sockets: &mut dyn Sockets,
     ) {
-        self.allocations.port_of(client).into_iter().for_each(|port| self.overlay.touch(port));
-        self.write_records(now);
-        match self.overlay.holding() {
-            None => sockets.send_to_client(client, &message),
-            Some(_) if self.handover.answers.len() == MOST_ANSWERS => self.counters.rationed += 1,
+        if self.overlay.holding().is_none() {
+            return sockets.send_to_client(client, &message);
+        }
+        match self.allocations.of(client) {
+            Some(it) if it.unrecorded.answers.len() == MOST_UNRECORDED => self.counters.rationed += 1,
+            Some(it) => {
+                it.unrecorded.answers.push(message);
+                let port = it.grant.port;
+                self.record_answers(now, port);
+                self.allocations.set_alarm(port);
+            }
+            None => {
+                self.write_records(now);
+                self.answer_once_saved(client, message);
+            }
+        }
+    }
+
+    /// Writes the record that the answers to the client at `port` wait for, if that is due.
+    pub(crate) fn record_answers(&mut self, now: Instant, port: u16) {
+        if self.allocations.at(port).is_none_or(|it| now < it.unrecorded.deadline()) {
+            return;
+        }
+        let bytes = self.write_record(now, port);
+        let Some(Allocation { client, unrecorded, .. }) = self.allocations.at(port) else { return };
+        unrecorded.copied.charge(now, bytes, MOST_COPIED.0, MOST_COPIED.1 * 2);
+        unrecorded.next = now + (unrecorded.copied.debt(now) - MOST_COPIED.1);
+        let (client, answers) = (*client, std::mem::take(&mut unrecorded.answers));
+        answers.into_iter().for_each(|it| self.answer_once_saved(client, it));
+    }
+
+    fn answer_once_saved(&mut self, client: Client, message: Vec<u8>) {
+        match self.overlay.holding().filter(|_| self.handover.answers.len() < MOST_ANSWERS) {
             Some(holding) => self.handover.answers.push_back((holding.written(), client, message)),
+            None => self.counters.rationed += 1,
         }
     }
 
     pub(crate) fn write_records(&mut self, now: Instant) {
-        while let Some(port) = self.overlay.poll_touched() {
-            let record = self.state(now, port).map(|it| wire::encode(&it));
-            if let Some((allocation, record)) = self.allocations.at(port).zip(record.as_ref()) {
-                allocation.copied.charge(now, record.len(), MOST_COPIED.0, MOST_COPIED.1 * 2);
-            }
-            self.overlay.write(port, record);
+        while let Some(port) = self.overlay.first_touched() {
+            self.write_record(now, port);
         }
+    }
+
+    /// Returns its length.
+    fn write_record(&mut self, now: Instant, port: u16) -> usize {
+        let record = self.state(now, port).map(|it| wire::encode(&it));
+        let bytes = record.as_ref().map_or(0, Vec::len);
+        self.overlay.write(port, record);
+        bytes
     }
 
     /// Does what a floating address needs at each turn, and says whether timers may run.

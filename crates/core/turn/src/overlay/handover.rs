@@ -64,8 +64,9 @@ impl Overlay {
         self.shared.touch(port);
     }
 
-    pub fn poll_touched(&mut self) -> Option<u16> {
-        self.shared.touched.pop_first()
+    /// A port whose record is out of date, until that is [written](Self::write).
+    pub fn first_touched(&self) -> Option<u16> {
+        self.shared.touched.first().copied()
     }
 
     /// The pairs of the allocation at `port`, and those of their calls that are admitted.
@@ -75,6 +76,7 @@ impl Overlay {
     }
 
     pub fn write(&mut self, port: u16, record: Option<Vec<u8>>) {
+        self.shared.touched.remove(&port);
         let Some(holding) = &mut self.shared.holding else { return };
         let mark = holding.write(Key::Allocation(port), record);
         self.pairs.get_mut(port).into_iter().flatten().for_each(|pair| pair.on_written(mark));

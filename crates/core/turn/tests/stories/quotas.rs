@@ -4,12 +4,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use meshline_turn::{Commons, Rules, Server, password};
-use stun_types::message::MessageClass;
-use turn_types::message::CREATE_PERMISSION;
+use stun_types::message::{BINDING, MessageClass};
+use turn_types::message::{CREATE_PERMISSION, REFRESH};
 use wire::{RelayId, Span};
 
 use crate::client::{CHANNEL, User};
-use crate::world::{LONDON, PARIS, SHARED_SECRET, UNIX_START, World};
+use crate::world::{LONDON, PARIS, SHARED_SECRET, UNIX_START, World, ip};
 
 fn allocate(world: &mut World, name: &str, server: RelayId, number: u8) -> Result<User, u16> {
     let mut user = User::new(server, number);
@@ -249,4 +249,39 @@ fn a_drained_relay_keeps_its_allocations_and_makes_no_more() {
         assert_eq!(User::new(LONDON, 2).allocate(&mut world, &[]).err(), refusal);
     }
     assert_eq!(world.host(LONDON).server.population().allocations, 2);
+}
+
+/// Each request names 64 relayed ports, and costs as much as a hundred packets.
+#[test]
+fn a_users_requests_are_served_at_a_bounded_rate_which_is_not_another_users() {
+    for connection in [None, Some(1)] {
+        let mut world = World::lone(Rules::default());
+        let mut eve = User::new(LONDON, 1).named(format!("{}:eve", UNIX_START + 600));
+        eve.client.connection = connection;
+        eve.allocate(&mut world, &[]).unwrap();
+        let peers = Vec::from_iter((50_000..50_064).map(|port| SocketAddr::new(ip(PARIS), port)));
+        let request = eve.write(MessageClass::Request, CREATE_PERMISSION, &[], &peers);
+        for _ in 0..1_000 {
+            (0..5).for_each(|_| world.client_sends(eve.client, LONDON, &request));
+            world.run(Span::from_millis(1));
+        }
+        let answers = world.inboxes.remove(&eve.client.address).unwrap();
+        let served = answers.iter().filter(|(_, it)| it[1] == 8).count();
+        assert!((500..600).contains(&served), "{served} of 5,000 were served");
+        assert_eq!(answers.len(), if connection.is_some() { 5_000 } else { served });
+        assert_eq!(User::allocated(&mut world, LONDON, 2).permit(&mut world, peers[0]), Ok(()));
+    }
+}
+
+#[test]
+fn so_are_those_without_a_credential_from_its_address_which_do_not_lock_it_out() {
+    let mut world = World::lone(Rules::default());
+    let mut user = User::allocated(&mut world, LONDON, 1);
+    world.now += Span::from_secs(500);
+    let request = User::new(LONDON, 1).write(MessageClass::Request, BINDING, &[], &[]);
+    (0..5_000).for_each(|_| world.client_sends(user.client, LONDON, &request));
+    assert_eq!(world.host(LONDON).server.counters().bindings, 200);
+    user.nonce = Some("stale".into());
+    let refresh = user.write(MessageClass::Request, REFRESH, &[], &[]);
+    assert_eq!((user.exchange(&mut world, &refresh), user.refresh(&mut world, 600)), (Err(438), Ok(600)));
 }

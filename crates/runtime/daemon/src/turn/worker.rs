@@ -23,7 +23,6 @@ use crate::floating::News;
 use crate::lanes::{Busy, Spool, arrivals, thread_time};
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
-const ORDERS_IN_A_TURN: usize = 1_024;
 const PORTS_IN_A_TURN: usize = 64;
 const DATAGRAMS_PER_PORT: usize = 16;
 
@@ -180,8 +179,8 @@ impl Worker {
 
     /// Like each of the readers below, it returns how many inputs it took.
     fn obey(&mut self) -> usize {
-        let mut obeyed = 0;
-        while obeyed < ORDERS_IN_A_TURN
+        let (mut obeyed, until) = (0, self.clock.now() + MAX_READ_TIME);
+        while self.clock.now() < until
             && let Ok(order) = self.orders.try_recv()
         {
             order(self, self.clock.now());

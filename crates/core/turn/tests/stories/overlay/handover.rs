@@ -285,6 +285,19 @@ fn a_flood_of_requests_is_copied_at_a_bounded_rate_and_its_client_is_served_afte
 }
 
 #[test]
+fn an_allocation_with_thirty_calls_has_all_its_requests_answered() {
+    let mut world = floating_world(Rules::default());
+    let mut hub = User::allocated(&mut world, LONDON, 1);
+    let peers = Vec::from_iter((2..32).map(|it| User::allocated(&mut world, NEW_YORK, it).relayed));
+    for _ in 0..4 {
+        for (channel, &peer) in (CHANNEL..).zip(&peers) {
+            assert_eq!(hub.bind(&mut world, channel, peer), Ok(()));
+        }
+    }
+    assert_eq!(calls(&world), 30);
+}
+
+#[test]
 fn the_heir_carries_on_no_allocation_that_was_released_has_expired_or_is_denied() {
     let mut world = floating_world(Rules::default());
     let named = |number, name| User::new(LONDON, number).named(format!("{}:{name}", UNIX_START + 600));
