@@ -425,7 +425,9 @@ impl CallLeg {
         let (own, far) =
             (self.age_errors_ms(cx), self.contact.peer.map_or((0, 0), |peer| peer.age_errors_ms));
         let back = if self.route_state.is_some() { 0 } else { far.0.saturating_add(own.1) };
-        Span::from_millis(own.0.saturating_add(far.1).max(back).into())
+        // What the last miles add counts towards a TURN server's margin for its client's stalls.
+        let margin = if self.is_turn(cx) { rtp::age::Stalls::WORST[1] } else { Span::ZERO };
+        Span::from_millis(own.0.saturating_add(far.1).max(back).into()).max(margin)
     }
 
     /// Whether packets from the other party are overdue. Suspended calls send none to keep in touch.

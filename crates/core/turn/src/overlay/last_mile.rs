@@ -15,11 +15,11 @@
 use std::ops::RangeInclusive;
 
 use party::{ClockReading, Habits, Pairing};
-use rtp::age::{NOTABLE, PAUSE, STOPPED, Uplink};
+use rtp::age::{NOTABLE, PAUSE, STOPPED, Stalls, Uplink};
 use rtp::{Challenge, Protocol};
 use wire::prefetch::Pass;
 use wire::reception::Echoes;
-use wire::{Instant, Kind, Span};
+use wire::{Instant, Kind, LIFETIME, MAX_AGE, Span};
 
 use super::first_packets::FirstPackets;
 use super::peer_checks::{PeerChecks, is_check};
@@ -73,6 +73,7 @@ pub struct LastMile {
     unheard: Option<Unheard>,
     /// The wait of its last packet of RTP.
     wait: Span,
+    stalls: Stalls,
 }
 
 /// What is known of a client's uplink, as one pair hands it to another.
@@ -120,6 +121,7 @@ impl LastMile {
             stamp: Default::default(),
             unheard: None,
             wait: Span::ZERO,
+            stalls: Stalls::default(),
         }
     }
 
@@ -234,6 +236,9 @@ impl LastMile {
     ) -> (Instant, bool) {
         let (least, protocol) = (self.least(), Protocol::of(packet));
         self.data_since = self.data_since.or(is_data(packet).then_some(now));
+        if is_data(packet) {
+            self.stalls.on_packet(arrived);
+        }
         let is_overdue = self
             .heartbeat_after(self.measured.asked)
             .is_some_and(|it| now >= it + least + NOTABLE)
@@ -327,12 +332,22 @@ impl LastMile {
     }
 
     /// Takes a `packet` for the client that was `sent` then. Unless it would be late, returns that time less the way down.
-    pub fn on_delivery(&mut self, now: Instant, sent: Instant, packet: &[u8]) -> Option<Instant> {
+    ///
+    /// That has ICE's margin for a stall of the client's host. The packet's age has the whole RTT of this last mile and of
+    /// the `far` one, though it crosses each only once. The other halves count towards the margin.
+    pub fn on_delivery(
+        &mut self,
+        now: Instant,
+        (sent, far): (Instant, Span),
+        packet: &[u8],
+    ) -> Option<Instant> {
         let needs_checks = !self.measured.echoes;
         // A queue on the uplink does not delay it. And only the answer to a check can show such a client's queue to be gone.
+        let spare = (self.least() + far) / 2 + (LIFETIME - MAX_AGE);
         let way_down = match needs_checks && is_check(packet) {
             true => self.least(),
-            false => self.way_down(now),
+            false if rtp::is_stun(packet) => self.way_down(now),
+            false => self.way_down(now) + (self.stalls.margin() - spare),
         };
         let is_in_time = now - sent + way_down <= self.max_age;
         self.peer_checks.on_peer_heard(now);
@@ -463,7 +478,7 @@ impl LastMile {
         }
         // A question or its answer may be lost.
         self.stop_query =
-            self.stop_query.map(|_| now + wire::LIFETIME).filter(|_| now < self.last_rtp + STOPPED * 2);
+            self.stop_query.map(|_| now + LIFETIME).filter(|_| now < self.last_rtp + STOPPED * 2);
         if self.measured.echoes {
             return Some(self.challenge(now).into());
         }

@@ -1048,7 +1048,7 @@ fn video_that_was_held_up_in_the_uplink_of_a_client_without_ice_is_not_delivered
             seen_of(2, [(before, 20), (1, 1_020), (29, 0), (20, 0), (50, 20)]);
         assert_eq!([heard, first, late, timely], [before.into(), 0, 0, 50]);
         let [_, first, late, _, timely] =
-            seen_of(2, [(before, 20), (1, 1_020), (59, 10), (10, 10), (30, 10)]);
+            seen_of(2, [(before, 20), (1, 1_020), (59, 10), (12, 10), (30, 10)]);
         assert_eq!([first, late, timely], [0, 0, 30]);
     }
 }
@@ -1741,4 +1741,17 @@ fn its_peers_checks_tell_a_slow_clock_from_a_growing_queue() {
         [1_500; 2]
     );
     assert!((300..400).contains(&heard_of_a_slow_stream(2_000, true)));
+}
+
+/// The overlay takes 36 ms. A packet that is 380 ms old when it leaves would be late after a stall of its receiver's host.
+#[test]
+fn a_packet_is_sent_only_with_a_margin_for_its_receivers_stalls() {
+    let (mut world, Conversation { parties: [a, b], .. }) = far_call(100.0);
+    let heard = [320, 344].map(|waited| {
+        let (now, message) = (world.now, [&CHANNEL.to_be_bytes()[..], &[0, 4, 0x80, 0, 0, 0]].concat());
+        let Host { server, wires, .. } = world.host(LONDON);
+        server.handle_client(now, now - Span::from_millis(waited), a.client, &message, wires);
+        b.collect(&mut world).len()
+    });
+    assert_eq!(heard, [1, 0]);
 }

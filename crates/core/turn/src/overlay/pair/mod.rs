@@ -400,7 +400,8 @@ impl Pair {
     /// Takes a `payload` for the client that was sent then. Unless it is late or a copy, returns the time by which it expires.
     pub fn hand_over(&mut self, cx: &mut Context, sent_at: Instant, payload: &[u8]) -> Option<Instant> {
         self.note_use(cx.now, Side::Far, payload);
-        let Some(sent_at) = self.last_mile.on_delivery(cx.now, sent_at, payload) else {
+        let far = self.far_end.map_or(Span::ZERO, |(_, it)| it.last_mile);
+        let Some(sent_at) = self.last_mile.on_delivery(cx.now, (sent_at, far), payload) else {
             cx.counters.late_dropped += 1;
             return None;
         };
