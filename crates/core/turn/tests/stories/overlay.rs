@@ -1474,7 +1474,7 @@ fn heard_from_ice_as<const N: usize>(first: u8, ticks: u32, runs: [(u32, u64, bo
         }
     }
     let mut heard = [0; N];
-    for packet in b.collect(&mut world).into_iter().skip(1) {
+    for packet in b.collect(&mut world).into_iter().filter(|it| !it.payload.starts_with(&[0, 1])) {
         let (run, rest) = packet.payload.split_last().unwrap();
         assert_eq!(rest[0], first, "an echo was passed on");
         let sent_at = Instant(u64::from_be_bytes(*rest.last_chunk().unwrap()));

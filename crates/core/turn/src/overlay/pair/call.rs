@@ -5,7 +5,7 @@ use rtp::RecentPackets;
 use serde::{Deserialize, Serialize};
 use wire::access::{Down, Epoch, Reason, Refusal, State, Up};
 use wire::embedded::ToEdge;
-use wire::{Instant, Kind, Span, Trouble};
+use wire::{Bucket, Instant, Kind, Span, Trouble};
 
 use super::Pair;
 use super::handover::Succession;
@@ -65,6 +65,8 @@ pub struct Call {
     /// What the client has lately been handed.
     pub handed: RecentPackets,
     pub succession: Option<Box<Succession>>,
+    /// The limit on its checks that go by post.
+    pub checks: Bucket,
     /// Its unit of the server's limit.
     _permit: Permit,
 }
@@ -120,6 +122,7 @@ impl Pair {
             video: Video::new(cx.now, terms, video_quota),
             handed: RecentPackets::new(COPY_MEMORY + terms.deadline.extra()),
             succession: Succession::new(cx),
+            checks: Bucket::default(),
             _permit,
         });
         cx.shared.calls.insert(self.leg, id);

@@ -26,7 +26,7 @@ use super::last_mile::LastMile;
 use super::post::Author;
 use super::usage::{Side, is_plain_handshake};
 use super::{Context, Dated, Far, Near, Packet, SharedState, Verdict};
-use crate::users::{CallQuotas, Permit};
+use crate::users::{ASSURED_CHECKS, CallQuotas, Permit};
 
 /// The most packets and bytes that wait for admission: no more than an edge then accepts in one burst. A call that
 /// begins with video may keep two key frames more.
@@ -236,15 +236,25 @@ impl Pair {
         if !is_stun {
             self.claim(cx, Some(payload));
         }
+        let is_assured = may_post && is_stun && self.assures_check(cx.now, payload.len());
         let starts_handshake =
             || self.call.is_some() && self.far_end.is_some() && is_plain_handshake(payload);
-        if self.is_admitted() && is_dated {
+        if is_assured {
+            self.send_by_post(cx, payload, true);
+        } else if self.is_admitted() && is_dated {
             self.forward(cx, sent_at, kind, payload);
         } else if may_post && (is_stun || starts_handshake()) {
             self.send_by_post(cx, payload, is_stun && quotas.assures_check(cx.now, payload.len()));
         } else {
             self.wait(cx, Waiting { sent_at, is_dated, kind, payload: payload.into() });
         }
+    }
+
+    /// Whether an admitted call's check of so many `bytes` goes by post, ahead of best effort. In the call it would be dropped
+    /// with the media while a lane is overloaded. ICE would then check all its pairs, and leave this one.
+    fn assures_check(&mut self, now: Instant, bytes: usize) -> bool {
+        let call = self.call.as_mut().filter(|it| it.is_admitted && self.far_end.is_some());
+        call.is_some_and(|it| it.checks.take(now, bytes, ASSURED_CHECKS.0, ASSURED_CHECKS.1))
     }
 
     fn forward(&mut self, cx: &mut Context, sent_at: Instant, kind: Kind, payload: &[u8]) {

@@ -1,6 +1,7 @@
 //! What a server leaves undone while its lane is overloaded.
 
-use wire::{CallId, Span};
+use wire::embedded::Item;
+use wire::{CallId, Kind, Span};
 
 use super::AUDIO;
 use super::connection::*;
@@ -30,4 +31,19 @@ fn only_the_media_of_a_suspended_call_is_dropped_unread_and_it_goes_on_afterward
     assert!(passes(&DATA, true));
     assert_eq!(world.host(a.server).server.counters().shed, 1);
     assert_eq!(call.loses(&mut world, [AUDIO], 1), 0);
+}
+
+/// A lane that suspends a call drops all of its media, and no signal.
+#[test]
+fn the_checks_of_an_admitted_call_do_not_travel_as_its_media() {
+    let (mut world, call) = connected(100.0);
+    let [mut a, b] = call.parties;
+    check(&mut world, &mut a, &b, 1);
+    let batch = &mut world.host(a.server).server.outboxes()[0];
+    std::mem::take(batch).drain(|item| match item {
+        Item::Packet(packet, body) if packet.kind == Kind::Signal => batch.send(packet, &[], body),
+        _ => {}
+    });
+    let is_check = |payload: &[u8]| payload.starts_with(&[0, 1]) && payload.len() > rtp::CHALLENGE_BYTES;
+    assert!(b.collect(&mut world).iter().any(|it| is_check(&it.payload)), "a suspended call's check is lost");
 }
