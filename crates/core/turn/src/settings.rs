@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use wire::{Directory, RelayId, Secret};
 
 /// All that a server needs to know.
@@ -36,8 +36,10 @@ pub struct Rules {
     pub allow_peers: Vec<IpNet>,
     /// Networks that may not be although they are public.
     pub deny_peers: Vec<IpNet>,
-    /// The most allocations at once.
-    pub allocations: usize,
+    /// The most allocations at once. Without it there are as many as there are ports and descriptors for, since a client
+    /// that is refused goes to its next server, which may be across a link.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "chosen_limit")]
+    pub allocations: Option<usize>,
     /// The most for one user name.
     pub allocations_per_user: usize,
     /// The most overlay calls for one user name: one for each pair of allocations that it uses.
@@ -56,6 +58,18 @@ pub struct Rules {
     pub signed_names: bool,
 }
 
+impl Rules {
+    /// The most allocations at one address.
+    pub fn allocations_at_an_address(&self) -> usize {
+        self.allocations.unwrap_or(usize::MAX).min((self.ports.0..=self.ports.1).len())
+    }
+}
+
+/// Releases up to 0.3.0 wrote their default of 4,096 into every relay's file, so that number is no choice of the operator's.
+fn chosen_limit<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<usize>, D::Error> {
+    Ok(Some(usize::deserialize(deserializer)?).filter(|&limit| limit != 4_096))
+}
+
 impl Default for Rules {
     fn default() -> Self {
         Self {
@@ -64,8 +78,7 @@ impl Default for Rules {
             ports: (49_152, 65_535),
             allow_peers: Vec::new(),
             deny_peers: Vec::new(),
-            // A quarter of the ports, so that a random draw soon finds one that is free and out of quarantine.
-            allocations: 4_096,
+            allocations: None,
             // A browser takes one for each URL, network and connection, and takes more to restart ICE.
             allocations_per_user: 64,
             // Two for each allocation, so that every connection can change its pair at once.

@@ -122,3 +122,10 @@ fn read_secret(path: &Path) -> Result<String, Problem> {
         secret => Ok(secret.into()),
     }
 }
+
+#[test]
+fn the_limit_on_allocations_that_earlier_releases_wrote_is_no_limit_and_is_not_written() {
+    let limit = |text| toml::from_str::<Rules>(text).unwrap().allocations;
+    assert_eq!(["", "allocations = 4096", "allocations = 4000"].map(limit), [None, None, Some(4_000)]);
+    assert!(!toml::to_string(&Rules::default()).unwrap().contains("allocations ="));
+}

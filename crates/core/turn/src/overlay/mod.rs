@@ -520,5 +520,6 @@ fn index_of(pairs: &[Pair], peer: SocketAddr) -> Option<usize> {
 }
 
 fn most_calls(settings: &Settings) -> usize {
-    settings.rules.allocations.saturating_mul(CALLS_PER_ALLOCATION)
+    let rules = &settings.rules;
+    rules.allocations.unwrap_or(rules.allocations_at_an_address()).saturating_mul(CALLS_PER_ALLOCATION)
 }

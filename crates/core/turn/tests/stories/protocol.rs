@@ -215,7 +215,7 @@ fn a_relays_private_address_is_not_reached_though_it_is_in_a_public_range() {
 
 #[test]
 fn each_limit_gives_its_standard_error() {
-    let mut world = World::lone(Rules { allocations: 3, allocations_per_user: 2, ..Rules::default() });
+    let mut world = World::lone(Rules { allocations: Some(3), allocations_per_user: 2, ..Rules::default() });
     let mut first = User::allocated(&mut world, LONDON, 1);
     User::allocated(&mut world, LONDON, 2);
     assert_eq!(User::new(LONDON, 3).allocate(&mut world, &[]), Err(486));
@@ -227,7 +227,7 @@ fn each_limit_gives_its_standard_error() {
     assert_eq!(outcomes[63..], [Ok(()), Err(508)]);
 
     let host = world.host(LONDON);
-    (host.settings.rules.allocations, host.settings.rules.allocations_per_user) = (2, 3);
+    (host.settings.rules.allocations, host.settings.rules.allocations_per_user) = (Some(2), 3);
     host.server.follow(host.settings.clone());
     assert_eq!(first.allocate(&mut world, &[]), Err(508));
 }

@@ -73,7 +73,7 @@ fn a_users_calls_are_limited_over_all_its_allocations_and_come_back_when_they_en
 
 #[test]
 fn quotas_hold_over_all_the_workers_of_a_server() {
-    let rules = Rules { allocations_per_user: 2, allocations: 3, ..Rules::default() };
+    let rules = Rules { allocations_per_user: 2, allocations: Some(3), ..Rules::default() };
     let (commons, mut world) = (Arc::new(Commons::new(&rules, 1)), World::lone(rules));
     let mut workers = Vec::new();
     let outcomes = [("eve", 1), ("eve", 2), ("eve", 3), ("ada", 4), ("bob", 5)].map(|(name, number)| {
@@ -284,4 +284,14 @@ fn so_are_those_without_a_credential_from_its_address_which_do_not_lock_it_out()
     user.nonce = Some("stale".into());
     let refresh = user.write(MessageClass::Request, REFRESH, &[], &[]);
     assert_eq!((user.exchange(&mut world, &refresh), user.refresh(&mut world, 600)), (Err(438), Ok(600)));
+}
+
+#[test]
+fn by_default_only_its_ports_limit_a_servers_allocations() {
+    let mut world = World::lone(Rules::default());
+    for number in 0..4_200_u16 {
+        let mut user = User::new(LONDON, 0).named(format!("{}:{number}", UNIX_START + 600));
+        user.client.address.set_ip([10, 0, (number >> 8) as u8, number as u8].into());
+        assert_eq!(user.allocate(&mut world, &[]).err(), None);
+    }
 }

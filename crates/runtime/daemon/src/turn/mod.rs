@@ -98,10 +98,10 @@ impl Turn {
         // If this fails, the server only holds fewer allocations.
         open_more_files().ok();
         let files = net::files_for_clients();
-        if files < 2 * config.rules.allocations as u64 {
+        if files < config.rules.allocations_at_an_address() as u64 {
             tracing::warn!(
                 files,
-                "the limit on open files is too low for `turn.rules.allocations`: raise it (`LimitNOFILE`)"
+                "the limit on open files is too low for TURN's allocations: raise it (`LimitNOFILE`)"
             );
         }
         let open = |lane: &LaneHandle| {

@@ -33,8 +33,9 @@ pub fn config(listen: SocketAddr, scenario: &Scenario) -> TurnConfig {
     config.rules.allow_peers = vec!["127.0.0.0/8".parse().expect("a network")];
     // A load generator makes all of its allocations under one name.
     let rules = &mut config.rules;
-    rules.user_mbps *= rules.allocations as f64;
-    rules.calls_per_user *= rules.allocations;
-    (rules.allocations_per_user, rules.video_calls_per_user) = (rules.allocations, rules.allocations);
+    let most = rules.allocations_at_an_address();
+    rules.user_mbps *= most as f64;
+    rules.calls_per_user *= most;
+    (rules.allocations_per_user, rules.video_calls_per_user) = (most, most);
     config
 }
