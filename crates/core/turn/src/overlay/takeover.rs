@@ -18,9 +18,6 @@ const LEFT: Span = Span::from_millis(100);
 /// The same for a pair of the same ICE session, which is surely the same call: two packets. On a full relay it is silent meanwhile.
 const LEFT_IN_SESSION: Span = Span::from_millis(45);
 
-/// The same when nothing else shows that the calls are one. Opus sends every 400 ms in a silence.
-const SURELY_LEFT: Span = Span::from_millis(450);
-
 /// A claim is repeated after this long, and then at doubling intervals until it is so old. It has no answer.
 const REPEATS: (Span, Span) = (Span::from_millis(120), Span::from_millis(2_500));
 
@@ -73,8 +70,8 @@ impl Claim {
             Some(stream) => usage.streams().contains(&stream) && has_left(LEFT),
             // A connection that has only a data channel.
             None if is_ice => usage.streams().is_empty() && has_left(LEFT),
-            // A client without ICE binds a channel before it sends. Its old call has fallen silent in one direction.
-            None => moved.is_some_and(|last| usage.last_data() >= last + LEFT) && has_left(SURELY_LEFT),
+            // A silence is no evidence: whoever listens is silent. Only an earlier release makes such a claim.
+            None => false,
         }
     }
 }

@@ -35,8 +35,10 @@ pub struct Usage {
     data: [Option<Instant>; 2],
     /// The SSRCs of its RTP, either way.
     streams: Vec<u32>,
-    /// Its first data was a ClientHello, so it is not the continuation of a connection that was up.
+    /// Its first data was of a handshake, so it is not the continuation of a connection that was up.
     is_new_connection: bool,
+    /// That was the handshake's very first record, so the connection has had no other pair.
+    is_first_pair: bool,
     /// It has carried more than checks and the start of a handshake.
     is_established: bool,
     /// Its latest packet of DTLS was an alert, as is sent to close a connection.
@@ -45,9 +47,18 @@ pub struct Usage {
 
 impl Usage {
     pub fn new(now: Instant) -> Self {
-        let (is_new_connection, is_established, is_closing) = Default::default();
+        let (is_new_connection, is_first_pair, is_established, is_closing) = Default::default();
         let (data, streams) = Default::default();
-        Self { began: now, used: now, data, streams, is_new_connection, is_established, is_closing }
+        Self {
+            began: now,
+            used: now,
+            data,
+            streams,
+            is_new_connection,
+            is_first_pair,
+            is_established,
+            is_closing,
+        }
     }
 
     /// For how long it has carried nothing, if that is more than a pause.
@@ -82,7 +93,10 @@ impl Usage {
             _ => {}
         }
         if !self.is_established {
-            self.is_new_connection |= self.data == [None; 2] && is_client_hello(packet);
+            if self.data == [None; 2] {
+                (self.is_new_connection, self.is_first_pair) =
+                    (rtp::is_handshake(packet), is_first_record(packet));
+            }
             self.is_established = !is_plain_handshake(packet);
         }
         (self.used, self.data[from as usize]) = (now, Some(now));
@@ -129,6 +143,10 @@ impl Usage {
         self.is_new_connection
     }
 
+    pub fn is_first_pair(&self) -> bool {
+        self.is_first_pair
+    }
+
     /// Whether it has carried a connection that neither client has closed.
     pub fn is_open(&self) -> bool {
         self.is_established && !self.is_closing
@@ -147,8 +165,9 @@ pub fn is_plain_handshake(mut packet: &[u8]) -> bool {
     false
 }
 
-fn is_client_hello(packet: &[u8]) -> bool {
-    is_plain_handshake(packet) && packet.get(13) == Some(&1)
+/// Whether `packet` is a ClientHello with the sequence number zero. One that is sent again has a new number (RFC 6347, section 4.2.4).
+fn is_first_record(packet: &[u8]) -> bool {
+    is_plain_handshake(packet) && matches!(packet[5..], [0, 0, 0, 0, 0, 0, _, _, 1, ..])
 }
 
 /// DTLS 1.3 hides a record's type. But only an alert is so short: a header, two bytes, the type and a tag (RFC 9147).

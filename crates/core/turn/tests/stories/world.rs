@@ -81,6 +81,8 @@ pub struct Host {
     pub backlog: Option<Span>,
     /// Its server is on a floating address.
     pub tenure: Option<Tenure>,
+    /// How many posts its server has been given.
+    pub posts: usize,
 }
 
 pub struct World {
@@ -174,7 +176,18 @@ impl World {
             );
             let server =
                 Server::new(START, unix_time, settings.clone(), Commons::new(rules, 1).into(), other_seed);
-            (id, Host { relay, server, settings, wires: Wires::default(), backlog: None, tenure: None })
+            (
+                id,
+                Host {
+                    relay,
+                    server,
+                    settings,
+                    wires: Wires::default(),
+                    backlog: None,
+                    tenure: None,
+                    posts: 0,
+                },
+            )
         };
         Self {
             now: START,
@@ -230,7 +243,7 @@ impl World {
 
     fn advance(&mut self, id: RelayId) {
         let (now, mut relayed) = (self.now, Outbox::default());
-        let Host { relay, server, wires, backlog, tenure, .. } = self.hosts.get_mut(&id).unwrap();
+        let Host { relay, server, wires, backlog, tenure, posts, .. } = self.hosts.get_mut(&id).unwrap();
         backlog.iter().for_each(|&wait| relay.note_embedded_backlog(wait));
         tenure.iter_mut().for_each(|it| it.attend(now, server));
         server.advance(now, wires);
@@ -250,7 +263,16 @@ impl World {
         if self.without_posts == Some(id) {
             drop_posts(relay.embedded_outboxes());
         }
-        relay.embedded_outboxes().iter_mut().for_each(|batch| server.handle_edge(now, batch, wires));
+        for batch in relay.embedded_outboxes() {
+            std::mem::take(batch).drain(|item| match item {
+                Item::Message(envelope) => batch.tell(*envelope),
+                Item::Packet(packet, body) => {
+                    *posts += usize::from(packet.kind == wire::Kind::Signal);
+                    batch.send(packet, &[], body)
+                }
+            });
+            server.handle_edge(now, batch, wires);
+        }
         for (client, message) in wires.to_clients.drain(..) {
             self.inboxes.entry(client.address).or_default().push((now, message));
         }

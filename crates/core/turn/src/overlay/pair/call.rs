@@ -18,7 +18,7 @@ use crate::overlay::{Context, News, Verdict};
 use crate::users::{CallQuotas, Permit, Quota};
 
 /// The interval at which an invitation is retransmitted, and the one at which an admitted call is reviewed.
-pub const INVITE_EVERY: Span = Span::from_millis(250);
+const INVITE_EVERY: Span = Span::from_millis(250);
 const REVIEW_EVERY: Span = Span::from_secs(1);
 
 /// A call that is not admitted is given up after this long: admission decides within 6 s.
@@ -61,6 +61,8 @@ pub struct Call {
     pub next_invitation: Instant,
     pub usage: Usage,
     pub tenure: Tenure,
+    /// Another pair has had its place at some time.
+    pub has_yielded: bool,
     pub video: Video,
     /// What the client has lately been handed.
     pub handed: RecentPackets,
@@ -77,9 +79,6 @@ impl Pair {
         if self.verdict != Verdict::Admitted && !self.acquire(cx, quotas) {
             cx.shared.note_refusal(cx.now, self.leg, self.near.user, Trouble::OverQuota);
             self.decide(cx, Verdict::Refused);
-        }
-        if self.call.as_ref().is_some_and(|call| matches!(call.tenure, Tenure::Invited)) {
-            self.claim(cx, None);
         }
     }
 
@@ -119,6 +118,7 @@ impl Pair {
             next_invitation: cx.now + INVITE_EVERY,
             usage: Usage::new(cx.now),
             tenure: Tenure::default(),
+            has_yielded: false,
             video: Video::new(cx.now, terms, video_quota),
             handed: RecentPackets::new(COPY_MEMORY + terms.deadline.extra()),
             succession: Succession::new(cx),
@@ -248,10 +248,7 @@ impl Pair {
                 cx.now + REVIEW_EVERY
             }
             Some(_) => {
-                // A client of ICE claims by its data. Any other may be waiting for its channel.
-                if self.permit.is_none() || self.last_mile.is_ice() || !self.claim(cx, None) {
-                    self.invite(cx, None);
-                }
+                self.invite(cx, None);
                 cx.now + INVITE_EVERY
             }
         };

@@ -5,7 +5,6 @@ use wire::embedded::ToEdge;
 use wire::{Instant, Kind, RelayId};
 
 use super::Pair;
-use super::call::INVITE_EVERY;
 use crate::overlay::choice::{Check, Sites};
 use crate::overlay::framing::Deframed;
 use crate::overlay::hello::Meant;
@@ -87,32 +86,38 @@ impl Pair {
         cx.shared.post(cx.now, self.leg, (relays, worker), (&Post::Letter(letter), is_assured));
     }
 
-    /// Claims, at both sites, the place of the call that this one continues, if that is due. Says whether it has.
-    ///
-    /// Its client has sent this `data`, or else has bound a channel.
-    pub(super) fn claim(&mut self, cx: &mut Context, data: Option<&[u8]>) -> bool {
-        let Some(call) = &mut self.call else { return false };
-        let had_yielded = matches!(call.tenure, Tenure::Yielded(_));
-        if !call.tenure.is_claim_due(cx.now, !call.is_admitted && data.and_then(rtp::sender).is_some()) {
-            return false;
+    /// Claims, at both sites, the place of the call that this one continues, if that is due. Its client has sent this `data`.
+    pub(super) fn claim(&mut self, cx: &mut Context, data: &[u8]) {
+        let Some(call) = &mut self.call else { return };
+        let (stream, is_ice) = (rtp::sender(data), self.last_mile.is_ice());
+        let tenure = call.tenure;
+        if !call.tenure.is_claim_due(cx.now, !call.is_admitted && stream.is_some()) {
+            return;
         }
-        data.inspect(|data| call.usage.on_packet(cx.now, Side::Near, data));
-        let (stream, is_new_connection) = (data.and_then(rtp::sender), call.usage.is_new_connection());
-        // With no evidence it could take the place of any call that pauses. So it claims only if admission is slow to come.
-        let is_needless = stream.is_none()
-            && !self.last_mile.is_ice()
-            && (call.is_admitted || call.usage.age(cx.now) < INVITE_EVERY);
-        if had_yielded {
-            self.tell_edge(cx, ToEdge::Reclaim);
+        call.usage.on_packet(cx.now, Side::Near, data);
+        call.has_yielded |= matches!(tenure, Tenure::Yielded(_));
+        // A claim goes to every relay of two sites, so a call that continues no other makes none. One without ICE has only
+        // its stream to show that, and claims only a place that it lacks.
+        let is_needed = match is_ice {
+            true => call.has_yielded || !call.usage.is_first_pair(),
+            false => stream.is_some() && (call.has_yielded || !call.is_admitted),
+        };
+        let evidence = Evidence {
+            session: self.session,
+            stream,
+            is_ice,
+            is_new_connection: call.usage.is_new_connection(),
+        };
+        match tenure {
+            Tenure::Yielded(_) => self.tell_edge(cx, ToEdge::Reclaim),
+            // The far server must have opened its end when the handshake's first packet comes.
+            Tenure::Invited if !is_needed && !call.is_admitted => self.invite(cx, None),
+            _ => {}
         }
-        if is_needless {
-            return false;
+        if is_needed {
+            self.invite(cx, Some(evidence));
+            self.ask_site(cx, Side::Near, evidence);
         }
-        let evidence =
-            Evidence { session: self.session, stream, is_ice: self.last_mile.is_ice(), is_new_connection };
-        self.invite(cx, Some(evidence));
-        self.ask_site(cx, Side::Near, evidence);
-        true
     }
 
     fn ask_site(&self, cx: &mut Context, mover: Side, evidence: Evidence) {

@@ -234,7 +234,7 @@ impl Pair {
             }
         }
         if !is_stun {
-            self.claim(cx, Some(payload));
+            self.claim(cx, payload);
         }
         let is_assured = may_post && is_stun && self.assures_check(cx.now, payload.len());
         let starts_handshake =

@@ -184,9 +184,9 @@ fn a_place_outlives_the_allocations_of_a_connection_that_was_not_closed_but_not_
     }
 }
 
-/// It learns of a refusal when it binds its channel, before it has sent anything.
+/// Two gateways have a user name each, and their callers send nothing while they listen.
 #[test]
-fn a_client_without_ice_takes_the_place_of_a_call_in_which_it_alone_has_fallen_silent() {
+fn a_client_without_ice_takes_no_place_from_a_call_whose_party_listens_but_gets_one_that_was_released() {
     let bind = |world: &mut World, servers: [RelayId; 2]| {
         let [mut a, mut b] = [0, 1].map(|side| allocate(world, USERS[side], servers[side]));
         a.bind(world, CHANNEL, b.relayed).and_then(|()| b.bind(world, CHANNEL, a.relayed))?;
@@ -207,7 +207,37 @@ fn a_client_without_ice_takes_the_place_of_a_call_in_which_it_alone_has_fallen_s
     first.talk(&mut world, &[AUDIO], 1);
     world.run(Span::from_millis(150));
     first.parties[1].send_on_channel(&mut world, &[0x80; 20]);
+    assert_eq!((bind(&mut world, SECOND).err(), yielded(&world)), (Some(508), 0), "one listens");
+
+    first.parties[0].refresh(&mut world, 0).unwrap();
+    world.run(Span::from_secs(2));
     assert_eq!(bind(&mut world, SECOND).unwrap().loses(&mut world, [AUDIO], 2), 0);
+}
+
+/// The second connection's first packet at this pair is the last of its handshake, which is sent again after a refusal.
+#[test]
+fn a_handshake_takes_no_place_from_a_silent_data_channel() {
+    let mut world = World::new(1.0, Rules::default());
+    let call = checked_pair(&mut world, USERS, FIRST, 1);
+    assert!(call.connects(&mut world) && call.carries(&mut world, 0, &DATA));
+    fill(&mut world);
+    let is_carried = checked_pair(&mut world, USERS, SECOND, 2).carries(&mut world, 0, &FINISHED);
+    assert_eq!((is_carried, yielded(&world)), (false, 0));
+}
+
+/// A site's other relays have no part in a call that continues no other.
+#[test]
+fn a_new_call_is_announced_to_no_bystander() {
+    for is_ice in [true, false] {
+        let mut world = World::new(100.0, Rules::default());
+        let mut call = match is_ice {
+            true => checked_pair(&mut world, USERS, FIRST, 1),
+            false => Conversation::open(&mut world, FIRST, 1).unwrap(),
+        };
+        assert!(!is_ice || call.connects(&mut world));
+        call.talk(&mut world, &[AUDIO], 3);
+        assert_eq!(SECOND.map(|it| world.host(it).posts), [0, 0]);
+    }
 }
 
 /// What the site leaders have reserved for primaries on all links.
