@@ -238,22 +238,27 @@ impl Overlay {
         self.find_or_make(now, near, far, MOST_PAIRS);
     }
 
-    /// A client without ICE has bound a channel to `far`, so traffic is likely to follow.
+    /// A client without ICE has bound a channel to `far`, so traffic is likely to follow if that `is_new`.
     pub fn expect(
         &mut self,
         now: Instant,
-        near: Near,
-        far: Far,
+        (near, far): (Near, Far),
+        is_new: bool,
         quotas: CallQuotas,
         counters: &mut Counters,
     ) {
         let id = self.find_or_make(now, near, far, MOST_PAIRS);
-        self.with(now, id, counters, |pair, cx| pair.expect(cx, quotas));
+        self.with(now, id, counters, |pair, cx| pair.expect(cx, is_new, quotas));
     }
 
     pub fn verdict(&self, port: u16, peer: SocketAddr) -> Verdict {
         let pair = self.pairs.get(port).and_then(|pairs| pairs.iter().find(|pair| pair.far.address == peer));
         pair.map_or(Verdict::Refused, Pair::verdict)
+    }
+
+    /// Whether the far server of a pair has joined its call, so that a verdict will come.
+    pub fn is_deciding(&self, port: u16, peer: SocketAddr) -> bool {
+        self.pairs.get(port).into_iter().flatten().any(|it| it.far.address == peer && it.is_deciding())
     }
 
     /// The last mile of a pair.

@@ -61,6 +61,16 @@ impl Video {
         }
     }
 
+    /// Asks for the video in its terms, if an invitation opened the call without that. Says whether it has.
+    pub fn ask_for_terms(&mut self, now: Instant, quota: Quota) -> bool {
+        let Some(video) = self.terms.video.filter(|&it| it > self.request().video) else { return false };
+        let may = self.acquire(now, quota);
+        if may {
+            self.follower.resume(now, video);
+        }
+        may
+    }
+
     /// Begins with what a former holder of its address had `reserved`.
     pub fn resume(&mut self, now: Instant, reserved: VideoRate, quota: Quota) {
         (self.reserved, self.permit) = (reserved, reserved.is_some().then(|| quota.take_anyway()));
@@ -109,6 +119,11 @@ impl Video {
         let is_asking = self.follower.is_asking() && now < self.asked + LONGEST_WAIT;
         let fits = !(is_asking && is_behind) && self.passed.take(now, bytes, rate, TOLERATED.1);
         is_asking && !fits
+    }
+
+    /// Whether its last request was granted in full, once that is known.
+    pub fn is_granted(&self) -> Option<bool> {
+        (!self.follower.is_asking()).then(|| !self.follower.is_refused())
     }
 
     /// Whether video is dropped. Before the first answer it is sent, and the edge carries it as best effort.

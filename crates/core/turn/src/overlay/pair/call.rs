@@ -53,6 +53,8 @@ enum Note {
 pub struct Call {
     pub epoch: Epoch,
     pub is_admitted: bool,
+    /// Its client's ChannelBind waits for the video in its terms.
+    pub awaits_video: bool,
     /// When it opened, or the far server was last heard.
     pub heard: Instant,
     /// When the far server is next sent a note or an invitation.
@@ -75,10 +77,17 @@ pub struct Call {
 
 impl Pair {
     /// Prepares a call, unless the pair has had one: clients refresh channels long after they stop using them.
-    pub fn expect(&mut self, cx: &mut Context, quotas: CallQuotas) {
+    ///
+    /// If the channel `is_new` and the peer has opened the call, that is yet to be admitted with this client's video.
+    pub fn expect(&mut self, cx: &mut Context, is_new: bool, quotas: CallQuotas) {
         if self.verdict != Verdict::Admitted && !self.acquire(cx, quotas) {
             cx.shared.note_refusal(cx.now, self.leg, self.near.user, Trouble::OverQuota);
             self.decide(cx, Verdict::Refused);
+        } else if let Some(call) = self.call.as_mut().filter(|_| is_new)
+            && call.video.ask_for_terms(cx.now, quotas.video)
+        {
+            (call.awaits_video, self.verdict) = (true, Verdict::Pending);
+            self.attach(cx, false);
         }
     }
 
@@ -113,6 +122,7 @@ impl Pair {
         let call = Box::new(Call {
             epoch,
             is_admitted: false,
+            awaits_video: false,
             heard: cx.now,
             next_note: cx.now,
             next_invitation: cx.now + INVITE_EVERY,
@@ -192,9 +202,18 @@ impl Pair {
             None => {}
         }
         self.on_ticket(cx, ticket);
+        match self.call.as_mut().map(|it| if it.awaits_video { it.video.is_granted() } else { Some(true) }) {
+            Some(Some(false)) => {
+                return self.on_refusal(cx, Refusal { reason: Reason::Capacity, retry_after: FULL_PAUSE });
+            }
+            Some(Some(true)) => {
+                self.call.iter_mut().for_each(|it| it.awaits_video = false);
+                self.decide(cx, Verdict::Admitted);
+            }
+            _ => {}
+        }
         if is_news {
             cx.counters.calls_admitted += 1;
-            self.decide(cx, Verdict::Admitted);
             self.review(cx);
         }
         self.forward_waiting(cx);
@@ -226,6 +245,9 @@ impl Pair {
         self.waiting.retain(|it| cx.now < it.sent_at + max_age);
         cx.counters.unadmitted += (waiting - self.waiting.len()) as u64;
         if cx.now >= self.end() {
+            if self.is_deciding() {
+                self.decide(cx, Verdict::Refused);
+            }
             self.hang_up(cx, false);
         }
         if let Some(challenge) = self.last_mile.poll_request(cx.now) {

@@ -125,6 +125,10 @@ impl Pair {
         self.verdict
     }
 
+    pub fn is_deciding(&self) -> bool {
+        self.call.is_some() && self.far_end.is_some()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.alarm == Instant::NEVER
     }

@@ -1,6 +1,7 @@
 //! A client of ICE is admitted when it first uses a pair, and not when it checks one.
 
 use meshline_turn::Rules;
+use stun_types::message::MessageClass;
 use wire::Span;
 
 use super::connection::*;
@@ -205,4 +206,52 @@ fn data_that_starts_at_its_full_rate_loses_nothing() {
         }
         assert_eq!(call.parties[1].collect(&mut world).len(), 500, "every {every_ms} ms");
     }
+}
+
+/// The party that binds first is in London and in New York by turns, so each direction fills with the first parties' video.
+#[test]
+fn a_call_without_ice_is_admitted_with_the_video_of_both_names_or_refused() {
+    let mut world = World::new(10.0, Rules::default());
+    let mut admitted = 0;
+    for number in 0..12 {
+        let servers = if number % 2 == 0 { FIRST } else { [FIRST[1], FIRST[0]] };
+        let [mut a, mut b] = servers.map(|it| allocate(&mut world, &format!("v1000:user {number}"), it));
+        if a.bind(&mut world, CHANNEL, b.relayed)
+            .and_then(|()| b.bind(&mut world, CHANNEL, a.relayed))
+            .is_err()
+        {
+            break;
+        }
+        admitted += 1;
+        assert_eq!(super::cameras(&world), 2 * admitted, "a call was admitted without its video");
+    }
+    assert!((3..12).contains(&admitted), "{admitted} were admitted");
+}
+
+/// The site's leader dies. Before its successor can grant anything, the site is cut off for two seconds.
+#[test]
+fn a_channel_is_not_granted_while_its_call_may_yet_be_refused() {
+    let mut world = World::new(1.0, Rules::default());
+    let leader = SECOND
+        .into_iter()
+        .chain(FIRST)
+        .find(|it| it.site == LONDON.site && world.hosts[it].relay.status(world.now).leader)
+        .unwrap();
+    let other = wire::RelayId { index: 1 - leader.index, ..leader };
+    let [mut a, b] =
+        [(USERS[0], other), (USERS[1], crate::world::PARIS)].map(|it| allocate(&mut world, it.0, it.1));
+    world.hosts.remove(&leader);
+    let number = turn_types::attribute::ChannelNumber::new(CHANNEL);
+    let request = a.write(MessageClass::Request, turn_types::message::CHANNEL_BIND, &[&number], &[b.relayed]);
+    let asked = world.now;
+    world.client_sends(a.client, a.server, &request);
+    world.run(Span::from_millis(500));
+    world.cut.extend([[LONDON.site, b.server.site], [LONDON.site, NEW_YORK.site]]);
+    world.run(Span::from_secs(2));
+    world.cut.clear();
+    while world.inboxes.get(&a.client.address).is_none_or(Vec::is_empty) {
+        world.run(Span::from_millis(10));
+    }
+    let (wait, admitted) = (world.now - asked, world.host(a.server).server.counters().calls_admitted);
+    assert!(admitted == 1, "{admitted} were admitted after {wait:?}");
 }
