@@ -183,7 +183,7 @@ impl CallLeg {
         match self.phase {
             _ if is_alone && is_away => {}
             Phase::Waiting if !is_alone && is_strained(cx) => self.enter(cx, Phase::EdgeFull),
-            Phase::EdgeFull if is_alone && !is_full(cx, self.pass.leg.call, self.video()) => {
+            Phase::EdgeFull if is_alone && !is_full(cx, self.pass.leg, self.video()) => {
                 self.enter(cx, Phase::Waiting)
             }
             _ => {}

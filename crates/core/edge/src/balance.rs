@@ -4,18 +4,23 @@
 //! average. So an edge with more than its share tells new callers to move to a sibling with less. The move loses no
 //! packets, because the old edge carries their media until they have gone.
 //!
+//! A TURN client can't be told to move. Its call is admitted only where it fits, and its server steers ICE by what is [spare](Edge::spare).
+//!
 //! An edge can still be overloaded, as when two siblings die. The callers that came last are then limited to the
 //! minimum video rate in both directions, which protects the other calls and all audio.
 
 use std::cmp::Reverse;
 
 use routing::Load;
-use wire::{CallId, EDGES_AT_HOME, Instant, Party, Rate, RelayId, Span, VideoRate};
+use wire::embedded::Spare;
+use wire::{EDGES_AT_HOME, Instant, Leg, Party, Rate, RelayId, Span, VideoRate};
 
 use super::phase::Phase;
-use super::{CallLeg, Context};
+use super::{CallLeg, Context, Edge};
+use forward::flow::Access;
 use forward::load::{LOAD_STEP, Work};
 use forward::neighbours::Tier;
+use forward::parts::Parts;
 use forward::signal::Signal;
 
 /// How long a move or a restart takes to settle. Until then a caller counts as new, one that was told to move counts as
@@ -47,6 +52,7 @@ pub(super) struct LegLoad {
     pub has_fled: bool,
     /// It is a guest, and this edge has not yet had the CPU time for its video.
     pub lacks_room: bool,
+    pub has_ended: bool,
     /// The bandwidth saved, in both directions, while its video is limited to the minimum.
     withheld: Option<Rate>,
 }
@@ -61,23 +67,41 @@ impl LegLoad {
     }
 }
 
-/// Whether this edge can't take a `call` with this much `video`, whatever capacity its site has.
-pub(super) fn is_full(cx: &Context, call: CallId, video: VideoRate) -> bool {
+/// Whether this edge can't take the call of a `leg` with this much `video`, whatever capacity its site has.
+pub(super) fn is_full(cx: &Context, leg: Leg, video: VideoRate) -> bool {
     // A call that does not fit here can move to a sibling that it names, if all are ready that the site's ledger counts as room.
     let fits = cx.edge_state.load.staying() + price(cx, video) * 2 <= cx.view.bandwidth_model.each;
-    let (directory, me) = (&cx.view.directory, cx.view.me);
-    let in_use = || cx.neighbours.siblings.iter().filter(|&&it| !directory.drained.has_relay(it));
-    let named = || directory.ranked(me.site, call).take(EDGES_AT_HOME);
+    let named = || cx.view.directory.ranked(cx.view.me.site, leg.call).take(EDGES_AT_HOME);
     let can_move = || {
-        in_use().all(|&sibling| is_ready(cx, sibling))
-            && (cx.neighbours.siblings.is_empty() || named().any(|relay| in_use().any(|&it| it == relay)))
+        cx.flows.get(&leg).is_none_or(|it| it.access != Access::Turn)
+            && siblings_in_use(cx).all(|sibling| is_ready(cx, sibling))
+            && named().any(|relay| siblings_in_use(cx).any(|it| it == relay))
     };
-    cx.load.own.is_full() || is_strained(cx) || !(fits || can_move())
+    // The ledger of a site with one relay decides alone.
+    cx.load.own.is_full() || is_strained(cx) || !(fits || cx.neighbours.siblings.is_empty() || can_move())
 }
 
-/// The phase in which a leg of such a call begins here.
-pub(super) fn first_phase(cx: &Context, call: CallId, video: VideoRate) -> Phase {
-    if is_full(cx, call, video) { Phase::EdgeFull } else { Phase::Waiting }
+/// The phase in which such a `leg` begins here.
+pub(super) fn first_phase(cx: &Context, leg: Leg, video: VideoRate) -> Phase {
+    if is_full(cx, leg, video) { Phase::EdgeFull } else { Phase::Waiting }
+}
+
+fn siblings_in_use<'a>(cx: &'a Context) -> impl Iterator<Item = RelayId> + 'a {
+    cx.neighbours.siblings.iter().copied().filter(|&it| !cx.view.directory.drained.has_relay(it))
+}
+
+impl Edge {
+    /// The bandwidth that it has left, if a TURN client that does not fit should try a sibling. While one of those has failed
+    /// it should not, since its call may have been admitted there.
+    pub fn spare(&mut self, now: Instant, parts: &mut Parts) -> Option<Spare> {
+        let cx = &Context::new(now, parts, &mut self.edge_state);
+        let has_choice =
+            siblings_in_use(cx).next().is_some() && siblings_in_use(cx).all(|it| is_ready(cx, it));
+        has_choice.then(|| Spare {
+            rate: cx.view.bandwidth_model.each - cx.edge_state.load.staying(),
+            prices: [VideoRate::NONE, VideoRate::USUAL].map(|it| price(cx, it) * 2),
+        })
+    }
 }
 
 /// Whether this edge needs what it has left for its admitted calls: its CPU time, or bandwidth to repair their losses.
@@ -105,6 +129,7 @@ impl CallLeg {
         cx.report_load();
         // A move is a small risk, so only a new caller is moved, or one for which there is no capacity.
         if self.route_state.is_some()
+            && !self.is_turn(cx)
             && (self.load.is_surplus || cx.now < self.load.since + SETTLING)
             && self.load.asked.is_none_or(|(_, at)| cx.now >= at + REQUEST_AGAIN)
             && let Some((sibling, moved)) = self.better_edge(cx)
@@ -172,9 +197,14 @@ impl CallLeg {
     /// What the leg takes of this edge if neither party's video is above `limit`.
     fn reserved_at_most(&self, cx: &Context, limit: VideoRate) -> Rate {
         let [up, down] = [self.video(), self.rates.far].map(|video| price(cx, video.min(limit)));
-        // Two parties at one site share an edge, which then sends each stream only once.
-        self.route_state
-            .map_or(Rate::ZERO, |_| if self.local_far_edge(cx).is_some() { down } else { up + down })
+        // A TURN client stays where it is admitted, so its call counts from when it asks.
+        let is_asking = self.phase == Phase::Waiting && !self.load.has_ended && self.is_turn(cx);
+        match self.local_far_edge(cx) {
+            _ if self.route_state.is_none() && !is_asking => Rate::ZERO,
+            // Two parties at one site share an edge, which then sends each stream only once.
+            Some(_) => down,
+            None => up + down,
+        }
     }
 
     fn count_load(&mut self, cx: &mut Context) {

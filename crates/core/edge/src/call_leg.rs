@@ -113,7 +113,7 @@ impl CallLeg {
             pass,
             epoch,
             location: Location { edge: cx.view.me, standby: None },
-            phase: super::balance::first_phase(cx, pass.leg.call, video),
+            phase: super::balance::first_phase(cx, pass.leg, video),
             bar: None,
             contact: Contact::new(cx, newer.or(remembered)),
             requests: RequestState::new(cx),
@@ -242,6 +242,7 @@ impl CallLeg {
         self.inheritance = None;
         self.set_route_state(cx, None);
         self.end_remote_access(cx);
+        self.load.has_ended = true;
         self.balance(cx);
     }
 

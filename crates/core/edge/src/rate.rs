@@ -150,7 +150,7 @@ impl CallLeg {
         let is_ready = route_state.is_reserved && fits_links.is_some();
         let is_feasible = fits_links == Some(true)
             && !route_state.is_video_shed
-            && !super::balance::is_full(cx, self.pass.leg.call, video);
+            && !super::balance::is_full(cx, self.pass.leg, video);
         let offer = match increase.offer {
             _ if is_joint && is_ready && cx.now < until => Offer::Made { is_feasible },
             Offer::NotYet => Offer::NotYet,

@@ -25,6 +25,11 @@ impl Relay {
         self.handle_signals(now);
     }
 
+    /// The bandwidth that this lane has left, if a TURN client that does not fit should try a sibling.
+    pub fn spare(&mut self, now: Instant) -> Option<wire::embedded::Spare> {
+        self.edge.spare(now, &mut self.parts)
+    }
+
     /// Takes one message from such a party.
     pub fn handle_embedded(&mut self, now: Instant, envelope: Envelope<ToEdge>) {
         self.edge.on_embedded(now, &mut self.parts, envelope);

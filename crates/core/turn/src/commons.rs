@@ -8,6 +8,7 @@ use crate::Rules;
 use crate::authenticator::ReplyLimit;
 use crate::direct::DirectLimit;
 use crate::ports::Ports;
+use crate::room::Room;
 use crate::users::{Quota, Usage, Users};
 
 /// The state that is common to the [`Server`](crate::Server)s of one relay.
@@ -17,6 +18,7 @@ pub struct Commons {
     pub(crate) users: Arc<Lock<Users>>,
     pub(crate) direct: Arc<Lock<DirectLimit>>,
     pub(crate) replies: Arc<Lock<ReplyLimit>>,
+    pub(crate) room: Arc<Lock<Room>>,
     allocations: Arc<Usage>,
     calls: Arc<Usage>,
 }
@@ -30,6 +32,7 @@ impl Commons {
             users: Arc::default(),
             direct: Arc::default(),
             replies: Lock(ReplyLimit::new(salt).into()).into(),
+            room: Arc::default(),
             allocations: Arc::default(),
             calls: Arc::default(),
         }
@@ -43,6 +46,7 @@ impl Commons {
             users: self.users.clone(),
             direct: self.direct.clone(),
             replies: self.replies.clone(),
+            room: self.room.clone(),
             allocations: self.allocations.clone(),
             calls: self.calls.clone(),
         }

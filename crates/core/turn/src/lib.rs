@@ -10,6 +10,7 @@
 //! - `relaying` forwards data, directly or over the overlay as `peers` decides.
 //! - `presence` finds that a client has left its address.
 //! - `users` enforces each user's quotas, and `direct` shares the rate for peers outside the fleet.
+//! - `room` keeps ICE away from a relay that has no bandwidth left.
 //! - `overlay` turns two allocations of the fleet into the two parties of a call.
 //! - `handover` copies allocations to the heir of a floating address, and carries on those of its former holder.
 
@@ -27,6 +28,7 @@ mod ports;
 mod presence;
 mod relaying;
 mod requests;
+mod room;
 mod server_list;
 mod settings;
 mod terms;
@@ -42,7 +44,7 @@ use stun_types::message::{Message, MessageClass};
 use turn_types::channel::ChannelData;
 use turn_types::message::SEND;
 use wire::access::Down;
-use wire::embedded::{Batch, Item, ToEdge};
+use wire::embedded::{Batch, Item, Spare, ToEdge};
 use wire::prefetch::{Pass, Pipeline, Way};
 use wire::{CallId, Instant, Span, WallClock};
 
@@ -124,6 +126,8 @@ pub struct Server {
     /// The requests that have come over TCP meanwhile, which their clients will not repeat (RFC 8489, section 6.2.2).
     waiting: BTreeMap<u64, (Client, Vec<u8>)>,
     current_until: Instant,
+    /// When it next asks its lane what that has left.
+    next_spare: Instant,
     handover: Handover,
     counters: Counters,
     scratch: Vec<u8>,
@@ -154,6 +158,7 @@ impl Server {
             is_catching_up: false,
             waiting: BTreeMap::new(),
             current_until: Instant::NEVER,
+            next_spare: now,
             handover: Handover::default(),
             counters: Counters::default(),
             scratch: Vec::new(),
@@ -319,6 +324,15 @@ impl Server {
     /// Renews the lease on its directory. When that has run out, it makes no allocations.
     pub fn set_current_until(&mut self, until: Instant) {
         self.current_until = until;
+    }
+
+    /// Asks its `lane` for the bandwidth that is `spare`, if that is due. One server of each lane does, before it takes input.
+    pub fn follow_lane(&mut self, now: Instant, lane: u8, spare: impl FnOnce() -> Option<Spare>) {
+        if now >= self.next_spare {
+            self.next_spare = now + room::TOLD_EVERY;
+            let spare = spare();
+            self.commons.room.lock().set_spare(lane, spare);
+        }
     }
 
     /// Takes a new reading of the wall clock. Allocations outlive their credentials, so that ends none.

@@ -13,6 +13,15 @@ pub const FRAMING: usize = 7;
 /// Stands for the party in what concerns none.
 pub const NO_LEG: Leg = Leg { call: CallId(0), party: Party::A };
 
+/// The bandwidth that an edge has left for new calls.
+#[derive(Clone, Copy, Debug)]
+pub struct Spare {
+    /// How much that is.
+    pub rate: crate::Rate,
+    /// What a call takes of it without video, and with the [usual](VideoRate::USUAL).
+    pub prices: [crate::Rate; 2],
+}
+
 /// A message to or from one embedded party.
 #[derive(Clone, Debug)]
 pub struct Envelope<M> {

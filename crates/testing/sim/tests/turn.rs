@@ -141,3 +141,17 @@ fn turn_calls_with_a_server_at_another_site_overbook_no_ledger() {
     let overbooked: Vec<_> = (0..12).filter(is_overbooked).collect();
     assert!(overbooked.is_empty(), "a ledger is overbooked in runs {overbooked:?}");
 }
+
+/// London has room for these calls, but the hash gives one relay more than it can carry.
+#[test]
+fn no_server_overfills_its_relay() {
+    for seed in 1..=3 {
+        let text = format!(
+            "seed = {seed}\nduration_s = 10
+            world = {{ sites = ['london', 'new-york'], relays_per_site = 2, relay_mbps = 200, link_mbps = 200, site = [{{ name = 'london', relays = 8, relay_mbps = 10 }}] }}
+            calls = [{{ name = 'all', count = 12, from = 'london', to = 'new-york', ramp_s = 2, video_share = 1.0, client = 'turn' }}]"
+        );
+        let report = judge(&Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap(), 1);
+        assert!(report.broken.is_empty() && report.all.calls.admitted >= 9, "{report}");
+    }
+}

@@ -81,8 +81,8 @@ pub struct Host {
     pub backlog: Option<Span>,
     /// Its server is on a floating address.
     pub tenure: Option<Tenure>,
-    /// How many posts its server has been given.
-    pub posts: usize,
+    /// If a story counts them: how many posts have come for its server, which gets none.
+    pub posts: Option<usize>,
 }
 
 pub struct World {
@@ -185,7 +185,7 @@ impl World {
                     wires: Wires::default(),
                     backlog: None,
                     tenure: None,
-                    posts: 0,
+                    posts: None,
                 },
             )
         };
@@ -246,6 +246,7 @@ impl World {
         let Host { relay, server, wires, backlog, tenure, posts, .. } = self.hosts.get_mut(&id).unwrap();
         backlog.iter().for_each(|&wait| relay.note_embedded_backlog(wait));
         tenure.iter_mut().for_each(|it| it.attend(now, server));
+        server.follow_lane(now, 0, || relay.spare(now));
         server.advance(now, wires);
         tenure.iter_mut().for_each(|it| it.attend(now, server));
         if self.without_posts == Some(id) {
@@ -263,16 +264,10 @@ impl World {
         if self.without_posts == Some(id) {
             drop_posts(relay.embedded_outboxes());
         }
-        for batch in relay.embedded_outboxes() {
-            std::mem::take(batch).drain(|item| match item {
-                Item::Message(envelope) => batch.tell(*envelope),
-                Item::Packet(packet, body) => {
-                    *posts += usize::from(packet.kind == wire::Kind::Signal);
-                    batch.send(packet, &[], body)
-                }
-            });
-            server.handle_edge(now, batch, wires);
+        if let Some(posts) = posts {
+            *posts += drop_posts(relay.embedded_outboxes());
         }
+        relay.embedded_outboxes().iter_mut().for_each(|batch| server.handle_edge(now, batch, wires));
         for (client, message) in wires.to_clients.drain(..) {
             self.inboxes.entry(client.address).or_default().push((now, message));
         }
@@ -292,14 +287,17 @@ impl World {
     }
 }
 
-fn drop_posts<M>(batches: &mut [Batch<M>]) {
+/// Returns how many there were.
+fn drop_posts<M>(batches: &mut [Batch<M>]) -> usize {
+    let mut count = 0;
     for batch in batches {
         std::mem::take(batch).drain(|item| match item {
             Item::Message(envelope) => batch.tell(*envelope),
-            Item::Packet(packet, _) if packet.kind == wire::Kind::Signal => {}
+            Item::Packet(packet, _) if packet.kind == wire::Kind::Signal => count += 1,
             Item::Packet(packet, body) => batch.send(packet, &[], body),
         });
     }
+    count
 }
 
 /// The relay at `address`, if one is. Whatever comes to an address of IPv6 is for London's first.

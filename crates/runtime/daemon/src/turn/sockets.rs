@@ -39,7 +39,7 @@ pub(super) struct Sockets {
     pub epoll: Arc<Epoll>,
     /// All the workers, and the number of this one.
     pub workers: Arc<[WorkerHandle]>,
-    number: u8,
+    pub number: u8,
     relayed_ip: IpAddr,
     second_ip: Option<Ipv6Addr>,
     /// The slot of their server, which is 0 unless `relayed_ip` is a floating address.

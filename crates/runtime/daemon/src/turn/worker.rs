@@ -108,6 +108,8 @@ impl Worker {
     pub fn receive(&mut self, relay: &mut Relay, inbox: &mut Inbox, busy: &mut Busy) -> usize {
         let until = self.handle.current_until();
         self.servers().for_each(|it| it.set_current_until(until));
+        let now = self.clock.now();
+        self.server.follow_lane(now, self.sockets.number, || relay.spare(now));
         self.has_more = false;
         let received = self.obey() + self.read_clients(relay, inbox, busy) + self.read_peers(busy);
         self.serve_allocates(busy);

@@ -189,6 +189,9 @@ impl Turn {
     pub fn feed(&mut self, now: Instant, lanes: &mut [Thread]) {
         let Self { workers, addresses, kernel, .. } = self;
         let (clock, reading, count) = (kernel.clock, kernel.clock.read(now), lanes.len() as u64);
+        for ((number, lane), worker) in (0..).zip(&mut *lanes).zip(&mut *workers) {
+            worker.follow_lane(reading, number, || lane.relay.spare(reading));
+        }
         let worker_of = |Client { address, connection }| {
             let address = crate::layout::v4(address);
             (connection.unwrap_or_else(|| mix(address.ip().to_bits().into(), address.port().into())) % count)

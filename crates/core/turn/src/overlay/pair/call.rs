@@ -135,6 +135,7 @@ impl Pair {
             checks: Bucket::default(),
             _permit,
         });
+        cx.shared.commons.room.lock().on_opened(cx.now, self.near.owner);
         cx.shared.calls.insert(self.leg, id);
         cx.shared.calls_by_owner.insert((self.near.owner, id));
         self.decide(cx, Verdict::Pending);

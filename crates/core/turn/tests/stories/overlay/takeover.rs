@@ -230,13 +230,14 @@ fn a_handshake_takes_no_place_from_a_silent_data_channel() {
 fn a_new_call_is_announced_to_no_bystander() {
     for is_ice in [true, false] {
         let mut world = World::new(100.0, Rules::default());
+        SECOND.into_iter().for_each(|it| world.host(it).posts = Some(0));
         let mut call = match is_ice {
             true => checked_pair(&mut world, USERS, FIRST, 1),
             false => Conversation::open(&mut world, FIRST, 1).unwrap(),
         };
         assert!(!is_ice || call.connects(&mut world));
         call.talk(&mut world, &[AUDIO], 3);
-        assert_eq!(SECOND.map(|it| world.host(it).posts), [0, 0]);
+        assert_eq!(SECOND.map(|it| world.host(it).posts), [Some(0); 2]);
     }
 }
 
