@@ -1,6 +1,6 @@
 # Following the relay's own advice crashes it
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the design of the stock clients' code, in 0.3.0. [The report](../../experiments/a-review-of-the-stock-clients-code.md) has the method.
 
@@ -12,4 +12,6 @@ For the same reason, the manual's way to get more than 4,536 ports needs a resta
 
 Mend: read the range when a term begins, and refuse with 508 if it is empty.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `seams/floating_ports.py remedy`.
+**Fix.** Each term reads the kernel's ranges when it begins, so more reserved ports count from the next move. With no port an Allocate gets 508.
+
+**Tests.** `every_free_port_is_found_and_an_empty_range_is_an_error`. Among [the findings' cases](../../../tests/outside/findings/README.md): `seams/floating_ports.py remedy`.

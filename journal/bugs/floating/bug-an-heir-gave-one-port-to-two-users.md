@@ -1,6 +1,6 @@
 # An heir gives one relayed port to two users, and each gets the other's call
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of floating addresses and TURN's calls on the overlay, in 0.3.0. [The report](../../experiments/floating-addresses-tried-from-outside.md) has the method.
 
@@ -15,6 +15,13 @@ With no move: none, in two runs. `turn_ports_lost_total` counts each.
 **Cause.** Each term has an empty table of ports (`AllCommons::of`, `daemon/src/turn/floating.rs`). `Server::adopt` (`turn/src/handover.rs`) marks a port as taken only when its own lane gets to that record.
 A lane that is done sooner serves Allocates meanwhile, which a former holder's nonce allows, and draws ports that other lanes have yet to adopt. Both then write the one record `Key::Allocation(port)`.
 
-**Proposed fix.** Mark every `Key::Allocation` of the term as taken when the table is made, before any lane has it. Counts of allocations and of users' quotas are filled in the same late way.
+**The tester proposed:** Mark every `Key::Allocation` of the term as taken when the table is made, before any lane has it. Counts of allocations and of users' quotas are filled in the same late way.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/port_twice.py kill`, `floating/port_twice.py upgrade`.
+**Fix.** The first worker to begin a term fills the table of ports from all the records (`Ports::inherit`), and every worker calls that before it serves.
+A freed port and one that EVEN-PORT keeps now have a record of their own, `Key::Port`, for 150 s. So a new user gets no port that a media server still sends to, and a token is good after a move.
+A record that can't be adopted leaves its port in quarantine too.
+
+**Cost.** Two more writes for each allocation that ends. A relay of 0.3.0 skips the new records, so through it the quarantine is forgotten as before.
+Quotas are still filled as each worker adopts, so for a few turns a user can exceed one.
+
+**Tests.** `core/turn/tests/stories/overlay/handover/ports.rs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/port_twice.py kill`, `floating/port_twice.py upgrade`.

@@ -1,6 +1,6 @@
 # A werift call by TURN ends ten minutes after it began, if its address has moved
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of floating addresses and TURN's calls on the overlay, in 0.3.0. [The report](../../experiments/floating-addresses-tried-from-outside.md) has the method.
 
@@ -13,6 +13,9 @@ Status: open.
 
 **Cause.** `Authenticator::admit` answers 438 to a former holder's nonce for all but an Allocate. werift's next request is its Refresh, which it can't repeat, as the comment at `SOONER` says. It tries again 500 s later, and the allocation expires first.
 
-**Proposed fix.** Take a former holder's nonce for a Refresh too, and leave the timing to permissions and channels. `time_last_mile` can give a Refresh 438 as well.
+**The tester proposed:** Take a former holder's nonce for a Refresh too, and leave the timing to permissions and channels. `time_last_mile` can give a Refresh 438 as well.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/werift.py upgrade`.
+**Fix.** A former holder's nonce is good for a Refresh. Only a permission or a channel is asked for again, and werift survives that.
+A client of ICE that has gone unheard is no longer given 438 for a Refresh either, since its checks can time it.
+
+**Tests.** `the_heir_takes_the_former_holders_nonce_for_a_refresh`, `a_client_of_ice_is_not_asked_to_repeat_a_refresh`. Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/werift.py upgrade`.

@@ -1,6 +1,6 @@
 # One TURN user silences other people's calls
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the design of the stock clients' code, in 0.3.0. [The report](../../experiments/a-review-of-the-stock-clients-code.md) has the method.
 
@@ -22,4 +22,11 @@ In a fourth run, with a build on the same cores, the turn took 356 ms and the ga
 
 Mend: a bucket of requests for each user, and `MAX_READ_TIME` in `obey`. A permission is for an IP address, so `note_named` should also keep only a port and a time, and make the `Pair` on first use.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `seams/turn_requests.py user`, `seams/turn_requests.py user --udp`.
+**Fix.** Each user has a bucket of requests, by their bytes, since the cost follows the length: 20 kbit/s for each allocation of its quota, or some 1,200 usual requests a second.
+It is charged after the credential is checked, so that nobody can empty it by forging the user's address. Beyond it a request by UDP is dropped, and one by TCP gets 486.
+Requests without a credential from an allocation's address were answered without limit, and now get 100 replies a second. A lane reads its connections' messages for no longer than its datagrams.
+
+At 100 Mbit/s, by TCP or by UDP, the admitted call now lost none of 300 packets, its longest gap was 32 ms, and a new call got in. The lane was 25% busy, with reading and checking.
+`note_named` still makes a `Pair` for each port, which the bucket makes harmless.
+
+**Tests.** `a_users_requests_are_served_at_a_bounded_rate_which_is_not_another_users`, and the story after it. Among [the findings' cases](../../../tests/outside/findings/README.md): `seams/turn_requests.py user`, `seams/turn_requests.py user --udp`.

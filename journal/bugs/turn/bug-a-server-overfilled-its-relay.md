@@ -1,6 +1,6 @@
 # A TURN server overfills its relay, since the edge believes that its clients can move
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the sweeps' failing worlds, in 0.3.0. [The report](../../experiments/why-the-sweeps-fail.md) has the method.
 
@@ -10,4 +10,15 @@ So one relay is overfilled **with no fault,** its interface queues, and packets 
 The patch never asks a TURN leg to move, and counts it from when it asks. A server without room passes no newcomer's checks, so ICE keeps to the other server. With only the edge's part, 4 of 12 still fail.
 It adds 100 lines, and takes a lock in each turn of a lane, which should be made rarer. Relays here hold 2 to 6 video calls. With thousands the hash evens out, so I expect it mainly where a backend lists the same two servers for everyone. I did not test that.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `worlds/small_world.py turn-fills-one-relay`.
+**Fix.** As in that patch (`turn/src/room.rs`), with four changes:
+
+- Each lane says what it has left every 10 ms, and a check costs no walk over all that is held.
+- While a sibling has failed, all checks pass. Otherwise a rush of newcomers could keep out the restarts of calls that were admitted there.
+- A leg that ends while it waits is no longer counted. By reading, in the patch it stayed in the edge's load for good.
+- The ledger of a site with one relay still decides alone.
+
+**What failed.** Throttling the video of a TURN call that came to a full edge broke the small world in 6 runs of 6. A call that changes pair at one relay counts twice there for a second, and was taken for such a one.
+
+**Cost.** A call whose two servers are both full does not connect, though a third relay has room. It leaves no record of a refusal.
+
+**Tests.** `no_server_overfills_its_relay` in the simulator. Among [the findings' cases](../../../tests/outside/findings/README.md): `worlds/small_world.py turn-fills-one-relay`.

@@ -1,6 +1,6 @@
 # An overloaded TURN lane loses calls for good
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of failures at peak load, in 0.3.0. [The report](../../experiments/failures-at-peak-load-traced.md) has the method.
 
@@ -15,4 +15,9 @@ With all patches `one-double-turn` met its aims (40% usable, 47% delivered; one 
 
 WebRTC has no lasting collapse: loss ended within 0.6 s, also after 10 s at twice the work. But with a quarter of its core a lane delivers only 2 to 14%, since reading what it drops takes all its time.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `peak/at_peak.py overload`.
+**Fix.** An admitted call's checks and their answers go by post, ahead of best effort, up to 4 kbit/s for each call. Any more travel in the call, as before.
+The trial patch sent them under the user's one allowance, which a gateway with many calls would have used up, and then as best effort, which a congested link drops.
+
+**Cost.** About two signals a second for each call.
+
+**Tests.** `the_checks_of_an_admitted_call_do_not_travel_as_its_media`. Among [the findings' cases](../../../tests/outside/findings/README.md): `peak/at_peak.py overload`.

@@ -1,6 +1,6 @@
 # Every new TURN call is announced to every relay of both sites
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the design of the stock clients' code, in 0.3.0. [The report](../../experiments/a-review-of-the-stock-clients-code.md) has the method.
 
@@ -9,4 +9,9 @@ Estimate for 60 relays a site, if all 17,000 set-ups a second were TURN: 1,300 s
 
 Mend: stop repeating once the call is admitted by a grant of its own, and send no claim for a pair that begins with a ClientHello and is its session's first. Check it against the takeover stories.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `seams/turn_claims.py fanout`.
+**Fix.** A pair whose first packet is a ClientHello with the record number zero is its connection's first, and makes no claim unless it has yielded since. A client without ICE claims only while it lacks a place.
+In the case a bystander now handles 0.9 signals for each call, against 10.9. A restart is still announced to both sites.
+
+**Cost.** A client without ICE that moves where there is room keeps its old reservation for up to a minute, unless it releases that allocation.
+
+**Tests.** `a_new_call_is_announced_to_no_bystander`. Among [the findings' cases](../../../tests/outside/findings/README.md): `seams/turn_claims.py fanout`.

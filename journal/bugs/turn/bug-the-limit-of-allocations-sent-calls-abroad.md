@@ -1,6 +1,6 @@
 # The 6 s silences are the limit of 4,096 allocations
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of failures at peak load, in 0.3.0. [The report](../../experiments/failures-at-peak-load-traced.md) has the method.
 
@@ -14,4 +14,9 @@ One lane has time for the callers of about 4,000 allocations, so a relay of seve
 - Better still, delete the setting, derive it from `ports`, and alert on `turn_refused_total`.
 - Say in the limits that a TURN party whose server is at another site loses 6 s when that link is cut. A site of two relays has both servers at home.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `peak/at_peak.py second_site`.
+**Fix.** By default only ports and descriptors limit allocations. A larger number would have been met by a larger relay. `fleet` and the lab no longer write the key.
+Every file that an earlier release wrote has `allocations = 4096`, and nothing tells that from an operator's choice. So that one value counts as absent.
+
+**Cost.** An operator who wants that limit writes 4095. When most ports are in use, a freed one rests for 10 s and not for two minutes.
+
+**Tests.** `by_default_only_its_ports_limit_a_servers_allocations`, and `the_limit_on_allocations_that_earlier_releases_wrote_is_no_limit_and_is_not_written` in `config`. Among [the findings' cases](../../../tests/outside/findings/README.md): `peak/at_peak.py second_site`.
