@@ -20,8 +20,8 @@ enum Occasion {
     Return,
     /// Its holder is told to stop, or its heir.
     Stop(usize),
-    /// It is put on this relay's line in `hosts`, and the relays get that directory one by one.
-    Move(usize),
+    /// It is put on this relay's line in `hosts`, and each relay gets that directory so much later.
+    Move(usize, [Span; 6]),
     DrainOfSite,
     DrainOfRelay(usize),
 }
@@ -68,7 +68,12 @@ fn draw(random: &mut ChaCha8Rng) -> (Plan, Occasion, Trouble) {
         6 => Occasion::DrainOfRelay(random.random_range(0..2)),
         _ => {
             plan.relays = random.random_range(3..=6);
-            Occasion::Move(random.random_range(1..plan.relays))
+            let mut delay = |_| {
+                let most = [0, 0, 60_000, 500_000, 5_000_000][random.random_range(0..5)];
+                Span(random.random_range(0..=most))
+            };
+            let delays = std::array::from_fn(&mut delay);
+            Occasion::Move(random.random_range(1..plan.relays), delays)
         }
     };
     // The first two are the holder and its heir.
@@ -80,7 +85,7 @@ fn draw(random: &mut ChaCha8Rng) -> (Plan, Occasion, Trouble) {
             is_mutual: random.random_ratio(3, 4),
             length: ms(random.random_range(50..25_000)),
         },
-        Occasion::Move(_) if random.random() => Trouble::None,
+        Occasion::Move(..) if random.random() => Trouble::None,
         _ => Trouble::Kill {
             relay: first,
             changes: random.random_range(0..10),
@@ -103,14 +108,9 @@ fn begin(world: &mut World, occasion: Occasion) {
         Occasion::DrainOfRelay(relay) => {
             world.publish(|it| _ = it.drained.relays.insert(RelayId { site: SITE, index: relay as u8 }))
         }
-        Occasion::Move(to) => {
-            let delays = [ms(0), ms(0), ms(60), ms(500), ms(5_000)];
-            for relay in 0..world.plan.relays {
-                let most = delays[world.random.random_range(0..delays.len())];
-                if most > Span::ZERO {
-                    let delay = Span(world.random.random_range(0..most.0));
-                    world.suffer_meanwhile(Fault::Behind(relay), delay);
-                }
+        Occasion::Move(to, delays) => {
+            for (relay, delay) in (0..world.plan.relays).zip(delays).filter(|it| it.1 > Span::ZERO) {
+                world.suffer_meanwhile(Fault::Behind(relay), delay);
             }
             // Relay 0 keeps a line with an address, so that it can still be an heir.
             world.publish(|it| {
@@ -183,8 +183,9 @@ fn assert_outlives_kills(plan: Plan, occasion: Occasion, relay: usize, changes: 
 
 #[test]
 fn an_address_moves_to_a_far_line_though_its_holder_gets_the_directory_late() {
-    for (seed, hook_ms) in (0..6).zip([None, Some(30)].into_iter().cycle()) {
-        assert_eq!(play(seed, site(6, hook_ms), Occasion::Move(3), Trouble::None), []);
+    for (late_ms, hook_ms) in [(100, None), (500, None), (5_000, None), (100, Some(30)), (500, Some(30))] {
+        let delays = [late_ms, 0, 0, 0, 0, 0].map(ms);
+        assert_eq!(play(1, site(6, hook_ms), Occasion::Move(3, delays), Trouble::None), []);
     }
 }
 
