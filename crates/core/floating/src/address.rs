@@ -10,10 +10,11 @@ use crate::holder::Holder;
 use crate::lineage::Seniority;
 use crate::message::{Body, Fitness, Message, Report, Segment, Stamp, Standing};
 use crate::probes::{HORIZON, INTERVAL, LEASE, Probes};
+use crate::promises::Promises;
 use crate::siblings::{Heard, Siblings};
 use crate::stalls::Stalls;
 use crate::stream::Records;
-use crate::{Context, Event, Key, Lease, Record, Status, Term, To, Write};
+use crate::{Context, Event, GRACE, Key, Lease, Record, Status, Term, To, Write};
 
 /// How often a report goes to a sibling, unless one of the two is the other's heir.
 const SLOW_INTERVAL: Span = Span::from_millis(40);
@@ -51,13 +52,18 @@ struct Claims {
     /// When that began, and how long the last one took that is over.
     began: Instant,
     took: Span,
+    /// It has got the lease by promises, and can't see whether a sibling had turned the routers away before that.
+    is_owed: bool,
 }
 
 pub struct Address {
     floating: Floating,
     siblings: Siblings,
     probes: Probes,
+    promises: Promises,
     role: Role,
+    /// See [`Addresses::set_blocked`](crate::Addresses::set_blocked).
+    pub is_blocked: bool,
     /// The latest term that this relay has held, and the latest that it has heard of.
     pub held: u64,
     known: u64,
@@ -90,7 +96,9 @@ impl Address {
             floating,
             siblings: Siblings::default(),
             probes: Probes::default(),
+            promises: Promises::default(),
             role: Role::Spare,
+            is_blocked: false,
             held,
             known: held,
             is_claiming: false,
@@ -134,6 +142,7 @@ impl Address {
         match (cx.is_fit, cx.is_stopping) {
             (false, _) => Fitness::Unfit,
             (true, true) => Fitness::Leaving,
+            (true, false) if self.is_blocked => Fitness::Leaving,
             (true, false) => self.siblings.listed_fitness(cx.me),
         }
     }
@@ -185,6 +194,7 @@ impl Address {
     pub fn on_loop(&mut self, now: Instant, router: IpAddr, sent: Instant, cx: &mut Context) {
         self.note_lapse(now, cx);
         self.probes.on_loop(now, router, sent);
+        self.promises.on_loop();
         if let (Role::Heir(heir), Some(at)) = (&mut self.role, self.probes.fully_connected_at(now)) {
             heir.on_connected(now, at);
         }
@@ -208,6 +218,33 @@ impl Address {
             let resigned = self.siblings.all.values().filter_map(|it| it.heard?.report.resigned);
             resigned.for_each(|it| heir.on_resigned(it));
         }
+        if report.asks_promise {
+            self.consider_promise(now, from, stamp);
+        }
+        if matches!(&self.role, Role::Holder(it) if !it.is_superseded) {
+            self.siblings.promised_at().into_iter().for_each(|sent| self.probes.on_promised(now, sent));
+        }
+    }
+
+    /// A holder has asked for a promise, in the report with this `stamp`.
+    fn consider_promise(&mut self, now: Instant, holder: RelayId, stamp: Stamp) {
+        self.promises.on_asked(now);
+        let is_willing = match &self.role {
+            Role::Holder(_) => false,
+            Role::Heir(heir) if heir.is_ready(now) => {
+                heir.holder == holder && self.promises.are_loops_lost(now)
+            }
+            _ => true,
+        };
+        if is_willing && !self.is_claiming && self.claims.over != Instant::NEVER {
+            self.probes.forget(now);
+            let sibling = self.siblings.all.entry(holder).or_default();
+            (sibling.promised, sibling.last_told) = (Some(stamp), None);
+        }
+    }
+
+    fn asks_promise(&self, now: Instant) -> bool {
+        matches!(&self.role, Role::Holder(it) if !it.is_superseded) && self.probes.are_lost(now)
     }
 
     /// Takes the role that a sibling's report leaves to this relay, if that is a holder.
@@ -332,7 +369,7 @@ impl Address {
                 true
             }
             Standing::Holder { .. } | Standing::Heir { is_ready: true, .. } => {
-                it.report.is_claiming && self.compare(now, it).is_ge()
+                (it.report.is_claiming || it.is_leased()) && self.compare(now, it).is_ge()
             }
             _ => it.report.is_claiming && self.siblings.rank(relay) < self.siblings.rank(me),
         })
@@ -440,13 +477,13 @@ impl Address {
         }
     }
 
-    /// As a holder whose address has gone to an heir that is silent: becomes that relay's heir, as it was promised. If that has died,
+    /// As a holder whose address has gone to an heir that has yet to report a term: becomes that relay's heir, as it was promised. If that has died,
     /// this one takes the address back with its records. Its next term must be later than any that the other has begun unheard.
     fn await_successor(&mut self, now: Instant, cx: &mut Context) {
         if let Role::Holder(holder) = &self.role
             && self.probes.leased_from().is_none()
-            && (self.probes.is_elsewhere(now) || self.claims.over >= self.sure_until)
-            && let Some((successor, heard, stream)) = holder.silent_successor(now, &self.siblings)
+            && (holder.is_superseded || self.probes.is_elsewhere(now) || self.claims.over >= self.sure_until)
+            && let Some((successor, heard, stream)) = holder.presumed_successor(now, &self.siblings)
             && let Some(holder) = self.end_term(cx)
         {
             self.known += 1;
@@ -473,6 +510,14 @@ impl Address {
             if let Some(from) = self.probes.leased_from().filter(|_| !had_lease) {
                 holder.on_leased(from, self.claims.over >= self.sure_until);
             }
+        }
+        if self.probes.leased_from().is_none()
+            && let Some(since) = self.probes.promised_since(now)
+            && (!holder.is_superseded && holder.is_unchallenged(now, &self.siblings, since))
+        {
+            self.probes.lease_by_promises(now, since);
+            holder.on_leased(since + LEASE, true);
+            self.claims.is_owed = true;
         }
         let leased_from = self.probes.leased_from();
         if !holder.is_superseded && (leased_from.is_some() || holder.is_new(now)) {
@@ -512,6 +557,12 @@ impl Address {
 
     fn claim(&mut self, now: Instant, cx: &mut Context) {
         self.is_claiming = self.probes.connected_at(now).is_some_and(|at| self.wants_address(now, at, cx));
+        if self.claims.over != Instant::NEVER
+            && std::mem::take(&mut self.claims.is_owed)
+            && self.probes.leased_from().is_some()
+        {
+            self.make_claim(now, cx);
+        }
         if !self.is_claiming || self.probes.here_since(now).is_some() {
             self.claims.lacking_since = None;
         }
@@ -530,11 +581,15 @@ impl Address {
         }
         let since = *self.claims.lacking_since.get_or_insert(now);
         if now >= self.claims.over + ((now - since) / 4).clamp(INTERVAL, SLOWEST_REPEAT) {
-            self.probes.on_claim(now, std::mem::replace(&mut self.claims.over, Instant::NEVER));
-            self.claims.began = now;
-            cx.counters.claims += 1;
-            cx.events.push_back(Event::Claim(self.floating));
+            self.make_claim(now, cx);
         }
+    }
+
+    fn make_claim(&mut self, now: Instant, cx: &mut Context) {
+        self.probes.on_claim(now, std::mem::replace(&mut self.claims.over, Instant::NEVER));
+        self.claims.began = now;
+        cx.counters.claims += 1;
+        cx.events.push_back(Event::Claim(self.floating));
     }
 
     /// Whether this relay is a holder whose heir is taking the address, or has been asked to. A silent heir may be doing that unheard,
@@ -559,20 +614,24 @@ impl Address {
         })
     }
 
-    fn probe(&self, now: Instant, cx: &mut Context) {
+    fn probe(&mut self, now: Instant, cx: &mut Context) {
         let message = |body| Message { address: self.floating.address, sent: now, body };
         // A spare has nothing to learn while a sibling serves the address.
         if matches!(self.role, Role::Spare) && self.siblings.recent(now).any(|it| it.1.is_leased()) {
             return;
         }
         for router in self.probes.routers() {
-            cx.send(router, To::Floating(self.floating), &message(Body::Probe { router }));
-            cx.send(router, To::Relay(cx.me), &message(Body::Loop { router }));
+            cx.send(Some(router), To::Floating(self.floating), &message(Body::Probe { router }));
+            cx.send(Some(router), To::Relay(cx.me), &message(Body::Loop { router }));
         }
+        self.promises.on_loops_sent(now);
     }
 
     fn report(&mut self, now: Instant, is_tick: bool, cx: &mut Context) {
-        let has_news = std::mem::take(&mut self.has_news);
+        let (has_news, asks_promise) = (std::mem::take(&mut self.has_news), self.asks_promise(now));
+        if asks_promise {
+            self.promises.on_asked(now);
+        }
         let is_partner = |relay| match &self.role {
             Role::Holder(holder) => holder.appointees().any(|it| it.relay == relay),
             Role::Heir(heir) => heir.holder == relay,
@@ -580,7 +639,7 @@ impl Address {
         };
         let is_due = |relay, last: Option<Instant>| match last {
             Some(_) if is_partner(relay) => is_tick || has_news,
-            Some(last) => is_tick && now >= last + SLOW_INTERVAL,
+            Some(last) => is_tick && (asks_promise || now >= last + SLOW_INTERVAL),
             None => true,
         };
         let due = self.siblings.all.iter().filter(|&(&relay, it)| is_due(relay, it.last_told));
@@ -596,6 +655,8 @@ impl Address {
                 fitness: self.fitness(cx),
                 seniority: self.seniority(now),
                 resigned: self.resigned,
+                asks_promise,
+                promises: echo.is_some() && self.siblings.all[&relay].promised == echo,
                 is_claiming: self.is_claiming,
                 left: self.probes.until() - now,
                 held: self.held,
@@ -605,7 +666,8 @@ impl Address {
                 standing: self.standing(now, relay, cx),
             };
             let message = Message { address: self.floating.address, sent: now, body: Body::Report(report) };
-            self.probes.routers().for_each(|router| cx.send(router, To::Relay(relay), &message));
+            let ways = self.probes.routers().map(Some).chain(self.promises.is_direct(now).then_some(None));
+            ways.for_each(|router| cx.send(router, To::Relay(relay), &message));
             self.siblings.all.entry(relay).or_default().last_told = Some(now);
         }
         if is_tick {
@@ -627,9 +689,13 @@ impl Address {
     }
 
     fn send_records(&mut self, now: Instant, cx: &mut Context) {
-        let (Role::Holder(holder), Some(router)) = (&mut self.role, self.probes.working_router(now)) else {
+        let Role::Holder(holder) = &mut self.role else { return };
+        let is_direct = self.promises.are_loops_lost(now)
+            && self.siblings.promised_at().is_some_and(|it| now < it + GRACE);
+        let router = self.probes.working_router(now).filter(|_| !is_direct);
+        if router.is_none() && !is_direct {
             return;
-        };
+        }
         for heir in holder.appointees_mut().filter(|it| it.has_answered) {
             while let Some(segment) = heir.stream.poll_segment(now) {
                 let message =

@@ -165,12 +165,13 @@ impl Holder {
         Some(Heir::new(successor, heard, appointment, source, self.into_saved()))
     }
 
-    /// The heir that has promised to keep this relay, if it has fallen silent and no other can have taken over.
-    pub fn silent_successor(&self, now: Instant, siblings: &Siblings) -> Option<(RelayId, Heard, u64)> {
-        let heir = self.heir.as_ref().filter(|it| it.keeps_holder && it.dismissed.is_none())?;
+    /// The heir that has promised to keep this relay, if no other can have taken over, and it has fallen silent or has got the title.
+    pub fn presumed_successor(&self, now: Instant, siblings: &Siblings) -> Option<(RelayId, Heard, u64)> {
+        let heir =
+            self.heir.as_ref().filter(|it| it.keeps_holder && it.is_ready && it.dismissed.is_none())?;
         // One that has restarted can't say what it did before.
-        let heard = *siblings.heard(heir.relay).filter(|it| it.run == heir.run && !it.is_recent(now))?;
-        (self.from.is_some() && !self.is_superseded).then_some((heir.relay, heard, heir.stream.id))
+        let heard = *heir.heard(siblings).filter(|it| self.is_superseded || !it.is_recent(now))?;
+        self.from.is_some().then_some((heir.relay, heard, heir.stream.id))
     }
 
     /// Its records, without the new ones that a successor may lack, and would then never delete. No client has been answered on those.

@@ -4,6 +4,7 @@
 //! `docs/design/floating-addresses.md` has the rules and their reasons.
 //!
 //! - `probes`: the lease, from probes that come back through the routers
+//! - `promises`: the lease while the routers drop those
 //! - `address`: one address at one relay, whose role there is `holder`, `heir` or neither
 //! - `appointee`: an heir, as its holder knows it
 //! - `lineage`: which of two terms gives way, if their records have no common source
@@ -22,6 +23,7 @@ mod holding;
 mod lineage;
 mod message;
 mod probes;
+mod promises;
 mod seal;
 mod siblings;
 mod stalls;
@@ -57,9 +59,9 @@ pub struct Settings {
 /// A datagram that must leave by the wire, even if it is for this host.
 #[derive(Clone, Debug)]
 pub struct Transmit {
-    /// The next hop.
-    pub router: IpAddr,
-    /// Its destination, at [`PORT`].
+    /// The next hop. With none it goes to a sibling by the host's own routes, which on one segment pass no router.
+    pub router: Option<IpAddr>,
+    /// Its destination, at [`PORT`], or at the next port if it has no router.
     pub to: IpAddr,
     /// Its payload.
     pub datagram: Vec<u8>,
@@ -188,12 +190,13 @@ impl Context {
         GRACE.max(self.slowest_claim() + NOTICE)
     }
 
-    fn send(&mut self, router: IpAddr, to: To, message: &Message) {
+    fn send(&mut self, router: Option<IpAddr>, to: To, message: &Message) {
         let (reader, ips) = match to {
             To::Floating(it) => (self.me, [Some(it.address), it.ipv6.map(IpAddr::V6)]),
             To::Relay(relay) => (relay, self.seals.addresses(relay)),
         };
-        if let Some(to) = ips.into_iter().flatten().find(|it| it.is_ipv4() == router.is_ipv4())
+        if let Some(to) =
+            ips.into_iter().flatten().find(|to| router.is_none_or(|it| it.is_ipv4() == to.is_ipv4()))
             && let Some(datagram) = self.seals.seal(reader, message)
         {
             self.transmits.push_back(Transmit { router, to, datagram });
@@ -272,6 +275,11 @@ impl Addresses {
     /// Sets whether this relay has been told to stop. It then hands over what it holds, and is the heir only if no sibling can be.
     pub fn set_stopping(&mut self, is_stopping: bool) {
         self.cx.is_stopping = is_stopping;
+    }
+
+    /// Sets whether the host drops what clients send to an `address`. Any other sibling is then a better holder, and a better heir.
+    pub fn set_blocked(&mut self, address: IpAddr, is_blocked: bool) {
+        self.addresses.get_mut(&address).into_iter().for_each(|it| it.is_blocked = is_blocked);
     }
 
     /// Sets whether this relay drops calls for lack of time. It then gives back at once what it holds for a sibling that is fit.

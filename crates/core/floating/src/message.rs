@@ -59,6 +59,12 @@ pub struct Report {
     /// The last stream of which it was the heir, and which it has left without taking over.
     #[serde(default)]
     pub resigned: Option<u64>,
+    /// It is the holder, and its probes do not come back. It asks for a [promise](crate::promises).
+    #[serde(default)]
+    pub asks_promise: bool,
+    /// That is given, to the report which this one echoes.
+    #[serde(default)]
+    pub promises: bool,
 }
 
 /// How well a relay is suited to an address, worst first. The heir is the fittest sibling, and a holder hands over to a fitter heir.
@@ -67,7 +73,7 @@ pub enum Fitness {
     /// It can't serve clients.
     #[default]
     Unfit,
-    /// It has been told to stop, or the directory no longer lists it for the address.
+    /// It has been told to stop, or the directory no longer lists it for the address, or its firewall drops that.
     Leaving,
     Drained,
     Fit,

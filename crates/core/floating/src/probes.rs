@@ -92,6 +92,8 @@ pub struct Probes {
     until: Instant,
     /// Since when it has had the lease, with no lapse.
     leased_from: Option<Instant>,
+    /// The reports to which every sibling has answered with a [promise](crate::promises).
+    promised: Option<Series>,
 }
 
 impl Probes {
@@ -141,6 +143,31 @@ impl Probes {
         }
     }
 
+    /// Every sibling has promised, in answer to what this relay had `sent` by then.
+    pub fn on_promised(&mut self, now: Instant, sent: Instant) {
+        if (sent..sent + LEASE).contains(&now) {
+            extend(&mut self.promised, now, sent);
+            // Without the lease that would hide a gap in its tenure, and keep the heir waiting.
+            self.leased_from.inspect(|_| self.until = self.until.max(sent + LEASE));
+        }
+    }
+
+    /// Since when its siblings have promised, if that is long enough for any lease of theirs to have ended.
+    pub fn promised_since(&self, now: Instant) -> Option<Instant> {
+        self.promised.filter(|it| it.is_alive(now) && it.last >= it.began + LEASE).map(|it| it.began)
+    }
+
+    /// Gets the lease by promises that began `since`.
+    pub fn lease_by_promises(&mut self, now: Instant, since: Instant) {
+        (self.leased_from, self.tenure) = (Some(since + LEASE), Some(Tenure { since: now, has_title: true }));
+        self.until = self.promised.map_or(self.until, |it| self.until.max(it.last + LEASE));
+    }
+
+    /// Whether the last probes have failed to come back, from every router.
+    pub fn are_lost(&self, now: Instant) -> bool {
+        self.routers.iter().all(|it| it.returned.is_none_or(|sent| now >= sent + HORIZON))
+    }
+
     pub fn on_loop(&mut self, now: Instant, router: IpAddr, sent: Instant) {
         if let Some(router) = self.routers.iter_mut().find(|it| it.ip == router)
             && (sent..sent + LEASE).contains(&now)
@@ -168,7 +195,7 @@ impl Probes {
 
     /// Forgets the lease and the probes, so that a later term must get its own.
     pub fn forget(&mut self, now: Instant) {
-        (self.leased_from, self.tenure, self.until) = (None, None, self.until.min(now));
+        (self.leased_from, self.tenure, self.promised, self.until) = (None, None, None, self.until.min(now));
         self.routers
             .iter_mut()
             .for_each(|it| (it.probes, it.counted_from) = (None, it.counted_from.max(now)));

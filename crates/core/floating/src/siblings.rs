@@ -24,6 +24,8 @@ pub struct Heard {
     /// It was written between these two times, by this relay's clock.
     pub after: Instant,
     pub at: Instant,
+    /// When this relay sent the last report that it has answered with a promise.
+    promised: Option<Instant>,
     /// Since when it has been as fit as now, with no silence.
     pub steady_since: Instant,
 }
@@ -54,6 +56,8 @@ pub struct Sibling {
     /// What to echo to it.
     pub stamp: Option<Stamp>,
     pub last_told: Option<Instant>,
+    /// Its last report that this relay has answered with a [promise](crate::promises).
+    pub promised: Option<Stamp>,
     /// An earlier directory listed it, so it may have the records. It is asked until then, even if it does not answer.
     asked_until: Instant,
 }
@@ -127,12 +131,18 @@ impl Siblings {
         let steady_since = before
             .filter(|it| it.is_recent(now) && it.report.fitness == report.fitness)
             .map_or(now, |it| it.steady_since);
-        sibling.heard = Some(Heard { run, sent, report, after, at: now, steady_since });
+        let promised = echoed.filter(|_| report.promises).or(before.and_then(|it| it.promised));
+        sibling.heard = Some(Heard { run, sent, report, after, at: now, promised, steady_since });
         sibling.heard
     }
 
     pub fn heard(&self, relay: RelayId) -> Option<&Heard> {
         self.all.get(&relay)?.heard.as_ref()
+    }
+
+    /// The latest time by which this relay had sent a report that each sibling has answered with a promise.
+    pub fn promised_at(&self) -> Option<Instant> {
+        self.all.values().map(|it| it.heard?.promised).min()?
     }
 
     /// Those that have not failed.

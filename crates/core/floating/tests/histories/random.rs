@@ -57,6 +57,10 @@ fn draw_faults(random: &mut ChaCha8Rng, plan: Plan, has_filters: bool) -> Vec<Fa
 
 /// What a history has broken, and how many terms began in it with a former holder's records.
 fn history(seed: u64, without: Option<Without>) -> (Vec<Broken>, u64) {
+    history_with(seed, without, false)
+}
+
+fn history_with(seed: u64, without: Option<Without>, has_policers: bool) -> (Vec<Broken>, u64) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let plan = draw_plan(&mut random, without);
     let mut world = World::new(plan, seed);
@@ -73,7 +77,10 @@ fn history(seed: u64, without: Option<Without>) -> (Vec<Broken>, u64) {
             faults.into_iter().for_each(|it| world.end(it));
             continue;
         }
-        let faults = draw_faults(&mut random, plan, seed.is_multiple_of(3));
+        let mut faults = draw_faults(&mut random, plan, seed.is_multiple_of(3));
+        if has_policers && random.random_ratio(1, 3) {
+            faults = vec![Fault::Policed([30, 60, 90, 100, 100][random.random_range(0..5)])];
+        }
         for &fault in &faults {
             if let Fault::Dead(relay) = fault {
                 inherited += world.counters(relay).inherited;
@@ -111,6 +118,12 @@ fn no_history_has_two_holders_or_a_repeat_or_brings_back_a_denied_call() {
     let broken = Vec::from_iter(outcomes.iter().filter(|(_, it)| !it.0.is_empty()).map(|it| it.0));
     assert!(broken.is_empty(), "seeds {broken:?} break a promise");
     assert!(inherited > 0, "no address moved");
+}
+
+#[test]
+fn nor_does_one_in_which_the_routers_often_drop_the_probes() {
+    let broken = Vec::from_iter(seeds().filter(|&seed| !history_with(seed, None, true).0.is_empty()));
+    assert!(broken.is_empty(), "seeds {broken:?} break a promise");
 }
 
 #[test]

@@ -169,6 +169,12 @@ fn no_client_is_lost_to_one_fault_during_any_move() {
     assert!(broken.is_empty(), "seeds {broken:?} break a promise");
 }
 
+/// The holder has passed the title to its heir, which dies before the second router has turned.
+#[test]
+fn a_holder_keeps_its_records_when_it_passes_the_title() {
+    assert_eq!(history(12_920), []);
+}
+
 fn site(relays: usize, hook_ms: Option<u64>) -> Plan {
     Plan { relays, hook: hook_ms.map(|it| (ms(it), ms(it))), ..Plan::default() }
 }

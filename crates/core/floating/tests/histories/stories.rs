@@ -366,6 +366,21 @@ fn clients_outlive_the_restart_of_the_only_router() {
 }
 
 #[test]
+fn clients_are_served_and_answered_while_the_router_drops_or_polices_the_probes() {
+    for (relays, rate) in [100, 90, 70, 50, 30].into_iter().flat_map(|it| [(2, it), (3, it)]) {
+        let mut world = running(Plan { relays, ..Plan::default() });
+        let gap = gap_of(&mut world, |it| it.suffer(&[Fault::Policed(rate)], ms(10_000)));
+        assert!(gap < ms(200) && world.judge.slowest_answer < ms(500), "{relays} relays, {rate}%: {gap:?}");
+        // Its heir has kept up.
+        let gap = gap_of(&mut world, |world| {
+            world.run(ms(100));
+            world.suffer(&[Fault::Dead(world.holder(address()).unwrap())], ms(500));
+        });
+        assert!(gap < ms(200), "{relays} relays, after {rate}%: {gap:?}");
+    }
+}
+
+#[test]
 fn a_relay_that_cannot_hear_the_holder_does_not_take_its_clients() {
     let mut world = running(Plan { relays: 2, ..Plan::default() });
     let gap = gap_of(&mut world, |it| it.suffer(&[Fault::Filtered(0, 1), Fault::Filtered(1, 0)], ms(30_000)));

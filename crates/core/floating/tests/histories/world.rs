@@ -64,6 +64,8 @@ pub enum Fault {
     RouterDown(usize),
     /// It takes no notice of claims.
     RouterDeaf(usize),
+    /// The routers drop so many in a hundred of the relays' datagrams. Clients, claims and the direct way between relays are not hit.
+    Policed(u32),
     /// So many in a hundred are lost: of all datagrams, or of those with records.
     Loss(u32),
     RecordLoss(u32),
@@ -80,6 +82,8 @@ enum Input {
 enum Happening {
     /// A relay's datagram reaches a router.
     Routed(usize, usize, Transmit),
+    /// A relay's datagram passes the switch, straight to a sibling.
+    Switched(usize, Transmit),
     /// An input reaches a relay, in the life with this number.
     Arrived(usize, u64, Input),
     /// A router learns where an address is.
@@ -318,6 +322,15 @@ impl World {
         self.faults.iter().map(rate).max().is_some_and(|rate| self.random.random_ratio(rate, 100))
     }
 
+    fn is_policed(&mut self) -> bool {
+        let rate = self
+            .faults
+            .iter()
+            .filter_map(|it| if let Fault::Policed(rate) = *it { Some(rate) } else { None })
+            .max();
+        rate.is_some_and(|rate| self.random.random_ratio(rate, 100))
+    }
+
     fn reaches(&self, relay: usize, router: usize) -> bool {
         !self.has(Fault::CutOut(relay, router)) && !self.has(Fault::RouterDown(router))
     }
@@ -345,7 +358,24 @@ impl World {
 
     fn happen(&mut self, happening: Happening) {
         match happening {
+            Happening::Switched(from, Transmit { to, datagram, .. }) => {
+                let relay =
+                    (0..self.plan.relays).find(|&it| to == IpAddr::from([10, 0, 0, it as u8])).unwrap();
+                // A relay that is cut from every router has lost its cable.
+                let is_plugged =
+                    |cut: &dyn Fn(usize) -> Fault| (0..self.plan.routers).any(|it| !self.has(cut(it)));
+                if is_plugged(&|it| Fault::CutOut(from, it))
+                    && is_plugged(&|it| Fault::CutIn(relay, it))
+                    && !self.has(Fault::Filtered(from, relay))
+                {
+                    let hop = self.hop();
+                    self.deliver(hop, relay, Input::Datagram(datagram));
+                }
+            }
             Happening::Routed(from, router, Transmit { to, datagram, .. }) => {
+                if self.is_policed() {
+                    return;
+                }
                 let mut members = self.directory.sites[&SITE].relays.iter();
                 let host = members
                     .clone()
@@ -498,11 +528,20 @@ impl World {
             shard.set_lease((self.now, now), index, relay.addresses.lease(address), &mut self.judge);
         }
         while let Some(transmit) = relay.addresses.poll_transmit() {
-            assert!(transmit.datagram.len() <= 1_200 && transmit.to.is_ipv4() == transmit.router.is_ipv4());
+            assert!(
+                transmit.datagram.len() <= 1_200
+                    && transmit.router.is_none_or(|it| it.is_ipv4() == transmit.to.is_ipv4())
+            );
             self.sent += 1;
             assert!(self.sent < MOST_DATAGRAMS * (1 + self.now.0 / 1_000_000), "a storm of datagrams");
             self.overheard.iter_mut().for_each(|it| it.push((index, transmit.clone())));
-            let router = (0..self.plan.routers).find(|&it| self.router_ip(it) == transmit.router).unwrap();
+            let Some(router) = transmit.router else {
+                if !self.is_lost(transmit.datagram.len()) {
+                    self.after(Span(50), Happening::Switched(index, transmit));
+                }
+                continue;
+            };
+            let router = (0..self.plan.routers).find(|&it| self.router_ip(it) == router).unwrap();
             // A cable keeps the order.
             if self.reaches(index, router) && !self.is_lost(transmit.datagram.len()) {
                 self.after(Span(50), Happening::Routed(index, router, transmit));

@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use floating::{Addresses, Event, Lease, Role, Shard, Status};
 use net::{Bell, Heard, Macs, Waiter};
 use tracing::{info, warn};
-use wire::{Directory, Floating, Instant, RelayId, SiteId, Span};
+use wire::{Directory, Floating, Instant, RelayId, SiteId, Span, Succession};
 
 use super::conflicts::{Conflicts, Verdict};
 use super::feed::{News, ToLane};
@@ -80,6 +80,8 @@ pub(super) struct Driver {
     /// Why the kernel's tables are not as they should be.
     pub failure: Option<String>,
     pub failed_hooks: u64,
+    /// The addresses whose clients the host's firewall drops.
+    blocked: Vec<IpAddr>,
 }
 
 /// The addresses from which the relays of a `site` send.
@@ -88,10 +90,23 @@ pub(super) fn siblings(directory: &Directory, site: SiteId) -> Vec<IpAddr> {
     members.flat_map(|it| [Some(it.address.ip()), it.ipv6.map(IpAddr::V6)]).flatten().collect()
 }
 
+/// See [`Wanted::shared`].
+fn shared(directory: &Directory, me: RelayId) -> Vec<(IpAddr, IpAddr)> {
+    let mut all = Vec::new();
+    for Succession { floating, relays } in directory.floating_of(me) {
+        for sibling in relays.into_iter().filter(|&it| it != me).filter_map(|it| directory.member(it)) {
+            all.extend(
+                floating.ips().zip([sibling.address.ip()].into_iter().chain(sibling.ipv6.map(IpAddr::V6))),
+            );
+        }
+    }
+    all
+}
+
 impl Driver {
     pub fn new(addresses: Addresses, around: Surroundings, wanted: Wanted) -> Self {
-        let (macs, leases, listed, conflicts, failure, failed_hooks) = Default::default();
-        Self { addresses, around, macs, leases, listed, wanted, conflicts, failure, failed_hooks }
+        let (macs, leases, listed, conflicts, failure, failed_hooks, blocked) = Default::default();
+        Self { addresses, around, macs, leases, listed, wanted, conflicts, failure, failed_hooks, blocked }
     }
 
     pub fn run(mut self, orders: &Receiver<Order>) -> ! {
@@ -115,11 +130,27 @@ impl Driver {
     pub fn follow(&mut self, now: Instant, me: RelayId, directory: &Directory) {
         self.addresses.follow(now, directory);
         self.wanted.siblings = siblings(directory, me.site);
+        self.wanted.shared = shared(directory, me);
+        self.wanted.shared.retain(|it| !self.conflicts.barred.contains(&it.0));
         self.review(now);
     }
 
     pub fn follow_host(&mut self, macs: Macs, failure: Option<String>) {
         (self.macs, self.failure) = (macs, failure);
+    }
+
+    pub fn set_blocked(&mut self, blocked: Vec<IpAddr>) {
+        self.blocked = blocked;
+        // Behind a hook a relay is judged only while it holds an address, and would get it back at once.
+        if self.around.hook.is_none() {
+            for floating in self.listed.iter() {
+                self.addresses.set_blocked(floating.address, self.is_blocked(*floating));
+            }
+        }
+    }
+
+    pub fn is_blocked(&self, floating: Floating) -> bool {
+        floating.ips().any(|it| self.blocked.contains(&it))
     }
 
     pub fn holds_any(&self) -> bool {
@@ -228,7 +259,10 @@ impl Driver {
         let ignored = ignored.map(|it| {
             format!("{} can't float, since the routers do not send it here ({advice})", it.floating)
         });
-        failure.or_else(conflict).or(ignored)
+        let blocked = self.blocked.first().map(|it| {
+            format!("this host's firewall drops the UDP for {it} (let it through: see docs/operate/floating-addresses.md)")
+        });
+        failure.or_else(conflict).or(ignored).or(blocked)
     }
 
     fn claim(&mut self, now: Instant, floating: Floating) {

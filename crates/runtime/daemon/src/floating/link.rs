@@ -29,7 +29,10 @@ impl Link {
 
     pub fn send(&self, macs: &Macs, Transmit { router, to, datagram }: &Transmit) {
         match self {
-            Self::Segment(segment) => segment.send(macs, *router, *to, datagram),
+            Self::Segment(segment) => match *router {
+                Some(router) => segment.send(macs, router, *to, datagram),
+                None => segment.send_directly(*to, datagram),
+            },
             Self::Emulated(socket, port) => _ = socket.send_to(datagram, (*to, *port)),
         }
     }

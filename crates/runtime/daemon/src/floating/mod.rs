@@ -4,6 +4,8 @@
 //! - `feed` joins the driver to the lanes, which serve the clients
 //! - `link` is its way to the routers
 //! - `conflicts` finds an address that is another machine's
+//! - `firewall` finds one whose clients the host drops
+//! - `troubles` logs what is wrong
 //! - `hook` runs the operator's program, where ARP does not move an address
 //!
 //! None of it runs until a directory gives the relay a floating address.
@@ -12,6 +14,7 @@ mod checks;
 mod conflicts;
 mod driver;
 mod feed;
+mod firewall;
 mod hook;
 mod link;
 mod report;
@@ -23,15 +26,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use floating::Addresses;
+use floating::{Addresses, Role, Status};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
-use wire::Floating;
 
 pub use self::checks::RIGHTS;
 use self::driver::{Driver, Remote, Surroundings};
 pub(crate) use self::feed::{Feed, News};
+use self::firewall::Firewall;
 use self::hook::Hook;
 pub use self::report::{AddressReport, FloatingCounters, FloatingReport, ROLES};
 use self::troubles::Troubles;
@@ -245,13 +248,18 @@ async fn follow_fitness(node: &Node, driver: &Remote) {
             }
             driver.addresses.set_fit(is_fit && driver.failure.is_none());
             driver.addresses.set_shedding(lanes.iter().any(|it| it.2));
-            (driver.addresses.status(now), driver.problem(now))
+            let all = driver.addresses.status(now);
+            let is_served = |it: &&Status| {
+                it.holder.is_some() && !(it.role == Role::Holder && driver.is_blocked(it.floating))
+            };
+            let served = Vec::from_iter(all.iter().filter(is_served).map(|it| it.floating));
+            (all, served, driver.problem(now))
         };
-        let ((all, problem), settings) = (driver.ask(review).await.unwrap_or_default(), node.settings());
+        let ((all, served, problem), settings) =
+            (driver.ask(review).await.unwrap_or_default(), node.settings());
         troubles.log(Instant::now(), &all, problem.filter(|_| !node.floats.has_problem()));
-        let is_held = |own: &Floating| all.iter().any(|it| it.floating == *own && it.holder.is_some());
         let own = &settings.member().floating;
-        if !own.is_empty() && own.iter().all(is_held) {
+        if !own.is_empty() && own.iter().all(|it| served.contains(it)) {
             last_served = Some(Instant::now());
         }
         node.floats.are_served.store(last_served.is_some_and(|it| it.elapsed() < LONGEST_MOVE), Relaxed);
@@ -287,12 +295,15 @@ async fn start(node: &Node, settings: &Settings) -> Result<Running, Problem> {
         routers: routers.clone(),
         has_hook: hook.is_some(),
     };
+    let firewall = settings.config.turn.as_ref();
+    let firewall =
+        firewall.map(|it| Firewall::new(it.listen.port(), checks::own_addresses(settings), hook.is_some()));
     let addresses = Addresses::new(clock.now(), own, directory, secrets::random().0);
     let around = Surroundings { link, hook, lanes, upkeep: Some(to_upkeep), remote: remote.clone(), clock };
     let (driver, its_routers, its_remote) =
         (Driver::new(addresses, around, wanted.clone()), routers.clone(), remote.clone());
     spawn("floating-upkeep", move || {
-        segment.inspect(|it| upkeep::run(it, &its_routers, (wanted, changes), &its_remote));
+        segment.inspect(|it| upkeep::run(it, &its_routers, (wanted, changes), firewall, &its_remote));
         drop(is_running);
     })?;
     spawn("floating", move || driver.run(&orders))?;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use net::{Macs, Segment};
 
 use super::driver::Remote;
+use super::firewall::Firewall;
 
 /// How often the tables are looked at, and how often while a router has yet to answer.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -20,6 +21,8 @@ pub(super) struct Wanted {
     pub addresses: Vec<IpAddr>,
     pub held: Vec<IpAddr>,
     pub siblings: Vec<IpAddr>,
+    /// Each address that it may hold, with each sibling that may too, in the same family.
+    pub shared: Vec<(IpAddr, IpAddr)>,
 }
 
 impl Wanted {
@@ -34,6 +37,7 @@ pub(super) fn run(
     segment: &Segment,
     routers: &[IpAddr],
     (mut wanted, changes): (Wanted, Receiver<Wanted>),
+    mut firewall: Option<Firewall>,
     driver: &Remote,
 ) {
     let (mut macs, mut failure, mut routed) = (Macs::default(), None, [false; 2]);
@@ -46,6 +50,13 @@ pub(super) fn run(
             failure.iter().for_each(|error| tracing::error!(error, "cannot serve floating addresses"));
             let (macs, failure) = (macs.clone(), failure.clone());
             driver.tell(move |driver, _| driver.follow_host(macs, failure));
+        }
+        if let Some(firewall) = &mut firewall {
+            let before = firewall.blocked();
+            firewall.check(segment, (&macs, routers), &wanted);
+            if let Some(blocked) = Some(firewall.blocked()).filter(|it| *it != before) {
+                driver.tell(|driver, _| driver.set_blocked(blocked));
+            }
         }
         match changes.recv_timeout(if macs.routers() < routers.len() { RESOLVE_EVERY } else { LOOK_EVERY }) {
             Ok(next) => wanted = changes.try_iter().last().unwrap_or(next),

@@ -75,6 +75,12 @@ pub fn announcement(mac: Mac, address: IpAddr) -> Vec<u8> {
     }
 }
 
+/// An ordinary ARP request for a `router`, from a floating `address`. A router that ignores gratuitous ARP still learns from it who asks.
+pub fn greeting((mac, address): (Mac, IpAddr), router: (Mac, IpAddr)) -> Option<Vec<u8>> {
+    let (IpAddr::V4(address), IpAddr::V4(ip)) = (address, router.1) else { return None };
+    Some(arp(REQUEST, (mac, address), (router.0, ip)))
+}
+
 /// The multicast group to which solicitations for `ip` are sent (RFC 4291, section 2.7.1).
 pub fn solicited_node(ip: Ipv6Addr) -> Ipv6Addr {
     Ipv6Addr::new(0xff02, 0, 0, 0, 0, 1, 0xff00, 0) | Ipv6Addr::from_bits(ip.to_bits() & 0xff_ffff)

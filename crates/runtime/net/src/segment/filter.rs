@@ -15,7 +15,7 @@ pub fn nothing() -> [SockFilter; 1] {
     [DROP]
 }
 
-/// Accepts ARP, neighbour discovery, and UDP for this `port` from these `sources`.
+/// Accepts ARP, neighbour discovery, and UDP for this `port` and the next from these `sources`.
 pub fn for_port(port: u16, sources: &[IpAddr]) -> Vec<SockFilter> {
     let ancillary = |field| load(BPF_W, (libc::SKF_AD_OFF + field) as usize);
     let mut code = vec![ancillary(libc::SKF_AD_PKTTYPE)];
@@ -53,11 +53,13 @@ fn udp(version: Version, port: u16, sources: &[IpAddr]) -> Vec<SockFilter> {
         };
         from_sources.extend(if_equal(bits, vec![ACCEPT]));
     }
-    [load(BPF_H, version.udp + 2)]
-        .into_iter()
-        .chain(if_equal(port.into(), from_sources))
-        .chain([DROP])
-        .collect()
+    let is_one_of_them = [
+        load(BPF_H, version.udp + 2),
+        SockFilter::new((BPF_JMP | BPF_JEQ) as _, 2, 0, port.into()),
+        SockFilter::new((BPF_JMP | BPF_JEQ) as _, 1, 0, u32::from(port) + 1),
+        DROP,
+    ];
+    is_one_of_them.into_iter().chain(from_sources).chain([DROP]).collect()
 }
 
 fn load(width: u32, offset: usize) -> SockFilter {

@@ -10,7 +10,7 @@ mod filter;
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use parking_lot::Mutex;
@@ -40,6 +40,9 @@ pub struct Segment {
     port: u16,
     /// It is never read. It keeps the kernel from refusing the port, and is a member of the addresses' multicast groups.
     sink: UdpSocket,
+    /// It sends from the relay's first address, and is the sink of the next port. That is not the probes' port, since a switch may
+    /// apply a filter for those within the segment too.
+    direct: UdpSocket,
 }
 
 /// The MAC addresses of this host and of the routers that have answered.
@@ -53,6 +56,11 @@ impl Macs {
     /// How many routers have answered.
     pub fn routers(&self) -> usize {
         self.routers.len()
+    }
+
+    /// That of one of them.
+    pub fn router(&self, ip: IpAddr) -> Option<Mac> {
+        self.routers.get(&ip).copied()
     }
 
     /// Whether one of them has this `mac`.
@@ -96,7 +104,10 @@ impl Segment {
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         set_option(socket.as_fd(), libc::SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)?;
         bind(&socket, &device)?;
-        Ok(Self { socket, device: device.into(), own, port, sink })
+        let direct = UdpSocket::bind((own[0], port + 1)).or_else(|_| UdpSocket::bind((own[0], 0)))?;
+        socket2::SockRef::from(&direct).attach_filter(&filter::nothing())?;
+        direct.set_nonblocking(true)?;
+        Ok(Self { socket, device: device.into(), own, port, sink, direct })
     }
 
     /// Moves to the device that has the relay's address now. `ifdown` deletes a VLAN, a bond or a bridge, and `ifup` makes another.
@@ -159,15 +170,45 @@ impl Segment {
 
     /// Sends a datagram `to` the port at that address, by this `router`. It is dropped if that has not been resolved.
     pub fn send(&self, macs: &Macs, router: IpAddr, to: IpAddr, payload: &[u8]) {
-        let (Some(&mac), Some(source)) = (macs.routers.get(&router), self.source_for(to)) else { return };
+        macs.router(router)
+            .into_iter()
+            .for_each(|mac| self.send_by(macs, mac, (to, self.port).into(), payload));
+    }
+
+    /// Sends a datagram to the neighbour with this `mac`, whatever its destination.
+    pub fn send_by(&self, macs: &Macs, mac: Mac, to: SocketAddr, payload: &[u8]) {
+        let Some(source) = self.source_for(to.ip()) else { return };
         let (hop, mut bytes) = (NextHop { mac, own_mac: macs.own, source }, [0; LONGEST_FRAME]);
-        let length = frame::write(&mut bytes, &hop, self.port, (to, self.port).into(), payload);
+        let length = frame::write(&mut bytes, &hop, self.port, to, payload);
         self.write(&bytes[..length]);
+    }
+
+    /// Sends a datagram to the next port at a sibling's address, by the host's own routes.
+    pub fn send_directly(&self, to: IpAddr, payload: &[u8]) {
+        self.direct.send_to(payload, (to, self.port + 1)).ok();
+    }
+
+    /// The MAC address of a neighbour. If the kernel does not know it, it is told to find out.
+    pub fn neighbour(&self, ip: IpAddr) -> Option<Mac> {
+        netlink::neighbour(self.device().index, ip).ok()?
+    }
+
+    /// A socket that gets only what comes to a `local` address from the port at a `sibling`. It shares its port with the server that
+    /// listens there, so it shows whether the host's firewall lets that server's clients through.
+    pub fn intercept(&self, local: SocketAddr, sibling: IpAddr) -> io::Result<UdpSocket> {
+        let socket = socket2::Socket::new(Domain::for_address(local), Type::DGRAM.nonblocking(), None)?;
+        socket.set_reuse_port(true)?;
+        set_option(socket.as_fd(), libc::IPPROTO_IP, libc::IP_TRANSPARENT, 1)?;
+        socket.bind(&local.into())?;
+        socket.connect(&SocketAddr::new(sibling, self.port).into()).map(|()| socket.into())
     }
 
     /// Tells the whole segment that an `address` is now at this host.
     pub fn announce(&self, macs: &Macs, address: IpAddr) {
         self.write(&discovery::announcement(macs.own, address));
+        let routers =
+            macs.routers.iter().filter_map(|(&ip, &mac)| discovery::greeting((macs.own, address), (mac, ip)));
+        routers.for_each(|it| self.write(&it));
     }
 
     /// Asks whether a machine other than a relay has an `address`.
