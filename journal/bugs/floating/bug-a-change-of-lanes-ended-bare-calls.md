@@ -10,6 +10,7 @@ Status: open.
 
 **Cause.** `can_stand_in_for` takes the heir off the address's list, so it hands over to a relay whose lanes are at other ports.
 
-**Proposed fix.** Keep parties of ICE at the old relay until they end, or say in lanes.md that they end.
+**Why it is still open.** A call's lane follows from the number of lanes, and a party of ICE can't be told another port. To keep the address at the old relay would fail every new call there, since credentials already have the new ports.
+A cure needs a lane that passes a party's datagrams to another, and a relay that keeps ports open which it no longer has. That was not tried. [The manual](../../../docs/design/lanes.md#changing-a-relays-lanes) now says that these calls end, and how to avoid it.
 
 **Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/hosts_changes.py lanes`.

@@ -1,6 +1,6 @@
 # A relay that dies as its address comes back loses every call, though a living sibling had them all
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of floating addresses and TURN's calls on the overlay, in 0.3.0. [The report](../../experiments/floating-addresses-tried-from-outside.md) has the method.
 
@@ -14,7 +14,11 @@ Status: open.
 **Cause.** (a) The route goes to the dead heir, and the lease lapses. `Holder::is_unchallenged` needs that heir's word, and `review_heir` can't dismiss it without a lease. So after `PATIENCE` the holder steps down and drops the only copy (`has_no_hope` in `Address::begin_or_end`).
 (b) `Holder::keep_former_holder` lets the former holder keep its records only if no sibling is free. With a third relay one is. So the former holder drops a whole copy, is appointed anyway, and is filled from nothing.
 
-**Proposed fix.** (a) Have an heir answer no request until a sibling knows of its term, or a `GRACE` has passed. A holder that has heard of no term can then go on. At the least, don't drop the records only to begin empty, since denials are checked again anyway.
-(b) After a hand-over that was asked for, keep the former holder as the heir until another is ready. It is known to be alive.
+**Fix.** Both causes were as reported. An heir that takes over from a living holder promises to keep that as its first heir, and does so whoever else is free (b).
+A holder that has this promise, and whose address has gone to a silent heir, becomes that relay's heir by itself. It then takes the address back in a new term (a).
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/homecoming.py midway`, `floating/homecoming.py arp-3`.
+The report's last resort, to go on with records that may be old, was not taken: a port that was released and granted again would get another user's media. [The decision](../../decisions/clients/no-relay-drops-the-only-copy.md) has the rest.
+
+**The same mistake elsewhere.** A holder dismissed its heir before it filled a better one, which it does at each restart of a sibling. A crash in that time also lost every call. The new heir is now filled first.
+
+**Tests.** `a_relay_may_die_at_any_step_of_its_addresses_return` and `a_holder_may_die_at_any_step_of_changing_its_heir` in `core/floating/tests/histories/records.rs`. They fail without (a), without (b), and without the last rule. Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/homecoming.py midway`, `floating/homecoming.py arp-3`.

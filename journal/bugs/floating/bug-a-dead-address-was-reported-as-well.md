@@ -1,6 +1,6 @@
 # With ufw, or a second network card, a floating address is dead and all says that it is well
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of what relays assume about hosts and networks, in 0.3.0. [The report](../../experiments/what-relays-assume-about-hosts.md) has the method.
 
@@ -13,11 +13,16 @@ In both cases the relay's own address answers, and its floating address does not
 
 The first was also run with the real `before.rules` of ufw 0.36.2 and iptables. The case has that one rule in nft.
 
-**Mend** (not built):
+The known issue that nothing notices an *heir's* firewall is the same bug.
 
-- Let the minting service send a STUN Binding request to each floating address, and give out only those that answer. That tests the path that clients use, whatever the firewall.
-  It can replace `Floats::are_served`, `LONGEST_MOVE` and the header. Have `meshline status` ask the same. An heir's firewall stays untested.
-- Add a third rule, `from FLOATING lookup 3481`, whose default route is by the `routers`. That deletes `check_gateways`, and its dump of the main table. The control of `second-card` shows that a rule by source is enough.
-- Name the line that ufw needs in `before.rules`, in the manual.
+**Fix, for the second card.** The relay copies each rule that selects the host's own address, for each floating one. The address then works.
+The report proposed a table whose default route is by the `routers`. With VRRP those are the routers' own addresses, of which one may be down, so we kept to the host's own routes.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `hosts/floats.py ufw`, `hosts/floats.py second-card`.
+**Fix, for firewalls.** Twice a second a relay sends each sibling two STUN indications at TURN's port, to the sibling's MAC address: one for the sibling's own IP address, and one for the floating one. A connected socket that shares TURN's port gets just those.
+If five in a row come only to the host's own address, `status` names the firewall and exits with 1. The relay becomes the last choice as holder and as heir, and `/readyz` says `off` while it must still hold the address.
+
+The report proposed that the minting service ask each address. That tests no heir, and a minting service need not have a path to the relays' UDP ports.
+
+**What is left.** The relay can't make ufw pass the address, so the manual has the line for `before.rules`. Only TURN's port is tested. A firewall that trusts the site's own hosts passes the test. With a hook only the holder is tested, since such a network may forward by IP address alone.
+
+**Tests.** `tests/stacks/floating_operator` blocks one address at its heir, and adds a rule by source. Among [the findings' cases](../../../tests/outside/findings/README.md): `hosts/floats.py ufw`, `hosts/floats.py second-card`.

@@ -1,6 +1,6 @@
 # While a site is drained, its addresses have no heir
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of floating addresses and TURN's calls on the overlay, in 0.3.0. [The report](../../experiments/floating-addresses-tried-from-outside.md) has the method.
 
@@ -12,6 +12,9 @@ Status: open.
 
 **Cause.** `Address::is_fit` counts a drained relay as unfit to be an heir, even if every sibling is drained too.
 
-**Proposed fix.** A drained relay should be the last choice of heir, and not none.
+**Fix.** A relay now reports one of four degrees of fitness: fit, drained, leaving, or unable. The heir is the fittest sibling, and a holder hands over only to a fitter one.
+So in a drained site a crash and an upgrade go as in any other, and the drain itself moves nothing.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/drained.py kill`, `floating/drained.py upgrade`.
+A relay also judges its siblings by its own directory. Without that, the first to hear of a site's drain handed all its addresses to those that had yet to hear.
+
+**Tests.** `a_relay_that_is_drained_or_stopping_is_the_last_choice_of_heir` in `core/floating/tests/histories/records.rs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/drained.py kill`, `floating/drained.py upgrade`.

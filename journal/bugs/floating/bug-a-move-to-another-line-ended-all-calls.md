@@ -1,6 +1,6 @@
 # Moving an address to another relay's line can end all its calls
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of floating addresses and TURN's calls on the overlay, in 0.3.0. [The report](../../experiments/floating-addresses-tried-from-outside.md) has the method.
 
@@ -14,6 +14,11 @@ Status: open.
 **Cause.** `Address::is_surely_vacant` (`floating/src/address.rs`) asks only the relays of the new list. None has records, so the new relay claims after 40 ms. Relays do not answer the inquiry by ARP, and with a hook there is none.
 The holder can't take the address back: `is_unchallenged` needs the word of its heir, which has dropped the address and is silent, and `review_heir` runs only under a lease. After 2 s it steps down with the only copy.
 
-**Proposed fix.** An address that the former directory had too is not "surely vacant": wait out the patience, or ask its former relays. And an heir that is no longer listed must tell its holder so before it drops the address.
+**Fix.** The cause was as reported. A relay to which an address is new also asks the relays that the last directory had for it, so it hears the holder, and the address is not "surely vacant".
+An heir that is no longer listed keeps its copy as the last choice, until a listed one has been filled. See [the decision](../../decisions/clients/no-relay-drops-the-only-copy.md).
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/hosts_changes.py move-late`.
+A relay that starts on the new directory knows no former relays. If it then begins an empty term, that gives way to the holder's once the two hear each other.
+
+Our first story drew the directory's delays at random, and passed with the fix taken out. It now holds the directory up at the holder alone.
+
+**Tests.** `an_address_moves_to_a_far_line_though_its_holder_gets_the_directory_late` in `core/floating/tests/histories/records.rs`, which fails without the fix. Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/hosts_changes.py move-late`.

@@ -1,6 +1,6 @@
 # With a hook, a cut between two siblings gives two holders, and the empty one can win
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of floating addresses and TURN's calls on the overlay, in 0.3.0. [The report](../../experiments/floating-addresses-tried-from-outside.md) has the method.
 
@@ -13,6 +13,13 @@ At the heal the empty term won for 1 to 4 of 4 addresses, in all 6 such runs, an
 
 **Cause.** `UNCONTESTED` (200 ms, `floating/src/address.rs`) assumes that a holder takes its address back in that time, which takes a whole hook. `Address::on_report` then chooses between two terms by lease, number and rank, and not by which has the records.
 
-**Proposed fix.** Wait for longer than the slowest hook that is promised, or than this relay's own last claim took. A term that began empty should give way to one that has inherited records.
+**Fix.** Three rules, which [the decision](../../decisions/clients/no-relay-drops-the-only-copy.md) explains:
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/severed.py hook-2`.
+- A relay with no records keeps the address for 200 ms and the time of a claim before it begins. With a hook that is at least 750 ms.
+- A term that began empty gives way to older records.
+- With a hook, a holder waits 1 s for a silent heir, and not 400 ms. The new histories showed that with hooks over 0.35 s it went on alone just before the heir's route landed. Two relays with records then fought for the whole cut.
+
+**Cost.** With a hook, requests wait 1 s when an heir dies. Media does not wait. While a cut lasts, the relay with no records still tries the address, ever less often, and each try costs a gap of one hook.
+The case then had gaps of at most 0.40 s, 94% of its packets, and no 437.
+
+**Tests.** `a_cut_between_siblings_loses_no_client_however_slow_the_hook` and `a_term_that_began_empty_gives_way_to_one_with_clients` in `core/floating/tests/histories/records.rs`. Each fails without its rule. Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/severed.py hook-2`.

@@ -1,6 +1,6 @@
 # Ordinary clients can turn failover off, and keep a relay from starting
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of what relays assume about hosts and networks, in 0.3.0. [The report](../../experiments/what-relays-assume-about-hosts.md) has the method.
 
@@ -14,6 +14,7 @@ Status: open.
 **Cause.** `net/src/host/netlink.rs` dumps every table three times in each round of upkeep, and fails above `MOST_ENTRIES`. A dump without `NETLINK_GET_STRICT_CHK` includes the cache of MTUs and redirects, which remote hosts fill.
 So whoever can have ICMP taken by a relay can probably do this on purpose. That was not tried.
 
-**Proposed fix.** Ask strictly for one table, and keep only what is wanted. Patched, both cases hold, though in `small-mtus` the mend of [that finding](../../bugs/floating/bug-large-packets-were-lost-on-a-narrow-path.md) already keeps the cache empty. It still walks the main table four times a second; the rule under [that finding](../../bugs/floating/bug-a-dead-address-was-reported-as-well.md) would end that.
+**Fix.** The cause was as reported. Routes are now asked for strictly and by table, and only those that are kept count against the limit. That also takes the cache of MTUs out of what AF_XDP and the check of offloads read.
+The upkeep no longer walks the main table at all. It asks the kernel for one route, from the host's address to an unassigned one.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `hosts/floats.py small-mtus`, `hosts/floats.py many-routes`.
+**Tests.** `tests/stacks/floating_operator` gives a host 4,400 routes. Among [the findings' cases](../../../tests/outside/findings/README.md): `hosts/floats.py small-mtus`, `hosts/floats.py many-routes`.

@@ -1,6 +1,6 @@
 # One wrong floating address keeps a whole site from starting again, even after it is mended
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of a coturn app's move, by the manual, in 0.3.0. [The report](../../experiments/moving-a-coturn-app-by-the-manual.md) has the method.
 
@@ -13,7 +13,10 @@ On a running fleet I gave london/1 the router's address as `floating=`. `publish
 - The same exit followed a wide `ip_local_port_range` (`10000 65535`, usual on TURN hosts), `rules.ports = [50000, 60000]`, missing rights, and adding `+2001:db8::101` to a relay that listens at `0.0.0.0`. A running relay bears the first and last of these, and fails at its next start. A relay that can't float could still carry every other call.
 
 **Cause:** `node.floats.apply(&node).await?` in `daemon/src/run.rs:202`. At run time the same problem is only reported, and tried again every 5 s.
-**Fix:** a trial patch, one line, which leaves the start to that same loop. Patched (a debug build), both cases pass, and a takeover after a restart had a gap of 0.09 s. I did not run the project's tests; `tests/stacks/floating_operator` may expect the exit.
-Then delete "A relay that can't serve its addresses does not start" from the manual, and let `publish --wait` report the problem, as it does for a directory that "does not fit".
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `by-hand/floating.py sibling`, `by-hand/floating.py mended`.
+**Fix.** The cause was as reported. At its start a relay now treats such a problem as it does later: it logs it, shows it in `status`, carries every other call, and tries again every 5 s. So it also gets the directory that mends it.
+`publish --wait` waits up to 8 s for each relay's addresses to be held, prints any problem, and exits with 1. `deny` and `drain` do not.
+
+`relay --check` still says nothing of floating addresses, since they no longer keep a relay from starting.
+
+**Tests.** `tests/stacks/floating_operator` starts a relay with no rights, with its address on a device, and with no router. It had asserted the exit, and now asserts that the relay is ready and names the same cause. Among [the findings' cases](../../../tests/outside/findings/README.md): `by-hand/floating.py sibling`, `by-hand/floating.py mended`.
