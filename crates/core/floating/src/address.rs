@@ -37,6 +37,7 @@ const SLOWEST_REPEAT: Span = Span::from_secs(1);
 /// A relay that the directory no longer lists for an address goes on reporting for this long after it has given up its records.
 const FAREWELL: Span = Span::from_millis(100);
 
+#[allow(clippy::large_enum_variant, reason = "a relay has few addresses, and holds some of them")]
 enum Role {
     Spare,
     Heir(Heir),
