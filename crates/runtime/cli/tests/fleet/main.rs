@@ -2,6 +2,7 @@
 
 mod admin;
 mod amending;
+mod autoscaler_faults;
 mod autoscaling;
 mod backends;
 mod calls;
