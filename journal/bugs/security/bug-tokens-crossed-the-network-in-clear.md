@@ -15,6 +15,6 @@ The relay's own key would not have done, since a scraper has no directory. Signe
 **What it cost.** One more round trip for each connection. The new `status`, `trace`, `route`, `renew` and dashboard can't read a relay of 0.2.0, except through a tunnel.
 A proxy on another host than the minter must speak TLS to it. Prometheus goes on sending its token in clear until its configuration is changed, and a relay logs that.
 
-**What is left.** Browsers take no Ed25519 certificate, so the dashboard's is self-signed, and stops only eavesdroppers. Votes hold no secret, and are still plain HTTP.
+**What is left.** Browsers take no Ed25519 certificate, so the dashboard's is self-signed, and stops only eavesdroppers. Votes hold no secret, and are [signed](bug-votes-could-be-forged.md).
 
 **Tests.** `no_token_or_secret_crosses_the_network_in_clear` (fleet) searches a capture between two namespaces. `every_panel_has_data_and_every_alert_can_be_evaluated` scrapes by TLS with a real Prometheus.

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -182,4 +182,51 @@ fn a_folder_whose_relays_have_all_moved_sends_no_token_to_their_former_addresses
         }
     });
     is_held_back();
+}
+
+/// Passes requests for the relay at `url` on, and has each answer's head and body changed. Returns its own URL.
+fn alter_answers(url: &str, change: fn(String) -> String) -> String {
+    let (listener, relay) = (TcpListener::bind("198.51.100.200:0").unwrap(), url.replace("http://", ""));
+    let own = format!("http://{}", listener.local_addr().unwrap());
+    let pass_on = move |mut client: TcpStream| {
+        let (mut server, mut first) = (TcpStream::connect(&relay)?, [0]);
+        let (mut requests, mut upstream) = (client.try_clone()?, server.try_clone()?);
+        client.peek(&mut first)?;
+        std::thread::spawn(move || std::io::copy(&mut requests, &mut upstream));
+        std::thread::spawn(move || {
+            let mut buffer = vec![0; 1 << 16];
+            while let length @ 1.. = server.read(&mut buffer)? {
+                match first == *b"P" {
+                    true => client
+                        .write_all(change(String::from_utf8_lossy(&buffer[..length]).into()).as_bytes())?,
+                    false => client.write_all(&buffer[..length])?,
+                }
+            }
+            client.shutdown(std::net::Shutdown::Both)
+        });
+        std::io::Result::Ok(())
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(pass_on(it))));
+    own
+}
+
+#[test]
+fn a_vote_from_another_host_counts_only_if_it_is_signed_or_comes_by_tls() {
+    let Some(link) = Link::new() else { return skip::for_lack_of("network namespaces") };
+    let mut fleet = Deployment::plan(&["london"], || format!("{FAR}:7400").parse().unwrap(), "--open-admin");
+    fleet.leave_home();
+    link.at_the_hosts(|| fleet.start());
+    let (url, [secret, away]) = (fleet.url("london/0"), ["admin.key", "away"].map(|it| fleet.shared(it)));
+    let publishes_through = |change| {
+        let mut listing = fleet.listing();
+        listing.admin.values_mut().for_each(|it| *it = alter_answers(&url, change));
+        listing.write(&fleet.shared("directory.toml")).unwrap();
+        fleet.attempt("publish").status.success()
+    };
+    let unsigned = |it: String| it.replace("meshline-signature", "meshline-something");
+    assert!(publishes_through(unsigned), "a relay of 0.3.0 must still vote");
+    fs::rename(secret, away).unwrap();
+    assert!(publishes_through(|same| same));
+    assert!(!publishes_through(unsigned));
+    assert!(!publishes_through(|it| it.replace("\"lanes\":1", "\"lanes\":2")));
 }

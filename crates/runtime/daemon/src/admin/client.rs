@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use directory::{Ballot, Version, Vote};
 use relay::{CallStatus, Hop, Sighting, Stretch};
 use serde::de::DeserializeOwned;
@@ -11,7 +12,7 @@ use ureq::http::{Response, StatusCode, Uri};
 use ureq::{Agent, Body, RequestBuilder};
 use wire::Secret;
 
-use super::{Bulletin, Report, RouteReport, census, is_loopback, publication, tls, voting};
+use super::{Bulletin, Report, RouteReport, SignedVotes, census, is_loopback, publication, tls, voting};
 use crate::Problem;
 use crate::records::{Found, Query, SEARCH_LIMIT};
 
@@ -39,13 +40,12 @@ impl Client {
         // No redirects, so that the token goes only to the relay.
         let settings =
             |token| tls::client_settings(token).http_status_as_error(false).max_redirects(0).build();
-        let is_near = url.parse::<Uri>().is_ok_and(|it| it.host().is_some_and(is_loopback));
         let token = token.and_then(|it| it.parse::<Secret>().ok());
         Self {
             agent: settings(None).into(),
             url: url.trim_end_matches('/').into(),
             token: token.map(Into::into),
-            tls: token.as_ref().filter(|_| !is_near).map(|it| tls::agent_for(url, settings(Some(it)))),
+            tls: token.as_ref().filter(|_| !is_near(url)).map(|it| tls::agent_for(url, settings(Some(it)))),
             timeout: USUAL_TIMEOUT,
         }
     }
@@ -173,9 +173,26 @@ impl Client {
 
     /// The relay's answer to a `ballot`, and its neighbours' if it is to `gather` them.
     pub fn vote(&self, ballot: &Ballot, gather: bool) -> Result<Vec<Vote>, Problem> {
+        self.signed_votes(ballot, gather).map(|it| it.votes)
+    }
+
+    /// The same, with its signature. A client that has a token asks by TLS beyond loopback.
+    pub fn signed_votes(&self, ballot: &Ballot, gather: bool) -> Result<SignedVotes, Problem> {
         let path = format!("/v1/directory/vote?{}", if gather { voting::GATHER } else { "" });
+        let challenge = String::from(crate::secrets::random());
+        let request = self.request(Agent::post, &path).header(voting::CHALLENGE_HEADER, &challenge);
         let body = serde_json::to_string(ballot).expect("it is plain data");
-        self.read(self.request(Agent::post, &path).content_type("application/json").send(body))
+        let outcome = request.content_type("application/json").send(body);
+        let signature = outcome.as_ref().ok().and_then(|it| it.headers().get(voting::SIGNATURE_HEADER));
+        let signature = signature.and_then(|it| BASE64_URL_SAFE_NO_PAD.decode(it).ok()).unwrap_or_default();
+        let body = self.accepted(outcome)?.read_to_vec().map_err(|error| self.unanswered(&error))?;
+        let votes = serde_json::from_slice(&body).map_err(|error| self.unanswered(&error.into()))?;
+        Ok(SignedVotes { votes, statement: voting::statement(challenge.as_bytes(), &body), signature })
+    }
+
+    /// Whether its relay is on this machine, or behind a tunnel that begins here.
+    pub fn is_near(&self) -> bool {
+        is_near(&self.url)
     }
 
     /// Gives the relay a directory to spread. The outer error is that it gave no verdict, and the inner its refusal.
@@ -208,7 +225,9 @@ impl Client {
     }
 
     fn request<B>(&self, method: fn(&Agent, String) -> RequestBuilder<B>, path: &str) -> RequestBuilder<B> {
-        let token = self.token.as_ref().filter(|_| !OPEN_PATHS.iter().any(|it| path.starts_with(it)));
+        let is_open =
+            OPEN_PATHS.iter().any(|it| path.starts_with(it)) && !path.starts_with("/v1/directory/vote");
+        let token = self.token.as_ref().filter(|_| !is_open);
         let request = match token.and(self.tls.as_ref()) {
             Some(agent) => method(agent, format!("https://{}{path}", tls::NAME)),
             None => method(&self.agent, format!("{}{path}", self.url)),
@@ -249,6 +268,10 @@ impl Client {
         let remedy = "check that the relay runs, and that this is its admin address";
         Problem::new(format!("no answer from {}: {error}", self.url), remedy)
     }
+}
+
+fn is_near(url: &str) -> bool {
+    url.parse::<Uri>().is_ok_and(|it| it.host().is_some_and(is_loopback))
 }
 
 type Outcome = Result<Response<Body>, ureq::Error>;

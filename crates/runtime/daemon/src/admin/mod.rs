@@ -25,3 +25,4 @@ pub(crate) use server::serve_relay;
 pub use server::{FLOATING_HEADER, HOT_HEADER, TURN_HEADER};
 pub(crate) use tls::client_settings;
 pub use tls::{certificate_of, tls_by_token};
+pub use voting::SignedVotes;

@@ -10,7 +10,7 @@ use wire::{PublicKey, RelayId};
 
 use super::exclusions::Exclusions;
 use super::survey::{FILE_TIMEOUT, Office, Survey, VOTE_TIMEOUT};
-use super::voting::Poll;
+use super::voting::{GIVE_PROOF, Poll};
 use super::{
     Change, Confirmed, Departed, Edition, Unreached, eras, guards, last_valid, preamble, rotation,
     unconfirmed,
@@ -495,13 +495,17 @@ fn too_few(votes: &Votes, voters: &BTreeSet<RelayId>, cause: Option<Problem>) ->
     if answers == 0 && cause.is_none() {
         return no_urls();
     }
+    let remedy = match &cause {
+        Some(cause) if cause.remedy() == GIVE_PROOF => GIVE_PROOF,
+        _ => "start them, name more relays with --to, or overrule them with --serial",
+    };
     let cause = cause.map(|it| format!("; {it}")).unwrap_or_default();
     Problem::new(
         format!(
             "nothing was published: {answers} of {} voters answer, {sure} have caught up, and the rest may have a newer directory{cause}",
             voters.len()
         ),
-        "start them, name more relays with --to, or overrule them with --serial",
+        remedy,
     )
 }
 

@@ -8,9 +8,9 @@ use std::time::Duration;
 use directory::{Ballot, Candidate, Claim, Head, Signed, Version, Vote, Voters};
 use wire::{Identity, PublicKey, RelayId};
 
-use super::voting::{Answers, Urls};
+use super::voting::{Answers, Proofs, Urls};
 use super::{Change, Edition, eras};
-use crate::admin::{Client, in_parallel};
+use crate::admin::{Client, Console, in_parallel};
 use crate::{Problem, secrets};
 
 /// How long a relay has to vote: a connection and a request to the far side of the world.
@@ -59,7 +59,9 @@ impl<'a> Office<'a> {
     pub fn survey(&self, named: &[String], is_to_replace: bool, timeout: Duration) -> Survey {
         let ballot = Ballot::new(Version::default(), &self.publisher);
         let named = named.iter().map(|url| url.trim_end_matches('/').into()).collect();
-        let mut urls = Urls { listed: (*self.draft.listing.admin).clone(), named };
+        let admin = Console::secret(self.path, None).ok().flatten();
+        let proofs = Proofs { directories: vec![self.draft.listing.directory.clone()], admin };
+        let mut urls = Urls { listed: (*self.draft.listing.admin).clone(), named, proofs };
         let salt = secrets::random_number();
         let mut asked = sample(&self.draft, salt);
         let mut answers = urls.only(&asked).ask(&ballot, timeout);
@@ -88,11 +90,12 @@ impl<'a> Office<'a> {
             answers.remove(id);
         }
         // The fleet may have other voters, and relays that the operator's file lacks or has moved.
-        let mut more = Urls { listed: Default::default(), named: Vec::new() };
+        urls.proofs.directories.push(newest.listing.directory.clone());
+        let mut more = Urls { listed: Default::default(), named: Vec::new(), proofs: urls.proofs.clone() };
         for id in sample(&newest, salt).into_iter().filter(|&id| !answers.votes.has(id)) {
             let (drafted, published) = (urls.listed.get(&id), newest.listing.admin.get(&id));
             let url = if is_to_replace { drafted.or(published) } else { published.or(drafted) };
-            if asked.insert(id) || url != drafted {
+            if asked.insert(id) || url != drafted || self.draft.key(id) != newest.key(id) {
                 more.listed.extend(url.map(|url| (id, url.clone())));
             }
         }

@@ -1,17 +1,20 @@
-//! Asks a fleet's relays for their votes, over HTTP.
+//! Asks a fleet's relays for their votes, over HTTP. Beyond loopback a vote counts only with proof of who gave it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use directory::{Ballot, Version, Vote, Votes};
-use wire::RelayId;
+use wire::{Directory, RelayId, Secret};
 
 use super::Removal;
 use crate::Problem;
-use crate::admin::{Client, in_parallel};
+use crate::admin::{Client, in_parallel, token_of};
 
 /// Relays whose answers take about as long, by this measure, count as equally near.
 const DISTANCE_STEP: Duration = Duration::from_millis(100);
+
+/// The remedy for a vote that came without proof.
+pub(super) const GIVE_PROOF: &str = "for a relay of 0.3.0 or earlier, put the fleet's admin.key beside the directory, or name a tunnel with --to";
 
 /// Where the relays can be asked.
 #[derive(Clone)]
@@ -20,6 +23,45 @@ pub(super) struct Urls {
     pub listed: BTreeMap<RelayId, String>,
     /// Those that the operator named. One that is not listed, such as a tunnel, also asks its neighbours.
     pub named: Vec<String>,
+    pub proofs: Proofs,
+}
+
+/// What a relay's answer is checked by.
+#[derive(Clone)]
+pub(super) struct Proofs {
+    /// Those whose keys count: the operator's, which may have a relay's next key, and the fleet's once that is known.
+    pub directories: Vec<Directory>,
+    /// The admin secret. A relay of 0.3.0 signs nothing, but proves by TLS that it has its token.
+    pub admin: Option<Secret>,
+}
+
+impl Proofs {
+    /// The votes from `url`, where the `listed` relay should answer. Without one, that relay also asks its neighbours.
+    fn ask(
+        &self,
+        url: &str,
+        listed: Option<RelayId>,
+        ballot: &Ballot,
+        timeout: Duration,
+    ) -> Result<Vec<Vote>, Problem> {
+        let client = |token: Option<&str>| Client::new(url, token).with_timeout(timeout);
+        let plain = client(None);
+        let answer = plain.signed_votes(ballot, listed.is_none())?;
+        let Some(relay) = listed.or(answer.votes.first().map(|it| it.relay)) else { return Ok(Vec::new()) };
+        let mut keys = self.directories.iter().filter_map(|it| Some(it.member(relay)?.signing_key));
+        if plain.is_near() || keys.any(|key| answer.are_signed_by(key)) {
+            return Ok(answer.votes);
+        }
+        let name =
+            self.directories.iter().rfind(|it| it.member(relay).is_some()).map(|it| it.unique_name(relay));
+        let token = self.admin.zip(name).map(|(secret, name)| String::from(token_of(&secret, &name)));
+        token.and_then(|token| client(Some(&token)).vote(ballot, listed.is_none()).ok()).ok_or_else(|| {
+            Problem::new(
+                format!("{url} has neither signed its vote with a listed key, nor proved that it has its admin token"),
+                GIVE_PROOF,
+            )
+        })
+    }
 }
 
 /// The answers to one ballot.
@@ -72,7 +114,7 @@ impl Urls {
             in_parallel(unlisted.map(|url| (None, url)).chain(listed).collect(), |(relay, url)| {
                 let timeout = timeout + if relay.is_none() { daemon::GATHERING } else { Duration::ZERO };
                 let began = Instant::now();
-                let answer = Client::new(url, None).with_timeout(timeout).vote(ballot, relay.is_none());
+                let answer = self.proofs.ask(url, relay, ballot, timeout);
                 (relay, url, answer, began.elapsed().as_millis() / DISTANCE_STEP.as_millis())
             });
         // What a relay says itself comes last, and so replaces what was passed on.
@@ -96,7 +138,11 @@ impl Urls {
     /// Those of these `relays`, and those that the operator named.
     pub fn only(&self, relays: &BTreeSet<RelayId>) -> Self {
         let listed = self.listed.iter().filter(|(id, url)| relays.contains(id) || self.named.contains(url));
-        Self { listed: listed.map(|(&id, url)| (id, url.clone())).collect(), named: self.named.clone() }
+        Self {
+            listed: listed.map(|(&id, url)| (id, url.clone())).collect(),
+            named: self.named.clone(),
+            proofs: self.proofs.clone(),
+        }
     }
 }
 
