@@ -62,6 +62,7 @@ impl Args {
             secret,
             urls: self.turn.turn_urls,
             without: Default::default(),
+            unheard: Default::default(),
         });
         let mint = Mint {
             listing: listing.into(),

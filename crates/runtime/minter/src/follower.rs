@@ -128,17 +128,22 @@ impl Follower {
         };
         let drained = directory.relays().filter(|it| directory.drained.has_relay(*it));
         let out_of_service = directory.sites.keys().flat_map(down_at).chain(drained).collect();
+        let urls_at = |site| directory.relays_at(site).filter_map(|it| listing.admin.get(&it));
+        let lacks_turn = self.health.lacks_turn();
         let turn = self.keys.turn_secret.clone().map(|secret| TurnSetup {
             secret,
             urls: self.config.turn_urls.clone(),
-            without: listing.admin.iter().filter(|it| self.health.lacks_turn(it.1)).map(|it| *it.0).collect(),
+            without: listing.admin.iter().filter(|it| lacks_turn(it.1)).map(|it| *it.0).collect(),
+            unheard: directory
+                .sites
+                .keys()
+                .copied()
+                .filter(|&it| self.health.is_unheard_site(urls_at(it)))
+                .collect(),
         });
         let without_floating =
             listing.admin.iter().filter(|it| self.health.lacks_floating(it.1)).map(|it| *it.0).collect();
-        let hot_at = |&site| {
-            let urls = directory.relays_at(site).filter_map(|it| listing.admin.get(&it));
-            Some((site, self.health.hot_at_site(urls)?))
-        };
+        let hot_at = |&site| Some((site, self.health.hot_at_site(urls_at(site))?));
         let (hot_spots, ice_key) = (directory.sites.keys().filter_map(hot_at).collect(), Some(self.keys.ice));
         Ok(Mint { listing, issuer, ice_key, turn, out_of_service, without_floating, hot_spots })
     }

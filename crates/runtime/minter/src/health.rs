@@ -37,9 +37,9 @@ pub struct Health {
     agent: Agent,
     /// That of each admin URL when it was last asked.
     states: BTreeMap<String, State>,
-    /// Those that last said that they serve no TURN.
-    without_turn: BTreeSet<String>,
-    /// And those that have no floating address, or one that nobody serves.
+    /// What each last said of whether it serves TURN.
+    turn: BTreeMap<String, bool>,
+    /// Those that have no floating address, or one that nobody serves.
     without_floating: BTreeSet<String>,
     /// The hot spots that each named when it was last asked, and how many answers had come before that one.
     hot: BTreeMap<String, (u64, Vec<u8>)>,
@@ -56,7 +56,7 @@ impl Health {
         Self {
             agent: config.http_status_as_error(false).max_idle_connections(0).build().into(),
             states: BTreeMap::new(),
-            without_turn: BTreeSet::new(),
+            turn: BTreeMap::new(),
             without_floating: BTreeSet::new(),
             hot: BTreeMap::new(),
             answers: 0,
@@ -72,13 +72,23 @@ impl Health {
         relays.iter().filter_map(|&(relay, url)| is_down(url).then_some(relay)).collect()
     }
 
+    /// Whether the site whose relays have these `urls` has been asked, and has only ever been silent. It may be dark.
+    pub fn is_unheard_site<'a>(&self, urls: impl Iterator<Item = &'a String>) -> bool {
+        let mut states = urls.filter_map(|url| self.states.get(url)).peekable();
+        states.peek().is_some() && states.all(|&it| it == State::Unheard)
+    }
+
     /// The hot spots of the site whose relays have these `urls`, as the latest of them to answer saw it.
     pub fn hot_at_site<'a>(&self, urls: impl Iterator<Item = &'a String>) -> Option<Vec<u8>> {
         urls.filter_map(|url| self.hot.get(url)).max().map(|(_, hot)| hot.clone())
     }
 
-    pub fn lacks_turn(&self, url: &str) -> bool {
-        self.without_turn.contains(url)
+    /// Tells the URLs of relays that are not to be named as TURN servers. Where some serve none, one that has not said is
+    /// passed over too, if a pair of others is known.
+    pub fn lacks_turn(&self) -> impl Fn(&str) -> bool {
+        let with = self.turn.values().filter(|&&it| it).count();
+        let is_doubted = (2..self.turn.len()).contains(&with);
+        move |url| self.turn.get(url).map_or(is_doubted, |has_it| !has_it)
     }
 
     pub fn lacks_floating(&self, url: &str) -> bool {
@@ -100,7 +110,7 @@ impl Health {
         if self.waiting.is_empty() {
             let listed = BTreeSet::from_iter(listed.cloned());
             self.states.retain(|url, _| listed.contains(url) || seeds.contains(url));
-            self.without_turn.retain(|url| self.states.contains_key(url));
+            self.turn.retain(|url, _| self.states.contains_key(url));
             self.without_floating.retain(|url| self.states.contains_key(url));
             self.hot.retain(|url, _| self.states.contains_key(url));
             self.waiting = shuffled(listed);
@@ -120,14 +130,11 @@ impl Health {
         self.answers += 1;
         self.hot.remove(url);
         self.hot.extend(hot.map(|hot| (url.into(), (self.answers, hot))));
-        for (has_it, without) in
-            [(has_turn, &mut self.without_turn), (has_floating, &mut self.without_floating)]
-        {
-            match has_it {
-                Some(true) => _ = without.remove(url),
-                Some(false) => _ = without.insert(url.into()),
-                None => {}
-            }
+        self.turn.extend(has_turn.map(|it| (url.into(), it)));
+        match has_floating {
+            Some(true) => _ = self.without_floating.remove(url),
+            Some(false) => _ = self.without_floating.insert(url.into()),
+            None => {}
         }
         let has_fallen_silent = state == State::Unheard && self.has_heard(url);
         self.states.insert(url.into(), if has_fallen_silent { State::Down } else { state });
@@ -177,6 +184,16 @@ mod tests {
         assert_eq!(after("b", Some(&[2])), Some(vec![2]));
         assert_eq!(after("a", Some(&[])), Some(vec![]));
         assert_eq!(after("a", None), Some(vec![2]));
+    }
+
+    #[test]
+    fn a_relay_that_has_not_answered_is_no_turn_server_if_some_serve_none_and_others_will_do() {
+        let passes_over = |answers: &[bool]| {
+            let turn = answers.iter().enumerate().map(|(url, &it)| (url.to_string(), it)).collect();
+            Health { turn, ..Health::new() }.lacks_turn()("unheard")
+        };
+        assert!(passes_over(&[true, false, true]));
+        assert!(!passes_over(&[]) && !passes_over(&[true; 3]) && !passes_over(&[true, false]));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use axum::http::Uri;
 use daemon::{Problem, read_text};
-use wire::{Directory, Floating, IceServer, Member, RelayId};
+use wire::{Directory, Floating, IceServer, Member, RelayId, SiteId};
 
 /// What `iceServers` are made from.
 pub struct TurnSetup {
@@ -16,6 +16,8 @@ pub struct TurnSetup {
     pub urls: Vec<String>,
     /// The relays that serve no TURN.
     pub without: BTreeSet<RelayId>,
+    /// The sites that have never answered. Each may be dark, or only behind a firewall.
+    pub unheard: BTreeSet<SiteId>,
 }
 
 impl TurnSetup {
@@ -87,7 +89,7 @@ fn tls_authority(member: &Member) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Identity, Rate, Secret, Site, SiteId};
+    use wire::{Identity, Rate, Secret, Site};
 
     use super::*;
 
@@ -106,7 +108,8 @@ mod tests {
         let site = Site::new("london", [(3, Member { web: web.map(Into::into), tcp_port, ..member })].into());
         let directory = Directory::new([(SiteId(0), site)].into(), Rate::ZERO);
         let urls = templates.iter().map(ToString::to_string).collect();
-        let setup = TurnSetup { secret: "secret".into(), urls, without: BTreeSet::new() };
+        let setup =
+            TurnSetup { secret: "secret".into(), urls, without: BTreeSet::new(), unheard: BTreeSet::new() };
         let servers =
             setup.servers(&directory, &[(RelayId { site: SiteId(0), index: 3 }, floating)], "1:ada");
         servers.into_iter().map(|it| it.urls).collect()

@@ -126,6 +126,14 @@ impl Mint {
             relays.extend((!relays.contains(&relay)).then_some(relay));
         }
         relays.truncate(NEEDED);
+        let is_heard = |it: &RelayId| !setup.unheard.contains(&it.site);
+        if !relays.iter().any(is_heard) {
+            let is_sure = |it: &RelayId| has_turn(it) && is_heard(it) && self.is_in_service(it);
+            if let Some(&sure) = turn::servers_for(directory, home, call, is_sure, |_| true).first() {
+                relays.truncate(NEEDED - 1);
+                relays.push(sure);
+            }
+        }
         let floating = |it| directory.floating_for(it, call).filter(|_| !self.without_floating.contains(&it));
         let relays = Vec::from_iter(relays.into_iter().map(|it| (it, floating(it))));
         setup.servers(directory, &relays, &self.issuer.turn_name(user, terms))
@@ -289,6 +297,20 @@ mod tests {
             assert_eq!([home.min(peer_home), home.max(peer_home)], [SiteId(0), SiteId(2)]);
             assert!(credential.edges.iter().all(|it| it.id.site != SiteId(1)));
         }
+    }
+
+    #[test]
+    fn a_party_at_a_site_that_has_never_answered_gets_one_turn_server_elsewhere() {
+        let (mut mint, _) = calls_in_sites_of(2, |_| false);
+        let mut sites_of_servers = |unheard: &[u8]| {
+            let (urls, unheard) = (vec!["{site}".into()], unheard.iter().copied().map(SiteId).collect());
+            mint.turn = Some(TurnSetup { secret: "s".into(), urls, without: BTreeSet::new(), unheard });
+            let terms = Terms { expires: 9, deadline: Deadline::USUAL, video: None, is_fleet_only: true };
+            Vec::from_iter(mint.ice_servers_near(SiteId(0), "ada", terms).into_iter().flat_map(|it| it.urls))
+        };
+        assert_eq!(sites_of_servers(&[]), ["site-0"; 2]);
+        assert_eq!(sites_of_servers(&[0, 1]), ["site-0", "site-2"]);
+        assert_eq!(sites_of_servers(&[0, 1, 2]), ["site-0"; 2]);
     }
 
     #[test]
