@@ -4,7 +4,7 @@ groups:
   - name: meshline
     rules:
       - alert: MeshlineRelayDown
-        expr: up{job="meshline"} == 0 or meshline_ready == 0
+        expr: up{job="meshline"} == 0 or (meshline_ready == 0 unless meshline_draining == 1)
         for: 2m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} takes no calls" }
