@@ -18,6 +18,7 @@ Status: mended.
 
 **Fix.** An ephemeral host keeps its own configuration (`joining/rejoin.rs`). It takes from the registrar only the publishers, the seeds, its tokens, and any table that it lacks.
 It keeps its fleet secrets and TURN secrets if the voters have any of them. Otherwise it was down for the whole rotation, and takes the registrar's. To keep them always would have locked such a host out.
+The first version of this missed a host that is stopped by SIGTERM: it leaves, makes a new key, and deleted its configuration with the old one. That file is now kept as `relay.toml.former` until the next join.
 `status` now names a relay that lacks a secret which most have.
 
 **What is left.** A *new* host gets only the secret in `fleet/`, so the runbook still says to let none join during a rotation.

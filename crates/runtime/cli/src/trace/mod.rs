@@ -83,7 +83,7 @@ impl Args {
                 let reports = source.calls_of_user(&query)?;
                 if reports.is_empty() {
                     eprintln!(
-                        "No call of this user was found. Only calls that have ended, and whose credentials name their users, can be."
+                        "No call of this user was found. Only calls that have ended, and whose credentials name their users, can be. A relay that has left the fleet took its records along."
                     );
                 }
                 let name = |hash: &str| {
@@ -114,7 +114,7 @@ impl Args {
         }
         let Some(report) = source.calls(query)?.pop() else {
             eprintln!(
-                "No record of this call was found. If it is old, try `trace --log` on all relays' logs."
+                "No record of this call was found. If it is old, try `trace --log` on all relays' logs. A relay that has left the fleet took its records along."
             );
             return Ok(Exit::passed(false));
         };

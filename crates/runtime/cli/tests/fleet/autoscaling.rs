@@ -134,6 +134,8 @@ fn a_host_that_joins_again_keeps_its_secrets_and_settings_unless_the_fleet_has_d
     list(&host, &["next.key", "fleet.key"]);
     fleet.configure(&host, |it| it.log = daemon::LogFormat::Json);
     assert_eq!(after_a_join(), (vec![next, old], daemon::LogFormat::Json));
+    fleet.run(&format!("leave --config {}", fleet.file(&host, "relay.toml").display()));
+    assert_eq!(after_a_join(), (vec![next, old], daemon::LogFormat::Json), "it has left, and has a new name");
     list(&host, &["next.key"]);
     assert_eq!(after_a_join(), (vec![old], daemon::LogFormat::Json));
 

@@ -129,3 +129,19 @@ fn a_sigterm_during_a_join_ends_the_relay_cleanly() {
     signal(&registrar.0, Signal::SIGCONT);
     assert!(container.0.wait().unwrap().success());
 }
+
+#[test]
+fn a_listed_relay_starts_though_the_registrar_refuses_it_or_is_paused() {
+    let fleet = start(&["london", "paris", "rome"]);
+    let ((registrar, command), host) = (registrar(&fleet), ("oslo", ipv4()));
+    let starts = |words| {
+        let _container = run_at(&fleet, &command, &host);
+        wait_for_words(&fleet, "oslo", words);
+        eventually("it is ready", || fleet.admin("oslo/0").is_ready());
+    };
+    starts("Joined as oslo/0.");
+    fs::remove_file(fleet.shared("fleet.key")).unwrap();
+    starts("fleet.key is missing");
+    kill(Pid::from_raw(registrar.0.id() as i32), Signal::SIGSTOP).unwrap();
+    starts("did not answer");
+}

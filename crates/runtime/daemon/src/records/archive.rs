@@ -61,7 +61,10 @@ pub(crate) struct Archive {
 
 impl Archive {
     /// Starts the writer. The disk is not touched until there is a line.
-    pub(super) fn start(config: &Config) -> Result<Self, Problem> {
+    ///
+    /// An ephemeral relay gets a new name after each stop, so it takes over the files of other names. It does not in a folder
+    /// that the operator has named, which other relays may share.
+    pub(super) fn start(config: &Config, is_ephemeral: bool) -> Result<Self, Problem> {
         let folder = config.records.folder.clone().unwrap_or(config.directory.with_file_name("records"));
         let (name, bytes) = (config.name.replace('/', "-"), u64::from(config.records.keep_mib) << 20);
         let shares = [("stretches", bytes - bytes / REFUSALS_SHARE), ("refusals", bytes / REFUSALS_SHARE)];
@@ -69,6 +72,7 @@ impl Archive {
             folder: folder.clone(),
             stem: format!("{name}.{kind}"),
             most_bytes,
+            former_stems_end: (is_ephemeral && config.records.folder.is_none()).then(|| format!(".{kind}")),
         }));
         let ((queue, lines), (progress, done)) = (mpsc::sync_channel(super::KEPT), watch::channel(0));
         let unwritten = Arc::<AtomicU64>::default();
@@ -204,7 +208,7 @@ mod tests {
         let mut config = Config::new("a/0", ([127, 0, 0, 1], 1).into(), wire::PublicKey([0; 32]));
         config.records.folder = Some(folder.path().into());
         let (queue, _never_read) = mpsc::sync_channel(100);
-        let archive = Archive { queue, ..Archive::start(&config).unwrap() };
+        let archive = Archive { queue, ..Archive::start(&config, false).unwrap() };
         let text = include_str!("../../../../../tests/formats/records/stretch.jsonl");
         let line = serde_json::from_str(text).unwrap();
         (0..150).for_each(|_| archive.append(&line, text.into()));

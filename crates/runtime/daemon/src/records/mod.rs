@@ -80,9 +80,9 @@ pub(crate) struct Records {
 }
 
 impl Records {
-    pub fn open(config: &Config) -> Result<Self, Problem> {
+    pub fn open(config: &Config, is_ephemeral: bool) -> Result<Self, Problem> {
         let (stretches, totals, histograms) = Default::default();
-        Ok(Self { stretches, totals, histograms, archive: Archive::start(config)?.into() })
+        Ok(Self { stretches, totals, histograms, archive: Archive::start(config, is_ephemeral)?.into() })
     }
 
     /// Logs and remembers a stretch. Only a leg's last is counted, since that has the totals of the earlier ones.

@@ -21,10 +21,13 @@ pub(super) struct Series {
     pub folder: PathBuf,
     pub stem: String,
     pub most_bytes: u64,
+    /// If the folder has only this host's files: the end of the stems that it has had under earlier names.
+    pub former_stems_end: Option<String>,
 }
 
 pub(super) struct Part {
-    number: u64,
+    /// A file of an earlier name has none.
+    number: Option<u64>,
     pub path: PathBuf,
     pub metadata: fs::Metadata,
 }
@@ -38,11 +41,14 @@ impl Series {
         };
         let mut parts = Vec::from_iter(entries.into_iter().filter_map(|entry| {
             let name = entry.file_name().into_string().ok()?;
-            let number =
-                name.strip_prefix(&self.stem)?.strip_prefix('.')?.strip_suffix(".jsonl")?.parse().ok()?;
+            let (stem, number) = name.strip_suffix(".jsonl")?.rsplit_once('.')?;
+            let number = Some(number.parse().ok()?).filter(|_| stem == self.stem);
+            if number.is_none() && !stem.ends_with(self.former_stems_end.as_ref()?) {
+                return None;
+            }
             Some(Part { number, path: entry.path(), metadata: entry.metadata().ok()? })
         }));
-        parts.sort_by_key(|it| it.number);
+        parts.sort_by_key(|it| (it.number, it.metadata.modified().ok()));
         Ok(parts)
     }
 
@@ -85,7 +91,8 @@ impl Series {
             return Err(io::Error::other("the disk is nearly full"));
         }
         let parts = self.parts()?;
-        if let Some(last) = parts.last().filter(|it| !self.is_full(it.metadata.len())) {
+        if let Some(last) = parts.last().filter(|it| it.number.is_some() && !self.is_full(it.metadata.len()))
+        {
             return Ok(last.path.clone());
         }
         let mut bytes: u64 = parts.iter().map(|it| it.metadata.len()).sum();
@@ -96,7 +103,7 @@ impl Series {
                 bytes -= oldest.metadata.len();
             }
         }
-        let number = parts.last().map_or(1, |it| it.number.saturating_add(1));
+        let number = parts.last().and_then(|it| it.number).map_or(1, |it| it.saturating_add(1));
         Ok(self.folder.join(format!("{}.{number:08}.jsonl", self.stem)))
     }
 }
@@ -106,7 +113,12 @@ mod tests {
     use super::*;
 
     fn series(folder: &tempfile::TempDir, stem: &str) -> Series {
-        Series { folder: folder.path().join("records"), stem: stem.into(), most_bytes: 1_600 }
+        Series {
+            folder: folder.path().join("records"),
+            stem: stem.into(),
+            most_bytes: 1_600,
+            former_stems_end: None,
+        }
     }
 
     fn text(series: &Series) -> String {
@@ -122,6 +134,20 @@ mod tests {
         own.append(&mut &lines[..]).unwrap();
         assert_eq!(Vec::from_iter(text(&own).lines()), lines[50..]);
         assert_eq!(text(&other), "other\n");
+    }
+
+    #[test]
+    fn the_files_of_an_earlier_name_are_read_and_are_the_first_to_go() {
+        let folder = tempfile::tempdir().unwrap();
+        let [former, other, own] =
+            ["a-0.calls", "a-0.refusals", "a-1.calls"].map(|stem| series(&folder, stem));
+        let own = Series { former_stems_end: Some(".calls".into()), ..own };
+        for (series, line) in [(&former, "former"), (&other, "other"), (&own, "own")] {
+            series.append(&mut &[line.to_owned()][..]).unwrap();
+        }
+        assert_eq!([&former, &own].map(text), ["former\n", "former\nown\n"]);
+        own.append(&mut &vec!["123456789".to_owned(); 200][..]).unwrap();
+        assert_eq!([&former, &other].map(text), ["", "other\n"]);
     }
 
     #[test]

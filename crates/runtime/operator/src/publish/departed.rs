@@ -79,9 +79,9 @@ impl Departed {
         let directory = &old.listing.directory;
         let member = directory.member(id).filter(|_| is_unheard || is_shut_out);
         self.relays.extend(member.map(|member| Removal {
-            name: directory.relay_name(id),
+            name: on_one_line(&directory.relay_name(id)),
             address: member.address,
-            url: old.listing.admin.get(&id).cloned(),
+            url: old.listing.admin.get(&id).map(|it| on_one_line(it)),
             at: now(),
             is_unheard,
             tokens: is_shut_out.then(|| self.tokens.clone()),
@@ -113,6 +113,11 @@ impl Removal {
     pub fn age(&self) -> Duration {
         Duration::from_secs(now().saturating_sub(self.at))
     }
+}
+
+/// An entry of the record is one line, and a name that was edited by hand may be any text.
+fn on_one_line(text: &str) -> String {
+    text.replace(char::is_control, " ")
 }
 
 fn name_of(token: Secret) -> String {

@@ -48,11 +48,12 @@ pub fn join(
 ) -> Result<(String, bool), Problem> {
     match apply(registrar, line, out, wishes.clone()) {
         Err(problem) if wishes.is_ephemeral && problem.remedy() == MAKE_A_NEW_KEY => {
-            for path in
-                ["relay.toml", "relay.key"].map(|name| out.join(name)).into_iter().filter(|it| it.exists())
-            {
-                std::fs::remove_file(&path).map_err(|error| Problem::io("delete", &path, &error))?;
+            let [config, key] = ["relay.toml", "relay.key"].map(|name| out.join(name));
+            if config.exists() {
+                let former = out.join(rejoin::FORMER_FILE);
+                std::fs::rename(&config, former).map_err(|error| Problem::io("rename", &config, &error))?;
             }
+            std::fs::remove_file(&key).map_err(|error| Problem::io("delete", &key, &error))?;
             apply(registrar, line, out, wishes.clone())
         }
         outcome => outcome,
@@ -136,7 +137,7 @@ fn apply(
             others.into_iter().try_for_each(|(file, text)| write(&out.join(file), text))?;
             directory.into_iter().try_for_each(|(_, text)| write_directory(out, text, is_published))?;
             write(&out.join(REGISTRAR_FILE), &format!("{url}\n"))?;
-            std::fs::remove_file(out.join(NEW_KEY_FILE)).ok();
+            [NEW_KEY_FILE, rejoin::FORMER_FILE].iter().for_each(|it| _ = std::fs::remove_file(out.join(it)));
             Ok((name, is_published))
         }
     }
