@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use daemon::Problem;
 use net::{Sender, Socket};
-use nix::fcntl::{FcntlArg, fcntl};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::resource::{Resource, getrlimit};
 use sidecar::Side;
@@ -47,9 +46,6 @@ impl Ports {
         let most_sockets = files.saturating_sub(RESERVED_FILES) as usize / 3 * 2;
         let epoll =
             Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).map_err(|it| Problem::exhausted(it.into()))?;
-        // The kernel stops a thread for milliseconds whenever it doubles the table of descriptors, so that is done now.
-        let highest = FcntlArg::F_DUPFD_CLOEXEC(files.min(u16::MAX.into()) as i32 - 1);
-        fcntl(&epoll.0, highest).and_then(nix::unistd::close).ok();
         Ok(Self { epoll, unsent: 0, sockets: Vec::new(), most_sockets, ips, sender: Sender::default() })
     }
 
