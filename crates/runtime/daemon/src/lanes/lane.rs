@@ -23,6 +23,10 @@ const STALE_AFTER: Span = Span::from_millis(2);
 /// Output that a pause delayed by this long is dropped, since the trunks' peers have failed over by now.
 const PAUSED: Span = Span::from_millis(200);
 
+/// The lane's own socket is read no further ahead of TURN's than this. Its bundles are quick to read and slow to deliver, so
+/// after a stall TURN's input would wait for all of them, and that would pass for a backlog that grows.
+const MOST_AHEAD: Span = Span::from_millis(10);
+
 /// I/O buffers, shared by the lanes of one thread.
 #[derive(Default)]
 pub(super) struct Buffers {
@@ -130,7 +134,15 @@ impl Lane {
             self.traffic.received_bytes += datagram.len() as u64;
             self.relay.handle_waited(clock.now(), arrived, from, datagram);
         });
+        let limit = self.turn.as_ref().map(|it| it.read_until() + MOST_AHEAD).filter(|&it| it < began);
+        if limit.is_some() {
+            self.spool_input(inbox);
+        }
         let now = loop {
+            if limit.is_some() && self.spool.oldest() > limit {
+                self.relay.note_backlog(clock.now());
+                break clock.now();
+            }
             let (asked, mut spooled) = (clock.now(), self.spool.pop());
             let mut fresh = spooled.is_none().then(|| self.io.receive(inbox));
             // Read the clock after the socket, so that no trunk's round trip seems too short.
@@ -157,17 +169,22 @@ impl Lane {
             }
             if now >= began + MAX_READ_TIME {
                 self.relay.note_backlog(now);
-                self.spool.fill(clock, |spool| {
-                    let mut batch = self.io.receive(inbox);
-                    self.traffic.received_by_xdp += batch.kernel.by_xdp() as u64;
-                    spool.push(arrivals(batch.datagrams(), clock));
-                    batch.is_full()
-                });
+                self.spool_input(inbox);
                 break clock.now();
             }
         };
         self.traffic.received += received as u64;
         (now, received)
+    }
+
+    fn spool_input(&mut self, inbox: &mut Inbox) {
+        let clock = self.services.clock;
+        self.spool.fill(clock, |spool| {
+            let mut batch = self.io.receive(inbox);
+            self.traffic.received_by_xdp += batch.kernel.by_xdp() as u64;
+            spool.push(arrivals(batch.datagrams(), clock));
+            batch.is_full()
+        });
     }
 
     /// Whether input waits that the socket no longer shows.

@@ -16,7 +16,10 @@ use crate::clock::Clock;
 /// The most memory that it takes: about 300 ms of a busy lane's input, after which the relay drops what has waited.
 const MOST_BYTES: usize = 32 << 20;
 
-/// The datagrams of one read from the socket.
+/// The most datagrams in a batch. One read may bring all that a trunk has sent in a stall.
+const MOST_IN_BATCH: usize = 64;
+
+/// Datagrams of one read from the socket.
 #[derive(Default)]
 pub(crate) struct Batch {
     /// The floating address that they were sent to, if that decides who takes them.
@@ -64,11 +67,11 @@ impl Spool {
         datagrams: impl Iterator<Item = (Instant, SocketAddr, &'a mut [u8])>,
     ) {
         let datagrams: Vec<_> = datagrams.collect();
-        let mut bytes = Vec::with_capacity(datagrams.iter().map(|(.., it)| it.len()).sum());
-        datagrams.iter().for_each(|(.., it)| bytes.extend_from_slice(it));
-        let datagrams = datagrams.iter().map(|(arrived, from, it)| (*arrived, *from, it.len())).collect();
-        let batch = Batch { to, bytes, datagrams };
-        if batch.size() > 0 {
+        for datagrams in datagrams.chunks(MOST_IN_BATCH) {
+            let mut bytes = Vec::with_capacity(datagrams.iter().map(|(.., it)| it.len()).sum());
+            datagrams.iter().for_each(|(.., it)| bytes.extend_from_slice(it));
+            let datagrams = datagrams.iter().map(|(arrived, from, it)| (*arrived, *from, it.len())).collect();
+            let batch = Batch { to, bytes, datagrams };
             self.size += batch.size();
             self.batches.push_back(batch);
         }
@@ -79,6 +82,11 @@ impl Spool {
     pub fn fill(&mut self, clock: Clock, mut read: impl FnMut(&mut Self) -> bool) {
         let until = clock.now() + MAX_READ_TIME;
         while !self.is_full() && clock.now() < until && read(self) {}
+    }
+
+    /// When its oldest datagram arrived.
+    pub fn oldest(&self) -> Option<Instant> {
+        Some(self.batches.front()?.datagrams.first()?.0)
     }
 
     /// Takes the oldest batch.
@@ -97,6 +105,17 @@ pub(crate) fn arrivals<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_long_read_can_be_taken_up_to_any_time_of_arrival() {
+        let (mut spool, from, mut bytes) =
+            (Spool::default(), SocketAddr::from(([127, 0, 0, 1], 9)), [0; 1_000]);
+        spool.push(bytes.chunks_mut(1).zip(0..).map(|(datagram, nth)| (Instant(nth), from, datagram)));
+        while spool.oldest() < Some(Instant(500)) {
+            assert!(spool.pop().is_some(), "all was in one batch");
+        }
+        assert_eq!(spool.oldest(), Some(Instant(512)));
+    }
 
     #[test]
     fn it_keeps_order_and_times_and_stops_at_its_limit() {

@@ -147,7 +147,7 @@ async fn converse(
             let (message, expires) = to_write.next().await;
             let expires = (expires != Instant::NEVER).then(|| clock.since_boot_at(expires));
             expiry.write(&mut writer, &message, expires).await?;
-            tcp::count(if expires.is_some() { Frame::ToParty } else { Frame::Other });
+            tcp::count(frame_of(&message));
             if let count @ 1.. = expiry.take_expired() {
                 worker_handle.tell(move |worker, _| worker.sockets.drops.late += count).await;
             }
@@ -156,6 +156,19 @@ async fn converse(
     tokio::select! {
         ended = read(BufReader::new(reader), || clock.at(arrival.get()), client, worker_handle) => ended,
         ended = write => ended,
+    }
+}
+
+/// Whether a message to a client counts as the work of a call. Media comes on a channel, or else in a Data indication that is
+/// known by holding no STUN message. The ICE checks of calls that are refused must not make the relay look full.
+fn frame_of(message: &[u8]) -> Frame {
+    const MAGIC_COOKIE: [u8; 4] = [0x21, 0x12, 0xa4, 0x42];
+    match message {
+        [0x40..=0x7f, ..] => Frame::ToParty,
+        [0x00, 0x17, _, _, _, _, _, _, rest @ ..] if !rest.windows(4).any(|it| it == MAGIC_COOKIE) => {
+            Frame::ToParty
+        }
+        _ => Frame::Other,
     }
 }
 
@@ -193,6 +206,17 @@ mod tests {
         let queued: Vec<_> = std::iter::from_fn(|| to_write.pop()).collect();
         assert_eq!((queued.len(), &queued[0].0[..]), (WAITING_PACKETS + 1, &b"answer"[..]));
         assert_eq!(*drops, Drops { late: 0, overflows: 2_000 - WAITING_PACKETS as u64 });
+    }
+
+    #[test]
+    fn media_counts_as_a_calls_work_and_checks_and_answers_do_not() {
+        let header = |kind: [u8; 2]| [&kind[..], &[0, 0, 0x21, 0x12, 0xa4, 0x42], &[7; 12]].concat();
+        let indication =
+            |data: &[u8]| [&header([0, 0x17])[..], &[0, 0x13, 0, data.len() as u8], data].concat();
+        let (media, check) = ([0x80; 20], header([0, 1]));
+        let on_channel = [&[0x40, 0, 0, 20], &media[..]].concat();
+        let messages = [on_channel, indication(&media), indication(&check), header([1, 3])];
+        assert_eq!(messages.map(|it| frame_of(&it) == Frame::ToParty), [true, true, false, false]);
     }
 
     #[test]

@@ -44,6 +44,8 @@ pub(crate) struct Worker {
     orders: mpsc::Receiver<Order>,
     lanes: OtherLanes,
     spool: Spool,
+    /// When it last looked for its clients' datagrams.
+    last_read: Instant,
     allocates: Allocates,
     /// One byte more than the largest payload, so that an oversized datagram can be detected.
     datagram: Vec<u8>,
@@ -75,6 +77,7 @@ impl Worker {
             orders,
             lanes,
             spool,
+            last_read: next_sweep,
             allocates,
             datagram,
             has_more,
@@ -99,6 +102,11 @@ impl Worker {
             .min(self.next_sweep)
     }
 
+    /// It has read all of its calls' packets that arrived before this time.
+    pub fn read_until(&self) -> Instant {
+        self.spool.oldest().unwrap_or(self.last_read)
+    }
+
     /// Whether input waits, which its lane must not sleep on.
     pub fn has_more(&self) -> bool {
         self.has_more || !self.spool.is_empty() || !self.allocates.is_empty() || !self.orders.is_empty()
@@ -111,7 +119,7 @@ impl Worker {
         let now = self.clock.now();
         self.server.follow_lane(now, self.sockets.number, || relay.spare(now));
         self.has_more = false;
-        let received = self.obey() + self.read_clients(relay, inbox, busy) + self.read_peers(busy);
+        let received = self.obey(busy) + self.read_clients(relay, inbox, busy) + self.read_peers(busy);
         self.serve_allocates(busy);
         let now = self.clock.now();
         self.server.advance(now, &mut self.sockets);
@@ -179,15 +187,17 @@ impl Worker {
         self.floating.take_writes(writes);
     }
 
-    /// Like each of the readers below, it returns how many inputs it took.
-    fn obey(&mut self) -> usize {
-        let (mut obeyed, until) = (0, self.clock.now() + MAX_READ_TIME);
-        while self.clock.now() < until
+    /// Like each of the readers below, it returns how many inputs it took, and excuses the time of those that are not of a call.
+    fn obey(&mut self, busy: &mut Busy) -> usize {
+        let (began, before, mut obeyed) = (self.clock.now(), self.total(of_calls), 0);
+        while self.clock.now() < began + MAX_READ_TIME
             && let Ok(order) = self.orders.try_recv()
         {
             order(self, self.clock.now());
             obeyed += 1;
         }
+        let others = (obeyed as u64).saturating_sub(self.total(of_calls) - before);
+        busy.excuse((self.clock.now() - began) * others / (obeyed as u64).max(1));
         obeyed
     }
 
@@ -199,6 +209,7 @@ impl Worker {
         let (mut received, mut bytes, mut wait) = (0, 0, Span::ZERO);
         loop {
             let mut spooled = self.spool.pop();
+            self.last_read = clock.now();
             if spooled.is_none() && self.sockets.listener.receive(inbox) == 0 && received == 0 {
                 return 0;
             }
