@@ -16,6 +16,10 @@ pub const TOO_OLD: Span = Span::from_millis(300);
 /// Samples this far apart have a pause between them, which is no growth.
 const PAUSE: Span = Span::from_millis(100);
 
+/// Lack of time builds a backlog no faster than time passes, so one that is longer than it has stood came from a stall.
+/// After this long a stall's backlog is shrinking, if the lane has time for its calls.
+const SETTLED: Span = Span::from_millis(130);
+
 /// The weight of each sample in the moving average of the growth.
 const GROWTH_WEIGHT: f64 = 0.2;
 
@@ -29,12 +33,21 @@ pub struct Sample {
     /// The last sample's, and how long ago that was.
     pub before: Span,
     pub elapsed: Span,
-    /// It has grown twice in a row. A stall makes it jump only once.
+    /// It has grown twice in a row.
     pub is_growing: bool,
+    /// That may be so only because of a stall, since a lane's inputs wait for each other while it catches up.
+    pub is_from_a_stall: bool,
     /// Its recent growth as a share of the time, which is the share of its input that the lane has no time for.
     pub growth: f64,
     /// The same since the last sample alone.
     pub latest_growth: f64,
+}
+
+impl Sample {
+    /// Whether the lane has more work than time.
+    pub fn is_falling_behind(self) -> bool {
+        self.is_growing && !self.is_from_a_stall
+    }
 }
 
 #[derive(Default)]
@@ -51,6 +64,8 @@ pub struct Backlog {
     unfinished: u8,
     /// The input wait at the last sample.
     pub wait: Span,
+    /// How long there has been a backlog, counting one interval for each sample, so that stalls are left out.
+    stood: Span,
     last: (Instant, Sample),
 }
 
@@ -99,11 +114,13 @@ impl Backlog {
             _ if elapsed >= PAUSE => 0.0,
             growth => growth.clamp(-1.0, 1.0),
         };
+        self.stood = if backlog > Span::ZERO { self.stood + LOOK } else { Span::ZERO };
         let sample = Sample {
             backlog,
             before,
             elapsed,
             is_growing: is_at_limit || backlog > before && before > last.before,
+            is_from_a_stall: !is_at_limit && self.stood < backlog.min(SETTLED),
             growth: last.growth + (growth - last.growth) * GROWTH_WEIGHT,
             latest_growth: growth,
         };

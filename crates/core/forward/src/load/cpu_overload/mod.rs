@@ -97,7 +97,7 @@ impl CpuOverload {
         self.video.limits(call, (self.is_standing_in || self.rush.since.is_some()).then_some(lost_its_edge))
     }
 
-    /// Whether load is being shed, or was so recently that the overload may return.
+    /// Whether load is being shed or is about to be, or was so recently that the overload may return.
     pub fn is_recent(&self, now: Instant) -> bool {
         now < self.held_down_until
     }
@@ -179,7 +179,8 @@ impl CpuOverload {
         let (sample, before) = (self.backlog.end_turn(now)?, self.video.level);
         let is_dropping = std::mem::replace(&mut self.dropped, dropped) != dropped;
         self.shed(now, sample, is_dropping);
-        if self.is_on() {
+        // Admitted calls have the benefit of the doubt that it was only a stall. New ones do not.
+        if self.is_on() || sample.backlog >= video::FROM && sample.is_growing {
             self.held_down_until = now + HOLD_DOWN;
         }
         // Handshakes come in bursts, as when every caller replaces a dead standby, and must give way before video does.

@@ -100,7 +100,7 @@ impl Suspension {
         // At this backlog the calls that are kept are not heard either, and only those that are told can go elsewhere.
         let is_swamped = self.percent > 0.0 && sample.backlog.min(sample.before) >= TOO_OLD;
         let growth = if is_swamped { growth.max(GROWTH_IF_SWAMPED) } else { growth };
-        let is_short = growth > -DRAIN && (sample.is_growing || self.percent > 0.0);
+        let is_short = growth > -DRAIN && (sample.is_falling_behind() || self.percent > 0.0);
         let settling = if sample.backlog >= PRESSING { SETTLING / 2 } else { SETTLING };
         let is_settled = now >= self.stepped + settling || !self.has_risen;
         let is_news = std::mem::replace(&mut self.busy, busy) != busy || now >= self.stepped + BUSY_EVERY * 2;
@@ -123,7 +123,11 @@ impl Suspension {
         if sample.backlog == Span::ZERO {
             self.rush = None;
             self.step_to(now, 0.0);
-        } else if sample.backlog >= PRESSING && sample.is_growing && self.rush.is_none() && rush.is_some() {
+        } else if sample.backlog >= PRESSING
+            && sample.is_falling_behind()
+            && self.rush.is_none()
+            && rush.is_some()
+        {
             // Ranking them finds the true percentage.
             (self.rush, self.next_ranking) = (rush, now);
             self.step_to(now, 100.0);

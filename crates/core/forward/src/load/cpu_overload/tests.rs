@@ -106,6 +106,27 @@ fn a_backlog_that_shrinks_sheds_nothing_however_long_it_is() {
     }
 }
 
+/// The waits are those of a full lane after a pause of 110 ms. Its TURN input waits again while it delivers its trunks' backlog.
+#[test]
+fn a_stall_that_seems_to_grow_while_the_lane_catches_up_sheds_nothing() {
+    for has_only_audio in [false, true] {
+        let mut lane = Lane::new();
+        lane.overload.has_only_audio = has_only_audio;
+        lane.now += Span::from_millis(110);
+        for wait in [112, 133, 141, 125, 100, 75, 50, 25, 0] {
+            assert!(!lane.turns([wait]).overload.is_on(), "at {wait} ms");
+        }
+    }
+}
+
+#[test]
+fn a_backlog_that_goes_on_growing_after_a_stall_suspends_calls_before_they_are_late() {
+    let mut lane = Lane::new();
+    lane.overload.has_only_audio = true;
+    lane.now += Span::from_millis(110);
+    assert!(lane.turns((110..=170).step_by(10)).overload.suspension.percent > 0.0);
+}
+
 #[test]
 fn video_gives_way_before_any_call_does() {
     let mut lane = Lane::new();

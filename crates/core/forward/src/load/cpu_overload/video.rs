@@ -7,7 +7,7 @@ use wire::{CallId, Span};
 use super::backlog::Sample;
 
 /// The backlog at which shedding begins. It is longer than that of a usual takeover.
-const FROM: Span = Span::from_millis(90);
+pub const FROM: Span = Span::from_millis(90);
 
 /// The backlog that it then keeps. A call can bear this much at both of its edges.
 pub const TARGET: Span = Span::from_millis(60);
@@ -35,7 +35,7 @@ pub(super) struct VideoShedding {
 
 impl VideoShedding {
     pub fn review(&mut self, sample: Sample) {
-        if self.level == 0.0 && !(sample.backlog >= FROM && sample.is_growing) {
+        if self.level == 0.0 && !(sample.backlog >= FROM && sample.is_falling_behind()) {
             return;
         }
         let [backlog, before, elapsed, target] =
