@@ -191,7 +191,7 @@ impl Relay {
     fn take_in_by_trunk(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &mut [u8]) {
         let (endpoint, before) = (&mut self.parts.neighbours.endpoint, self.input.payloads.len());
         let was_isolated = now >= endpoint.last_heard() + ISOLATED_AFTER;
-        let peer = endpoint.handle_datagram(now, from.address, datagram, &mut self.input.payloads);
+        let peer = endpoint.handle_waited(now, arrived, from.address, datagram, &mut self.input.payloads);
         let (is_back, count) =
             (was_isolated && endpoint.last_heard() >= now, self.input.payloads.len() - before);
         let is_usual = peer.is_some() && !is_back && !endpoint.has_events();

@@ -321,6 +321,9 @@ pub struct Ack<'a> {
     /// The longest recent reordering delay.
     pub reordering: Span,
     pub pressure: Pressure,
+    /// How long `newest` waited to be read, which is no part of `ack_delay`. A relay that is behind says so unless it
+    /// may have dropped datagrams unread. Its peer can then still measure the link. Relays before 0.3.1 never say.
+    pub waited: Option<Span>,
     /// The receiver has nothing to send, so it may delay its next acknowledgement for longer.
     pub delays_acks: bool,
     /// Run lengths as varints, from `newest` downwards: received or repaired, then missing, and so on.
@@ -337,6 +340,9 @@ impl<'a> Ack<'a> {
     /// holds further flags. A reader that does not know this takes it for a run of missing ones, which says nothing.
     const OVERLOADED: u8 = 1;
     const SUSPENDED: u8 = 2;
+    /// Two bytes come before the flags: `waited`, and a zero. To such a reader they are missing ones, and no received ones.
+    const HAS_WAIT: u8 = 4;
+    const WAIT_UNIT: Span = Span::from_millis(2);
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.newest.to_le_bytes());
@@ -345,19 +351,29 @@ impl<'a> Ack<'a> {
         let flags = if self.pressure >= Pressure::Behind { Self::BEHIND } else { 0 }
             | if self.delays_acks { Self::DELAYS_ACKS } else { 0 };
         out.push(self.reordering.0.div_ceil(1_000).min(u64::from(Self::DELAYS_ACKS - 1)) as u8 | flags);
-        let more_flags = match self.pressure {
-            Pressure::None | Pressure::Behind => None,
-            Pressure::Overloaded => Some(Self::OVERLOADED),
-            Pressure::Suspended => Some(Self::OVERLOADED | Self::SUSPENDED),
-        };
-        put_varint(out, self.runs.len() as u64 + u64::from(more_flags.is_some()));
+        let (trailer, len) = self.trailer();
+        put_varint(out, (self.runs.len() + len) as u64);
         out.extend_from_slice(self.runs);
-        out.extend(more_flags);
+        out.extend_from_slice(&trailer[..len]);
+    }
+
+    /// The varints that follow the runs, each of one byte, and how many they are.
+    fn trailer(&self) -> ([u8; 3], usize) {
+        let flags = match self.pressure {
+            Pressure::None => return ([0; 3], 0),
+            Pressure::Behind => 0,
+            Pressure::Overloaded => Self::OVERLOADED,
+            Pressure::Suspended => Self::OVERLOADED | Self::SUSPENDED,
+        };
+        match self.waited {
+            Some(waited) => ([(waited.0 / Self::WAIT_UNIT.0).min(0x7f) as u8, 0, flags | Self::HAS_WAIT], 3),
+            None => ([flags, 0, 0], usize::from(flags != 0)),
+        }
     }
 
     /// How much [`Self::write`] writes.
     pub fn encoded_len(&self) -> usize {
-        let varints = self.runs.len() + usize::from(self.pressure >= Pressure::Overloaded);
+        let varints = self.runs.len() + self.trailer().1;
         7 + varint_len(self.ack_delay.0 / Self::ACK_DELAY_UNIT) + varint_len(varints as u64) + varints
     }
 
@@ -378,7 +394,12 @@ impl<'a> Ack<'a> {
             flags if flags & Self::OVERLOADED != 0 => Pressure::Overloaded,
             _ => Pressure::Behind,
         };
-        Ok(Self { newest, ack_delay, count, reordering, pressure, delays_acks, runs })
+        let (runs, waited) = match runs {
+            _ if flags & Self::HAS_WAIT == 0 => (runs, None),
+            &[ref runs @ .., waited, 0] => (runs, Some(Self::WAIT_UNIT * waited.into())),
+            _ => return Err(Malformed),
+        };
+        Ok(Self { newest, ack_delay, count, reordering, pressure, waited, delays_acks, runs })
     }
 
     /// The ranges of numbers that need no retransmission, highest first, given the full value of `newest`.
@@ -474,13 +495,32 @@ mod tests {
     fn pressure_changes_no_range_for_a_reader_that_takes_its_flags_for_a_run() {
         let (ack_delay, reordering, runs) = (Span::ZERO, Span::ZERO, &[3, 0x82, 1, 4]);
         for pressure in [Pressure::None, Pressure::Behind, Pressure::Overloaded, Pressure::Suspended] {
+            let (waited, delays_acks) = (None, false);
             let ack =
-                Ack { newest: 200, ack_delay, count: 7, reordering, pressure, delays_acks: false, runs };
+                Ack { newest: 200, ack_delay, count: 7, reordering, pressure, waited, delays_acks, runs };
             let mut bytes = Vec::new();
             ack.write(&mut bytes);
             let read = Ack::read(&mut Reader(&bytes)).unwrap();
             assert_eq!((read.pressure, read.runs, bytes.len()), (pressure, ack.runs, ack.encoded_len()));
             assert!(Ack { runs: &bytes[9..], ..read }.ranges(200).eq([198..201, 64..68]));
+        }
+    }
+
+    #[test]
+    fn a_wait_changes_neither_the_ranges_nor_the_pressure_for_a_reader_that_does_not_know_of_it() {
+        let (ack_delay, reordering, runs, delays_acks) = (Span::ZERO, Span::ZERO, &[3, 0x82, 1, 4], false);
+        for (pressure, old_flags) in [(Pressure::Behind, 0), (Pressure::Overloaded, Ack::OVERLOADED)] {
+            for waited in [0, 2, 198].map(|it| Some(Span::from_millis(it))) {
+                let ack =
+                    Ack { newest: 200, ack_delay, count: 7, reordering, pressure, waited, delays_acks, runs };
+                let mut bytes = Vec::new();
+                ack.write(&mut bytes);
+                let read = Ack::read(&mut Reader(&bytes)).unwrap();
+                assert_eq!((read.pressure, read.waited, read.runs), (pressure, waited, ack.runs));
+                assert_eq!((bytes.len(), bytes[bytes.len() - 1] & 3), (ack.encoded_len(), old_flags));
+                let old = Ack { runs: &bytes[9..], ..read };
+                assert!(old.ranges(200).filter(|it| !it.is_empty()).eq([198..201, 64..68]));
+            }
         }
     }
 

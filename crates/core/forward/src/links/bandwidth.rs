@@ -45,6 +45,9 @@ const FIRST_ESTIMATE: Span = Span::from_millis(800);
 /// After a deep queue has drained, video stays at the minimum until the estimate is confirmed, or for this long.
 const THINNED_FOR: Span = Span::from_secs(1);
 
+/// A rate counts as tried while this share of it is sent.
+const TRIED: f64 = 0.8;
+
 /// What a packet costs on a trunk beyond its body: its own header and the payload's.
 const PACKET_HEADERS: usize = 24;
 
@@ -60,6 +63,8 @@ pub struct Situation<'a> {
     pub can_leave: bool,
     /// How far it has fallen behind, if there is no such way.
     pub backlog: Backlog,
+    /// Whether this lane or the far gateway is overloaded. Padding would take the place of the video that it sheds.
+    pub is_strained: bool,
 }
 
 /// What the relay must do after a review.
@@ -104,6 +109,7 @@ pub struct Bandwidth {
     was_confirmed: bool,
     /// All calls are shed until then, whatever the estimate.
     thinned_until: Option<Instant>,
+    reviewed: Instant,
 }
 
 impl Bandwidth {
@@ -195,12 +201,16 @@ impl Bandwidth {
     pub fn review(&mut self, now: Instant, situation: &Situation) -> Decision {
         self.heard
             .retain(|(from, ..)| from.relay == situation.me || situation.siblings.contains(&from.relay));
+        let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        if self.is_limited() && !self.is_trying_its_rate(now, situation) {
+            self.estimator.postpone_probing(now, elapsed);
+        }
         let most = self.brake(now, situation);
         let has_overflowed = self.shed(now, situation);
         let report = self.report(now, situation);
         let rate = self.share(now, situation);
         let rate = most.map_or(rate, |most| rate.min(most));
-        let probes = self.estimator.is_probing(now) && !self.brake.is_on();
+        let probes = self.estimator.is_probing(now) && !self.brake.is_on() && !situation.is_strained;
         self.pace = (self.is_limited() || most.is_some()).then_some((rate, probes));
         match &self.offload {
             Some(offload) => {
@@ -213,6 +223,14 @@ impl Bandwidth {
             }
             None => Decision { rate, probes, report, has_overflowed },
         }
+    }
+
+    /// Whether the link's senders really send the rate that is being probed. If not, that proves nothing about the link.
+    fn is_trying_its_rate(&self, now: Instant, situation: &Situation) -> bool {
+        let sent = situation.load.sent + fresh(&self.heard, now).map(|(_, report)| report.sent).sum::<Rate>();
+        let probed = self.estimator.sending_rate(now).min(self.enough);
+        // Offloaded media is paced and padded elsewhere.
+        !situation.is_strained && (self.offload.is_some() || sent >= probed.scaled(TRIED))
     }
 
     /// Whether the link is taken to carry less than its configured capacity.

@@ -3,6 +3,7 @@
 //! - `link`: the state of one link
 //! - `gateway_choice`, `round_robin`: which gateways to use at each end, avoiding dead ones
 //! - `liveness`: whether a silent gateway means that the link has failed
+//! - `lost`: which gateways of this site can't cross a link that works for the others
 //! - `bandwidth`: how much a link can carry, and which calls must leave it
 //! - `onset`: the copies that bridge the start of heavy loss or lateness
 //! - `spare`: room for the copies of video that cross it as a backup
@@ -14,6 +15,7 @@ mod brake;
 mod gateway_choice;
 mod link;
 mod liveness;
+mod lost;
 mod onset;
 mod report;
 mod round_robin;
@@ -297,6 +299,7 @@ impl Links {
             acknowledged,
             can_leave,
             backlog,
+            is_strained: probed.is_some_and(|it| neighbours.endpoint.is_strained(now, Peer::Relay(it))),
         };
         let Some(bandwidth) = link.bandwidth() else { return false };
         let (shed_before, was_held) = (bandwidth.shed_percent(), bandwidth.brake.is_on());

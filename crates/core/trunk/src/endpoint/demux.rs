@@ -20,6 +20,18 @@ impl Endpoint {
         datagram: &mut [u8],
         into: &mut Payloads,
     ) -> Option<Peer> {
+        self.handle_waited(now, now, from, datagram, into)
+    }
+
+    /// The same for a datagram that may have waited in this host since it `arrived`. That wait is no delay of its link.
+    pub fn handle_waited(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        into: &mut Payloads,
+    ) -> Option<Peer> {
         self.tick(now);
         if let Some(alias) = alias_of(datagram).filter(|_| datagram.len() <= MAX_DATAGRAM) {
             let slot = self.slot_of_alias(alias);
@@ -29,7 +41,7 @@ impl Endpoint {
             let trunk = slot.map(|slot| &self.trunks[slot]);
             let id = trunk.filter(|it| !it.closing).and_then(|it| Some(it.session.as_ref()?.id));
             self.shared.counters.strangers += u64::from(id.is_none());
-            let peer = self.handle_sealed(now, from, (id?, slot), datagram, into)?;
+            let peer = self.handle_sealed(now, arrived, from, (id?, slot), datagram, into)?;
             if let Some(fast_path) = self.trunks.try_fast_path(now, slot?) {
                 self.timers.set(slot?, fast_path.deadline());
             }
@@ -46,7 +58,7 @@ impl Endpoint {
                 {
                     return outcome;
                 }
-                return self.handle_sealed(now, from, (id, slot), datagram, into);
+                return self.handle_sealed(now, arrived, from, (id, slot), datagram, into);
             }
             Some(id) => match Unsealed::read(datagram) {
                 Ok((Unsealed::Hello(relay), message)) => self.handle_hello((from, None), id, relay, message),
@@ -98,6 +110,7 @@ impl Endpoint {
     fn handle_sealed(
         &mut self,
         now: Instant,
+        arrived: Instant,
         from: SocketAddr,
         (id, slot): (u32, Option<u32>),
         datagram: &mut [u8],
@@ -118,7 +131,7 @@ impl Endpoint {
             }
             return None;
         };
-        let outcome = session.receive(now, datagram, into, &mut self.shared);
+        let outcome = session.receive(now, now - arrived, datagram, into, &mut self.shared);
         let arrival = count(outcome, &mut self.shared.counters)?;
 
         let slot = slot.or_else(|| self.take_up_offer(now, id))?;

@@ -4,6 +4,7 @@ use wire::prefetch::{Pipeline, Way};
 use wire::{Instant, Outbox, Span};
 
 use super::Endpoint;
+use crate::session::Stall;
 use crate::{Event, Peer};
 
 /// The most ready trunks that stay in a core's own cache from getting a payload until they run. More are fetched again.
@@ -25,6 +26,7 @@ impl Endpoint {
         } else {
             self.tick(now);
         }
+        self.shared.late_sends.note_turn(now);
         self.serve_queues(now);
         self.run_ready(now, out);
         while let Some(slot) = self.timers.due(now) {
@@ -59,7 +61,11 @@ impl Endpoint {
 
     pub(super) fn tick(&mut self, now: Instant) {
         self.now = now;
-        self.shared.counters.stalls += u64::from(self.shared.stall.note(now, self.timers.deadline()));
+        let deadline = self.timers.deadline();
+        self.shared.counters.stalls += u64::from(self.shared.stall.note(now, deadline));
+        if now - deadline >= Stall::SHORT {
+            self.shared.late_sends.note_late_timer(now);
+        }
     }
 
     fn run_ready(&mut self, now: Instant, out: &mut Outbox) {

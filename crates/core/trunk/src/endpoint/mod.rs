@@ -255,6 +255,11 @@ impl Endpoint {
         sessions.any(Session::is_peer_overloaded)
     }
 
+    /// Whether this end or the `peer` is overloaded.
+    pub fn is_strained(&self, now: Instant, peer: Peer) -> bool {
+        self.shared.stall.is_overloaded(now) || self.is_overloaded(peer)
+    }
+
     /// Tells the caller in `slot`, in the acknowledgements sent `until` then, that its media is dropped.
     pub fn suspend(&mut self, slot: usize, until: Instant) {
         self.session_in(slot).into_iter().for_each(|session| session.suspended_until = until);

@@ -12,7 +12,7 @@ pub struct Feedback {
     pub since: Instant,
     /// When the newest of them was sent.
     pub sent_at: Instant,
-    /// Its one-way delay above the least seen. `None` if the receiver had a backlog and read it late.
+    /// Its one-way delay above the least seen. `None` if a machine at either end has delayed it by an unknown time.
     pub extra_delay: Option<Span>,
     /// How many there were.
     pub datagrams: u32,

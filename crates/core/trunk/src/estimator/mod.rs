@@ -280,7 +280,7 @@ impl Estimator {
     }
 
     /// Moves the probing curve back by `elapsed`, a time in which the sender could not use its rate.
-    pub(crate) fn postpone_probing(&mut self, now: Instant, elapsed: Span) {
+    pub fn postpone_probing(&mut self, now: Instant, elapsed: Span) {
         if let Some(limit) = &mut self.limit {
             limit.found += elapsed.min(now - (limit.found + limit.drain));
         }
@@ -464,6 +464,8 @@ impl Estimator {
         }
         let is_congestion = match risen_to {
             Some(_) if before.is_some() || overuse.loss > TOLERATED_LOSS => true,
+            // It went on growing in the round trip before the cut took effect. It may have drained unseen since.
+            Some(risen_to) if overuse.delay >= risen_to + change => true,
             // A queue goes on growing until the sender slows down, and then responds.
             Some(risen_to) => {
                 first.delay + change / 3 >= risen_to && first.delay.0.abs_diff(point.delay.0) >= change.0

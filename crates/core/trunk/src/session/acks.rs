@@ -37,6 +37,8 @@ pub struct Receipts {
     newest: u64,
     /// When that came, and when the newest before it did.
     arrivals: [Instant; 2],
+    /// How long the newest waited in this host before it was read.
+    pub waited: Span,
     count: u64,
     /// The value of `newest` at the last acknowledgement, and at the last gap, reordering or burst.
     acked: u64,
@@ -62,6 +64,7 @@ impl Receipts {
             most_words: capacity / 64,
             newest: 0,
             arrivals: [Instant(0); 2],
+            waited: Span::ZERO,
             count: 0,
             acked: 0,
             irregular: 0,
@@ -151,7 +154,8 @@ impl Receipts {
     pub fn take_ack<'a>(
         &mut self,
         now: Instant,
-        (pressure, delays_acks): (Pressure, bool),
+        (pressure, waited): (Pressure, Option<Span>),
+        delays_acks: bool,
         mtu: usize,
         runs: &'a mut Vec<u8>,
     ) -> Ack<'a> {
@@ -165,6 +169,7 @@ impl Receipts {
             count: self.count as u16,
             reordering,
             pressure,
+            waited,
             delays_acks,
             runs,
         };

@@ -101,6 +101,7 @@ pub(super) fn routine_ack(newest: u64, missed: u16, ack_delay: Span) -> Ack<'sta
         count: (newest as u16).wrapping_add(1).wrapping_sub(missed),
         reordering: Span::ZERO,
         pressure: Pressure::None,
+        waited: None,
         delays_acks: false,
         runs: &[ROUTINE_RUN],
     }

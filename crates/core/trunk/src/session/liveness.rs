@@ -54,7 +54,7 @@ pub struct Stall {
 
 impl Stall {
     /// More than a timer's usual lateness on a busy machine.
-    const SHORT: Span = Span::from_millis(8);
+    pub const SHORT: Span = Span::from_millis(8);
     const LONG: Span = Span::from_millis(100);
     /// A round trip may wait for both machines. No stall counts for more than `LONGEST`.
     const PATIENCE: u64 = 3;

@@ -8,6 +8,7 @@ mod acks;
 mod compression;
 mod datagrams;
 mod fast_path;
+mod late_sends;
 mod liveness;
 mod loss_detection;
 mod overload;
@@ -95,6 +96,7 @@ pub struct Shared {
     pub settings: Settings,
     pub counters: Counters,
     pub stall: Stall,
+    pub late_sends: late_sends::LateSends,
     pub scheduler: Scheduler,
     /// How far this relay's wall clock is ahead of its timestamps, once it has been stepped.
     pub wall_step: Option<u32>,

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | either end is overloaded | sends no parity and few retransmissions, and waits longer before it probes or goes silent |
 //! | the peer is | also takes no samples of loss, so neither the trunk nor its link is blamed |
+//! | a relay is behind | it says how long each datagram waited, so that its peer still sees the link's own queue |
 //! | an edge is overloaded | it and its caller put three packets of audio in each datagram |
 //! | an edge has suspended its caller | the caller sends no media, and probes seldom |
 
@@ -29,6 +30,9 @@ const SUSPENDED_PROBE: Span = Span::from_millis(450);
 
 /// Its patience with them. With the delay of acknowledgements, that outlasts the longest backlog.
 const SUSPENDED_PATIENCE: Span = Span::from_millis(260);
+
+/// A relay whose input waits this long may be dropping some unread, which must not pass for the link's loss.
+const DROPS_FROM: Span = Span::from_millis(200);
 
 impl Session {
     /// Whether this is a caller whose edge is overloaded.
@@ -127,6 +131,12 @@ impl Session {
             false if stall.is_recent(now) => Pressure::Behind,
             false => Pressure::None,
         }
+    }
+
+    /// The [wait](crate::format::Ack::waited) to tell with that `pressure`.
+    pub(super) fn wait_to_tell(&self, pressure: Pressure, stall: Stall) -> Option<Span> {
+        let has_read_all = self.receipts.waited.max(stall.wait) < DROPS_FROM;
+        (self.side.is_relay() && pressure >= Pressure::Behind && has_read_all).then_some(self.receipts.waited)
     }
 
     /// Follows whether either end is overloaded.

@@ -60,9 +60,11 @@ pub struct Arrival {
 }
 
 impl Session {
+    /// Handles a datagram that has `waited` in this host for so long.
     pub fn receive(
         &mut self,
         now: Instant,
+        waited: Span,
         datagram: &mut [u8],
         into: &mut Payloads,
         shared: &mut Shared,
@@ -70,7 +72,7 @@ impl Session {
         let size = datagram.len();
         let opened =
             if alias_of(datagram).is_some() { self.open_short(datagram) } else { self.open_full(datagram) };
-        self.receive_opened(now, &opened?, size, into, shared)
+        self.receive_opened(now, waited, &opened?, size, into, shared)
     }
 
     fn open_full<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Opened<'a>, Rejected> {
@@ -85,6 +87,7 @@ impl Session {
     fn receive_opened(
         &mut self,
         now: Instant,
+        waited: Span,
         &Opened { number, ref header, body, lone }: &Opened,
         size: usize,
         into: &mut Payloads,
@@ -93,6 +96,9 @@ impl Session {
         let newest = self.receipts.newest();
         if !self.receipts.see(now, number) {
             return Err(Rejected::Replayed);
+        }
+        if number >= newest {
+            self.receipts.waited = waited;
         }
         let pause = now - std::mem::replace(&mut self.heard, now);
         self.has_heard_long |= size > wire::BASE_DATAGRAM;
@@ -122,7 +128,8 @@ impl Session {
         }
         let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
         let held_up = self.clock.held_up(now, stamp);
-        self.heard_promptly = self.heard_promptly.max(now - held_up);
+        let on_the_way = if self.side.is_relay() { held_up - waited } else { held_up };
+        self.heard_promptly = self.heard_promptly.max(now - on_the_way);
         self.is_unsteady |= held_up >= NOTABLE_QUEUE;
         self.liveness.note_held_up(now, held_up, &observed);
         let mut shows_overflow = false;
@@ -348,13 +355,19 @@ impl Session {
             self.flight.awaited = awaited;
         }
         let outflow = self.outflow.as_mut()?;
-        // What a starved machine loses or delays, at either end, says nothing of the link.
+        // What a starved machine loses or delays says nothing of the link. A peer that tells its wait has lost nothing.
+        let is_masked = is_overloaded && ack.waited.is_none();
         let was_starved = self.side.is_relay() && (sent.at < shared.stall.woke || is_machines && !timely);
         let was_queued = self.deep_queue.as_ref().is_some_and(|it| it.is_rising(now));
-        if (was_silent && timely && !was_queued) || is_own_doing || was_starved || is_overloaded {
+        if (was_silent && timely && !was_queued) || is_own_doing || was_starved || is_masked {
             outflow.sampler.skip();
         }
-        let arrived = Some(arrived).filter(|_| if self.side.is_relay() { !is_machines } else { !is_behind });
+        // The delay is one way, so this end's backlog is no part of it. A stall between its clock and its send would be.
+        let arrived = match ack.waited {
+            _ if self.side.is_relay() && shared.late_sends.may_include(sent.at) => None,
+            Some(waited) => Some(arrived - waited.0 as i64),
+            None => Some(arrived).filter(|_| !is_behind),
+        };
         (self.link != LinkId::LOCAL || outflow.last_mile.is_some())
             .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged, ack.reordering))?
     }
@@ -399,7 +412,7 @@ mod tests {
                     framing = header.framing();
                 }
                 Cipher::new(key).seal(framing, &mut datagram, 0);
-                let outcome = session.receive(now, &mut datagram, &mut Payloads::default(), &mut shared);
+                let outcome = session.receive(now, Span::ZERO, &mut datagram, &mut Payloads::default(), &mut shared);
                 prop_assert!(!matches!(outcome, Err(Rejected::Forged)));
             }
         }

@@ -272,12 +272,9 @@ impl Session {
         let mut runs = std::mem::take(&mut shared.runs);
         let ack = (must_ack || (may_piggyback && self.wants_ack(now))).then(|| {
             let pressure = self.tell_pressure(now, shared.stall);
-            self.receipts.take_ack(
-                now,
-                (pressure, self.is_muted(now) || self.is_thin() || self.wants_bundling()),
-                self.mtu.size(),
-                &mut runs,
-            )
+            let waited = self.wait_to_tell(pressure, shared.stall);
+            let delays_acks = self.is_muted(now) || self.is_thin() || self.wants_bundling();
+            self.receipts.take_ack(now, (pressure, waited), delays_acks, self.mtu.size(), &mut runs)
         });
         let ack_len = ack.map_or(0, |_| self.receipts.last_ack_len());
         let ack_now = may_piggyback && (now >= self.probe_at(now) || self.is_blocked(now));

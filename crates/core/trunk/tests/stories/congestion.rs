@@ -1,7 +1,7 @@
 //! The estimator finds a link's rate behind any kind of queue. Loss, jitter and longer paths don't lower it.
 
 use meshline_trunk::{Estimator, Feedback};
-use wire::{Rate, VideoRate};
+use wire::{Rate, Span, VideoRate};
 
 use crate::rig::*;
 use crate::seeds;
@@ -155,6 +155,48 @@ fn a_peer_that_reads_too_slowly_is_neither_a_queue_nor_a_longer_path() {
         rig.ends[FAR].turns = None;
         rig.run(ms(1_000));
         assert!(!rig.is_limited());
+    }
+}
+
+/// Makes both ends overloaded for `span`. The far one reads everything, but falls further and further behind.
+fn overload_both(rig: &mut Rig, span: Span) {
+    for end in [NEAR, FAR] {
+        let (endpoint, now) = rig.at(end);
+        endpoint.note_overload(now + span);
+    }
+    rig.ends[FAR].turns = Some((150, ms(10)));
+}
+
+#[test]
+fn overloaded_ends_still_find_a_halved_link_and_keep_their_cut() {
+    for seed in seeds() {
+        let (mut rig, rate) = narrowed(path(72), 400, 0.5, seed);
+        overload_both(&mut rig, ms(2_000));
+        let took = rig.run_until(Rig::is_limited);
+        rig.run_until(|rig| rig.limit().is_some() || !rig.is_limited());
+        assert!(took <= ms(72 + 100) && rig.is_limited(), "{took:?}");
+        assert!(error(&mut rig, rate) < 0.15);
+    }
+}
+
+/// A peer says nothing of its wait if it has dropped datagrams unread, or is of version 0.3.0.
+#[test]
+fn the_backlog_of_an_overloaded_peer_is_no_queue_whether_or_not_it_tells_its_wait() {
+    for (seed, tells) in seeds().flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut rig = Rig::relays(path(72), seed);
+        rig.estimate(CAPACITY);
+        rig.start_calls(400, 100);
+        rig.run(ms(2_000));
+        let (rtt, until) = (rig.quality(NEAR).rtt, rig.now + ms(800));
+        overload_both(&mut rig, ms(2_000));
+        if !tells {
+            rig.at(FAR).0.note_wait(ms(300));
+            rig.ends[NEAR].wire.conditions.loss = 0.1;
+        }
+        rig.run_until(|rig| rig.now >= until || rig.is_limited());
+        assert!(!rig.is_limited());
+        let waited = rig.ends[NEAR].clock(rig.now) - rig.quality(NEAR).confirmed - rtt;
+        assert!(waited > ms(40), "it did not fall behind: {waited:?}");
     }
 }
 

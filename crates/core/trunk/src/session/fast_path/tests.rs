@@ -82,7 +82,7 @@ impl Edge {
             .is_none()
         {
             let (session, shared) = self.session();
-            if session.receive(now, &mut datagram, into, shared).is_ok() {
+            if session.receive(now, Span::ZERO, &mut datagram, into, shared).is_ok() {
                 self.fast_path = session.take_fast_path(now, ID);
             }
         }

@@ -47,9 +47,10 @@ impl Rig {
         for _ in 0..most {
             let first = self.ends[1 - end].wire.travelling.first_entry();
             let Some(next) = first.filter(|next| next.key().0 <= self.now) else { break };
-            let (from, to, mut datagram) = next.remove();
+            let ((arrived, _), (from, to, mut datagram)) = next.remove_entry();
             if to == self.ends[end].address {
-                self.ends[end].endpoint.handle_datagram(now, from, &mut datagram, &mut payloads);
+                let arrived = self.ends[end].clock(arrived);
+                self.ends[end].endpoint.handle_waited(now, arrived, from, &mut datagram, &mut payloads);
             }
         }
         if self.ends[1 - end].wire.travelling.keys().next().is_some_and(|key| key.0 <= self.now) {
