@@ -211,6 +211,8 @@ pub enum Local {
     Inherited { tight: BTreeSet<Resource>, shares: u8 },
     /// From a gateway to those who watch its site: "this relay there has restarted."
     Restarted(RelayId),
+    /// Gateway to the other gateways of the link to this site: "I can't cross it, so pass me nothing for it."
+    Lost(SiteId),
 }
 
 /// The start of an encoded [`Envelope`].

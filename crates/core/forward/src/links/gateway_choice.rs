@@ -58,15 +58,23 @@ impl Link {
         choice.until = choice.siblings.iter().map(given_up).fold(choice.until, Ord::min);
     }
 
-    /// The gateway at this site, other than `me`, for a flow. A gateway asks only when it has no trunk over the link,
-    /// and then neither has the rest of its crew.
-    pub fn near_gateway(&self, flow: u64, me: RelayId, neighbours: &Neighbours) -> Option<RelayId> {
-        let near = &self.choice.near;
+    /// The gateway at this site, other than `me`, for a packet. It is never the one that the packet came from. A gateway
+    /// asks only when it has no trunk over the link, and then neither has the rest of its crew.
+    pub fn near_gateway(
+        &self,
+        now: Instant,
+        packet: &Packet,
+        me: RelayId,
+        neighbours: &Neighbours,
+    ) -> Option<RelayId> {
+        let (near, flow) = (&self.choice.near, packet.flow());
+        let has_lost_it =
+            |relay| self.is_served && (self.near.are_one_crew(me, relay) || self.lost.contains(now, relay));
         let answers = |&relay: &RelayId| neighbours.health(relay) < trunk::Health::Silent;
         (0..near.len())
             .map(|step| near[(flow as usize + step) % near.len()])
             .chain(self.near.ranked.iter().copied().filter(answers))
-            .find(|&relay| relay != me && !(self.is_served && self.near.are_one_crew(me, relay)))
+            .find(|&relay| relay != me && relay != packet.via && !has_lost_it(relay))
     }
 
     /// The far gateway to which `me` sends its padding. Each near one takes another.

@@ -47,6 +47,7 @@ pub struct Link {
     pub bandwidth: Option<Box<Bandwidth>>,
     pub onset: super::onset::Onset,
     pub spare: super::spare::Spare,
+    pub lost: super::lost::LostGateways,
     pub(super) choice: Choice,
     pub(super) doubted_since: Option<Instant>,
     /// When video should next make it check whether acknowledgements are overdue.

@@ -107,6 +107,7 @@ impl Local {
     fn audience(&self) -> Audience {
         match self {
             Self::Look(_)
+            | Self::Lost(_)
             | Self::Bandwidth(..)
             | Self::Crowded
             | Self::Incumbent

@@ -11,7 +11,7 @@ use super::drops::Fate;
 use super::{Packet, SIGNAL_PATIENCE, Switch};
 use crate::flow::Access;
 use crate::links::Trust;
-use crate::signal::Envelope;
+use crate::signal::{Envelope, Local, Signal};
 
 /// The latency assumed from the far edge to its caller.
 const ACCESS_DELAY: Span = Span::from_millis(15);
@@ -147,14 +147,11 @@ impl Switch<'_> {
         if !link.is_served {
             return self.pass_to_gateway(now, packet, next).or_else(|| self.detour(now, packet, next));
         }
-        let (is_unconnected, is_long_cut) = (link.is_unconnected(), link.is_long_cut(now));
-        if (is_unconnected || is_long_cut) && self.view.table.said(self.view.me.site, next).works() {
-            // Only this gateway has lost the link. If link state is merely late, the next one takes a detour.
-            let once = packet.diverted().filter(|_| packet.header.detours == 0);
-            let passed = if is_unconnected { Some(packet) } else { once };
-            if passed.is_some_and(|packet| self.pass_to_gateway(now, packet, next).is_sent()) {
-                return Fate::Sent;
-            }
+        if (link.is_unconnected() || link.is_long_cut(now))
+            && self.view.table.said(self.view.me.site, next).works()
+            && self.leave_to_another_gateway(now, packet, next).is_sent()
+        {
+            return Fate::Sent;
         }
         let (Header { to, class, .. }, bytes) = (packet.header, packet.body.len());
         // A link has no shaper until it is first reviewed, and the signals of new calls come before any media.
@@ -188,6 +185,26 @@ impl Switch<'_> {
             self.links[next].bandwidth.iter_mut().for_each(|it| it.note_stuck(now, bytes));
         }
         self.across_or_round(now, packet, next)
+    }
+
+    /// Passes on a packet for a link that this gateway has lost, and that link state says still works.
+    ///
+    /// That is done once, so that no packet goes in a circle. If the next gateway has lost the link too, or link state is
+    /// merely late, that one takes a detour.
+    #[cold]
+    fn leave_to_another_gateway(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
+        let (me, link) = (self.view.me, &mut self.links[next]);
+        if packet.header.kind.is_media() && link.lost.take_notice(now) {
+            for &gateway in link.near.ranked.iter().filter(|&&it| it != me) {
+                self.out.tell_neighbour(gateway, Signal::Local(Local::Lost(next)));
+            }
+        }
+        let passed = match link.is_unconnected() {
+            _ if packet.via != me && link.near.ranked.contains(&packet.via) => None,
+            true => Some(packet),
+            false => packet.diverted().filter(|_| packet.header.detours == 0),
+        };
+        passed.map_or(Fate::Stranded, |packet| self.pass_to_gateway(now, packet, next))
     }
 
     /// A gateway's choice between its link and a detour, or both.
@@ -232,7 +249,7 @@ impl Switch<'_> {
     }
 
     fn pass_to_gateway(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
-        let gateway = self.links[next].near_gateway(packet.flow(), self.view.me, self.neighbours);
+        let gateway = self.links[next].near_gateway(now, &packet, self.view.me, self.neighbours);
         if gateway.is_some_and(|gateway| self.pass_round(now, gateway, packet).is_sent()) {
             return Fate::Sent;
         }
