@@ -16,7 +16,7 @@ use wire::{Instant, RelayId, Secret, Span};
 use crate::{Ballot, Message, Version, Voters};
 
 /// How long a lease lasts. It is longer than a failover or a stall, neither of which should refuse a call.
-pub const LEASE: Span = Span::from_secs(4);
+pub const LEASE: Span = wire::DIRECTORY_LEASE;
 
 /// How often a voter polls the others. One lost round makes no renewal late.
 const POLL_EVERY: Span = Span::from_millis(500);

@@ -258,6 +258,8 @@ impl CallLeg {
             _ if is_out_of_time => self.refuse(cx, self.why_no_path(cx, trip)),
             Err(_) if self.is_too_slow_for_turn(cx, trip) => self.refuse(cx, self.why_no_path(cx, trip)),
             Err(_) => self.requests.not_before = cx.now + NO_PATH_RETRY,
+            // The lease may have run out while the call rang, or waited for a leader.
+            Ok(_) if cx.now >= cx.view.current_until => self.requests.not_before = cx.now + NO_PATH_RETRY,
             Ok(route) => self.request_as_new(cx, route, stream, back),
         }
     }
@@ -447,8 +449,11 @@ impl CallLeg {
     /// Acts on a request that every leader has granted. Returns false if there is none, or another is needed.
     fn settle_request(&mut self, cx: &mut Context) -> bool {
         let Some(&Open { request, until, .. }) = self.requests.granted() else { return false };
-        // The answers took a round trip, and the route may have failed or filled meanwhile.
-        if request.requester == Requester::New && !cx.view.planner().welcomes(&request.route.primary) {
+        // The answers took a round trip, in which the route may have failed or filled, or the lease have run out.
+        let has_no_lease = self.route_state.is_none() && cx.now >= cx.view.current_until;
+        if request.requester == Requester::New
+            && (has_no_lease || !cx.view.planner().welcomes(&request.route.primary))
+        {
             self.requests.abandon(cx);
             return false;
         }

@@ -46,11 +46,8 @@ pub(super) fn is_beyond(cx: &Context, (site, location): (SiteId, Option<Location
 
 /// The sites out of reach, if this relay is on an island. One that is most of a large site shows only by a lapsed lease.
 fn sites_beyond(now: Instant, Parts { view, neighbours, .. }: &mut Parts) -> Vec<SiteId> {
-    let silent =
-        |relays: &[RelayId]| relays.iter().filter(|&&it| neighbours.health(it) >= Health::Silent).count();
-    let (siblings, far) = (&neighbours.siblings, &neighbours.far_gateways);
-    let has_lost_most = || (silent(siblings) + silent(far)) * 2 > siblings.len() + far.len();
-    if silent(siblings) == 0 || now < view.current_until && !has_lost_most() {
+    let has_lost_a_sibling = neighbours.siblings.iter().any(|&it| neighbours.health(it) >= Health::Silent);
+    if !has_lost_a_sibling || now < view.current_until && !neighbours.has_lost_most() {
         return Vec::new();
     }
     let (directory, here) = (view.directory.clone(), view.me.site);

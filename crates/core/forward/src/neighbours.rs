@@ -449,6 +449,12 @@ impl Neighbours {
             && self.siblings.iter().all(|&sibling| self.health(sibling) >= Health::Silent)
     }
 
+    /// Whether most of its neighbours are silent. Either they have failed, or this relay is cut off, perhaps with a few others.
+    pub fn has_lost_most(&self) -> bool {
+        let all = self.siblings.iter().chain(&self.far_gateways);
+        all.clone().filter(|&&it| self.health(it) >= Health::Silent).count() * 2 > all.count()
+    }
+
     /// Whether this relay hears others, though none has heard it for so long that its siblings follow another leader.
     pub fn is_unheard(&self, now: Instant) -> bool {
         let is_deaf = |&it: &RelayId| now - self.given_up_at(it) >= LEADER_DEAD_AFTER;

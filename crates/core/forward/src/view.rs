@@ -43,6 +43,11 @@ impl Cached {
 }
 
 impl View {
+    /// Whether its lease shows that it has been in touch with half of the fleet's voters `since` then.
+    pub fn has_quorum_since(&self, since: Instant) -> bool {
+        self.current_until > since + wire::DIRECTORY_LEASE
+    }
+
     /// Makes an empty view, which must then [follow](Self::follow) the same `directory`.
     pub fn new(me: RelayId, lane: Lane, directory: Arc<Directory>, policy: Policy) -> Self {
         let (table, rate, bandwidth_model, signal_paths) = Default::default();

@@ -75,6 +75,8 @@ pub struct Leader {
     cold_until: Option<Instant>,
     /// See [`STANDS_ASIDE`].
     aside_until: Instant,
+    /// Since when this relay has lost most of its neighbours. They may follow another leader, which it can't learn of.
+    outnumbered_since: Option<Instant>,
 }
 
 struct Term {
@@ -109,6 +111,7 @@ impl Leader {
             heeding: BTreeSet::new(),
             cold_until: Some(now + COLD_START),
             aside_until: now,
+            outnumbered_since: None,
         }
     }
 
@@ -271,8 +274,12 @@ impl Leader {
     pub fn on_request(&mut self, now: Instant, cx: &mut Control, edge: RelayId, request: ReservationRequest) {
         let (is_resync, site) = (self.is_resync(now), cx.view.me.site);
         let is_cold = self.is_cold();
+        // A survivor goes on renewing its lease. A relay that is cut off can't, though the lease lasts for a while.
+        let may_be_cut_off = self.outnumbered_since.is_some_and(|since| !cx.view.has_quorum_since(since));
         let Some(Term { since, reservation_table, priority, rivals, .. }) = &mut self.term else { return };
-        if (is_cold && request.requester == Requester::New) || reservation_table.is_overtaken(&request) {
+        if ((is_cold || may_be_cut_off) && request.requester == Requester::New)
+            || reservation_table.is_overtaken(&request)
+        {
             return;
         }
         if reservation_table.has_granted(&request) {
@@ -365,6 +372,9 @@ impl Leader {
         let cold_until = |until| if cx.view.is_catching_up { now + COLD_START } else { until };
         self.cold_until = self.cold_until.map(cold_until).filter(|&until| now < until);
         self.heeding.retain(|&it| cx.neighbours.health(it) < Health::Silent);
+        let is_outnumbered =
+            cx.view.lane.is_first() && (cx.neighbours.is_alone(now) || cx.neighbours.has_lost_most());
+        self.outnumbered_since = is_outnumbered.then(|| self.outnumbered_since.unwrap_or(now));
         let stance = match now < self.aside_until {
             true => Some(Local::Unfit),
             false => self.stays(now, cx).then_some(Local::Incumbent),

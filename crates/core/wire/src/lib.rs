@@ -76,6 +76,9 @@ pub const LIFETIME: Span = Span::from_millis(400);
 /// detection takes 30. Packets are rerouted at once, but nothing that is slow to undo happens before this.
 pub const STALL: Span = Span::from_millis(120);
 
+/// How long a relay may go on starting calls after it last knew that its directory was the newest.
+pub const DIRECTORY_LEASE: Span = Span::from_secs(4);
+
 /// A site becomes a party's home if it is nearer than the backend's guess by this much round trip. The guess is kept
 /// otherwise, because more of its relays are named.
 pub const WORTH_A_CHANGE: Span = Span::from_millis(5);

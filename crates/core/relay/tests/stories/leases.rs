@@ -66,3 +66,54 @@ fn a_relay_without_a_lease_is_not_ready_and_counts_the_callers_that_it_sends_awa
     lease(&mut world, &LONDON, Instant::NEVER);
     assert!(LONDON.iter().all(|&it| world.relay(it).is_ready()));
 }
+
+#[test]
+fn a_call_that_rang_while_the_lease_ran_out_is_admitted_only_once_it_is_renewed() {
+    let mut world = World::new(directory(&[1, 1], 20.0));
+    let [a, b] = world.mint(VideoRate::NONE, [0, 1]);
+    let a = world.join(&a, VideoRate::NONE);
+    world.run(Span::from_secs(1));
+    let now = world.now;
+    lease(&mut world, &LONDON[..1], now);
+    let b = world.join(&b, VideoRate::NONE);
+    world.run(Span::from_secs(2));
+    assert!(!world.phone(a).has_heard() && !world.phone(b).has_heard());
+    lease(&mut world, &LONDON[..1], Instant::NEVER);
+    world.run(Span::from_secs(1));
+    assert!(world.phone(a).has_heard() && world.phone(b).has_heard());
+}
+
+/// Cuts the `island` off from all other relays, and has a call attach to its first relay. Says whether that admits it
+/// while the lease from before the cut lasts. A survivor of the others' deaths would have its lease `renewed`.
+fn admits_when_cut_off(island: &[RelayId], is_renewed: bool) -> bool {
+    let mut world = World::new(directory(&[4, 1, 1], 20.0));
+    let credentials = std::iter::repeat_with(|| world.mint(VideoRate::NONE, [0, 0]))
+        .find(|call| call.iter().all(|party| party.edges[0].id == island[0]))
+        .unwrap();
+    for (&inside, outside) in island
+        .iter()
+        .flat_map(|it| Vec::from_iter(world.directory.relays().map(|other| (it, other))))
+        .collect::<Vec<_>>()
+    {
+        world.sever(address(inside), address(outside), !island.contains(&outside));
+    }
+    let until = world.now + ::directory::LEASE;
+    lease(&mut world, island, until);
+    world.run(Span::from_millis(1_500));
+    if is_renewed {
+        lease(&mut world, island, until + Span::from_millis(1_500));
+    }
+    let parties = credentials.map(|it| crate::attach(&mut world, island[0], &it.token, None));
+    world.run(Span::from_secs(3));
+    parties.iter().any(|&it| world.rogue(it).ticket().is_some())
+}
+
+#[test]
+fn a_relay_that_has_lost_most_others_admits_calls_only_if_its_lease_shows_that_it_is_the_survivor() {
+    for index in 0..4 {
+        let (first, second) = (relay(0, index), relay(0, (index + 1) % 4));
+        for island in [&[first][..], &[first, second]] {
+            assert_eq!([false, true].map(|it| admits_when_cut_off(island, it)), [false, true], "{island:?}");
+        }
+    }
+}
