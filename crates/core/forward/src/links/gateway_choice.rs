@@ -39,10 +39,14 @@ impl Link {
         choice.sound.clear();
         choice.sound.extend(self.far.ranked.iter().filter(|&&far| neighbours.tier(now, far).is_sound()));
         choice.round_robin.reset(now, &choice.far, self.far_capacity, neighbours);
-        let is_full = |&far: &RelayId| neighbours.load_of(now, far).is_nearly_full();
+        let can_pass_on = |&far: &RelayId| {
+            let report = neighbours.load_of(now, far);
+            !report.is_nearly_full() && !report.is_apart
+        };
         let is_short_handed = choice.round_robin.is_active() && choice.sound.len() < self.far.ranked.len();
         choice.is_braided = neighbours.quality(choice.far[0]).is_some_and(|trunk| trunk.rtt > LONG_HOP)
-            && !(is_short_handed || choice.far.iter().any(is_full));
+            && !is_short_handed
+            && choice.far.iter().all(can_pass_on);
         let paired = !self.far.whole_site && choice.near.len() >= choice.far.len();
         let place = || choice.near.iter().position(|&near| near == me).unwrap_or(me.index.into());
         choice.partner = paired.then(place);

@@ -231,7 +231,7 @@ pub(super) struct Choice {
     /// Far gateways that are healthy enough to be sent the packets addressed to them.
     pub(super) sound: Vec<RelayId>,
     pub far_tier: Tier,
-    /// The hop is long, and the far gateways have the capacity to pass braided packets on to each other.
+    /// The hop is long, and the far gateways are able to pass braided packets on to each other.
     pub(super) is_braided: bool,
     pub(super) round_robin: RoundRobin,
     /// When the last far gateway was, or will be, declared dead.

@@ -4,7 +4,8 @@
 //! At 1 the relay is full. It then refuses new calls as an edge, and its site refuses them on a link whose gateways are
 //! mostly full. Admitted calls, and those that fail over from a sibling, are still served.
 //!
-//! A busy relay reports its load to its siblings, and to the far gateways that choose among them. Others say nothing.
+//! A busy relay reports its load to its siblings, and to the far gateways that choose among them. So does one that has lost
+//! its siblings. Others say nothing.
 
 mod chores;
 mod cpu_overload;
@@ -145,7 +146,9 @@ impl Load {
         links: &Links,
         out: &mut Outputs,
     ) {
-        let packets = self.processor.is_measured().then_some(self.work.packets() as u64);
+        let is_apart = !neighbours.siblings.is_empty()
+            && neighbours.siblings.iter().all(|&it| now >= neighbours.given_up_at(it));
+        let packets = (self.processor.is_measured() || is_apart).then_some(self.work.packets() as u64);
         // The site's reservations leave room for a death only if its callers spread evenly.
         let with_inherited =
             callers.scaled(1.0 + self.processor.inherited.unwrap_or(0.0) * self.work.stock_share());
@@ -153,13 +156,15 @@ impl Load {
             load: self.measured.max(share(with_inherited, view.bandwidth_model.each)),
             callers,
             packets,
+            is_apart,
         };
         let (report, (last, at)) = (self.own, self.reported);
-        let level = |it: LoadReport| (it.is_nearly_full(), it.is_full());
+        let level = |it: LoadReport| (it.is_nearly_full(), it.is_full(), it.is_apart);
         let has_moved =
             share(Rate(last.callers.0.abs_diff(callers.0)), view.bandwidth_model.each) >= LOAD_STEP;
         let is_due = level(report) != level(last) || has_moved || now >= at + REPEAT;
-        if !is_due || !(report.is_busy() || last.is_busy()) || neighbours.siblings.is_empty() {
+        let is_notable = |it: LoadReport| it.is_busy() || it.is_apart;
+        if !is_due || !(is_notable(report) || is_notable(last)) || neighbours.siblings.is_empty() {
             return;
         }
         self.reported = (report, now);

@@ -25,6 +25,10 @@ pub struct LoadReport {
     /// Their packets a second, if its CPU time is measured.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) packets: Option<u64>,
+    /// It has lost all its siblings, so it can pass no packet on to them. Fields are known by their place, so `packets` must
+    /// then be there too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_apart: bool,
 }
 
 impl LoadReport {
@@ -42,7 +46,10 @@ impl LoadReport {
 
     /// The more loaded of two.
     pub fn max(self, other: Self) -> Self {
-        if other.load > self.load { other } else { self }
+        Self {
+            is_apart: self.is_apart || other.is_apart,
+            ..if other.load > self.load { other } else { self }
+        }
     }
 
     /// Which of a site's relays should get no new callers: those that are full, or much busier than the rest.

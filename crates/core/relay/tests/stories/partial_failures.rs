@@ -98,3 +98,24 @@ fn callers_leave_relays_that_are_cut_off_together_with_part_of_another_site() {
         assert!(gaps.iter().all(|&gap| gap < ms(1_500)), "{gaps:?}");
     }
 }
+
+/// Over a long hop each call is braided over both far gateways, which pass each other's strands on.
+#[test]
+fn a_sites_two_relays_that_lose_each_other_are_each_sent_only_their_own_calls() {
+    let mut world = World::empty(directory(&[2, 2], 100.0));
+    for [near, far] in [[0, 0], [0, 1], [1, 0], [1, 1]].map(|[a, b]| [relay(0, a), relay(1, b)].map(address))
+    {
+        world.slow_paths.extend([([near, far], ms(55)), ([far, near], ms(55))]);
+    }
+    world.directory.clone().relays().for_each(|id| world.start(id));
+    world.run(Span::from_secs(6));
+    let browsers = [(); 6].map(|()| crate::webrtc::call(&mut world, VideoRate::NONE).1).concat();
+    world.sever(address(relay(0, 0)), address(relay(0, 1)), true);
+    world.run(Span::from_secs(1));
+    let heard = |world: &mut World| Vec::from_iter(browsers.iter().map(|&it| world.browser(it).heard[0]));
+    let before = heard(&mut world);
+    world.run(Span::from_secs(4));
+    let heard =
+        Vec::from_iter(heard(&mut world).into_iter().zip(before).map(|(after, before)| after - before));
+    assert!(heard.iter().all(|&it| it >= 195), "of 200: {heard:?}");
+}
