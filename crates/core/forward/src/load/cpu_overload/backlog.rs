@@ -64,7 +64,7 @@ pub struct Backlog {
     unfinished: u8,
     /// The input wait at the last sample.
     pub wait: Span,
-    /// How long there has been a backlog, counting one interval for each sample, so that stalls are left out.
+    /// How long there has been a backlog. The stall that began it, and any pause since, count as one interval.
     stood: Span,
     last: (Instant, Sample),
 }
@@ -114,7 +114,11 @@ impl Backlog {
             _ if elapsed >= PAUSE => 0.0,
             growth => growth.clamp(-1.0, 1.0),
         };
-        self.stood = if backlog > Span::ZERO { self.stood + LOOK } else { Span::ZERO };
+        self.stood = match backlog {
+            Span::ZERO => Span::ZERO,
+            _ if before == Span::ZERO || elapsed >= PAUSE => self.stood + LOOK,
+            _ => self.stood + elapsed,
+        };
         let sample = Sample {
             backlog,
             before,

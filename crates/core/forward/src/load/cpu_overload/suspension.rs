@@ -70,6 +70,8 @@ struct Caller {
 pub struct Suspension {
     /// The percentage of calls that are suspended.
     pub percent: f64,
+    /// The same for calls in transit. A rush or its guests may be all of an edge's callers, and still little of its work.
+    transit_percent: f64,
     /// Only the callers of a rush that began then are among them.
     rush: Option<Instant>,
     /// The percentage of this edge's legs that give way before each call.
@@ -105,17 +107,20 @@ impl Suspension {
         let is_settled = now >= self.stepped + settling || !self.has_risen;
         let is_news = std::mem::replace(&mut self.busy, busy) != busy || now >= self.stepped + BUSY_EVERY * 2;
         let kept = 1.0 - self.percent / 100.0;
-        let kept = if sample.backlog >= FROM && is_short && is_settled {
+        let (kept, change) = if sample.backlog >= FROM && is_short && is_settled {
             self.guests_only_from = own_wait.filter(|&wait| wait < FROM).map(|_| self.percent);
-            kept * (1.0 - growth - DRAIN)
+            let change = 1.0 - growth - DRAIN;
+            (kept * change, if self.guests_only_from.is_some() { 1.0 } else { change })
         } else if sample.backlog == Span::ZERO && is_news {
-            Some(kept * (REFILL_TO - WAKING) / (busy - WAKING).max(0.01))
-                .filter(|&it| it < NEARLY_ALL && busy >= HALF_IDLE)
-                .unwrap_or(1.0)
+            let change = (REFILL_TO - WAKING) / (busy - WAKING).max(0.01);
+            (Some(kept * change).filter(|&it| it < NEARLY_ALL && busy >= HALF_IDLE).unwrap_or(1.0), change)
         } else {
             return;
         };
-        self.step_to(now, 100.0 * (1.0 - kept.clamp(LEAST_KEPT, 1.0)));
+        let suspended = |kept: f64| 100.0 * (1.0 - kept.clamp(LEAST_KEPT, 1.0));
+        let in_transit = if self.percent > 0.0 { self.transit_percent } else { 0.0 };
+        self.transit_percent = suspended((1.0 - in_transit / 100.0) * change).min(suspended(kept));
+        self.step_to(now, suspended(kept));
     }
 
     /// Suspends the callers of a `rush` if the backlog is long and grows, and until it is gone.
@@ -129,7 +134,7 @@ impl Suspension {
             && rush.is_some()
         {
             // Ranking them finds the true percentage.
-            (self.rush, self.next_ranking) = (rush, now);
+            (self.rush, self.next_ranking, self.transit_percent) = (rush, now, 0.0);
             self.step_to(now, 100.0);
         }
     }
@@ -148,7 +153,7 @@ impl Suspension {
 
     /// Whether the media of `call` is dropped. Calls in transit have no age here, and give way by their hash.
     pub fn has_call(&self, call: CallId) -> bool {
-        let in_transit = || self.rush.is_none() && f64::from(call.hash_bucket()) < self.percent;
+        let in_transit = || f64::from(call.hash_bucket()) < self.transit_percent;
         self.percent > 0.0
             && self.ranks.get(&call).map_or_else(in_transit, |&rank| f64::from(rank) < self.percent)
     }

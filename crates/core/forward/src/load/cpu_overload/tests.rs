@@ -224,3 +224,17 @@ fn only_guests_are_suspended_for_a_backlog_that_only_they_wait_in() {
     });
     assert_eq!(suspended, [vec![0, 1, 2], vec![0, 1, 2, 7, 8, 9]]);
 }
+
+#[test]
+fn a_rush_that_is_all_of_a_transit_relays_callers_costs_no_call_in_transit() {
+    let (Lane { now, mut endpoint, .. }, mut suspension) = (Lane::new(), Suspension::default());
+    let sample = Sample { backlog: TOO_OLD, is_growing: true, growth: 0.25, ..Sample::default() };
+    let in_transit = |it: &Suspension| (1_000..2_000).filter(|&call| it.has_call(CallId(call))).count();
+    suspension.review_rush(now, sample, Some(now));
+    suspension.rank(now, 38, |_| (0..38).map(|it| (false, now, CallId(it), it as usize)), &mut endpoint);
+    suspension.review(now + LOOK, sample, 1.0, None);
+    assert_eq!((suspension.percent, in_transit(&suspension)), (100.0, 0));
+    // They give way only if the backlog goes on growing, and then in the share that does not fit.
+    suspension.review(now + Span::from_secs(1), Sample { latest_growth: 0.25, ..sample }, 1.0, None);
+    assert!((250..350).contains(&in_transit(&suspension)), "{}", in_transit(&suspension));
+}
