@@ -321,7 +321,7 @@ pub struct Ack<'a> {
     /// The longest recent reordering delay.
     pub reordering: Span,
     pub pressure: Pressure,
-    /// How long `newest` waited to be read, which is no part of `ack_delay`. A relay that is behind says so unless it
+    /// How long `newest` waited to be read, which is no part of `ack_delay`. An overloaded relay says so unless it
     /// may have dropped datagrams unread. Its peer can then still measure the link. Relays before 0.3.1 never say.
     pub waited: Option<Span>,
     /// The receiver has nothing to send, so it may delay its next acknowledgement for longer.

@@ -45,9 +45,6 @@ const FIRST_ESTIMATE: Span = Span::from_millis(800);
 /// After a deep queue has drained, video stays at the minimum until the estimate is confirmed, or for this long.
 const THINNED_FOR: Span = Span::from_secs(1);
 
-/// A rate counts as tried while this share of it is sent.
-const TRIED: f64 = 0.8;
-
 /// What a packet costs on a trunk beyond its body: its own header and the payload's.
 const PACKET_HEADERS: usize = 24;
 
@@ -202,7 +199,8 @@ impl Bandwidth {
         self.heard
             .retain(|(from, ..)| from.relay == situation.me || situation.siblings.contains(&from.relay));
         let elapsed = now - std::mem::replace(&mut self.reviewed, now);
-        if self.is_limited() && !self.is_trying_its_rate(now, situation) {
+        // A rate that is not really sent proves nothing about the link.
+        if situation.is_strained || fresh(&self.heard, now).any(|(_, report)| report.is_strained) {
             self.estimator.postpone_probing(now, elapsed);
         }
         let most = self.brake(now, situation);
@@ -223,14 +221,6 @@ impl Bandwidth {
             }
             None => Decision { rate, probes, report, has_overflowed },
         }
-    }
-
-    /// Whether the link's senders really send the rate that is being probed. If not, that proves nothing about the link.
-    fn is_trying_its_rate(&self, now: Instant, situation: &Situation) -> bool {
-        let sent = situation.load.sent + fresh(&self.heard, now).map(|(_, report)| report.sent).sum::<Rate>();
-        let probed = self.estimator.sending_rate(now).min(self.enough);
-        // Offloaded media is paced and padded elsewhere.
-        !situation.is_strained && (self.offload.is_some() || sent >= probed.scaled(TRIED))
     }
 
     /// Whether the link is taken to carry less than its configured capacity.
@@ -424,6 +414,7 @@ impl Bandwidth {
             wants_answer,
             delivered: self.brake.delivered(now),
             overflow: situation.backlog.overflow.filter(|_| self.is_braking()),
+            is_strained: situation.is_strained,
         })
     }
 }

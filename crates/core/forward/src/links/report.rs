@@ -22,4 +22,7 @@ pub struct Report {
     /// One of its own trunks sees the queue overflow.
     #[serde(default)]
     pub(super) overflow: Option<Overflow>,
+    /// It or its far gateway is overloaded, so it sends no padding.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_strained: bool,
 }

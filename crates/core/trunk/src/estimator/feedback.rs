@@ -22,6 +22,8 @@ pub struct Feedback {
     pub bytes_delivered: u32,
     /// The path's reordering window. A datagram may look lost for this long and still arrive.
     pub reordering: Span,
+    /// The relay at one end or the other is overloaded, so the link is sent no padding.
+    pub is_strained: bool,
 }
 
 /// Running totals up to the newest datagram that has been acknowledged. They wrap.
@@ -64,6 +66,7 @@ impl Sampler {
             sent_at,
             extra_delay,
             reordering,
+            is_strained: false,
             datagrams: totals.datagrams.wrapping_sub(before.datagrams),
             bytes_sent: totals.bytes_sent.wrapping_sub(before.bytes_sent),
             bytes_delivered: totals.bytes_delivered.wrapping_sub(before.bytes_delivered),

@@ -198,7 +198,7 @@ impl Estimator {
         self.round_trip = now - feedback.sent_at;
         let tolerated = if self.limit.is_some() { TOLERATED_LOSS_IF_LIMITED } else { TOLERATED_LOSS };
         match self.detector.add(now, feedback, self.random_loss(now) + tolerated) {
-            Some((point, _)) if self.test.is_some() => self.judge_test(now, point),
+            Some((point, _)) if self.test.is_some() => self.judge_test(now, point, feedback.is_strained),
             Some((_, Some(overuse))) => self.cut(now, overuse, load()),
             _ => false,
         }
@@ -446,7 +446,7 @@ impl Estimator {
     }
 
     /// Keeps or undoes the last cut, once enough of what was sent after it has been acknowledged.
-    fn judge_test(&mut self, now: Instant, point: Point) -> bool {
+    fn judge_test(&mut self, now: Instant, point: Point, is_unpadded: bool) -> bool {
         let Some(test) = &mut self.test else { return false };
         let first = *test.first.get_or_insert(point);
         if point.sent_at < self.changed + LEAST_DRAIN || point.datagrams < first.datagrams + TEST_DATAGRAMS {
@@ -464,8 +464,8 @@ impl Estimator {
         }
         let is_congestion = match risen_to {
             Some(_) if before.is_some() || overuse.loss > TOLERATED_LOSS => true,
-            // It went on growing in the round trip before the cut took effect. It may have drained unseen since.
-            Some(risen_to) if overuse.delay >= risen_to + change => true,
+            // It went on growing in the round trip before the cut took effect. Without padding it may since have drained unseen.
+            Some(risen_to) if is_unpadded && overuse.delay >= risen_to + change => true,
             // A queue goes on growing until the sender slows down, and then responds.
             Some(risen_to) => {
                 first.delay + change / 3 >= risen_to && first.delay.0.abs_diff(point.delay.0) >= change.0

@@ -149,6 +149,8 @@ pub struct Liveness {
     margin: Span,
     /// What is added to the margin while no call needs the trunk (see [`Stall::patience`]), or an end is overloaded.
     pub patience: Span,
+    /// How long an overloaded relay's own input waits. An acknowledgement is read that much after it is due.
+    pub own_wait: Span,
     /// The margin learned from recent lateness. It is held long enough to cover about thirty bursts of loss.
     for_bursts: Peak<4>,
     answered_at: Instant,
@@ -175,6 +177,7 @@ impl Liveness {
             least_margin: margin,
             margin,
             patience: Span::ZERO,
+            own_wait: Span::ZERO,
             for_bursts: Peak::default(),
             answered_at: now,
             ack_requested_at: now,
@@ -303,7 +306,7 @@ impl Liveness {
             return false;
         }
         let detect_time = observed.detect_time(stall.woke, if self.is_suspect { HEARSAY } else { 0 });
-        let overdue_since = observed.expected(&awaited).max(self.answered_at).max(stall.woke + observed.rtt);
+        let overdue_since = self.read_by(&awaited, observed).max(stall.woke + observed.rtt);
         let verdict =
             (overdue_since + self.patience + self.margin).max(detect_time + self.grace(observed.side));
         // Our own stall postpones the verdict, but only so far: an always-late machine must still reach one.
@@ -358,7 +361,12 @@ impl Liveness {
 
     /// When the acknowledgement of `awaited` becomes overdue.
     fn overdue(&self, awaited: &Sent, observed: &Observed) -> Instant {
-        observed.expected(awaited).max(self.answered_at) + self.patience + self.grace(observed.side)
+        self.read_by(awaited, observed) + self.patience + self.grace(observed.side)
+    }
+
+    /// When that acknowledgement should have been read. The time of the last answer already includes this relay's own wait.
+    fn read_by(&self, awaited: &Sent, observed: &Observed) -> Instant {
+        (observed.expected(awaited) + self.own_wait).max(self.answered_at)
     }
 
     /// The lateness tolerated in each acknowledgement. A caller's is short, because its acknowledgement delay is

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | either end is overloaded | sends no parity and few retransmissions, and waits longer before it probes or goes silent |
 //! | the peer is | also takes no samples of loss, so neither the trunk nor its link is blamed |
-//! | a relay is behind | it says how long each datagram waited, so that its peer still sees the link's own queue |
+//! | a relay is overloaded | it says how long each datagram waited, so that its peer still sees the link's own queue |
 //! | an edge is overloaded | it and its caller put three packets of audio in each datagram |
 //! | an edge has suspended its caller | the caller sends no media, and probes seldom |
 
@@ -136,17 +136,18 @@ impl Session {
     /// The [wait](crate::format::Ack::waited) to tell with that `pressure`.
     pub(super) fn wait_to_tell(&self, pressure: Pressure, stall: Stall) -> Option<Span> {
         let has_read_all = self.receipts.waited.max(stall.wait) < DROPS_FROM;
-        (self.side.is_relay() && pressure >= Pressure::Behind && has_read_all).then_some(self.receipts.waited)
+        (self.side.is_relay() && pressure >= Pressure::Overloaded && has_read_all)
+            .then_some(self.receipts.waited)
     }
 
     /// Follows whether either end is overloaded.
     pub(super) fn review_strain(&mut self, now: Instant, stall: Stall) {
         self.is_strained = self.is_peer_overloaded() || stall.is_overloaded(now);
         // A relay knows how late it is itself, and must find a dead sibling while it takes over from that one.
-        self.own_patience = match stall.is_overloaded(now) {
-            true if self.side.is_relay() => (stall.wait * 2).min(PATIENCE),
-            true => PATIENCE,
-            false => Span::ZERO,
+        (self.liveness.own_wait, self.own_patience) = match stall.is_overloaded(now) {
+            true if self.side.is_relay() => (stall.wait, Span::ZERO),
+            true => (Span::ZERO, PATIENCE),
+            false => Default::default(),
         };
         self.liveness.patience = self.liveness.patience.max(self.least_patience());
     }

@@ -120,7 +120,7 @@ impl Session {
             // A gap after a long pause is more likely an outage, and is not counted.
             self.note_arrival(now, number, if pause < wire::STALL { newest } else { number }, shared);
         }
-        let feedback = ack.as_ref().and_then(|ack| self.take_ack(now, ack, stamp, shared));
+        let feedback = ack.as_ref().and_then(|ack| self.take_ack(now, waited, ack, stamp, shared));
         if self.flight.unanswered().start > answered
             && (header.ack_now || header.body_kind != BodyKind::Nothing)
         {
@@ -128,7 +128,7 @@ impl Session {
         }
         let observed = observed(self.side, &self.flight, &self.rtt, &self.loss);
         let held_up = self.clock.held_up(now, stamp);
-        let on_the_way = if self.side.is_relay() { held_up - waited } else { held_up };
+        let on_the_way = held_up - waited.min(self.liveness.own_wait);
         self.heard_promptly = self.heard_promptly.max(now - on_the_way);
         self.is_unsteady |= held_up >= NOTABLE_QUEUE;
         self.liveness.note_held_up(now, held_up, &observed);
@@ -286,7 +286,14 @@ impl Session {
     }
 
     /// Processes an acknowledgement: updates the datagrams in flight, clock offset, RTT, loss rate and liveness.
-    fn take_ack(&mut self, now: Instant, ack: &Ack, stamp: i64, shared: &mut Shared) -> Option<Feedback> {
+    fn take_ack(
+        &mut self,
+        now: Instant,
+        waited: Span,
+        ack: &Ack,
+        stamp: i64,
+        shared: &mut Shared,
+    ) -> Option<Feedback> {
         let unanswered = self.flight.unanswered();
         let newest = Some(widen(ack.newest, unanswered.end)).filter(|&newest| newest < unanswered.end)?;
         // Probes are marked too, or MTU discovery would take those of an idle session for lost.
@@ -337,6 +344,8 @@ impl Session {
         let is_machines = is_behind || shared.stall.is_recent(now);
         // An acknowledgement that was held throughout an outage does not show that the outgoing path works again.
         let kept = sent.at < self.silent_since() && ack.ack_delay > self.flight.ack_delay * 2;
+        // An overloaded relay allows for its own wait as it is at each moment, so that is kept out of the RTT.
+        let rtt = (rtt - waited.min(self.liveness.own_wait)).max(rtt.min(self.rtt.path));
         let is_queued = is_machines || rtt < self.rtt.path + self.liveness.patience;
         let timely =
             self.rtt.sample(now, sent.at, rtt, is_queued) && !(kept && self.liveness.silent_since.is_some());
@@ -362,14 +371,20 @@ impl Session {
         if (was_silent && timely && !was_queued) || is_own_doing || was_starved || is_masked {
             outflow.sampler.skip();
         }
-        // The delay is one way, so this end's backlog is no part of it. A stall between its clock and its send would be.
+        // The delay is one way, so this end's backlog is no part of it, though a stall between its clock and its send is.
+        // A relay sits out a stall and the burst that follows. An overload lasts too long for that.
+        let is_own_delay = match shared.stall.is_overloaded(now) {
+            true => shared.late_sends.may_include(sent.at),
+            false => shared.stall.is_recent(now),
+        };
         let arrived = match ack.waited {
-            _ if self.side.is_relay() && shared.late_sends.may_include(sent.at) => None,
+            _ if self.side.is_relay() && is_own_delay => None,
             Some(waited) => Some(arrived - waited.0 as i64),
             None => Some(arrived).filter(|_| !is_behind),
         };
-        (self.link != LinkId::LOCAL || outflow.last_mile.is_some())
-            .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged, ack.reordering))?
+        let feedback = (self.link != LinkId::LOCAL || outflow.last_mile.is_some())
+            .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged, ack.reordering))??;
+        Some(Feedback { is_strained: self.is_strained && self.side.is_relay(), ..feedback })
     }
 }
 

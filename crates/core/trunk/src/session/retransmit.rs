@@ -25,6 +25,7 @@ impl Session {
         self.rtt.usual.max(self.rtt.latest)
             + self.flight.ack_delay
             + self.liveness.patience
+            + self.liveness.own_wait
             + loss_margin(&self.rtt)
     }
 

@@ -312,6 +312,7 @@ fn loss_from_before_a_cut_does_not_undo_it() {
         bytes_sent: datagrams * 1_200,
         bytes_delivered: delivered * 1_200,
         reordering: ms(0),
+        is_strained: false,
     };
     let (mut estimator, mut cut) = (Estimator::default(), None::<u64>);
     estimator.set_capacity(CAPACITY);
@@ -350,6 +351,7 @@ fn a_lucky_moment_does_not_confirm_a_cut() {
             bytes_sent: datagrams * 1_200,
             bytes_delivered: delivered * 1_200,
             reordering: ms(0),
+            is_strained: false,
         };
         estimator.handle_feedback(at(sent + 100), &feedback, Default::default);
         cut = cut.or(estimator.is_limited().then_some(sent + 100));

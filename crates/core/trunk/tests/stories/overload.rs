@@ -128,6 +128,26 @@ fn a_relay_that_is_overloaded_itself_finds_a_dead_peer_late_only_by_its_backlog(
     }
 }
 
+/// Nothing that arrives is read sooner than that, and no more than the usual margin is added to it.
+#[test]
+fn a_relay_that_is_far_behind_counts_its_wait_only_once() {
+    for seed in seeds() {
+        let [prompt, behind] = [0, 90].map(|wait| {
+            let mut rig = gateway(seed);
+            let (near, now) = rig.at(NEAR);
+            near.note_overload(now + ms(2_000));
+            near.note_wait(ms(wait));
+            rig.ends[FAR].wire.conditions.delay += ms(wait);
+            rig.ends[NEAR].backlog = ms(wait);
+            rig.run(ms(200));
+            assert_eq!(rig.at(NEAR).0.counters().silences, 0);
+            rig.pause(FAR, ms(5_000));
+            rig.run_until(|rig| rig.health(NEAR) == Health::Silent)
+        });
+        assert!(behind < prompt + ms(90 + 10), "{prompt:?}, and {behind:?}");
+    }
+}
+
 #[test]
 fn audio_that_ends_a_gap_waits_for_no_bundle() {
     for seed in seeds() {

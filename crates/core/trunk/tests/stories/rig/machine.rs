@@ -16,6 +16,8 @@ pub struct Machine {
     pub paused_until: Instant,
     /// While it is short of processor time: how many datagrams it reads in a turn, and how long a turn takes.
     pub turns: Option<(usize, Span)>,
+    /// What comes to it is read only this long after its arrival. The way there must be given that much more delay.
+    pub backlog: Span,
     /// Its clock's lead over true time, and how many parts per million fast it runs.
     pub lead: Span,
     pub drift: u64,
@@ -49,7 +51,7 @@ impl Rig {
             let Some(next) = first.filter(|next| next.key().0 <= self.now) else { break };
             let ((arrived, _), (from, to, mut datagram)) = next.remove_entry();
             if to == self.ends[end].address {
-                let arrived = self.ends[end].clock(arrived);
+                let arrived = self.ends[end].clock(arrived) - self.ends[end].backlog;
                 self.ends[end].endpoint.handle_waited(now, arrived, from, &mut datagram, &mut payloads);
             }
         }

@@ -66,6 +66,7 @@ impl Rig {
                 address: address(end),
                 paused_until: Instant(0),
                 turns: None,
+                backlog: Span::ZERO,
                 lead,
                 drift: 0,
                 events: Vec::new(),
