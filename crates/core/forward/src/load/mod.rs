@@ -146,7 +146,8 @@ impl Load {
         links: &Links,
         out: &mut Outputs,
     ) {
-        let is_apart = !neighbours.siblings.is_empty()
+        let is_apart = now < out.last_media + REPEAT
+            && !neighbours.siblings.is_empty()
             && neighbours.siblings.iter().all(|&it| now >= neighbours.given_up_at(it));
         let packets = (self.processor.is_measured() || is_apart).then_some(self.work.packets() as u64);
         // The site's reservations leave room for a death only if its callers spread evenly.

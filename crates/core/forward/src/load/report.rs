@@ -25,7 +25,7 @@ pub struct LoadReport {
     /// Their packets a second, if its CPU time is measured.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) packets: Option<u64>,
-    /// It has lost all its siblings, so it can pass no packet on to them. Fields are known by their place, so `packets` must
+    /// It carries media and has lost all its siblings, so it can pass no packet on to them. Fields are known by their place, so `packets` must
     /// then be there too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_apart: bool,

@@ -371,20 +371,32 @@ impl Session {
         if (was_silent && timely && !was_queued) || is_own_doing || was_starved || is_masked {
             outflow.sampler.skip();
         }
-        // The delay is one way, so this end's backlog is no part of it, though a stall between its clock and its send is.
-        // A relay sits out a stall and the burst that follows. An overload lasts too long for that.
-        let is_own_delay = match shared.stall.is_overloaded(now) {
-            true => shared.late_sends.may_include(sent.at),
-            false => shared.stall.is_recent(now),
-        };
-        let arrived = match ack.waited {
-            _ if self.side.is_relay() && is_own_delay => None,
-            Some(waited) => Some(arrived - waited.0 as i64),
-            None => Some(arrived).filter(|_| !is_behind),
-        };
+        let arrived = arrival_on_the_link(self.side, now, (sent.at, arrived), ack, shared);
         let feedback = (self.link != LinkId::LOCAL || outflow.last_mile.is_some())
             .then(|| outflow.sampler.sample(sent.at, arrived, self.flight.acknowledged, ack.reordering))??;
         Some(Feedback { is_strained: self.is_strained && self.side.is_relay(), ..feedback })
+    }
+}
+
+/// When a datagram that was `sent` then reached the peer's host, given when the peer `read` it, by its own clock. That is
+/// unknown if either machine may have delayed it by an unknown time.
+fn arrival_on_the_link(
+    side: Side,
+    now: Instant,
+    (sent, read): (Instant, i64),
+    ack: &Ack,
+    shared: &Shared,
+) -> Option<i64> {
+    // The delay is one way, so this end's backlog is no part of it, though a stall between its clock and its send is.
+    // A relay sits out a stall and the burst that follows. An overload lasts too long for that.
+    let is_own_delay = match shared.stall.is_overloaded(now) {
+        true => shared.late_sends.may_include(sent),
+        false => shared.stall.is_recent(now),
+    };
+    match ack.waited {
+        _ if side.is_relay() && is_own_delay => None,
+        Some(waited) => Some(read - waited.0 as i64),
+        None => Some(read).filter(|_| ack.pressure == Pressure::None),
     }
 }
 

@@ -229,7 +229,8 @@ fn only_guests_are_suspended_for_a_backlog_that_only_they_wait_in() {
 fn a_rush_that_is_all_of_a_transit_relays_callers_costs_no_call_in_transit() {
     let (Lane { now, mut endpoint, .. }, mut suspension) = (Lane::new(), Suspension::default());
     let sample = Sample { backlog: TOO_OLD, is_growing: true, growth: 0.25, ..Sample::default() };
-    let in_transit = |it: &Suspension| (1_000..2_000).filter(|&call| it.has_call(CallId(call))).count();
+    let in_transit =
+        |it: &Suspension| (1_000..2_000).filter(|&call| it.has_call(CallId(wire::mix(call, 1)))).count();
     suspension.review_rush(now, sample, Some(now));
     suspension.rank(now, 38, |_| (0..38).map(|it| (false, now, CallId(it), it as usize)), &mut endpoint);
     suspension.review(now + LOOK, sample, 1.0, None);
