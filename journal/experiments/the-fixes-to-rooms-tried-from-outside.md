@@ -16,7 +16,7 @@ The first runs had 0.3.0's relays. All had two cores of a busy machine.
 
 | trial | result |
 |---|---|
-| `histories.mjs`, seeds 1, 2 and 4: 85 steps of reloads, closed tabs, kills and departures, with crashes of relays. Seed 1 had no phone, and seed 3 failed to start | 367 acknowledged messages. None was lost, astray or out of order. All 7 repeats were marked |
+| `histories.mjs`, seeds 1, 2 and 4: 85 steps of reloads, closed tabs, kills and departures, with crashes of relays. Seed 1 had no phone, and seed 3 failed to start | 367 acknowledged messages. None was lost, astray or out of order. All 7 repeats were marked. But see the first lead |
 | The same with only reloads, each into 0.3.0's package or the new one at random | 66 acknowledged, and none lost or repeated |
 | An empty first list after a reload, with an expired token and waiting mail | The message came, and the call went on |
 | An idle laptop tried to collect a live call for 130 s, on 0.3.0's relays | It replaced the live socket 4 times. All 145 messages went to the live device |
@@ -30,7 +30,8 @@ The tests that these changes touched are as strict as before. `tabs.test.mjs` an
 
 ## Leads
 
-- In seed 4 a page did not hear the phone within 20 s at the end. The machine's load was near 280, and it was not traced.
+- **A second run of seed 4 lacked one of 127 acknowledged messages,** an early one from the phone to a page, after a wait of 150 s. The load was over 200, and there was no time to repeat it. The script may be at fault: a tab's note of a message leaves it asynchronously, and can be lost as the tab closes. Write those notes to the tab's `localStorage` first, and run with `TRACE=1`.
+- In the first run of seed 4 a page did not hear the phone within 20 s at the end. The machine's load was near 280, and it was not traced.
 - After the histories, 7 rooms of 9 ended with `isSettled: false`, though all mail had come. A new tab can't close an old call whose other party never hung up, and tries it every minute for two days.
 - A device that collects and is not the heir still calls `sayHungUp`, which may end the record of a call that goes on elsewhere. By reading.
 - A message of one room is handed to whichever room of that user runs next, with nothing to say where it belongs. By reading.
