@@ -7,7 +7,7 @@ import { Switchboard, WAKE_MS } from "./ringing.mjs";
 /** A device that has been away for this long has left its call. A reload is much shorter. */
 const AWAY_MS = 60_000;
 
-/** So has one that is still away this long after its user has opened the app anew. That user has closed the tab, and come back. */
+/** So has one whose page was unloaded, and that is still away this long after its user has opened the app anew. */
 const REPLACED_MS = 2000;
 
 /** @type {Record<string, string>} */
@@ -25,6 +25,8 @@ export function createBackend(minter) {
   const positions = new Map();
   /** @type {Map<string, {device: Device, timers: NodeJS.Timeout[]}>} For each device that has no stream, what will take it out of its call. */
   const absences = new Map();
+  /** @type {WeakSet<Device>} Those of the streams whose page has said that it is going. Any other may only have lost its way here. */
+  const unloaded = new WeakSet();
   const board = new Switchboard(
     (user) => streams.forEach((device, stream) => device.user === user && tell(device, stream)),
     (user) => [...streams.values()].filter((device) => device.user === user),
@@ -67,9 +69,9 @@ export function createBackend(minter) {
   }
 
   /** Takes a device out of its call, unless it connects within `ms`. @param {Device} device @param {number} ms */
-  function awaitReturn(device, ms) {
+  function awaitReturn(device, ms, isGone = () => true) {
     const [{ call = "" }, timers] = [board.view(device), absences.get(device.id)?.timers ?? []];
-    const leave = () => (endAbsence(device), board.hangUp(device, call));
+    const leave = () => isGone() && (endAbsence(device), board.hangUp(device, call));
     absences.set(device.id, { device, timers: [...timers, setTimeout(leave, ms).unref()] });
   }
 
@@ -84,13 +86,16 @@ export function createBackend(minter) {
     const [latitude, longitude] = ["latitude", "longitude"].map((name) => parseFloat(query.get(name) ?? ""));
     if (Math.abs(latitude) <= 90 && Math.abs(longitude) <= 180) positions.set(device.user, { latitude, longitude });
     streams.set(stream.writeHead(200, { "content-type": "text/event-stream", "cache-control": "no-store" }), device);
-    if (!endAbsence(device)) absences.forEach((it) => it.device.user === device.user && awaitReturn(it.device, REPLACED_MS));
+    const earlier = endAbsence(device) ? [] : [...absences.values()].filter((it) => it.device.user === device.user);
+    earlier.forEach((it) => awaitReturn(it.device, REPLACED_MS, () => unloaded.has(it.device)));
     tell(device, stream);
     stream.on("close", () => {
       streams.delete(stream);
       if ([...streams.values()].some(({ id }) => id === device.id)) return;
-      // Nobody should answer a caller who has gone.
-      awaitReturn(device, board.view(device).state === "calling" ? WAKE_MS : AWAY_MS);
+      awaitReturn(device, AWAY_MS);
+      // Nobody should answer a caller who has gone. One who has been answered needs no backend.
+      const isCalling = () => board.view(device).state === "calling";
+      if (isCalling()) awaitReturn(device, WAKE_MS, () => isCalling() || unloaded.has(device));
       board.noteDevices(device.user);
     });
   }
@@ -103,7 +108,14 @@ export function createBackend(minter) {
     if (path === "/api/answer") return board.answer(device, call) && board.introduce(device, mintRoom);
     if (path === "/api/decline") return board.decline(device, call);
     if (path === "/api/hang-up") return board.hangUp(device, call);
+    if (path === "/api/unload") return noteUnload(device);
     throw new Error("there is no such action");
+  }
+
+  /** This may come before the stream has closed, or after the next load's has opened. @param {Device} device */
+  function noteUnload({ id, load }) {
+    const known = [...streams.values(), absences.get(id)?.device].find((it) => it?.id === id && it.load === load);
+    return Boolean(known && unloaded.add(known));
   }
 
   /** @param {Request} request @param {Response} response */
@@ -126,7 +138,7 @@ export function createBackend(minter) {
 function identify(query) {
   const [user, device] = [tidy(query.get("user")), query.get("device")];
   if (!user || !device) throw new Error("name a user and a device");
-  return { user, id: JSON.stringify([user, device]) };
+  return { user, id: JSON.stringify([user, device]), load: query.get("load") ?? "" };
 }
 
 /** Meshline compares names byte for byte. @param {string | null} name */

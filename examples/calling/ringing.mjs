@@ -9,7 +9,7 @@ const [RING_MS, REMEMBER_MS] = [120_000, 120_000];
 /** Time for a device to connect, as after a reload, before the caller is told that the user has none. */
 export const WAKE_MS = 5000;
 
-/** @typedef {{id: string, user: string}} Device */
+/** @typedef {{id: string, user: string, load?: string}} Device `load` changes at each reload. */
 /** @typedef {import("../../clients/js/src/index.js").Credential} Credential */
 /** @typedef {{call: string, a: Credential, b: Credential}} Minted */
 /** @typedef {"declined" | "cancelled" | "unanswered" | "unavailable" | "busy" | "hung-up"} Ending */

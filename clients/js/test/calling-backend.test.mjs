@@ -80,12 +80,28 @@ test("a caller stops ringing 5 s after the callee's tab is closed", async (conte
   assert.equal(ada.state, "unavailable");
 });
 
-for (const [what, devices, states] of [["closes the tab and opens another is out of the call", [2], "hung-up"], ["opens another tab during a reload stays in it", [2, 1], "talking"]]) {
+for (const [isUnloaded, state] of [[true, "hung-up"], [false, "talking"]]) {
+  test(`a call that is answered as its caller ${isUnloaded ? "closes the tab ends" : "loses the backend goes on"}`, async (context) => {
+    const { ada, bob, post, wait } = await ringing(context);
+    if (isUnloaded) await post("unload?user=ada&device=1");
+    wait(() => ada.emit("close"), 0);
+    await post("answer?user=bob&device=1&call=call");
+    context.mock.timers.tick(10_000);
+    assert.equal(bob.state, state);
+  });
+}
+
+for (const [what, isUnloaded, devices, states] of [
+  ["closes the tab and opens another is out of the call", true, [2], ["hung-up", "hung-up"]],
+  ["opens another tab during a reload stays in it", true, [2, 1], ["talking", "talking"]],
+  ["opens another tab while the first has lost the backend stays in it", false, [2], ["talking", "answered-elsewhere"]],
+]) {
   test(`a user who ${what}`, async (context) => {
     const { ada, bob, open, post, wait } = await ringing(context);
     await post("answer?user=bob&device=1&call=call");
+    if (isUnloaded) await post("unload?user=bob&device=1");
     let last;
     wait(() => (bob.emit("close"), devices.forEach((device) => (last = open("bob", device)))), 2000);
-    assert.deepEqual([ada.state, last.state], [states, states]);
+    assert.deepEqual([ada.state, last.state], states);
   });
 }

@@ -22,10 +22,10 @@ export class Chat {
     return this.#saved.room;
   }
 
-  /** Fetches the last lines of a call that ended while this tab was away. @param {(chat: Chat) => void} onChange */
-  static collect(onChange) {
+  /** Fetches the last lines of a call that ended while this tab was away. @param {string} user @param {(chat: Chat) => void} onChange */
+  static collect(user, onChange) {
     const chat = new Chat(JSON.parse(sessionStorage.getItem("chat") ?? "{}").room ?? "", onChange);
-    const room = joinRoom({ newConnection: () => new RTCPeerConnection(), window: 256 });
+    const room = joinRoom({ newConnection: () => new RTCPeerConnection(), window: 256, user });
     room.on("call", ({ peer, call }) => chat.follow(call, "", peer));
     room.update([]);
     room.hangUp();

@@ -196,12 +196,14 @@ function follow() {
   if (isReload && last.view) show(last.view);
   let mayHaveMail = isReload && !last.view;
   const [latitude, longitude] = (address.get("at") ?? "51.5,-0.1").split(",");
-  new EventSource(`/api/views?${new URLSearchParams({ user, device, latitude, longitude })}`).onmessage = ({ data }) => {
+  const query = new URLSearchParams({ user, device, load: crypto.randomUUID(), latitude, longitude });
+  addEventListener("pagehide", () => navigator.sendBeacon(`/api/unload?${query}`));
+  new EventSource(`/api/views?${query}`).onmessage = ({ data }) => {
     latest = JSON.parse(data);
     // A call that has been answered needs no backend, so it outlives one that restarts and forgets it.
     const isForgotten = view.state === "talking" && latest.call !== view.call;
     if (!isForgotten && !(latest.entries && latest.call === left)) show(latest);
-    if (mayHaveMail && !line) Chat.collect(onChat);
+    if (mayHaveMail && !line) Chat.collect(user.normalize(), onChat);
     mayHaveMail = false;
   };
 }
