@@ -100,6 +100,11 @@ export class Fleet {
     relay.process = undefined;
   }
 
+  /** Takes the relay at `ip` out of use, or puts it back. */
+  drain(ip, isDrained = true) {
+    return this.#run("drain", "--relay", this.relays.find((it) => it.ip === ip).name, ...(isDrained ? [] : ["--undo"]));
+  }
+
   /** The credentials of a new call. They are the same, whoever will use them. */
   async call(...flags) {
     const files = ["a", "b"].map((party) => `${this.folder}/${this.#calls++}${party}.json`);

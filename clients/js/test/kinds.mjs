@@ -23,7 +23,7 @@ class Party extends EventEmitter {
 
   note({ signal, event, got, count = 1, ...way }) {
     if (signal) this.emit("signal", signal);
-    if (event) this.events.push(event);
+    if (event) this.events.push(event), this.emit("event", event);
     if (got !== "audio") return;
     this.times.push(performance.now());
     [this.packets, this.latest] = [this.packets + count, way];
@@ -105,9 +105,15 @@ export class Phone extends Party {
     this.wifi = this.host.attach("wlan0", 1);
     if (this.hasCellular) this.findCellular();
     this.prepare?.();
+    await this.reload();
+  }
+
+  /** Starts its app anew. */
+  async reload() {
+    this.child?.kill("SIGKILL");
     const words = [process.execPath, path("phone.mjs"), JSON.stringify({ way: this.way, credential: this.credential })];
-    const child = this.host.spawn(words, { stdio: ["ignore", "inherit", "inherit", "ipc"] });
-    child.on("message", (it) => (it.id === undefined ? this.note(it) : this.emit(`answer ${it.id}`, it.answer)));
+    const child = (this.child = this.host.spawn(words, { stdio: ["ignore", "inherit", "inherit", "ipc"] }));
+    child.on("message", (it) => child.killed || (it.id === undefined ? this.note(it) : this.emit(`answer ${it.id}`, it.answer)));
     const answer = async (id) => (await once(this, `answer ${id}`, { signal: AbortSignal.timeout(45_000) }))[0];
     let asked = 0;
     this.ask = (order, value) => (child.send({ id: ++asked, order, value }), answer(asked));

@@ -13,7 +13,7 @@ export async function startParty({ way, credential }, { meshline, connect, say }
   } else {
     call = meshline.join(credential, newConnection(), way === "app" ? { sendDescription: (signal) => say({ signal }) } : { newConnection });
     const began = performance.now();
-    for (const name of ["admitted", "refused", "error", "message", "acked", "interrupted", "restored", "ended"]) {
+    for (const name of ["admitted", "refused", "error", "message", "acked", "interrupted", "restored", "ending", "ended"]) {
       call.on(name, (detail) => say({ event: { name, afterMs: Math.round(performance.now() - began), ...detail } }));
     }
   }
@@ -22,7 +22,9 @@ export async function startParty({ way, credential }, { meshline, connect, say }
 
   (async () => {
     for (let last = 0; peer.signalingState !== "closed"; await new Promise((resolve) => setTimeout(resolve, 25))) {
-      const stats = [...((await peer.getStats().catch(() => {}))?.values() ?? [])];
+      // Firefox never answers if the connection is replaced meanwhile.
+      const report = await Promise.race([peer.getStats().catch(() => {}), new Promise((resolve) => setTimeout(resolve, 1000))]);
+      const stats = [...(report?.values() ?? [])];
       const packets = stats.find((it) => it.type === "inbound-rtp")?.packetsReceived ?? last;
       const named = (id) => stats.find((it) => it.id === id);
       const pair = named(stats.find((it) => it.type === "transport")?.selectedCandidatePairId);
@@ -39,6 +41,7 @@ export async function startParty({ way, credential }, { meshline, connect, say }
       if (signal.type === "offer") await describe();
     },
     send: (text) => call.send(text),
+    hangUp: () => call.hangUp(),
     networkChanged: () => call.networkChanged(),
     hasStandby: () => !call || Boolean(call.route?.standby),
   };

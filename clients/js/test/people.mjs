@@ -56,7 +56,7 @@ export function allHearAndSee(devices, when) {
       return waiting.size === 0;
     };
     await until("media", look).catch(async (error) => {
-      const states = await all(devices, async (it) => [it.name, ...(await it.page.evaluate(described))].join("\n  "));
+      const states = await all(devices, async (it) => [`${it.name} ${await it.text("problem")}`, ...(await it.page.evaluate(described))].join("\n  "));
       assert.fail(`${when}, ${name} lacks ${[...waiting].join(", ")}: ${error.message}\n${states.join("\n")}`);
     });
   });
