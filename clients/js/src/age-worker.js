@@ -45,7 +45,7 @@ addEventListener("rtctransform", (/** @type {any} */ { transformer }) => {
   const step = transformer.options;
   const passes = step === "video" ? video(transformer) : (/** @type {Frame} */ frame) => audio(frame, step);
   const filter = new TransformStream({
-    transform: async (frame, output) => ((await passes(frame)) ? output.enqueue(frame) : postMessage("late")),
+    transform: async (frame, output) => ((await passes(frame)) ? output.enqueue(frame) : postMessage(step === "video" ? "late video" : "late")),
   });
   transformer.readable
     .pipeThrough(filter)

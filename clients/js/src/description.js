@@ -14,6 +14,13 @@ export const withoutCandidates = (/** @type {string} */ sdp) =>
     .filter((line) => !OWN_ICE.test(line))
     .join("\r\n");
 
+/** A description without the address and port that it has taken from its best candidate. Port 0 rejects a section. @param {string} sdp */
+export const withoutAddress = (sdp) =>
+  sdp
+    .replace(/^(m=\S+) [1-9]\d* /gm, "$1 9 ")
+    .replace(/^c=IN .*\r$/gm, "c=IN IP4 0.0.0.0\r")
+    .replace(/^a=rtcp:.*\r$/gm, "a=rtcp:9 IN IP4 0.0.0.0\r");
+
 /**
  * Makes the edges the far end of the other party's description.
  * @param {string} sdp

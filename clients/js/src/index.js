@@ -3,6 +3,7 @@ import { isForLibrary } from "./credential.js";
 import { isFirefox, throughEdges } from "./description.js";
 import { lastingStorage, usualStorage } from "./memory.js";
 import { Room } from "./room.js";
+import { RoomUser } from "./room-user.js";
 import { SignalledCall } from "./signalled.js";
 import { Unsettled } from "./unsettled.js";
 
@@ -77,10 +78,12 @@ const NO_CONNECTION = /** @type {RTCPeerConnection} */ (/** @type {unknown} */ (
 /**
  * Joins a room of up to four, all of whom do the same. Listen to it, and then give this user's entries to its `update`,
  * at first and whenever they change. After a reload, do the same with the same entries.
- * @param {Omit<Options, "newConnection"> & {newConnection: (peer: string) => RTCPeerConnection}} options
- *   Those of `join`, but `newConnection` makes every connection, and is told for whom.
+ * @param {Omit<Options, "newConnection"> & {newConnection: (peer: string) => RTCPeerConnection, user?: string}} options
+ *   Those of `join`, but `newConnection` makes every connection, and is told for whom. `user` is this person's name, as
+ *   their tokens have it. With it, a room that has no call can collect their last messages too.
  */
-export function joinRoom({ newConnection, storage, window }) {
+export function joinRoom({ newConnection, storage, window, user }) {
+  if (user !== undefined && typeof user !== "string") throw new TypeError("`user` must be a string");
   if (typeof newConnection !== "function") throw new TypeError("a room needs the option `newConnection`");
   const unsettled = new Unsettled(storage ?? lastingStorage(), storage ?? usualStorage());
   return new Room(({ peer, credential }, room) => {
@@ -91,7 +94,7 @@ export function joinRoom({ newConnection, storage, window }) {
       connection?.close();
       throw error;
     }
-  }, unsettled);
+  }, unsettled, new RoomUser(globalThis.sessionStorage ?? storage ?? usualStorage(), user));
 }
 
 /**

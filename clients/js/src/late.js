@@ -18,6 +18,8 @@ export async function lateFilter(signal = new AbortController().signal) {
 export class LateFilter {
   /** How many packets of audio and frames of video have been dropped. */
   count = 0;
+  /** How many of them were audio. */
+  audioCount = 0;
   /** Older media is dropped. It must be set before a connection is watched. */
   deadlineMs = USUAL_DEADLINE_MS;
   /** Fulfilled when the worker runs, or has failed. */
@@ -33,7 +35,11 @@ export class LateFilter {
     if (!globalThis.RTCRtpScriptTransform || signal.aborted) return;
     this.loaded = new Promise((resolve, reject) => {
       const worker = (this.#worker = startWorker());
-      worker.onmessage = ({ data }) => (data === "late" ? this.count++ : resolve(undefined));
+      worker.onmessage = ({ data }) => {
+        if (data === "late") this.audioCount++;
+        if (data === "late" || data === "late video") this.count++;
+        else resolve(undefined);
+      };
       worker.onerror = reject;
       signal.addEventListener("abort", () => worker.terminate());
     }).catch(() => {

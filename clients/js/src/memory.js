@@ -3,6 +3,9 @@
 /** @type {Map<string, string>} */
 const memory = new Map();
 
+/** @type {string[] | undefined} Its keys, until one is added or removed. Each `join` goes through them all. */
+let keys;
+
 /**
  * Where a room keeps the credentials of its unsettled calls. That outlives the tab if the browser allows it.
  * @returns {import("./storage.js").StateStorage}
@@ -22,9 +25,12 @@ export function lastingStorage() {
 export const usualStorage = () =>
   globalThis.sessionStorage ?? {
     getItem: (key) => memory.get(key) ?? null,
-    setItem: (key, value) => void memory.set(key, value),
-    removeItem: (key) => void memory.delete(key),
-    key: (place) => [...memory.keys()][place] ?? null,
+    setItem(key, value) {
+      if (!memory.has(key)) keys = undefined;
+      memory.set(key, value);
+    },
+    removeItem: (key) => void (memory.delete(key) && (keys = undefined)),
+    key: (place) => (keys ??= [...memory.keys()])[place] ?? null,
     get length() {
       return memory.size;
     },

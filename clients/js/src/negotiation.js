@@ -1,6 +1,6 @@
 // Offers and answers, by the "perfect negotiation" of the W3C's WebRTC, section 10.7. Party B is the polite one.
 
-import { IS_CHROMIUM, IS_FIREFOX, iceOf, throughEdges, ufragOf, withStreamIds, withoutCandidates } from "./description.js";
+import { IS_CHROMIUM, IS_FIREFOX, iceOf, throughEdges, ufragOf, withStreamIds, withoutAddress, withoutCandidates } from "./description.js";
 import { asAgreed, withoutClashes } from "./extensions.js";
 import { KINDS, offHold, twoWayKinds } from "./hold.js";
 import { SsrcBindings, asksForEver, contentOf } from "./leftovers.js";
@@ -108,8 +108,8 @@ export class Negotiation {
     });
   }
 
-  /** @param {Signal} signal */
-  handle({ to, type, sdp, twoWay = [], takesRed = false }) {
+  /** @param {Signal} signal @param {boolean} [mayBeLate] Another answer may have been taken in place of this one. */
+  handle({ to, type, sdp, twoWay = [], takesRed = false }, mayBeLate = false) {
     this.hasDescription ||= to === this.#incarnation.id;
     this.#queue(async () => {
       if (to !== this.#incarnation.id) return;
@@ -120,7 +120,7 @@ export class Negotiation {
       const [proposal, isWithdrawn] = [this.#proposal, this.#isWithdrawn];
       [this.#proposal, this.#isWithdrawn, this.#isMeeting] = [undefined, false, false];
       if (type === "offer") return this.#answer(sdp);
-      if (isWithdrawn) return this.#takeLateAnswer(sdp);
+      if (isWithdrawn || (mayBeLate && !proposal && !isOffering)) return this.#takeLateAnswer(sdp);
       if (proposal) await this.#peer.setLocalDescription(proposal);
       if (proposal || isOffering) await this.#takeAnswer(sdp);
     });
@@ -263,7 +263,7 @@ export class Negotiation {
     const isClient = /^a=setup:active/m.test(this.current.local?.sdp ?? "") || /^a=setup:passive/m.test(this.current.remote?.sdp ?? "");
     const keepsRole = this.#isMeeting && isClient && !IS_CHROMIUM;
     const setup = (this.#peer.remoteDescription && !keepsRole) || IS_FIREFOX ? "$&" : "a=setup:active";
-    const told = this.#redundancy.outgoing(withoutCandidates(sdp)).replaceAll("a=setup:actpass", setup);
+    const told = this.#redundancy.outgoing(withoutAddress(withoutCandidates(sdp))).replaceAll("a=setup:actpass", setup);
     this.#send({ to: this.#peerIncarnation, type, sdp: told, twoWay: this.twoWay, takesRed: true });
   }
 

@@ -13,10 +13,14 @@ export class Received {
   #totals = { audio: { received: 0, lost: 0 }, video: { received: 0, lost: 0 } };
   /** @type {Map<string, Packets>} Each stream's last counts. A report may leave a stream out while a description is set. */
   #streams = new Map();
+  /** How many of the packets of audio the page has dropped as late. They are reported as lost, since nobody heard them. */
+  lateAudio = 0;
 
   /** @returns {Report | undefined} Nothing, until media has come. */
   get report() {
-    const [audio, video] = Object.values(this.#totals).map((it) => ({ received: whole(it.received), lost: whole(it.lost) }));
+    const { audio: came, video: seen } = this.#totals;
+    const heard = { received: came.received - this.lateAudio, lost: came.lost + this.lateAudio };
+    const [audio, video] = [heard, seen].map((it) => ({ received: whole(it.received), lost: whole(it.lost) }));
     return this.#streams.size > 0 ? { load: this.#load, packets: { audio, video } } : undefined;
   }
 

@@ -1,7 +1,7 @@
 // Collects the acknowledged messages of a room's calls that no longer run: those that were removed while this page was
 // away, and those that were lost. See journal/decisions/clients/a-room-collects-its-own-mail.md.
 
-import { isVoid, userOf } from "./credential.js";
+import { isVoid } from "./credential.js";
 import { isRunning } from "./presence.js";
 import { keyOf } from "./unsettled.js";
 
@@ -17,6 +17,9 @@ const [RETRY_MS, LONGEST_RETRY_MS] = [1000, 60_000];
  */
 const MISSING_MS = 60_000;
 
+/** How many of its own loads a device remembers of a call. Any of the last few may have written the last record. */
+const MOST_LOADS = 8;
+
 /**
  * @typedef {object} Task One call that has not settled.
  * @property {Entry} entry
@@ -29,7 +32,7 @@ const MISSING_MS = 60_000;
 
 /**
  * @typedef {object} Hooks
- * @property {(entry: Entry, how: {signal: AbortSignal, hangsUp: boolean}) => Call} collect Joins a call for its mail alone.
+ * @property {(entry: Entry, how: {signal: AbortSignal, hangsUp: boolean, loads: string[]}) => Call} collect Joins a call for its mail alone.
  * @property {() => void} idle An attempt is over.
  */
 
@@ -38,15 +41,15 @@ export class RoomMail {
   #tasks = new Map();
   /** @type {Set<string>} The calls in the last list. */
   #listed = new Set();
-  /** @type {string | undefined} */
   #user;
   /** @type {"hung-up" | "superseded" | undefined} */
   #closed;
   #unsettled;
   #hooks;
 
-  /** @param {import("./unsettled.js").Unsettled} unsettled @param {Hooks} hooks */
-  constructor(unsettled, hooks) {
+  /** @param {import("./unsettled.js").Unsettled} unsettled @param {import("./room-user.js").RoomUser} user @param {Hooks} hooks */
+  constructor(unsettled, user, hooks) {
+    this.#user = user;
     this.#unsettled = unsettled;
     this.#hooks = hooks;
   }
@@ -58,13 +61,14 @@ export class RoomMail {
 
   /** Whether no acknowledged message can be left. */
   get isSettled() {
-    return [...this.#tasks.values()].every(({ isElsewhere }) => isElsewhere);
+    const mayBeOwn = this.#user.name === undefined && this.#unsettled.hasUsers;
+    return !mayBeOwn && [...this.#tasks.values()].every(({ isElsewhere }) => isElsewhere);
   }
 
   /**
    * Runs a call, which is stored first. The other party's messages are acknowledged only once it has joined.
    * @param {Entry} entry
-   * @param {() => Call} join
+   * @param {(noteLoad: (name: string) => void) => Call} join
    */
   run(entry, join) {
     const key = keyOf(entry);
@@ -72,11 +76,11 @@ export class RoomMail {
     this.#tasks.delete(key);
     clearTimeout(earlier?.timer);
     earlier?.attempt?.abort();
-    this.#unsettled.keep(entry);
+    this.#unsettled.keep(entry, { missingSince: undefined });
     /** @type {Task} */
     const task = { entry, pauseMs: RETRY_MS };
     try {
-      task.call = join();
+      task.call = join((name) => this.#unsettled.keep(entry, { loads: [...(wasKept?.loads ?? []), name].slice(-MOST_LOADS) }));
     } catch (error) {
       if (!wasKept) this.#unsettled.drop(key);
       throw error;
@@ -89,9 +93,9 @@ export class RoomMail {
   /** Takes the backend's list, and tries each stored call that does not run. @param {Entry[]} entries */
   review(entries) {
     if (this.#closed) return;
-    this.#user = entries.map(({ credential }) => userOf(credential))[0] ?? this.#user;
+    this.#user.noteList(entries);
     this.#noteList(entries);
-    for (const entry of this.#unsettled.of(this.#user)) {
+    for (const entry of this.#unsettled.of(this.#user.name)) {
       if (!this.#tasks.has(keyOf(entry))) this.#tasks.set(keyOf(entry), { entry, pauseMs: RETRY_MS });
     }
     this.retry();
@@ -104,8 +108,7 @@ export class RoomMail {
 
   /** Hangs up the calls of the last list, and makes one last attempt at each that does not run. */
   hangUp() {
-    this.#noteList([]);
-    this.retry();
+    this.review([]);
     this.#closed = "hung-up";
   }
 
@@ -121,8 +124,8 @@ export class RoomMail {
     this.#listed = new Set(entries.map(keyOf));
     for (const [key, task] of this.#tasks) {
       task.entry = entries.find((it) => keyOf(it) === key) ?? task.entry;
-      if (this.#listed.has(key)) this.#unsettled.keep(task.entry);
-      else if (before.has(key) || task.call) this.#unsettled.keep(task.entry, 0);
+      if (this.#listed.has(key)) this.#unsettled.keep(task.entry, { missingSince: undefined });
+      else if (before.has(key) || task.call) this.#unsettled.keep(task.entry, { missingSince: 0 });
     }
   }
 
@@ -135,10 +138,10 @@ export class RoomMail {
     const kept = this.#unsettled.get(key);
     if (!kept || task.isElsewhere || signal.aborted) return this.#onEnded(task, false);
     const missingSince = this.#listed.has(key) ? undefined : (kept.missingSince ?? Date.now());
-    if (missingSince !== kept.missingSince) this.#unsettled.keep(kept, missingSince);
+    if (missingSince !== kept.missingSince) this.#unsettled.keep(kept, { missingSince });
     const hangsUp = missingSince === 0 || Date.now() - (missingSince ?? Infinity) > MISSING_MS;
     try {
-      const call = this.#hooks.collect(kept, { signal, hangsUp });
+      const call = this.#hooks.collect(kept, { signal, hangsUp, loads: kept.loads ?? [] });
       call.on("ended", ({ isSettled }) => this.#onEnded(task, isSettled));
     } catch {
       // Its stored state can't be read.

@@ -5,6 +5,7 @@
 import { Emitter } from "./emitter.js";
 import { usualStorage } from "./memory.js";
 import { RoomMail } from "./room-mail.js";
+import { RoomUser } from "./room-user.js";
 import { Unsettled } from "./unsettled.js";
 
 /** @typedef {import("./call.js").Call} Call */
@@ -55,11 +56,13 @@ export class Room {
   #superseded = new AbortController();
   #ended = new AbortController();
   #mail;
+  #user;
 
-  /** @param {(entry: Entry, room: import("./call.js").InRoom) => Call} join @param {Unsettled} [unsettled] */
-  constructor(join, unsettled = new Unsettled(usualStorage(), usualStorage())) {
+  /** @param {(entry: Entry, room: import("./call.js").InRoom) => Call} join @param {Unsettled} [unsettled] @param {RoomUser} [user] */
+  constructor(join, unsettled = new Unsettled(usualStorage(), usualStorage()), user = new RoomUser(usualStorage())) {
+    this.#user = user;
     this.#join = join;
-    this.#mail = new RoomMail(unsettled, { collect: (...what) => this.#collect(...what), idle: () => this.#endIfDone() });
+    this.#mail = new RoomMail(unsettled, user, { collect: (...what) => this.#collect(...what), idle: () => this.#endIfDone() });
     globalThis.addEventListener?.("online", () => this.#mail.retry(), { signal: this.#ended.signal });
   }
 
@@ -123,15 +126,17 @@ export class Room {
     let hasGivenUp = false;
     /** @type {Call} */
     let call;
+    this.#unended++;
     try {
-      call = this.#mail.run(entry, () => this.#join(entry, { signal: this.#superseded.signal, gaveUp: () => (hasGivenUp = !isRetry) }));
+      const [{ signal }, gaveUp] = [this.#superseded, () => (hasGivenUp = !isRetry)];
+      call = this.#mail.run(entry, (noteLoad) => this.#join(entry, { signal, gaveUp, noteLoad }));
     } catch (error) {
       this.#begun.delete(credential.call);
-      return this.#emit("error", { peer, message: String(error) });
+      this.#emit("error", { peer, message: String(error) });
+      return this.#countDown();
     }
     this.#begun.add(credential.call);
     this.#badTokens.delete(credential.call);
-    this.#unended++;
     // The app may have hung up in `newConnection`.
     if (this.#ending) call.hangUp();
     else this.#current.set(peer, { name: credential.call, call });
@@ -234,6 +239,7 @@ export class Room {
   #endIfDone() {
     if (!this.#ending || this.#unended > 0 || this.#mail.isBusy || this.#ended.signal.aborted) return;
     this.#ended.abort();
+    this.#user.noteEnd(this.#mail.isSettled);
     this.#emit("ended", { reason: this.#ending, isSettled: this.#mail.isSettled });
   }
 

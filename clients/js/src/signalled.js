@@ -39,6 +39,8 @@ export class SignalledCall {
   #last;
   /** @type {number | undefined} That answer has come again for the open offer, and is taken then. */
   #repeatAt;
+  /** Such an answer has been taken, so the true one may still come. */
+  #hasGuessed = false;
   #brokenSince = Infinity;
   /** When an edge first said that the call is admitted. */
   #admittedAt = Infinity;
@@ -94,7 +96,7 @@ export class SignalledCall {
   #take({ type, sdp }) {
     [this.#last, this.#repeatAt] = [{ sdp }, undefined];
     if (type === "answer") this.#outbox = [];
-    this.#transport.negotiation.handle({ to: "", type, sdp, takesRed: true });
+    this.#transport.negotiation.handle({ to: "", type, sdp, takesRed: true }, this.#hasGuessed);
   }
 
   /** A new answer could be taken for that of the next offer. @param {Description} answer */
@@ -110,7 +112,9 @@ export class SignalledCall {
     if (performance.now() - this.#brokenSince > BROKEN_MS) return this.#end("lost");
     if (this.#repeatAt === undefined || !this.#last) return;
     if (this.#outbox.length > 0) this.#repeatAt = performance.now() + REPEAT_MS;
-    else if (performance.now() >= this.#repeatAt) this.#take({ type: "answer", sdp: this.#last.sdp });
+    if (performance.now() < this.#repeatAt) return;
+    this.#take({ type: "answer", sdp: this.#last.sdp });
+    this.#hasGuessed = true;
   }
 
   /**

@@ -104,8 +104,10 @@ export function failOverTurn(peer, { signal, play, late } = {}) {
       const others = servers.filter((server) => server !== inUse);
       spare?.review(hasStopped, others, stats);
 
-      // Firefox stays `connected` after a restart that has reached no server.
-      const isStranded = hasStopped && peer.iceGatheringState === "complete" && !stats.some((it) => it.type === "local-candidate");
+      // Firefox stays `connected` after a restart that has reached no server, or in which the other party has nominated no pair.
+      const has = (/** @type {string} */ type) => stats.some((it) => it.type === type);
+      const hasNoWay = !has("local-candidate") || (has("candidate-pair") && !selectedCandidate(stats, "localCandidateId"));
+      const isStranded = hasStopped && peer.iceGatheringState === "complete" && hasNoWay;
       const isBroken = isStranded || ["disconnected", "failed"].includes(peer.iceConnectionState);
       hasTried &&= hasStopped;
       const isSilent = hasStopped && !hasTried && !isServerHeard(stats);

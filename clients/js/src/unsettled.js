@@ -9,9 +9,12 @@ import { PREFIX } from "./storage.js";
 /** @typedef {import("./storage.js").StateStorage} StateStorage */
 
 /**
- * An entry, and since when no room has had it, in ms since 1970. That is 0 if a room has hung the call up.
- * @typedef {Entry & {missingSince?: number}} Kept
+ * @typedef {object} Notes
+ * @property {number} [missingSince] Since when no room has had the entry, in ms since 1970. That is 0 if a room has hung the call up.
+ * @property {string[]} [loads] The names of this device's last loads in the call.
  */
+
+/** @typedef {Entry & Notes} Kept */
 
 /**
  * Each entry has a key of its own below this one, since tabs that write one key at the same moment lose each other's changes.
@@ -23,9 +26,10 @@ const INDEX = "meshline/unsettled";
 export const keyOf = ({ credential }) => `${credential.call}/${credential.party}`;
 
 export class Unsettled {
-  #list;
   #states;
-  /** @type {Map<string, Kept>} Those for which the storage was too full. */
+  /** An entry is in the first of these that had room for it. */
+  #places;
+  /** @type {Map<string, Kept>} Those for which none had. */
   #unwritten = new Map();
 
   /**
@@ -33,19 +37,24 @@ export class Unsettled {
    * @param {StateStorage} states Where this room keeps its calls' state.
    */
   constructor(list, states) {
-    this.#list = list;
     this.#states = states;
+    this.#places = [...new Set([list, states])];
+  }
+
+  /** Whether any entry names a user. */
+  get hasUsers() {
+    return this.#all.some((it) => userOf(it.credential) !== undefined && !isVoid(it.credential));
   }
 
   /**
-   * The entries whose messages are for this `user`. If the tokens don't tell, they are those that have run with this storage.
-   * Other users' entries are removed once no relay takes their tokens.
+   * The entries whose tokens name this `user`, and those that name nobody and have run with this storage.
+   * Other entries are removed once no relay takes their tokens.
    * @param {string | undefined} user
    */
   of(user) {
-    return this.#keys.flatMap((key) => this.get(key) ?? []).filter((it) => {
+    return this.#all.filter((it) => {
       const owner = userOf(it.credential);
-      const isOwn = user !== undefined && owner !== undefined ? owner === user : Boolean(this.#states.getItem(PREFIX + keyOf(it)));
+      const isOwn = owner === undefined ? Boolean(this.#states.getItem(PREFIX + keyOf(it))) : owner === user;
       if (!isOwn && isVoid(it.credential)) this.drop(keyOf(it));
       return isOwn;
     });
@@ -53,56 +62,59 @@ export class Unsettled {
 
   /** @param {string} key @returns {Kept | undefined} */
   get(key) {
-    const kept = this.#unwritten.get(key) ?? this.#read(`${INDEX}/${key}`);
-    return kept?.credential ? kept : undefined;
+    return this.#unwritten.get(key) ?? this.#places.map((place) => read(place, `${INDEX}/${key}`)).find((it) => it?.credential);
   }
 
-  /** Adds an entry, or replaces it. @param {Entry} entry @param {number} [missingSince] */
-  keep({ peer, credential }, missingSince) {
+  /** Adds an entry, or changes it. @param {Entry} entry @param {Notes} notes */
+  keep({ peer, credential }, notes) {
     if (!hasStoredMail(credential)) return;
-    const [key, kept] = [keyOf({ peer, credential }), { peer, credential, missingSince }];
+    const key = keyOf({ peer, credential });
+    const kept = { ...this.get(key), peer, credential, ...notes };
     this.#unwritten.set(key, kept);
-    if (this.#write(`${INDEX}/${key}`, kept) && this.#writeIndex(this.#keys)) this.#unwritten.delete(key);
+    if (this.#places.some((place) => write(place, `${INDEX}/${key}`, kept) && index(place, key, true))) this.#unwritten.delete(key);
   }
 
   /** @param {string} key */
   drop(key) {
     this.#unwritten.delete(key);
-    this.#writeIndex(this.#keys.filter((it) => it !== key));
-    this.#write(`${INDEX}/${key}`, undefined);
+    for (const place of this.#places) index(place, key, false), write(place, `${INDEX}/${key}`, undefined);
   }
 
-  /** @returns {string[]} */
-  get #keys() {
-    const list = this.#list;
-    const names = Array.from({ length: list.length ?? 0 }, (_, place) => list.key?.(place) ?? "");
-    const stored = names.filter((it) => it.startsWith(`${INDEX}/`)).map((it) => it.slice(INDEX.length + 1));
-    return [...new Set([...stored, ...[this.#read(INDEX) ?? []].flat(), ...this.#unwritten.keys()])];
+  get #all() {
+    const keys = new Set([...this.#places.flatMap(keysIn), ...this.#unwritten.keys()]);
+    return [...keys].flatMap((key) => this.get(key) ?? []);
   }
+}
 
-  /** @param {string[]} keys */
-  #writeIndex(keys) {
-    return Boolean(this.#list.key) || this.#write(INDEX, keys);
+/** @param {StateStorage} storage @returns {string[]} */
+function keysIn(storage) {
+  if (!storage.key) return [read(storage, INDEX) ?? []].flat();
+  const names = Array.from({ length: storage.length ?? 0 }, (_, place) => storage.key?.(place) ?? "");
+  return names.filter((it) => it.startsWith(`${INDEX}/`)).map((it) => it.slice(INDEX.length + 1));
+}
+
+/** Says whether that has succeeded. @param {StateStorage} storage @param {string} key @param {boolean} isThere */
+function index(storage, key, isThere) {
+  return Boolean(storage.key) || write(storage, INDEX, [...keysIn(storage).filter((it) => it !== key), ...(isThere ? [key] : [])]);
+}
+
+/** @param {StateStorage} storage @param {string} name */
+export function read(storage, name) {
+  try {
+    return JSON.parse(storage.getItem(name) || "null");
+  } catch {
+    return null;
   }
+}
 
-  /** @param {string} name */
-  #read(name) {
-    try {
-      return JSON.parse(this.#list.getItem(name) || "null");
-    } catch {
-      return null;
-    }
-  }
-
-  /** Says whether the storage had room. @param {string} name @param {object | undefined} value Without one, the key is removed. */
-  #write(name, value) {
-    try {
-      if (value) this.#list.setItem(name, JSON.stringify(value));
-      else if (this.#list.removeItem) this.#list.removeItem(name);
-      else if (this.#list.getItem(name)) this.#list.setItem(name, "");
-      return true;
-    } catch {
-      return false;
-    }
+/** Says whether there was room. @param {StateStorage} storage @param {string} name @param {object | undefined} value Without one, the key is removed. */
+export function write(storage, name, value) {
+  try {
+    if (value) storage.setItem(name, JSON.stringify(value));
+    else if (storage.removeItem) storage.removeItem(name);
+    else if (storage.getItem(name)) storage.setItem(name, "");
+    return true;
+  } catch {
+    return false;
   }
 }

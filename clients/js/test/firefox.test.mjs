@@ -144,15 +144,16 @@ test("a page does not restart for a route that comes before it knows its edge", 
   assert.equal(restarts.length, 1);
 });
 
-test("a TURN call restarts again while its last restart has reached no server, and not for a silence alone", async (t) => {
+test("a TURN call restarts again while its last restart has reached no server or nominated no pair, and not for a silence alone", async (t) => {
   t.mock.method(console, "error", () => {});
-  for (const [candidates, expected] of [[[], 3], [[{ type: "local-candidate", id: "own" }], 1]]) {
+  const [own, pair] = [{ type: "local-candidate", id: "own" }, { type: "candidate-pair", id: "pair", localCandidateId: "own" }];
+  for (const [candidates, expected] of [[[], 3], [[own], 1], [[own, pair], 3], [[own, { ...pair, selected: true }], 1]]) {
     let [polls, restarts] = [0, 0];
     const peer = Object.assign(new Connection(), { iceGatheringState: "complete", setConfiguration() {}, restartIce: () => restarts++ });
     await new Promise((resolve) => {
       peer.getStats = async () => {
         if (++polls > 3) peer.close(), resolve();
-        const audio = { type: "inbound-rtp", kind: "audio", packetsReceived: 1, timestamp: (now += 4000), lastPacketReceivedTimestamp: 0 };
+        const audio = { type: "inbound-rtp", id: "audio", kind: "audio", packetsReceived: 1, timestamp: (now += 4000), lastPacketReceivedTimestamp: 0 };
         return [audio, ...candidates];
       };
       failOverTurn(peer);

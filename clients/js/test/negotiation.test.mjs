@@ -22,6 +22,17 @@ test("an offer to a reloaded page outlasts a restart of ICE", async () => {
   assert.deepEqual(set, ["offer"]);
 });
 
+test("a description tells the other party none of this one's addresses", async () => {
+  const sections = (port, address) => `m=audio ${port} UDP/TLS/RTP/SAVPF 111\r\nc=IN ${address}\r\na=rtcp:${port} IN ${address}\r\nm=video 0 UDP/TLS/RTP/SAVPF 96\r\n`;
+  const peer = Object.assign(new EventTarget(), {
+    getTransceivers: () => [{}],
+    createOffer: async () => ({ type: "offer", sdp: `${sections(50123, "IP6 2001:db8::7")}a=candidate:1 1 udp 1 2001:db8::7 50123 typ host\r\n` }),
+    setLocalDescription: async (description) => (peer.localDescription = description),
+  });
+  const { sdp } = await new Promise((send) => new Negotiation(peer, { party: "a" }, { id: "own" }, { send }).meet("other", {}));
+  assert.equal(sdp, sections(9, "IP4 0.0.0.0"));
+});
+
 /** A connection that is the DTLS client, and the offer that it makes to a reloaded page. */
 async function meetAgain() {
   const [sent, sdp] = [[], (role) => `v=0\r\nm=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=setup:${role}\r\n`];

@@ -28,3 +28,9 @@ test("whatever the statistics say, a relay can read the report", () => {
   it.read([stream("a", 10, -4), stream("b", 1.5, undefined), stream("v", 2 ** 40, NaN, "video"), stream("x", 5, 5, "__proto__")]);
   assert.deepEqual(counts(it), [12, 0, 2 ** 32 - 1, 0]);
 });
+
+test("audio that the page has dropped as late is reported as lost", () => {
+  const it = Object.assign(new Received(), { lateAudio: 193 });
+  it.read([stream("a", 980, 2), stream("v", 200, 3, "video")]);
+  assert.deepEqual(counts(it), [787, 195, 200, 3]);
+});

@@ -96,6 +96,22 @@ test("a member that is denied, never comes or falls silent takes nobody else out
   }
 });
 
+test("a call whose token has expired is joined again with a new one, and not with the same", () => {
+  const calls = [];
+  const room = new Room(() => calls[calls.push(new FakeCall()) - 1]);
+  const update = (token) => (room.update([{ peer: "bob", credential: { call: "bob", party: "a", token } }]), calls.length);
+  assert.deepEqual([update("old"), update("new")], [1, 1]);
+  calls[0].refuse("expired");
+  assert.deepEqual([update("old"), update("new"), update("newer")], [1, 2, 2]);
+});
+
+test("an app that hangs up while it makes a connection leaves no call running", () => {
+  const call = new FakeCall();
+  const room = new Room(() => (room.hangUp(), call));
+  room.update([entry("bob")]);
+  assert.deepEqual([call.hangUps, room.calls.size], [1, 0]);
+});
+
 test("the refusal of a call that was removed does not count", () => {
   const { room, calls, hungUp } = start(entry("ada", "b"), entry("bob", "b"));
   room.update([entry("bob", "b")]);

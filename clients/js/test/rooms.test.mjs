@@ -130,6 +130,60 @@ test("another user of the browser is given none of the mail", async () => {
   assert.deepEqual(loads.flatMap(bodies), []);
 });
 
+test("a room with no call collects nothing for a user whom it does not know, and is then not settled", async () => {
+  for (const [hasOwnStorage, isNewTab, waitMs] of [[true, true, 0], [false, true, 0], [false, false, 70_000]]) {
+    const town = new Town(1);
+    ["ada", "cy"].forEach((name) => town.enter(name));
+    const [ada, cy] = ["ada", "cy"].map((name) => open({ town, person: town.person(name, { hasOwnStorage }) }));
+    await town.run(2000);
+    ada.close();
+    await sayLastWord(town, cy, "ada");
+    await town.run(waitMs);
+    const outcomes = [];
+    for (const user of [undefined, "dan", "ada"]) {
+      const load = new Load(town, ada.person, isNewTab ? undefined : ada.tab, user);
+      load.update([]);
+      await town.run(3000);
+      load.hangUp();
+      await town.run(3000);
+      outcomes.push([bodies(load), load.named("room ended")[0].isSettled]);
+      load.close();
+    }
+    assert.deepEqual(outcomes, [[[], false], [[], true], [["see you at six"], true]]);
+  }
+});
+
+test("a reload collects though the browser's lasting storage is full", async () => {
+  const town = new Town(1);
+  ["ada", "cy"].forEach((name) => town.enter(name));
+  const [ada, cy] = ["ada", "cy"].map((name) => open({ town, person: town.person(name, { disk: Object.assign(new Map(), { isFull: true }) }) }));
+  await town.run(2000);
+  ada.close();
+  await sayLastWord(town, cy, "ada");
+  const again = open(ada, ada.tab);
+  await town.run(5000);
+  assert.deepEqual(bodies(again), ["see you at six"]);
+});
+
+test("a device that only collects leaves the mail to the user's live one, and is settled once that has it", async () => {
+  const [town, laptop, , cy] = await meet("ada", "bob", "cy");
+  laptop.close();
+  const phone = open({ town, person: town.person("ada") });
+  await town.run(3000);
+  phone.isOffline = true;
+  await sayLastWord(town, cy, "ada");
+  const idle = open(laptop, laptop.tab, []);
+  await town.run(4000);
+  phone.isOffline = false;
+  await town.run(15_000);
+  assert.deepEqual([bodies(phone), bodies(idle), phone.named("room ending")], [["see you at six"], [], []]);
+  phone.hangUp();
+  await town.run(5000);
+  idle.hangUp();
+  await town.run(5000);
+  assert.equal(idle.named("room ended")[0].isSettled, true);
+});
+
 test("a device that is out of the room sends no media, and one with an old message takes every call back", async () => {
   const [town, laptop, bob] = await meet("ada", "bob");
   laptop.send("bob", "back soon");
@@ -261,8 +315,7 @@ class History {
     if (name === "room ended") assert.equal(load.openConnections, 0, "media leaves after `ended`");
     assert.ok(name !== "room ending" || reason === "hung-up", `a room has ended as ${reason}`);
     assert.notEqual(name, "room error");
-    // A new tab learns from its first call whose mail it may collect.
-    if (name === "room ended" && isSettled && load.named("room call").length > 0) {
+    if (name === "room ended" && isSettled) {
       const left = acked.filter((it) => this.toldAt.get(`${load.person.name} ${it.call}`) < at && !(firstAt(it) < at));
       assert.equal(left.length, 0, `a room has ended settled without ${left[0]?.body}`);
     }

@@ -80,6 +80,14 @@ test("a party that answers the next offer in the same words is believed", async 
   assert.deepEqual([peer.taken, peer.signalingState], [["first", "first"], "stable"]);
 });
 
+test("an answer that comes after its repeated predecessor was believed still takes effect", async (t) => {
+  const { peer, server, call, run } = await offerAgain(t, false);
+  await run(6000);
+  call.handle(described("answer", "second"));
+  await run(100);
+  assert.deepEqual([peer.taken, server.carried.length], [["first", "first", "second"], 3]);
+});
+
 test("an offer that comes again gets the same answer", async (t) => {
   const { peer, server, call, run } = start(t, "b");
   for (const name of ["first", "first", "second"]) call.handle(described("offer", name)), await run(100);

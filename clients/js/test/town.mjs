@@ -105,14 +105,14 @@ export class Load {
   #entries = [];
 
   /** @param {Map} tab Its session's storage. */
-  constructor(town, person, tab = new Map()) {
+  constructor(town, person, tab = new Map(), user = undefined) {
     Object.assign(this, { town, person, tab, session: this.#storage(tab), local: this.#storage(person.disk) });
     // All loads share one copy of the package here, and a real one would begin with no calls.
     for (const { user, credential } of town.minted) if (user === person.name) running.delete(`meshline/${credential.call}/${credential.party}`);
     person.loads.push(this);
     const newConnection = () => this.connections[this.connections.push(new Connection()) - 1];
     const storage = person.hasOwnStorage ? { getItem: this.local.getItem, setItem: this.local.setItem } : undefined;
-    this.room = this.run(() => joinRoom({ newConnection, storage, window: person.window }));
+    this.room = this.run(() => joinRoom({ newConnection, storage, window: person.window, user }));
     for (const name of ["left", "error", "ending", "ended"]) this.room.on(name, (it) => this.note(`room ${name}`, it));
     this.room.on("call", ({ peer, call }) => {
       const name = this.room.calls.get(peer) === call ? this.#entries.find((it) => it.peer === peer).credential.call : undefined;
@@ -125,7 +125,10 @@ export class Load {
   #storage(map) {
     return {
       getItem: (key) => map.get(key) ?? null,
-      setItem: (key, text) => this.isGone || map.set(key, text),
+      setItem: (key, text) => {
+        if (map.isFull) throw new Error("the storage is full");
+        if (!this.isGone) map.set(key, text);
+      },
       removeItem: (key) => this.isGone || map.delete(key),
       key: (place) => [...map.keys()][place],
       get length() {

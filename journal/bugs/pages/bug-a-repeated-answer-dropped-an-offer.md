@@ -16,6 +16,8 @@ Status: mended.
 To ignore it for good, as the tester proposed, would strand a party whose answer to the new offer has not changed, which RFC 3264 allows.
 A repeated offer had the mirror image of this fault: its second answer could be taken for that of the next offer. It now gets the same answer again.
 
+**What failed first.** The true answer was dropped if it came after those 3 s, as a second tester showed with a server that queues. It is now set like the answer to a withdrawn offer, and one more exchange follows.
+
 **Cost.** An unchanged answer takes effect 3 s late. Browsers and libwebrtc give each answer a new version, so they never wait.
 
 **Tests.** `clients/js/test/signalled.test.mjs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `apps/signalling.mjs resume`, `apps/signalling.mjs camera`.

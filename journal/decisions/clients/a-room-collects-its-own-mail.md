@@ -18,15 +18,27 @@ Other users may share that storage, so a room takes only the entries whose token
 The first version kept one list under one key. It passed all 30 histories, and failed the tester's case in Chromium: three tabs wrote the list at once, and one entry was lost.
 Each entry now has a key of its own. The histories share no storage between people, so a story covers that.
 
+## Whose room it is
+
+An empty list names nobody. At first a room then took every entry that had run with its storage. A tester signed in as the next user of the browser, and was handed the last one's message.
+
+| option | against it |
+|---|---|
+| Collect nothing until a list has an entry | In a room of two, the list after the other's leaving is always empty |
+| An option `user` alone | Pages of 0.3.0 do not give it |
+| **That option, or else the user of this tab's last room, if it was cut short under a minute ago** | Another user who takes over that very tab within the minute looks like a reload |
+
 ## What the room does with a call that its list lacks
 
 | option | what goes wrong |
 |---|---|
 | Join it and hang up | It ends a live call if the app's first list is empty, or the call runs in another tab or on another device |
-| **Join it as an expired token does** | That load only reads, until the mailbox shows that it harms nobody: a party has hung up, this storage wrote the last record, or mail has waited for 63 s |
+| **Join it as an expired token does** | That load only reads, until the mailbox shows that it harms nobody: this storage wrote the last record, this device did and a party has hung up, or mail has waited for 63 s |
 
 Such a load says goodbye only if a room has seen the call removed, or no list has had it for a minute. It tries again after 1 s, 2 s and so on up to a minute, for as long as the room is open.
 Its socket has `collects=1` in its URL, so that a relay does not give it the place of a page in the call. A relay of 0.3.0 ignores that, and the page in the call then dials again.
+
+At first any hang-up let it take over. A tester's idle laptop then replaced the user's live phone in one call, and the phone took that for a later tab, and left the whole room.
 
 A lost call that is still listed gets no goodbye. The other person would be told `peer-hung-up`, which is untrue.
 
@@ -42,4 +54,4 @@ So in a room the mailbox's word acknowledges a message only once the receiver ha
 
 ## What is left
 
-A new tab with an empty list does not know whose it is, and collects nothing until a list has an entry. A user who comes back on another device has none of the credentials.
+A new tab with an empty list and no `user` collects nothing until a list has an entry. It does not say that it is settled. A user who comes back on another device has none of the credentials.

@@ -29,13 +29,15 @@ export class Outside {
    * @param {import("./log.js").Log} log
    * @param {import("../state.js").Saved} saved
    * @param {boolean | undefined} isAlone No other tab of this browser is in the call. If one is, the storage is still that tab's.
+   * @param {string[]} [deadLoads] A room gives these. Nobody has asked it to collect, so it replaces no other load even after a hang-up.
    */
-  mayCollect(log, saved, isAlone) {
+  mayCollect(log, saved, isAlone, deadLoads) {
     if (!log.isCurrent || isAlone === undefined) return undefined;
     if (log.highest === 0 && !saved.wasLetIn && !saved.writer) return false;
     const isHeir = isAlone && (log.highest === 0 || (saved.writer !== "" && saved.writer === this.writer));
     const hasHungUp = log.wasFoundClosed || (isHeir && (saved.inTime ?? saved).hasHungUp);
-    if (hasHungUp || log.hasPeerClosed || (isHeir && saved.pending.length > 0)) return true;
+    const mayBeLive = deadLoads !== undefined && !isHeir && !deadLoads.includes(this.writer);
+    if (((hasHungUp || log.hasPeerClosed) && !mayBeLive) || (isHeir && saved.pending.length > 0)) return true;
     if (!log.hasMail) return false;
     return isHeir || this.watchedMs > LEASE_MS || undefined;
   }
