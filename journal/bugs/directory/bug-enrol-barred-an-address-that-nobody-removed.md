@@ -1,0 +1,15 @@
+# `enrol` bars an address that nobody removed, and a new token may not lift a bar
+
+Status: open.
+
+**Found by** a tester of the operator's tools, on real processes, after the change that keeps a stolen host out. 0.3.0 bars no address.
+
+**How it showed.** A host was scaled in while one voter was down. The other voters died, and the operator ran `publish --serial 1`.
+A new host at that address was then told "the operator has removed paris/1", in 2 runs of 2. It joined if that voter had been up.
+
+In a second case no host had joined since `enrol` was upgraded. The operator removed a host, replaced the token, and made the host afresh. It was told to replace the token, in 2 runs of 2. No token lifts that bar for eight days.
+
+**Cause.** `Proposal::departed` takes each ephemeral relay that a newer file lacks as removed on purpose, though it may have left since the survivors' directory.
+`Departed::shut_out` takes an empty list of tokens for every token.
+
+**Test.** Expected to fail: `returning/address_is_barred.py overruled`, `returning/address_is_barred.py upgraded`.
