@@ -9,4 +9,6 @@ A proxy was then removed. Two minutes later no store had logged a revocation, no
 
 **Cause,** by reading. `Notice::of` in `mailbox/src/etcd/access.rs` puts every relay that was ever removed into one value, which outgrows the 1.5 MiB that etcd allows for a request. `announce` tries again each second, and logs nothing.
 
-**Test.** Expected to fail: `runbook/revocation_in_an_old_fleet.py 200000`.
+**Fix.** A notice names only those removed relays that the cell has known as proxies: [the decision](../../decisions/mailbox/who-remembers-a-revocation.md).
+
+**Tests.** `a_notice_does_not_grow_with_removed_relays_that_were_no_proxies`. Expected to fail: `runbook/revocation_in_an_old_fleet.py 200000`.

@@ -9,4 +9,6 @@ Nothing was acknowledged for 3.6 to 5.6 s, in an almost empty cell. If the remov
 
 **Cause.** `drop_connections_in_turn` in `mailbox/src/store/gate/inside.rs`. Both stores are past their turn. Each has read that the other serves, and waits for the paused store's report. Both get that together, and neither looks again before it stops etcd.
 
-**Test.** Expected to fail: `runbook/two_stores_restart_together.py paused`.
+**Fix.** A store that finds another out of service takes its place in the order afresh, so two that have both waited are 4 s apart again (`drop_connections_in_turn`). The race needs real stores, so only its case tests it.
+
+**Tests.**  Expected to fail: `runbook/two_stores_restart_together.py paused`.

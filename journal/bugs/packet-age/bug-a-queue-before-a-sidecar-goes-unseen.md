@@ -13,4 +13,12 @@ A sidecar echoes by itself (`Edges::on_stun`), so its echo has not. It counts on
 
 **A possible fix.** The sidecar holds an echo for as long as its checks of the server are delayed.
 
-**Test.** Among the findings' cases: `servers/queued.py queue`.
+**Fix.** While the server's RTP timestamps lag by 20 ms or more, the sidecar echoes a challenge only once the server has answered a check that the challenge caused (`sidecar/echoes.rs`). The echo has then been through the same queue as the media, which is what the edge assumes.
+Holding each echo for the last *measured* queue was the other option. It lags by a round trip, which is a tenth of a second at the rate that the tester used.
+
+The first version held every echo while media flowed. A tester found that a queue *towards* the server, or slow answers to checks, then silenced all that it sent: 1,615 packets of 1,683, where 0.3.0 lost none. The edge took the late echoes for a lost party.
+So the sidecar now follows the timestamps itself, with the edge's own code (`a_queue_towards_a_server_costs_nothing_of_what_it_sends`).
+
+**Cost.** That reading of each packet's timestamp, and up to 50 checks a second while a server lags.
+
+**Tests.** `a_queue_between_a_server_and_its_sidecar_makes_no_packet_late`. Among the findings' cases: `servers/queued.py queue`.

@@ -11,4 +11,6 @@ The answer was 200 and `waiting`, but the party was at once `refused` again, and
 
 **A possible fix.** A refusal names the attempt that it answers. Or the sidecar waits until the old one has ended.
 
-**Test.** Among the findings' cases: `servers/denied.py successor`.
+**Fix.** A credential that is given after a refusal begins a new dial, with another ufrag towards the edges. [A refusal is of one dial](../webrtc/bug-a-webrtc-refusal-renewed-itself.md), and so is the other party's denial that a sidecar is told of.
+
+**Tests.** `such_a_refusal_outlives_a_restart_and_can_be_tried_again_at_once`. Among the findings' cases: `servers/denied.py successor`.

@@ -233,7 +233,7 @@ impl Party {
             Some(flight) if is_servers || self.server.is_pending(from) => flight.add(cx.now, packet),
             _ if is_servers => {
                 if rtp::position(packet).is_some() {
-                    self.echoes.note_media(cx.now);
+                    self.echoes.note_media(arrived, packet);
                 }
                 self.forward(cx, arrived, Side::Overlay, self.edges.target(cx.now), packet);
             }

@@ -106,6 +106,20 @@ fn a_queue_between_a_server_and_its_sidecar_makes_no_packet_late() {
 }
 
 #[test]
+fn a_queue_towards_a_server_costs_nothing_of_what_it_sends() {
+    for kind in KINDS {
+        let mut stage = Stage::new();
+        let call = stage.call(kind);
+        let [port, _] = stage.ports(&call);
+        stage.world.run(ms(3_000));
+        stage.world.slow_paths.insert([port, call.server], ms(300));
+        stage.world.run(ms(8_000));
+        stage.assert_heard(&call);
+        assert!(stage.world.browser(call.browser).longest_gap < ms(45));
+    }
+}
+
+#[test]
 fn a_sidecar_that_restarts_carries_on_unasked_at_the_edges_that_it_had() {
     let mut stage = Stage::new();
     let calls = KINDS.map(|kind| stage.call(kind));
