@@ -6,6 +6,20 @@ const memory = new Map();
 /** @type {string[] | undefined} Its keys, until one is added or removed. Each `join` goes through them all. */
 let keys;
 
+/** @type {import("./storage.js").StateStorage} */
+export const MEMORY = {
+  getItem: (key) => memory.get(key) ?? null,
+  setItem(key, value) {
+    if (!memory.has(key)) keys = undefined;
+    memory.set(key, value);
+  },
+  removeItem: (key) => void (memory.delete(key) && (keys = undefined)),
+  key: (place) => (keys ??= [...memory.keys()])[place] ?? null,
+  get length() {
+    return memory.size;
+  },
+};
+
 /**
  * Where a room keeps the credentials of its unsettled calls. That outlives the tab if the browser allows it.
  * @returns {import("./storage.js").StateStorage}
@@ -22,16 +36,4 @@ export function lastingStorage() {
  * A page's `sessionStorage`. Elsewhere it is this process's memory, and an app that is started again counts as a new tab.
  * @returns {import("./storage.js").StateStorage}
  */
-export const usualStorage = () =>
-  globalThis.sessionStorage ?? {
-    getItem: (key) => memory.get(key) ?? null,
-    setItem(key, value) {
-      if (!memory.has(key)) keys = undefined;
-      memory.set(key, value);
-    },
-    removeItem: (key) => void (memory.delete(key) && (keys = undefined)),
-    key: (place) => (keys ??= [...memory.keys()])[place] ?? null,
-    get length() {
-      return memory.size;
-    },
-  };
+export const usualStorage = () => globalThis.sessionStorage ?? MEMORY;

@@ -66,9 +66,9 @@ export class RoomMail {
   }
 
   /**
-   * Runs a call, which is stored first. The other party's messages are acknowledged only once it has joined.
+   * Runs a call, which is stored first. Only then may the mailbox acknowledge the other party's messages.
    * @param {Entry} entry
-   * @param {(noteLoad: (name: string) => void) => Call} join
+   * @param {(noteLoad: (name: string) => boolean) => Call} join
    */
   run(entry, join) {
     const key = keyOf(entry);

@@ -36,6 +36,8 @@ const fresh = () => ({
   /** Names this storage and its copies, and the other party's as it was last heard of. */
   origin: crypto.getRandomValues(new Uint32Array(1))[0].toString(36),
   peerOrigin: "",
+  /** In a room: the other party has stored its credential. */
+  canPeerCollect: false,
   /** An earlier load has met the other page, or may have since this state was copied. */
   mayHaveSent: false,
   /** The last incarnation that had this state and wrote to the mailbox. */

@@ -3,6 +3,7 @@
 // Only a call's own credential can collect its mail, and the backend drops that as soon as either person leaves.
 
 import { hasStoredMail, isVoid, userOf } from "./credential.js";
+import { MEMORY } from "./memory.js";
 import { PREFIX } from "./storage.js";
 
 /** @typedef {import("./room.js").Entry} Entry */
@@ -65,13 +66,15 @@ export class Unsettled {
     return this.#unwritten.get(key) ?? this.#places.map((place) => read(place, `${INDEX}/${key}`)).find((it) => it?.credential);
   }
 
-  /** Adds an entry, or changes it. @param {Entry} entry @param {Notes} notes */
+  /** Adds an entry, or changes it. Says whether it outlasts a restart. @param {Entry} entry @param {Notes} notes */
   keep({ peer, credential }, notes) {
-    if (!hasStoredMail(credential)) return;
+    if (!hasStoredMail(credential)) return false;
     const key = keyOf({ peer, credential });
     const kept = { ...this.get(key), peer, credential, ...notes };
     this.#unwritten.set(key, kept);
-    if (this.#places.some((place) => write(place, `${INDEX}/${key}`, kept) && index(place, key, true))) this.#unwritten.delete(key);
+    const place = this.#places.find((it) => write(it, `${INDEX}/${key}`, kept) && index(it, key, true));
+    if (place) this.#unwritten.delete(key);
+    return place !== undefined && place !== MEMORY;
   }
 
   /** @param {string} key */

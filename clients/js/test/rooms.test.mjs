@@ -10,6 +10,14 @@ import { now } from "./world.mjs";
 const bodies = (load) => load.named("message").map(({ body }) => body);
 const told = (load) => load.events.filter(({ name }) => name.startsWith("room ")).map(({ name, peer, reason }) => [name, peer, reason].filter(Boolean).join(" "));
 
+/** A storage that has room for a call's state, and no more. */
+class Crowded extends Map {
+  set(key, text) {
+    if (key.startsWith("meshline/unsettled")) throw new Error("the storage is full");
+    return super.set(key, text);
+  }
+}
+
 /** A room whose people have met. */
 async function meet(...names) {
   const town = new Town(1);
@@ -103,6 +111,28 @@ test("a message for a member who has never had the credential is not acknowledge
   const { isSettled, unacknowledged } = cy.named("ended")[0];
   assert.deepEqual([cy.named("acked"), isSettled, unacknowledged], [[], true, 1]);
 });
+
+for (const [what, options] of [["no storage", { hasNoStorage: true }], ["no room for its credential", { hasOwnStorage: true, disk: new Crowded() }]]) {
+  test(`a message for a phone with ${what} is acknowledged only when that has it`, async () => {
+    const town = new Town(1);
+    ["ada", "cy"].forEach((name) => town.enter(name));
+    const [ada, cy] = [open({ town, person: town.person("ada", options) }), open({ town, person: town.person("cy") })];
+    await town.run(2000);
+    ada.isOffline = true;
+    cy.send("ada", "one");
+    await town.run(10_000);
+    assert.deepEqual(cy.named("acked"), []);
+    ada.isOffline = false;
+    await town.run(10_000);
+    assert.deepEqual([bodies(ada), cy.named("acked").length], [["one"], 1]);
+    ada.close(true);
+    cy.send("ada", "two");
+    await town.run(5000);
+    cy.hangUp();
+    await town.run(5000);
+    assert.equal(cy.named("ended")[0].unacknowledged, 1);
+  });
+}
 
 test("an empty list after a reload, or a room in another tab, ends no call", async () => {
   const [town, ada, bob] = await meet("ada", "bob");

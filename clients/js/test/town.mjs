@@ -40,8 +40,8 @@ Object.assign(globalThis, {
 });
 Object.defineProperties(globalThis, {
   navigator: { value: { locks } },
-  sessionStorage: { get: () => script.getStore()?.session },
-  localStorage: { get: () => script.getStore()?.local },
+  sessionStorage: { get: () => (script.getStore()?.person.hasNoStorage ? undefined : script.getStore()?.session) },
+  localStorage: { get: () => (script.getStore()?.person.hasNoStorage ? undefined : script.getStore()?.local) },
 });
 
 globalThis.WebSocket = class {

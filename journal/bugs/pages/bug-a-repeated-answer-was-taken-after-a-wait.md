@@ -1,6 +1,6 @@
 # A repeated answer was taken for the next one after 3 s, and the call stayed on hold
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the fixes to rooms and the calling example. [The report](../../experiments/the-fixes-to-rooms-tried-from-outside.md) has the method.
 
@@ -12,6 +12,6 @@ Status: open.
 
 **Cause.** `SignalledCall.#tick` takes the repeat after `REPEAT_MS`. The true answer then finds no open offer, and `Negotiation.handle` drops it. So [the earlier bug](bug-a-repeated-answer-dropped-an-offer.md) is mended only for short waits.
 
-**Proposed fix.** If a different answer follows a repeat that was taken, handle it as a late answer, or offer again.
+**Fix.** Once a repeated answer has been taken, another that follows is set like the answer to a withdrawn offer, and one more exchange settles the rest. The wait stays, for a party that gives no answer a new version.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `collecting/repeats.mjs slow`.
+**Tests.** "an answer that comes after its repeated predecessor was believed still takes effect" in `clients/js/test/signalled.test.mjs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `collecting/repeats.mjs slow`.

@@ -1,6 +1,6 @@
 # A device that only collected mail threw the user's live device out of the room
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the fixes to rooms and the calling example. [The report](../../experiments/the-fixes-to-rooms-tried-from-outside.md) has the method.
 
@@ -12,6 +12,7 @@ Status: open.
 
 **Cause.** `Outside.mayCollect` takes over at once if the other party has hung up, even from a live load. That load ends as `superseded` before it heeds the hang-up, and its `Room` then stops all its other calls.
 
-**Proposed fix.** A load that is replaced after the other party's hang-up should end as `peer-hung-up`. A collector should wait out the lease of another device.
+**Fix.** A room remembers the names of its own device's loads. If another wrote the party's last record, it takes over only once mail has waited for 63 s, whoever has hung up.
+With no mail left after a hang-up, it counts the call as settled without taking over.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `collecting/rooms.mjs moved`.
+**Tests.** "a device that only collects leaves the mail to the user's live one…" in `clients/js/test/rooms.test.mjs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `collecting/rooms.mjs moved`.

@@ -1,6 +1,6 @@
 # The calling example ended an answered call after a short outage of its backend
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the fixes to rooms and the calling example. [The report](../../experiments/the-fixes-to-rooms-tried-from-outside.md) has the method.
 
@@ -12,6 +12,6 @@ Status: open.
 
 **Cause.** `awaitReturn` in `backend.mjs` chooses its time when the stream closes, and then hangs up whatever the state has become. It also takes any closed stream for a closed tab, and `REPLACED_MS` is shorter than a browser's wait to reconnect.
 
-**Proposed fix.** After `WAKE_MS`, leave only a call that still rings. Use `REPLACED_MS` only for a tab that has said that it is unloading.
+**Fix.** The page sends a beacon at `pagehide`. Only a device that has sent one loses an answered call in under a minute. A caller who has only lost its stream is cancelled after 5 s only if the call still rings.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `collecting/example.mjs ringing`, `collecting/example.mjs second-tab`.
+**Tests.** "a call that is answered as its caller…" and "a user who…" in `clients/js/test/calling-backend.test.mjs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `collecting/example.mjs ringing`, `collecting/example.mjs second-tab`.

@@ -1,6 +1,6 @@
 # The next user of a browser was handed the last user's message
 
-Status: open.
+Status: partly mended.
 
 **Found by** a tester of the fixes to rooms and the calling example. [The report](../../experiments/the-fixes-to-rooms-tried-from-outside.md) has the method.
 
@@ -12,6 +12,10 @@ Status: open.
 
 **Cause.** While no token has named the user, `Unsettled.of` takes every entry whose state is in the storage, even if its token names somebody.
 
-**Proposed fix.** Let the app name its user. Without that, guess only at a reload of the same tab.
+**Fix.** A room collects an entry only if its token names the room's user. That is known from a list with an entry, or from the new option `user`, which the example gives.
+Without either, a room takes the user of its own tab's last room, if that was left unsettled under a minute ago. [The decision](../../decisions/clients/a-room-collects-its-own-mail.md#whose-room-it-is) has the options.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `collecting/rooms.mjs next-user`, `collecting/rooms.mjs next-user lasting`, `collecting/example.mjs next-user`.
+**What is left.** A page without `user`, in which another person takes over that very tab within the minute, and begins with an empty list. The package sees exactly what it sees at a reload.
+To guess nothing there would lose the last message of every room of two at a reload, which is the bug that collecting mends.
+
+**Tests.** "a room with no call collects nothing for a user whom it does not know…" in `clients/js/test/rooms.test.mjs`. The first case below is still expected to fail. Among [the findings' cases](../../../tests/outside/findings/README.md): `collecting/rooms.mjs next-user`, `collecting/rooms.mjs next-user lasting`, `collecting/example.mjs next-user`.

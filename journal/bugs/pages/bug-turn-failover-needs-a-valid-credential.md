@@ -14,4 +14,6 @@ Status: open
 
 **Why there is no fix.** The package can't mint a credential. A browser's request has only the name, so a server that took an expired one for a move would take it for a new call too.
 
+A call by `join` [has its login renewed](bug-a-turn-call-was-silent-after-a-late-reload.md) over its socket, which proves that it is in an admitted call. `failOverTurn` has no socket and no token.
+
 **Test.** Expected to fail: `pages/turn-offline.mjs expired` among [the findings' cases](../../../tests/outside/findings/README.md).

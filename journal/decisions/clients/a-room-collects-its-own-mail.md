@@ -50,7 +50,9 @@ So the message goes to the listeners of that person's current call. Only if ther
 ## A receiver who never had the credential
 
 If Cy enters, writes and leaves while Ada is offline, Ada's page never learns of that call. No package can collect it.
-So in a room the mailbox's word acknowledges a message only once the receiver has joined. The cost is that `acked` comes later for a member who is away.
+The same holds for a phone that has no storage, and is killed. So in a room the mailbox's word acknowledges a message only once a note of the receiver has come, without the flag `isForgetful`.
+Until then only a receipt does, as with a store that does not vouch. The cost is that flag, and that `acked` comes later for such a receiver while it is away.
+At first a record of the receiver in the mailbox was enough, and a tester lost a message with a phone that had no storage.
 
 ## What is left
 

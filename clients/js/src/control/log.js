@@ -95,6 +95,7 @@ const CHECK = 2 ** 48;
  * @property {(last: Cursor) => void} acknowledge The store vouches for the messages up to this one.
  * @property {(last: Cursor | null, lastReceipt: Cursor | null) => void} wereSafe An earlier incarnation knew that of its messages up to `last`.
  * @property {(message: Message) => void} arrived A message of the other party has been read.
+ * @property {() => boolean} needsReceipts Whether the other party might be unable to collect what the store vouches for.
  * @property {(by: string) => boolean} isReplaced Whether a later load of the other party has taken over from this one.
  * @property {() => void} denied The log of one of the parties has ended with a denial.
  * @property {(isReplaced: boolean) => void} barred This load's token is void, and its party has joined with another since, or may have.
@@ -453,6 +454,10 @@ export class Log {
     return Math.max(this.#read, this.#state.saved.collected) + 1;
   }
 
+  get #needsReceipts() {
+    return this.#hasCarried || this.#hooks.needsReceipts();
+  }
+
   get #isBehind() {
     return this.peerHighest > Math.max(this.#next - 1, this.#inbox.passed);
   }
@@ -465,7 +470,7 @@ export class Log {
 
   /** The same goes for one that has passed its fence. It is kept until the app is told, in case the store loses it first. */
   get #owesFence() {
-    return !this.#hasCarried && upTo(this.#state.saved.pending, this.#fenced).some(({ seq }) => seq);
+    return !this.#needsReceipts && upTo(this.#state.saved.pending, this.#fenced).some(({ seq }) => seq);
   }
 
   /** A new tab must know of the admission, or it would take a refusal for the end of the call. */
@@ -583,7 +588,7 @@ export class Log {
     this.checked = Math.max(this.checked, record.safe);
     if (batch.last) [this.logged, this.#refusedSince] = [number, Infinity];
     [this.highest, this.#record, this.#put.attempt] = [number, undefined, 0];
-    if (record.isSummary && this.vouches && !this.#hasCarried) this.#vouch(record.fenced);
+    if (record.isSummary && this.vouches && !this.#needsReceipts) this.#vouch(record.fenced);
     if (!batch.pieces.shift()?.isLast) return;
     this.#batch = undefined;
     if (batch.isClosing) this.#hasClosed = this.#wasClosed = true;
@@ -604,7 +609,7 @@ export class Log {
     const batch = this.#batch;
     if (batch?.last && batch.pieces.length === 1) {
       this.logged = number;
-      if (!this.#hasCarried && !this.hasPeerClosed) this.#appended.delete(batch.last);
+      if (!this.#needsReceipts && !this.hasPeerClosed) this.#appended.delete(batch.last);
       batch.last = undefined;
     }
     this.#onStored(number);
@@ -755,7 +760,7 @@ export class Log {
   #passFences() {
     for (let batch; (batch = this.#stored[0]) && (batch.fence ?? Infinity) < this.#next; this.#stored.shift()) {
       this.#hasCollected ||= batch.isClosing;
-      if (this.#hasCarried || this.hasPeerClosed) continue;
+      if (this.#needsReceipts || this.hasPeerClosed) continue;
       if (!batch.last || !this.#state.saved.pending.includes(batch.last)) continue;
       this.follows = Math.max(this.follows, batch.number);
       this.#fenced = latest(this.#fenced, [batch.last.from, batch.last.number]);

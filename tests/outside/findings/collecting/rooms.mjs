@@ -23,10 +23,12 @@ async function missLastWord(test, gone, options, prepare) {
   await prepare?.(ada);
   const backend = await world.meet([ada, cy]);
   await gone(ada);
-  await cy.tell("ada", "the door's code is 4711");
+  // A message that is never acknowledged may be lost. Only a receiver who can keep nothing is a reason for that.
+  const mayWait = options?.isPhone && !options.isLasting;
+  await cy.tell("ada", "the door's code is 4711").catch((error) => mayWait || Promise.reject(error));
   await cy.hangUp();
   await backend.leave(cy);
-  return { ...world, ada, backend };
+  return { ...world, ada, cy, backend };
 }
 
 await main({
@@ -77,12 +79,13 @@ await main({
   },
 
   async phone(test) {
-    const { ada, backend } = await missLastWord(test, (it) => it.unload(), { isPhone: true, isLasting: isControl });
+    const { ada, cy, backend } = await missLastWord(test, (it) => it.unload(), { isPhone: true, isLasting: isControl });
     await ada.start();
     await backend.tell(ada);
     await sleep(10_000);
     const { isSettled } = await ada.hangUp();
-    return [bodies(ada) === "[]", `Ada got ${bodies(ada)}, and her room ended with isSettled ${isSettled}`];
+    const isAcked = cy.events("acked").length > 0;
+    return [isAcked && bodies(ada) === "[]", `Cy had ${isAcked ? "" : "no "}\`acked\`. Ada got ${bodies(ada)}, and her room ended with isSettled ${isSettled}`];
   },
 
   async late(test) {
