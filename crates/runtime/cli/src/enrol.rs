@@ -33,7 +33,7 @@ impl Args {
         let token = self.token_file.map_or_else(|| Token::Fixed(secrets::random()), Token::InFile);
         // A service's output goes to the system's log, so a token is printed only if there is no other way to learn it.
         let option = match (token.read()?, &token) {
-            (_, Token::InFile(path)) => format!("--token-file {}", path.display()),
+            (_, Token::InFile(path)) => format!("--token-file={}", std::path::absolute(path)?.display()),
             (secret, Token::Fixed(_)) => format!("--token={}", String::from(secret)),
         };
         let directory = self.fleet.out.join("directory.toml");
