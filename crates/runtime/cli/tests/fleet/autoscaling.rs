@@ -4,7 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 
 use daemon::secrets;
-use nix::sys::signal::Signal::{SIGKILL, SIGSTOP};
+use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP, SIGTERM};
 
 use crate::churn::join_all;
 use crate::confirming::start;
@@ -116,7 +116,7 @@ fn a_host_that_the_operator_has_removed_stays_out_until_the_token_is_replaced() 
 }
 
 #[test]
-fn a_host_that_joins_again_keeps_its_secrets_and_settings_unless_the_fleet_has_dropped_those_secrets() {
+fn a_host_that_joins_again_keeps_its_settings_and_just_those_secrets_that_the_fleet_has() {
     let mut fleet = start(&["london", "paris", "rome"]);
     let registrar = Registrar::with(&fleet, "");
     let host = join_all(&mut fleet, &registrar, "--ephemeral", &["paris"]).remove(0);
@@ -131,17 +131,63 @@ fn a_host_that_joins_again_keeps_its_secrets_and_settings_unless_the_fleet_has_d
         let settings = daemon::Settings::load(&fleet.file(&host, "relay.toml")).unwrap();
         (settings.fleet_secrets, settings.config.log)
     };
+    let give_the_voters = |files: &[&str]| {
+        for relay in ["london/0", "paris/0"] {
+            let reloads = fleet.report(relay).reloads.accepted;
+            list(relay, files);
+            eventually("it has reloaded", || fleet.report(relay).reloads.accepted > reloads);
+        }
+    };
+    let json = daemon::LogFormat::Json;
+    fleet.configure(&host, |it| it.log = json);
     list(&host, &["next.key", "fleet.key"]);
-    fleet.configure(&host, |it| it.log = daemon::LogFormat::Json);
-    assert_eq!(after_a_join(), (vec![next, old], daemon::LogFormat::Json));
-    fleet.run(&format!("leave --config {}", fleet.file(&host, "relay.toml").display()));
-    assert_eq!(after_a_join(), (vec![next, old], daemon::LogFormat::Json), "it has left, and has a new name");
-    list(&host, &["next.key"]);
-    assert_eq!(after_a_join(), (vec![old], daemon::LogFormat::Json));
+    assert_eq!(after_a_join(), (vec![old], json), "the voters do not have the other");
 
-    ["london/0", "paris/0"].iter().for_each(|it| list(it, &["fleet.key", "next.key"]));
+    give_the_voters(&["fleet.key", "next.key"]);
     eventually("status names the relay that lacks it", || {
-        let said = String::from_utf8(fleet.attempt("status rome london paris").stdout).unwrap();
+        let said = String::from_utf8(fleet.attempt("status").stdout).unwrap();
         said.matches("it lacks a fleet.key that most relays have").count() == 1
     });
+    list(&host, &["next.key", "fleet.key"]);
+    assert_eq!(after_a_join(), (vec![next, old], json));
+    fleet.run(&format!("leave --config {}", fleet.file(&host, "relay.toml").display()));
+    assert_eq!(after_a_join(), (vec![next, old], json), "it has left, and has a new name");
+
+    list(&host, &["fleet.key"]);
+    fs::write(fleet.shared("fleet.key"), String::from(next)).unwrap();
+    assert_eq!(after_a_join(), (vec![old, next], json), "it has missed the first step");
+    give_the_voters(&["next.key"]);
+    assert_eq!(after_a_join(), (vec![next], json), "it has missed the last");
+}
+
+#[test]
+fn a_file_that_overrules_older_disks_keeps_its_record_of_how_relays_went() {
+    let mut fleet = start(&["london", "paris", "rome"]);
+    let registrar = Registrar::with(&fleet, "--forget-after 2");
+    let [paused, leaver] = join_all(&mut fleet, &registrar, "--ephemeral", &["paris"; 2]).try_into().unwrap();
+    fleet.start();
+    let (again, old) =
+        (join_again(&fleet, &registrar, &leaver), fs::read(fleet.shared("directory.toml")).unwrap());
+    assert!(fleet.stop(&leaver, SIGTERM));
+    fleet.signal(&paused, SIGSTOP);
+    eventually("both have gone", || fleet.names().len() == 3);
+    // The registrar has then finished with the file.
+    fleet.run("publish");
+    let signal =
+        |it| nix::sys::signal::kill(nix::unistd::Pid::from_raw(registrar.0.id() as i32), it).unwrap();
+    let lock = operator::publish::lock(&fleet.shared("directory.toml")).unwrap();
+    signal(SIGSTOP);
+    drop(lock);
+    for relay in fleet.names() {
+        fleet.stop(&relay, SIGKILL);
+        fs::write(fleet.file(&relay, "directory.toml"), &old).unwrap();
+        fs::remove_file(fleet.file(&relay, "directory.toml.promise")).ok();
+    }
+    fleet.start();
+    fleet.run("publish --serial 1");
+    let output = fleet.attempt("deny --user eve --wait");
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.code() == Some(1) && said.contains(&paused), "{said}");
+    signal(SIGCONT);
+    fleet.run(&again);
 }

@@ -5,7 +5,7 @@
 //! address out until that token is replaced.
 
 use std::net::SocketAddr;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use config::preamble::{self, DEPARTED};
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,8 @@ pub struct Removal {
     /// Whether it neither answered then, nor was seen to have stopped.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_unheard: bool,
-    /// If the operator has shut it out, the tokens that it may have. With none, it may have any.
+    /// If the operator has shut it out, the tokens that it may have. A registrar of 0.3.0 recorded none, and it may then have
+    /// any that is older.
     tokens: Option<Vec<String>>,
 }
 
@@ -61,10 +62,18 @@ impl Departed {
         self.relays.iter().filter(|it| it.is_unheard)
     }
 
-    /// The relay at `address` that the operator has shut out, if its host may have this `token`.
-    pub(crate) fn shut_out(&self, address: SocketAddr, token: Secret) -> Option<&Removal> {
-        let may_have = |tokens: &Vec<String>| tokens.is_empty() || tokens.contains(&name_of(token));
-        self.relays.iter().find(|it| it.address == address && it.tokens.as_ref().is_some_and(may_have))
+    /// The relay at `address` that the operator has shut out, if its host may have this `token`, which was `written` then.
+    pub(crate) fn shut_out(
+        &self,
+        address: SocketAddr,
+        token: Secret,
+        written: SystemTime,
+    ) -> Option<&Removal> {
+        let may_have = |it: &&Removal| match it.tokens.as_deref() {
+            Some([]) => written < UNIX_EPOCH + Duration::from_secs(it.at),
+            tokens => tokens.is_some_and(|it| it.contains(&name_of(token))),
+        };
+        self.relays.iter().filter(|it| it.address == address).find(may_have)
     }
 
     pub(super) fn add_token(&mut self, token: Secret) {
@@ -92,6 +101,9 @@ impl Departed {
     pub(super) fn merge(&mut self, other: Self) {
         let more = Vec::from_iter(other.relays.into_iter().filter(|it| !self.relays.contains(it)));
         self.relays.extend(more);
+        let more = Vec::from_iter(other.tokens.into_iter().filter(|it| !self.tokens.contains(it)));
+        self.tokens.extend(more);
+        self.tokens.truncate(TOKENS);
     }
 
     /// The `next` directory with this. A relay that it lists at a removed one's address shows that the old one has gone.
@@ -126,4 +138,26 @@ fn name_of(token: Secret) -> String {
 
 fn now() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newer_token_lifts_the_bar_though_no_token_was_recorded() {
+        let (address, token) = (SocketAddr::from(([192, 0, 2, 1], 7_400)), Secret([1; 32]));
+        let removal = Removal {
+            name: "a/1".into(),
+            address,
+            url: None,
+            at: 100,
+            is_unheard: false,
+            tokens: Some(Vec::new()),
+        };
+        let departed = Departed { tokens: Vec::new(), relays: vec![removal] };
+        let is_barred =
+            |at| departed.shut_out(address, token, UNIX_EPOCH + Duration::from_secs(at)).is_some();
+        assert_eq!([99, 101].map(is_barred), [true, false]);
+    }
 }

@@ -173,11 +173,24 @@ impl<'a> Proposal<'a> {
     fn departed(&self, newest: &Edition, next: &Edition) -> Departed {
         let mut departed = Departed::read(&newest.file);
         self.survey.unmerged.iter().for_each(|it| departed.merge(Departed::read(&it.file)));
+        let (draft, overrules) = (&self.office.draft, self.change.serial.is_some());
+        let mut earlier = BTreeSet::new();
+        if overrules {
+            departed.merge(Departed::read(&draft.file));
+        }
+        // The fleet's disks may have gone back. The file then knows how the relays went that it has seen removed.
+        if overrules && draft.version > newest.version {
+            let record = config::record::Record::read(&draft.file).unwrap_or_default();
+            let has_gone = |key| record.former_owner(key, &draft.listing.directory).is_some();
+            earlier
+                .extend(newest.listing.directory.relays().filter(|&id| newest.key(id).is_some_and(has_gone)));
+        }
         self.change.token.inspect(|&it| departed.add_token(it));
         let (old, new) = (&newest.listing.directory, &next.listing.directory);
         let address = |directory: &wire::Directory, id| directory.member(id).map(|it| it.address);
-        let is_removed =
-            |&id: &RelayId| next.key(id) != newest.key(id) && address(new, id) != address(old, id);
+        let is_removed = |&id: &RelayId| {
+            next.key(id) != newest.key(id) && address(new, id) != address(old, id) && !earlier.contains(&id)
+        };
         // In a large fleet the survey has asked only some.
         let inquiry = Ballot::new(Version::default(), &self.office.publisher);
         let Survey { asked, answers, .. } = &self.survey;
@@ -188,12 +201,11 @@ impl<'a> Proposal<'a> {
             answers.votes.has(id) || client.is_some_and(|it| votes_now(&it) || it.is_stopped())
         };
         // An old file that overrules the fleet's lacks the hosts that have joined since, and means them no harm.
-        let is_meant = self.change.amendment.is_none()
-            && (self.change.serial.is_none() || self.office.draft.version >= newest.version);
+        let is_meant = self.change.amendment.is_none() && (!overrules || draft.version >= newest.version);
         for (id, is_heard) in in_parallel(old.relays().filter(is_removed).collect(), |id| (id, is_heard(id)))
         {
             let has_the_token = old.member(id).is_some_and(|it| it.is_ephemeral);
-            let is_shut_out = is_meant && has_the_token && self.office.draft.key(id) != newest.key(id);
+            let is_shut_out = is_meant && has_the_token && draft.key(id) != newest.key(id);
             departed.add(newest, id, !is_heard, is_shut_out);
         }
         departed

@@ -72,11 +72,11 @@ pub(crate) fn publishers(file: &str, own: PublicKey) -> Vec<PublicKey> {
     [own].into_iter().chain(listed.filter_map(|it| it.parse().ok()).filter(is_next)).collect()
 }
 
-/// Whether the directory in `file` records that the voters have other secrets of this `kind`, and not the one at `path`.
-pub(crate) fn is_outdated(file: &str, kind: &str, path: &Path) -> bool {
-    let listed = preamble::record(preamble::split(file).0).remove(&key(kind));
-    let is_unlisted = |own: String| listed.is_some_and(|it| !it.contains(&fingerprint(own.trim())));
-    document::read_text(path).map_or(true, is_unlisted)
+/// Whether the directory in `file` records that the voters have this `secret` of a `kind`.
+pub(crate) fn is_listed(file: &str, kind: &str, secret: &str) -> bool {
+    preamble::record(preamble::split(file).0)
+        .get(&key(kind))
+        .is_some_and(|it| it.contains(&fingerprint(secret)))
 }
 
 /// Refuses any of the `files` in `folder` whose secret the `fleet`'s directory does not list, if it lists any of that kind.

@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::path::Path;
+use std::time::SystemTime;
 
 use wire::{CellId, Directory, Member, PublicKey, RelayId, Secret};
 
@@ -23,6 +24,8 @@ pub(super) struct Applicant<'a> {
     pub host: Host,
     /// The token that it has.
     pub token: Secret,
+    /// When that was written.
+    pub token_date: SystemTime,
 }
 
 pub(super) struct Batch<'a> {
@@ -324,10 +327,11 @@ impl Batch<'_> {
 
 /// Refuses a host at the address of a relay that the operator has shut out. That one would return with a new key.
 fn check_address(
-    Applicant { application, token, .. }: &Applicant,
+    Applicant { application, token, token_date, .. }: &Applicant,
     departed: &Departed,
 ) -> Result<(), Problem> {
-    let removal = departed.shut_out(application.address, *token).filter(|_| !application.replaces);
+    let removal =
+        departed.shut_out(application.address, *token, *token_date).filter(|_| !application.replaces);
     removal.map_or(Ok(()), |it| {
         Err(Problem::new(
             format!("the operator has removed {}, which had this address and may have had this token", it.name),

@@ -130,7 +130,7 @@ fn apply(
         Answer::Refused { what, remedy } => Err(Problem::new(what, remedy)),
         Answer::Admitted { name, mut files, is_published } => {
             if is_ephemeral {
-                rejoin::keep_own_settings(out, &mut files);
+                rejoin::keep_own_settings(out, &mut files, is_published);
             }
             let files = files.iter().filter_map(|(file, text)| Some((Path::new(file).file_name()?, text)));
             let (directory, others): (Vec<_>, Vec<_>) = files.partition(|(file, _)| *file == DIRECTORY_FILE);

@@ -5,6 +5,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::slice;
+use std::time::SystemTime;
 
 use directory::Version;
 use wire::{PublicKey, Secret};
@@ -46,6 +47,16 @@ pub enum Token {
 }
 
 impl Token {
+    /// When its file was written. One without a file is new in this run.
+    fn date(&self) -> SystemTime {
+        match self {
+            Self::Fixed(_) => SystemTime::now(),
+            Self::InFile(path) => {
+                path.metadata().and_then(|it| it.modified()).unwrap_or(SystemTime::UNIX_EPOCH)
+            }
+        }
+    }
+
     /// Its present value.
     pub fn read(&self) -> Result<Secret, Problem> {
         match self {
@@ -86,7 +97,10 @@ impl Registrar {
         };
         let (opened, mut applicants) = (Vec::from_iter(requests.iter().map(read)), Vec::new());
         let parsed = Vec::from_iter(
-            opened.iter().flatten().map(|it| applicant(&it.2, it.3).map(|it| applicants.push(it))),
+            opened
+                .iter()
+                .flatten()
+                .map(|it| applicant(&it.2, it.3, self.token.date()).map(|it| applicants.push(it))),
         );
         let (verdicts, departures) = self.decide(&applicants, leavers, desk);
         let (mut parsed, mut verdicts) = (parsed.into_iter(), verdicts.into_iter());
@@ -381,6 +395,7 @@ impl Registrar {
 fn applicant(
     application @ Application { address, words, keys, .. }: &Application,
     token: Secret,
+    token_date: SystemTime,
 ) -> Result<Applicant<'_>, Problem> {
     let is_own = |word: &String| !word.starts_with("keys=") && !word.starts_with("store=");
     let is_one_word = |word: &String| !word.contains(|c: char| c.is_whitespace() || c == '#');
@@ -389,7 +404,7 @@ fn applicant(
     }
     let text = format!("{address} {} keys={}", words.join(" "), keys.map(String::from).join(","));
     let host = hosts::host(&text, 0..0, &BTreeMap::new()).map_err(|it| Problem::new(it, hosts::SHAPE))?;
-    Ok(Applicant { application, text, host, token })
+    Ok(Applicant { application, text, host, token, token_date })
 }
 
 /// The text files in `folder`, by name.
