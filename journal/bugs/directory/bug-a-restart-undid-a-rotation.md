@@ -17,10 +17,10 @@ Status: mended.
 **The tester proposed:** Keep a returning host's configuration and secrets, or hand out all that the voters have. Report missing secrets. By reading, `turn.secret` and any `[policy]` are lost in the same way.
 
 **Fix.** An ephemeral host keeps its own configuration (`joining/rejoin.rs`). It takes from the registrar only the publishers, the seeds, its tokens, and any table that it lacks.
-It keeps its fleet secrets and TURN secrets if the voters have any of them. Otherwise it was down for the whole rotation, and takes the registrar's. To keep them always would have locked such a host out.
+It keeps those of its fleet secrets and TURN secrets that the voters have. At first it kept them all if the voters had any, [which was wrong](bug-a-returning-host-kept-a-dropped-secret.md).
 The first version of this missed a host that is stopped by SIGTERM: it leaves, makes a new key, and deleted its configuration with the old one. That file is now kept as `relay.toml.former` until the next join.
 `status` now names a relay that lacks a secret which most have.
 
 **What is left.** A *new* host gets only the secret in `fleet/`, so the runbook still says to let none join during a rotation.
 
-**Tests.** `a_host_that_joins_again_keeps_its_secrets_and_settings_…` (fleet). Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/restart_undoes_rotation.py restart`.
+**Tests.** `a_host_that_joins_again_keeps_its_settings_and_just_those_secrets_…` (fleet). Among [the findings' cases](../../../tests/outside/findings/README.md): `autoscaling/restart_undoes_rotation.py restart`.

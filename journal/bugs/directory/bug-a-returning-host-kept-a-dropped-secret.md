@@ -1,6 +1,6 @@
 # A host that missed part of a rotation comes back with the wrong secrets
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, on real processes, after the change that lets a host of `relay --join` keep its secrets. 0.3.0 passes all three cases.
 
@@ -16,4 +16,7 @@ Each showed in 2 runs of 2, and in none with an empty folder. `status` exited wi
 
 **Cause.** `keep_own_settings` in `operator/src/fleet/joining/rejoin.rs` keeps a host's whole list if the fleet still has any secret on it, and then discards the registrar's.
 
-**Test.** Expected to fail: `returning/missed_rotation.py dropped`, `returning/missed_rotation.py signs`, `returning/missed_rotation.py added`.
+**Fix.** The host decides for each secret. It keeps one only if the directory records that half of the voters have it, and adds the registrar's if it lacks that. If the join is not confirmed it changes none. No release had the fault.
+A host that is ahead of the voters looks just like one that is behind: each has one secret more. File names could have told them apart in the runbook's order, but not in every order. So an unknown secret is always dropped, and the runbook says to give a new one to the voters first.
+
+**Tests.** `a_host_that_joins_again_keeps_its_settings_and_just_those_secrets_that_the_fleet_has` (fleet). Among the findings' cases: `returning/missed_rotation.py dropped`, `returning/missed_rotation.py signs`, `returning/missed_rotation.py added`.

@@ -1,6 +1,6 @@
 # After `publish --serial`, `deny --wait` no longer asks a forgotten relay
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, on real processes.
 
@@ -9,4 +9,6 @@ Status: open.
 
 **Cause.** `Proposal::departed` starts from the survivors' directory, and never reads the record of removed relays in the operator's file. By the code, the bar on a stolen host's address is lost in the same way.
 
-**Test.** Expected to fail: `returning/overruled_record.py forgotten`.
+**Fix.** An overruling merges the record of the operator's file too, as it does that file's denials.
+
+**Tests.** `a_file_that_overrules_older_disks_keeps_its_record_of_how_relays_went` (fleet). Among the findings' cases: `returning/overruled_record.py forgotten`.

@@ -1,6 +1,6 @@
 # `enrol` bars an address that nobody removed, and a new token may not lift a bar
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the operator's tools, on real processes, after the change that keeps a stolen host out. 0.3.0 bars no address.
 
@@ -12,4 +12,6 @@ In a second case no host had joined since `enrol` was upgraded. The operator rem
 **Cause.** `Proposal::departed` takes each ephemeral relay that a newer file lacks as removed on purpose, though it may have left since the survivors' directory.
 `Departed::shut_out` takes an empty list of tokens for every token.
 
-**Test.** Expected to fail: `returning/address_is_barred.py overruled`, `returning/address_is_barred.py upgraded`.
+**Fix.** When a newer file overrules older disks, the relays that its own record has as removed are not judged again. Where no token was recorded, a token whose file was written after the removal is let in. No release had the fault.
+
+**Tests.** `a_file_that_overrules_older_disks_keeps_its_record_of_how_relays_went` (fleet), and `a_newer_token_lifts_the_bar_though_no_token_was_recorded` (operator). Among the findings' cases: `returning/address_is_barred.py overruled`, `returning/address_is_barred.py upgraded`.

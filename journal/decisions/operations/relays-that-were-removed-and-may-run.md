@@ -28,6 +28,8 @@ The price is that a fleet whose hosts often vanish without notice will seldom se
 | Refuse the address until the token's file is newer | Dates of files say little, above all for a mounted secret |
 | **Refuse the address under the tokens that have been used** | Chosen. It needs only their fingerprints, which the registrar records as hosts join |
 
+A registrar of 0.3.0 recorded no token. Until a host has joined at a later one, the date of the token's file decides after all.
+
 A file that overrules the fleet from an older serial shuts nobody out. It lacks the hosts that have joined since, and they must be able to join again.
 
 ## The record
