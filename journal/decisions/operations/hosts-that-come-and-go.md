@@ -60,6 +60,12 @@ These were on a machine whose load was 100 to 270.
 | the simulated leases and proposers | 400 fresh seeds held, with 10,652 changes and 12,286 old or empty disks |
 | random operators | 2,000 fresh steps held. At first 17 histories of 20 failed, because the test waited for a drained relay to call itself ready |
 
+## Under random faults
+
+`cli/tests/fleet/autoscaler_faults.rs` has up to five hosts of `relay --join` beside three permanent ones. They join at once, crash, vanish, are replaced at their address and are paused, while `enrol` is killed, one permanent host is down, and users are denied.
+It was written after the bugs of 0.3.0's autoscaling had been mended, and found no other. 260 fresh seeds of 16 steps held, on three crowded cores: no confirmed denial was lost, and no `deny --wait` succeeded wrongly. In the last 200 the fleet was well at most 19 s after the last fault.
+A pause stands in for a cut, and no secret is rotated. A tester found [the mistakes in rotations](../../bugs/directory/bug-a-restart-undid-a-rotation.md) that it can't see.
+
 ## One command for a container
 
 A container has one command, and does not know its public address. So `meshline relay --join` does `join --ephemeral`, and then runs.
