@@ -1,6 +1,6 @@
 # Two relays that lose one link pass its packets to each other, and calls stay silent
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the media path, in 0.3.0. [The report](../../experiments/the-media-path-under-cuts-and-restarts.md) has the method.
 
@@ -17,6 +17,14 @@ In the simulator it lasts as long as the cut (21 s). With only one relay cut, 0 
 **Cause.** `Switch::cross` (`forward/src/switch/forward.rs`). While the trunks are only silent, a packet is passed to a sibling once, and that one takes a detour. After 2 s they are down, `is_unconnected` holds, and the "once" no longer applies.
 `Link::near_gateway` picks the sibling by the flow's hash, not by whether it has the link. For some hashes the two pick each other, and the packet is passed back until it is stranded. Link state says that the link works, so no edge reroutes.
 
-**Proposed fix.** A packet that a sibling has already passed on should take the detour, as it does in the first 2 s, or go to a gateway other than `packet.via`. Better, gateways tell their siblings which links they have lost, and `near_gateway` skips those.
+**The tester proposed.** A packet that a sibling has already passed on should take the detour, as it does in the first 2 s, or go to a gateway other than `packet.via`. Better, gateways tell their siblings which links they have lost, and `near_gateway` skips those.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/two_lose_a_link.py library`, `failover/two_lose_a_link.py webrtc`.
+**Fix.** A packet passes between a link's gateways once, and never back to the relay that it came from. The second gateway takes a detour if it has lost the link too.
+That alone would strand calls where there is no way round, so a gateway that has media for a link that it has lost tells the others every 200 ms (`Local::Lost`, `links/lost.rs`), and they skip it.
+Walking a ring of gateways with no message was considered and not built: a header counts only three detours, so with half of a large mesh lost an eighth of the flows would have had no way.
+
+**Cost.** One new signal inside a site. A relay of 0.3.0 drops it and counts it as malformed, and two such relays still have the bug.
+
+**Result.** Both cases on real processes: no call of 20 was silent, and the longest gaps were 0.06 and 0.08 s.
+
+**Tests.** `relays_that_lose_one_link_leave_its_packets_to_a_sibling_that_has_it`, in the relay's stories, also with three of four lost and no way round. Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/two_lose_a_link.py library`, `failover/two_lose_a_link.py webrtc`.

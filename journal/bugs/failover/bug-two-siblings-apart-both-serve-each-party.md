@@ -1,6 +1,6 @@
 # A site's two relays lose each other: both serve each WebRTC party, and calls over a long link lose half their audio
 
-Status: open.
+Status: partly mended.
 
 **Found by** a tester of the media path, in 0.3.0. [The report](../../experiments/the-media-path-under-cuts-and-restarts.md) has the method.
 
@@ -15,6 +15,11 @@ Calls within the site flap likewise, at any distance, and lose 10 to 13%. At a s
 
 **Cause.** Over 115 ms a call is braided over both far gateways (`Link::far_gateway`). The one that is not the named edge can't hand its strand on: `pass_round` needs a third sibling. And each relay takes the other for dead and keeps bidding, since no lead gets through.
 
-**Proposed fix.** Let signals and packets between siblings go round by another site when there is no third relay. Failing that, a gateway that has lost its siblings tells the far end to stop braiding, as a large site's does with `Leaving`, and the far edge tells the loser of the higher epoch.
+**The tester proposed.** Let signals and packets between siblings go round by another site when there is no third relay. Failing that, a gateway that has lost its siblings tells the far end to stop braiding, as a large site's does with `Leaving`, and the far edge tells the loser of the higher epoch.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/pair_apart.py long-link`.
+**Fix.** A relay that carries media and has lost all its siblings says so in its load report, and far gateways then stop braiding. It costs one field, which 0.3.0 ignores.
+A first try did nothing: the field before it was left out when empty, and fields are known by their place.
+
+**Left.** No lead gets between the two relays, so both may still serve a party, and calls within the site still flap. Sending signals round by another site would not be enough, since each relay would still take the other for failed.
+
+**Tests.** `a_sites_two_relays_that_lose_each_other_are_each_sent_only_their_own_calls`, in the relay's stories, heard 100 packets of 200 without the fix. Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/pair_apart.py long-link`.
