@@ -15,6 +15,10 @@ const WITH_VIDEO: u32 = 48;
 
 /// A relay of a tenth of a real one's speed is offered so many `calls`, and then meets the `fault`.
 fn run(calls: u32, client: &str, video_share: f64, fault: &str) -> Report {
+    run_with(Policy::default(), calls, client, video_share, fault)
+}
+
+fn run_with(policy: Policy, calls: u32, client: &str, video_share: f64, fault: &str) -> Report {
     let text = format!(
         "duration_s = 18\n[world]\nsites = ['london']\nrelays_per_site = 1\nlanes = 1\n\
          relay_mbps = 25000\nlink_mbps = 25000\nhost_scale = 0.1\n\
@@ -24,7 +28,7 @@ fn run(calls: u32, client: &str, video_share: f64, fault: &str) -> Report {
         fault.replace(", ", "\n")
     );
     let scenario = Scenario::parse(&text, "overload.toml".as_ref(), Atlas::built_in()).unwrap();
-    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
+    let (run, recordings) = meshline_sim::run(&scenario, policy, 1, &mut ());
     check::judge(&run, &recordings)
 }
 
@@ -42,10 +46,13 @@ fn assert_clean_from(report: &Report, seconds: f64) {
     assert!(loss.len() > 10 && loss.iter().all(|&percent| percent < 0.1), "{loss:?}\n{report}");
 }
 
+/// The core that is left is half of what the admitted calls use, and the refused ones redial on it. So the share that fits
+/// depends on how many are admitted. That is fixed here, at 74% busy for WebRTC, whatever slack relays keep by default.
 #[test]
 fn at_twice_the_work_whole_calls_give_way_and_the_rest_stay_usable() {
-    for client in CLIENTS {
-        let report = run(TOO_MANY, client, 0.0, "kind = 'starve', load_share = 0.5, for_s = 5");
+    for (client, most_busy) in [("library", 0.9), ("webrtc", 1.073)] {
+        let policy = Policy { most_busy, ..Policy::default() };
+        let report = run_with(policy, TOO_MANY, client, 0.0, "kind = 'starve', load_share = 0.5, for_s = 5");
         assert!(report.all.calls.usable_share >= Some(0.35), "{client}: {report}");
         assert_eq!(report.all.calls.dropped, 0);
         assert_clean_from(&report, 15.0);
@@ -66,6 +73,18 @@ fn at_a_third_more_work_video_gives_way_and_audio_stays_usable() {
         );
         assert!(report.all.calls.audio_usable_share >= Some(0.95), "{client}: {report}");
         assert_clean_from(&report, 15.0);
+    }
+}
+
+/// Rented cores do that, with no fault.
+#[test]
+fn a_full_relay_keeps_its_calls_usable_while_its_core_slows_by_a_third() {
+    for (client, video_share) in [("webrtc", 0.0), ("webrtc", 0.25), ("library", 0.25)] {
+        let report = run(TOO_MANY, client, video_share, "kind = 'starve', core_share = 0.667, for_s = 3");
+        assert!(
+            report.all.calls.refused > 0 && report.all.calls.usable_share >= Some(0.99),
+            "{client}: {report}"
+        );
     }
 }
 

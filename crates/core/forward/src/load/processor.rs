@@ -25,8 +25,9 @@ pub const WAKING: f64 = 0.05;
 /// catches up with their replays. See journal/decisions/admission/admitting-against-the-burst.md.
 const BURST: f64 = 1.2;
 
-/// Every lane keeps time for at least this much more work: a large site may lose a sixth of its relays at once.
-const LEAST_INHERITED: f64 = 0.2;
+/// Every lane keeps time for at least this much more work, so that by default none admits beyond 62% busy. A rented core may
+/// slow by a third, and a large site may lose a sixth of its relays at once. See journal/decisions/admission/slack-by-default.md.
+const LEAST_SLACK: f64 = 0.41;
 
 /// A relay with no sibling stands by for another site, whose callers are taken to be like its own. Bundling pays for most
 /// of their audio, and this share of it is kept for their takeover. See journal/decisions/admission/own-calls-before-guests.md.
@@ -162,7 +163,7 @@ impl Processor {
             0 => (busy - WAKING) * (callers.bundled_share() * FOR_GUESTS + self.stock_guests_share(callers)),
             _ => (sibling - WAKING) / f64::from(siblings) * self.concentration(callers),
         };
-        busy + part.max((busy - WAKING) * LEAST_INHERITED).max(0.0) * BURST
+        busy + part.max((busy - WAKING) * LEAST_SLACK).max(0.0) * BURST
     }
 
     /// The audio of its WebRTC guests, which can't be bundled, as a share of these `callers`' work. It counts for no more
@@ -274,9 +275,9 @@ mod tests {
     }
 
     #[test]
-    fn a_lane_keeps_time_for_its_part_of_a_sibling_and_never_less_than_a_fifth() {
+    fn a_lane_keeps_time_for_its_part_of_a_sibling_and_never_less_than_a_slow_core_needs() {
         let limits = [1, 2, 3, 8, 60].map(|relays| limit(&vec![100; relays - 1]));
-        assert_eq!(limits, [74, 44, 59, 74, 74].map(Some));
+        assert_eq!(limits, [62, 44, 59, 62, 62].map(Some));
     }
 
     #[test]
@@ -289,8 +290,8 @@ mod tests {
                 processor.needed(own) >= 0.9
             })
         };
-        assert_eq!([1.0, 0.5, 0.2].map(|it| limit(it, callers(100))), [44, 59, 74].map(Some));
-        assert_eq!(limit(0.5, Work::of([VideoRate::NONE; 2], true).scaled(100.0)), Some(74));
+        assert_eq!([1.0, 0.5, 0.2].map(|it| limit(it, callers(100))), [44, 59, 62].map(Some));
+        assert_eq!(limit(0.5, Work::of([VideoRate::NONE; 2], true).scaled(100.0)), Some(62));
     }
 
     #[test]
@@ -302,7 +303,7 @@ mod tests {
     fn neither_one_quick_second_nor_a_short_burst_changes_what_is_admitted() {
         let needed = |last: &[f64]| lane([&[0.7; KEPT], last].concat()).needed(callers(100));
         assert_eq!([needed(&[0.55; 4]), needed(&[1.0; 3])], [needed(&[]); 2]);
-        assert!(needed(&[1.0; 4]) > 1.0 && needed(&[0.55; 8]) < 0.7);
+        assert!(needed(&[1.0; 4]) > 1.0 && needed(&[0.55; 8]) < 0.8);
     }
 
     #[test]
@@ -316,11 +317,12 @@ mod tests {
     #[test]
     fn a_lone_relay_keeps_more_time_if_its_callers_can_fail_over_at_once() {
         let is_full = |has_trunk, busy| {
-            let (mut processor, own) = (Processor::default(), Work::of([VideoRate::NONE; 2], has_trunk));
+            let own = Work::of([VideoRate::NONE; 2], has_trunk).scaled(100.0);
+            let mut processor = Processor { stock_guests: 20, ..Processor::default() };
             (0..RECENT).for_each(|_| processor.note_busy(busy, false, own, NONE));
             processor.needed(own) >= 0.9
         };
-        assert_eq!([is_full(true, 0.62), is_full(true, 0.63), is_full(false, 0.73)], [false, true, false]);
+        assert_eq!([is_full(true, 0.54), is_full(true, 0.55), is_full(false, 0.61)], [false, true, false]);
     }
 
     #[test]
@@ -332,7 +334,7 @@ mod tests {
                 processor.needed(callers(100)) >= 0.9
             })
         };
-        assert_eq!([0, 20, 50, 100, 900].map(|it| limit(it, 0)), [74, 74, 59, 44, 44].map(Some));
+        assert_eq!([0, 20, 50, 100, 900].map(|it| limit(it, 0)), [62, 62, 59, 44, 44].map(Some));
         assert_eq!(limit(100, 2), limit(0, 2));
     }
 
@@ -343,7 +345,7 @@ mod tests {
             (0..KEPT).for_each(|_| processor.note_busy(0.3, was_overloaded, callers(100), NONE));
             processor.needed(callers(100))
         });
-        assert!(needed[0] > 0.9 && needed[1] < 0.4, "{needed:?}");
+        assert!(needed[0] > 0.9 && needed[1] < 0.43, "{needed:?}");
     }
 
     #[test]
