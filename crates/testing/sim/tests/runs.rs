@@ -172,7 +172,9 @@ fn one_big_edge_dies_unnoticed_by_the_calls_of_siblings_that_use_all_their_cores
     let text = text.replace("duration_s = 9", "duration_s = 7.5");
     let scenario = Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap();
     let sample = Sample::of(&scenario, Some(40));
-    let (run, recordings) = meshline_sim::run_sampled(&scenario, sample, Policy::default(), 2, &mut ());
+    // Its calls make an edge up to 66% busy, which leaves time for a sibling's but is more than the default slack allows.
+    let policy = Policy { most_busy: 0.96, ..Policy::default() };
+    let (run, recordings) = meshline_sim::run_sampled(&scenario, sample, policy, 2, &mut ());
     let report = check::judge(&run, &recordings);
     assert_eq!((report.all.calls.refused, report.promises.admission), (0, check::Verdict::Held), "{report}");
 }
