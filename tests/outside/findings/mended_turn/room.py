@@ -3,21 +3,24 @@
     lanes        Relays of $MBPS Mbit/s (100) with $LANES lanes (8), two at each site. Calls with $VIDEO kbit/s (5000) are placed one
                  at a time. All but the first $HELD (0) end at once. None may be refused.               Control: one lane.
     first-refusal  The same at the default of 1,000 Mbit/s, with 16 lanes. 60 calls of 5 Mbit/s must fit.  Control: one lane.
+    cameras      The first fleet, with three calls by ICE whose names state no video. They send 1.4 Mbit/s. Control: one lane.
     late-bind    An admitted call without ICE talks by Send indications for 20 s, with its camera off. The link fills, and
                  then one party binds a channel. Its audio must go on.                                  Control: it binds none.
     restart      An admitted call restarts ICE at a sibling of its server, with the same names and streams. That sibling is full.
                  With --drain its old server has been drained.                                          Control: it has room.
+    busy-block   Another program has 200 consecutive ports of the 1,000. 200 clients must get the others.  Control: it has none.
     files        A relay may open 1,500 files, and allocations use all that they get. It must still serve its admin port and
                  take a change of the directory.                                                        Control: 100 allocations.
 """
 import collections
 import os
+import subprocess
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "floating"))
 from floats import Client, Fleet, Party, allocated, for_all, wait_for
-from rig.base import CONTROL, named_case, need, play, say
+from rig.base import CONTROL, named_case, need, play, say, start_process
 from rig.stock import loop, now
 
 
@@ -65,6 +68,20 @@ def first_refusal():
             it.is_open = False
     share = fleet.metrics(fleet["london/0"], "reserved_ratio").get('reserved_ratio{to=""}', 0)
     return count < 60, f"{count} calls of 60 were admitted before a refusal, with {share:.0%} of the site reserved"
+
+
+def cameras():
+    flags = ["--relay-mbps", setting("MBPS", 100)]
+    fleet = Fleet({"london": 2, "paris": 2}, lanes=1 if CONTROL else int(setting("LANES", 8)), addresses=0, flags=flags)
+    loop.run(4)
+    placed = [dial(fleet, "f", True) for _ in range(int(setting("CALLS", 3)))]
+    need(all(it[1] for it in placed), "a call of audio was refused")
+    parties = [party for two, _ in placed for party in two]
+    [it.talk(150, audio=False) for it in parties]
+    began = now()
+    loop.run(8)
+    shares = [round((it.heard(began) - sum(at >= began for at in it.audio)) / (150 * (now() - began)), 2) for it in parties]
+    return min(shares) < 0.9, f"in the first 8 s the parties got these shares of their video: {shares}"
 
 
 def late_bind():
@@ -118,6 +135,15 @@ def restart():
     return gap > 2, f"the sibling had {others} other calls; after the restart the longest gap was {gap:.2f} s of 8; {share}"
 
 
+def busy_block():
+    fleet = Fleet({"london": 1}, lanes=1, addresses=0, rules="ports = [20000, 20999]")
+    relay, ports = fleet["london/0"], range(20000, 20000 + (0 if CONTROL else 200))
+    hold = f"import socket, sys\nheld = [socket.socket(type=2) for _ in {ports}]\n[it.bind(('', port)) for it, port in zip(held, {ports})]\nprint(flush=True)\ninput()"
+    start_process([*relay.enter, sys.executable, "-c", hold], stdin=subprocess.PIPE, stdout=subprocess.PIPE).stdout.readline()
+    codes = collections.Counter(for_all([Client(fleet, relay.ip) for _ in range(200)], Client.allocate).values())
+    return codes[0] < 200, f"with {len(ports)} of 1,000 ports in other use, 200 Allocates got {dict(codes)}"
+
+
 def files():
     fleet = Fleet({"london": 1, "paris": 1}, lanes=1, addresses=0)
     relay = fleet["london/0"]
@@ -130,4 +156,4 @@ def files():
     return not is_served or "os error 24" in fleet.log(relay), f"Allocate got {dict(codes)}; the admin port {'answers' if is_served else 'is deaf'}"
 
 
-play(lambda: named_case({"lanes": lanes, "first-refusal": first_refusal, "late-bind": late_bind, "restart": restart, "files": files})())
+play(lambda: named_case({"lanes": lanes, "first-refusal": first_refusal, "cameras": cameras, "late-bind": late_bind, "restart": restart, "busy-block": busy_block, "files": files})())
