@@ -92,6 +92,11 @@ impl Appointee {
         heard.report.held != self.held
     }
 
+    /// Whether it has neither restarted, nor left without taking over.
+    pub fn may_have_claimed(&self, heard: &Heard) -> bool {
+        heard.run == self.run && (heard.report.held != self.held || self.received(heard).is_some())
+    }
+
     /// How much of this stream it says that it has.
     fn received(&self, heard: &Heard) -> Option<u64> {
         match heard.report.standing {

@@ -6,6 +6,7 @@
 use wire::{Instant, RelayId, STALL, Span};
 
 use crate::GRACE;
+use crate::appointee::Appointee;
 use crate::lineage::{Lineage, Seniority};
 use crate::message::{Appointment, Fitness, Standing};
 use crate::probes::LEASE;
@@ -66,6 +67,23 @@ pub struct Origin {
     pub whole_until: Instant,
     /// Until then it surely sent no packet under a lower floor than the records have.
     pub floors_until: Instant,
+}
+
+impl Origin {
+    /// That of a term which carries on this relay's own records, after an `heir` may have begun this `term` unheard.
+    pub fn after(heir: &Appointee, term: u64, lineage: Lineage) -> Self {
+        Self {
+            holder: heir.relay,
+            run: heir.run,
+            term,
+            stream: heir.stream.id,
+            has_asked: false,
+            is_kept: false,
+            lineage: Some(lineage),
+            whole_until: Instant::NEVER,
+            floors_until: Instant(0),
+        }
+    }
 }
 
 impl Heir {
@@ -164,7 +182,7 @@ impl Heir {
 
     pub fn seniority(&self, now: Instant) -> Option<Seniority> {
         let lineage = self.lineage.filter(|_| self.is_ready(now))?;
-        Some(lineage.seniority(now, !self.copy.records.is_empty(), self.holder_until))
+        Some(lineage.seniority(now, &self.copy.records, self.holder_until))
     }
 
     /// This relay could hear its siblings `at` that time.
@@ -176,6 +194,11 @@ impl Heir {
 
     pub fn is_ready(&self, now: Instant) -> bool {
         self.is_in_touch(now) && (self.source != Source::Nothing || self.is_filled())
+    }
+
+    /// Whether its holder, if that lives, has waited a `grace` for it by then, and answers clients alone.
+    pub fn may_be_dismissed(&self, at: Instant, grace: Span) -> bool {
+        !self.keeps_holder && self.source == Source::Nothing && at >= self.confirmed + grace
     }
 
     /// Whether its holder can't have given it up.

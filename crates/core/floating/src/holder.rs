@@ -43,6 +43,10 @@ pub struct Holder {
     unsaved: VecDeque<Unsaved>,
     /// Another relay has a later term. This one ends at its lease's horizon.
     pub is_superseded: bool,
+    /// Until then it is [on trial](Standing::Holder), and for as long after that as it lacks the lease.
+    pub trial: Option<Instant>,
+    /// An heir that was given up unheard. Its claim may still take effect.
+    pub lost_heir: Option<Appointee>,
 }
 
 struct Unsaved {
@@ -71,6 +75,8 @@ impl Holder {
             next_appointment: now,
             unsaved: VecDeque::new(),
             is_superseded: false,
+            trial: None,
+            lost_heir: None,
         }
     }
 
@@ -194,8 +200,9 @@ impl Holder {
     /// The last mark of each shard that has just been saved.
     pub fn take_saved(&mut self) -> BTreeMap<Shard, u64> {
         let [heir, relief] = self.acknowledged();
-        let is_saved =
-            |it: &&Unsaved| it.offsets[0] <= heir && it.offsets[1] <= relief && !self.is_superseded;
+        let is_saved = |it: &&Unsaved| {
+            it.offsets[0] <= heir && it.offsets[1] <= relief && !self.is_superseded && self.trial.is_none()
+        };
         let count = self.unsaved.iter().take_while(is_saved).count();
         self.unsaved.drain(..count).map(|it| (it.shard, it.mark)).collect()
     }
@@ -203,7 +210,18 @@ impl Holder {
     /// Takes a sibling's report. If that is the heir and it has taken over, returns its stream.
     pub fn on_report(&mut self, now: Instant, from: RelayId, heard: &Heard) -> Option<u64> {
         if let Some(origin) = self.origin.as_mut().filter(|it| heard.report.yielded_to == Some(it.stream)) {
-            origin.whole_until = Instant::NEVER;
+            (origin.whole_until, self.trial) = (Instant::NEVER, None);
+        }
+        // A former holder that has restarted can't come back for the address.
+        self.trial.take_if(|_| self.origin.is_some_and(|it| it.holder == from && it.run != heard.run));
+        self.lost_heir.take_if(|it| it.relay == from && !it.may_have_claimed(heard));
+        let has_records =
+            matches!(heard.report.standing, Standing::Holder { .. } | Standing::Heir { is_ready: true, .. });
+        if self.trial.is_some()
+            && self.origin.is_some_and(|it| it.holder == from)
+            && self.appointees().all(|it| it.relay != from)
+        {
+            self.is_superseded |= has_records && heard.report.is_claiming && !heard.is_on_trial();
         }
         let heir = self.appointees_mut().find(|it| (it.relay, it.run) == (from, heard.run))?;
         let stream = heir.on_report(now, heard).then_some(heir.stream.id);
@@ -244,7 +262,10 @@ impl Holder {
             cx.counters.dismissed += 1;
         }
         if is_gone(heir, cx) {
-            self.heir = self.relief.take();
+            let gone = std::mem::replace(&mut self.heir, self.relief.take());
+            let is_unheard =
+                |it: &Appointee| it.is_bound() && it.heard(siblings).is_some_and(|it| !it.is_recent(now));
+            self.lost_heir = gone.filter(is_unheard).or(self.lost_heir.take());
             self.heir.iter_mut().for_each(|it| it.appointed = now);
             self.unsaved.iter_mut().for_each(|it| it.offsets = [it.offsets[1], 0]);
         } else if let Some(better) = better

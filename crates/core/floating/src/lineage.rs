@@ -8,6 +8,9 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Span};
 
+use crate::Key;
+use crate::stream::Records;
+
 /// Ages that differ by less are equal. A report's delay only makes its sender seem younger, so two relays never both give way.
 const SAME_AGE: Span = Span::from_secs(1);
 
@@ -41,9 +44,13 @@ impl Lineage {
     }
 
     /// How it stands, if its clients were last `served` then.
-    pub fn seniority(self, now: Instant, has_records: bool, served: Instant) -> Seniority {
+    pub fn seniority(self, now: Instant, records: &Records, served: Instant) -> Seniority {
         let age = Span(self.age.0.saturating_add((now - self.at).0));
-        Seniority { id: self.id, age, has_clients: has_records && now < served + ABANDONED }
+        Seniority {
+            id: self.id,
+            age,
+            has_clients: records.range(..Key::Port(0)).next().is_some() && now < served + ABANDONED,
+        }
     }
 }
 

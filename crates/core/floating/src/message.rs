@@ -96,6 +96,9 @@ pub enum Standing {
         is_leased: bool,
         /// The addressee is its heir.
         appointment: Option<Appointment>,
+        /// Its former holder may have gone on unheard, so it answers no client yet, and gives way to any relay with records.
+        #[serde(default)]
+        is_on_trial: bool,
     },
 }
 

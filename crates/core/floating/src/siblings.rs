@@ -39,6 +39,10 @@ impl Heard {
         matches!(self.report.standing, Standing::Holder { is_leased: true, .. })
     }
 
+    pub fn is_on_trial(&self) -> bool {
+        matches!(self.report.standing, Standing::Holder { is_on_trial: true, .. })
+    }
+
     /// Whether it could take an appointment as the heir.
     pub fn is_free(&self) -> bool {
         !matches!(self.report.standing, Standing::Holder { .. })

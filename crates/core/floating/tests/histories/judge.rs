@@ -17,6 +17,8 @@ pub enum Broken {
     ConfirmedIsLost,
     /// A relay serves an address with none of the clients that had been confirmed. Only a [strict](Judge::be_strict) judge looks for this.
     BegunAfresh,
+    /// A relay answers a client, and lacks another that had been confirmed. That is looked for only there too.
+    AnsweredWithoutAll,
     /// Clients had no packet for a second, which is looked for only there too.
     Silence,
     /// After the faults, an address did not get back to its usual holder with a ready heir.
@@ -112,6 +114,12 @@ impl Judge {
         };
         self.answers += 1;
         self.slowest_answer = self.slowest_answer.max(waited);
+    }
+
+    /// A shard with these `clients` is about to answer one.
+    pub fn before_answer(&mut self, now: Instant, address: IpAddr, clients: &BTreeSet<u16>) {
+        let has_all = self.of(address).confirmed.values().all(|it| it.is_subset(clients));
+        self.check(now, address, Broken::AnsweredWithoutAll, has_all || !self.is_strict);
     }
 
     /// An heir has got its first lease later than the holder's notice could have run out.

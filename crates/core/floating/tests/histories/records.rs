@@ -252,3 +252,47 @@ fn a_term_that_began_empty_gives_way_to_one_with_clients() {
     assert_eq!((world.shard(address()).lineage, world.heir(address())), (lineage, Some(1)));
     assert_eq!(world.judge.broken, [].into());
 }
+
+#[test]
+fn an_address_leaves_a_host_whose_firewall_drops_it_and_comes_back_when_that_is_mended() {
+    let mut world = World::new(site(3, None), 1);
+    assert!(world.settle(SETTLES_IN));
+    world.judge.be_strict();
+    world.begin(Fault::Blocked(0));
+    world.run(ms(15_000));
+    let places = [world.holder(address()), world.heir(address()), world.heir(address_of(2, 0))];
+    assert_eq!(places, [Some(1), Some(2), Some(0)]);
+    world.end(Fault::Blocked(0));
+    assert!(world.settle(ms(13_000)) && world.judge.broken.is_empty());
+}
+
+/// The holder goes on alone before its heir's claim takes effect. That heir can't tell this from a death, and so carries the calls
+/// that it knows until the holder has the address back. It must grant nothing meanwhile, and the holder's records must win.
+#[test]
+fn a_cut_with_a_hook_of_seconds_loses_nothing_that_was_granted() {
+    let broken = seeds().filter(|&seed| {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (relays, hook) = (random.random_range(2..=3), ms(random.random_range(800..4_000)));
+        let plan = Plan { relays, hook: Some((hook, hook + hook / 4)), ..Plan::default() };
+        let cut =
+            Trouble::Cut { relays: [0, 1], is_mutual: true, length: ms(random.random_range(500..15_000)) };
+        let broken = play(seed, plan, Occasion::None, cut);
+        broken
+            .iter()
+            .any(|it| !matches!(it, Broken::ConfirmedIsLost | Broken::DeniedIsBack | Broken::Silence))
+    });
+    assert_eq!(Vec::from_iter(broken), [0; 0]);
+}
+
+#[test]
+fn after_a_death_a_slow_heir_carries_the_calls_at_once_and_answers_after_its_trial() {
+    let mut world = World::new(site(2, Some(2_000)), 1);
+    assert!(world.settle(SETTLES_IN));
+    world.run(ms(1_000));
+    world.judge.be_strict();
+    world.judge.take_gap(world.now, address());
+    world.begin(Fault::Dead(0));
+    world.run(ms(6_000));
+    assert!(world.judge.take_gap(world.now, address()) < ms(2_200) && world.judge.broken.is_empty());
+    assert!((ms(3_000)..ms(3_300)).contains(&world.judge.slowest_answer));
+}

@@ -96,6 +96,7 @@ impl Shard {
             && (self.holding.is_saved(mark) || self.without == Some(Without::WaitingForHeir))
         {
             self.answers.pop_front();
+            judge.before_answer(real, self.address, &self.clients);
             if answer.1 || self.clients.contains(&answer.0) {
                 judge.on_answer(self.address, self.lineage, answer, now - asked);
             }

@@ -50,6 +50,8 @@ pub enum Fault {
     Unfit(usize),
     /// It has been told to stop, and still runs.
     Stopping(usize),
+    /// It has found that its firewall drops its first address.
+    Blocked(usize),
     /// It gets no new directory.
     Behind(usize),
     /// It drops calls for lack of time.
@@ -448,6 +450,7 @@ impl World {
         let now = self.now + relay.offset;
         relay.addresses.set_fit(is_fit);
         relay.addresses.set_stopping(self.has(Fault::Stopping(index)));
+        relay.addresses.set_blocked(address_of(index, 0), self.has(Fault::Blocked(index)));
         relay.addresses.set_shedding(self.has(Fault::Shedding(index)));
         let mut has_news = false;
         for input in inputs {

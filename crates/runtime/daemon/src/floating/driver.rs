@@ -141,11 +141,8 @@ impl Driver {
 
     pub fn set_blocked(&mut self, blocked: Vec<IpAddr>) {
         self.blocked = blocked;
-        // Behind a hook a relay is judged only while it holds an address, and would get it back at once.
-        if self.around.hook.is_none() {
-            for floating in self.listed.iter() {
-                self.addresses.set_blocked(floating.address, self.is_blocked(*floating));
-            }
+        for floating in self.listed.iter() {
+            self.addresses.set_blocked(floating.address, self.is_blocked(*floating));
         }
     }
 

@@ -16,6 +16,10 @@ const KNOCK_EVERY: Duration = Duration::from_millis(450);
 /// An address is blocked once so many knocks in a row have come only to the host's own.
 const MISSED: u32 = 5;
 
+/// Behind a hook an address can't be judged once it has left. Its verdict stands for this long, and twice as long each time after.
+const REMEMBERED: Duration = Duration::from_secs(60);
+const MOST_DOUBLINGS: u32 = 6;
+
 /// The most that is read from a socket in one round, since anyone can forge a sibling's address.
 const MOST_READ: usize = 256;
 
@@ -31,17 +35,28 @@ pub(super) struct Firewall {
     /// For each address here and each sibling's, the socket that gets those knocks.
     sockets: BTreeMap<(IpAddr, IpAddr), UdpSocket>,
     missed: BTreeMap<IpAddr, u32>,
+    /// For each address that has left while it was blocked: until when that stands, and how often it has happened before.
+    verdicts: BTreeMap<IpAddr, (Instant, u32)>,
     next: Instant,
 }
 
 impl Firewall {
     pub fn new(port: u16, own: Vec<IpAddr>, is_routed: bool) -> Self {
-        Self { port, own, is_routed, sockets: BTreeMap::new(), missed: BTreeMap::new(), next: Instant::now() }
+        Self {
+            port,
+            own,
+            is_routed,
+            sockets: BTreeMap::new(),
+            missed: BTreeMap::new(),
+            verdicts: BTreeMap::new(),
+            next: Instant::now(),
+        }
     }
 
     /// The addresses that are blocked at this host.
     pub fn blocked(&self) -> Vec<IpAddr> {
-        self.missed.iter().filter(|it| *it.1 >= MISSED).map(|it| *it.0).collect()
+        let standing = self.verdicts.iter().filter(|it| self.next < it.1.0).map(|it| *it.0);
+        self.missed.iter().filter(|it| *it.1 >= MISSED).map(|it| *it.0).chain(standing).collect()
     }
 
     /// Reads the siblings' knocks and sends its own, if that is due.
@@ -92,6 +107,11 @@ impl Firewall {
                 }
             }
         }
+        for (&address, _) in self.missed.iter().filter(|it| *it.1 >= MISSED && !judged.contains(it.0)) {
+            let count = self.verdicts.get(&address).map_or(0, |it| (it.1 + 1).min(MOST_DOUBLINGS));
+            self.verdicts.insert(address, (self.next + REMEMBERED * (1 << count), count));
+        }
+        self.verdicts.retain(|it, _| !passed.contains(it) && wanted.addresses.contains(it));
         self.missed.retain(|it, _| !passed.contains(it) && judged.contains(it));
     }
 

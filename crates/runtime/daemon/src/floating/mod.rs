@@ -257,7 +257,12 @@ async fn follow_fitness(node: &Node, driver: &Remote) {
         };
         let ((all, served, problem), settings) =
             (driver.ask(review).await.unwrap_or_default(), node.settings());
-        troubles.log(Instant::now(), &all, problem.filter(|_| !node.floats.has_problem()));
+        // No address is held while a fleet starts.
+        troubles.log(
+            Instant::now(),
+            if has_been_ready { &all } else { &[] },
+            problem.filter(|_| !node.floats.has_problem()),
+        );
         let own = &settings.member().floating;
         if !own.is_empty() && own.iter().all(|it| served.contains(it)) {
             last_served = Some(Instant::now());

@@ -1,4 +1,8 @@
-//! One address at one relay: when it claims the address, and when a term begins and ends.
+//! One address at one relay: its role there, and when a term begins and ends.
+
+mod claims;
+mod sending;
+mod vacancy;
 
 use std::cmp::{Ordering, Reverse};
 use std::net::IpAddr;
@@ -8,23 +12,20 @@ use wire::{Drained, Floating, Instant, RelayId, Span, Succession};
 use crate::heir::{Heir, Origin, Source};
 use crate::holder::Holder;
 use crate::lineage::Seniority;
-use crate::message::{Body, Fitness, Message, Report, Segment, Stamp, Standing};
+use crate::message::{Fitness, Report, Segment, Stamp, Standing};
 use crate::probes::{HORIZON, INTERVAL, LEASE, Probes};
 use crate::promises::Promises;
 use crate::siblings::{Heard, Siblings};
 use crate::stalls::Stalls;
 use crate::stream::Records;
-use crate::{Context, Event, GRACE, Key, Lease, Record, Status, Term, To, Write};
-
-/// How often a report goes to a sibling, unless one of the two is the other's heir.
-const SLOW_INTERVAL: Span = Span::from_millis(40);
+use crate::{Context, Event, Key, Lease, Record, Status, Term, Write};
 
 /// A relay with no records claims an address once nobody has been heard to serve it for this long, and a second more for each
 /// relay before it. To begin afresh ends every call of a holder that is only paused.
 const PATIENCE: Span = Span::from_secs(2);
 const PATIENCE_BY_RANK: Span = Span::from_secs(1);
 
-/// It begins its term once it has had the address for this long, and for as long as a claim takes. A holder that it can't hear will
+/// It begins its term once it has had the address for this long, and for a little longer than a claim takes. A holder that it can't hear will
 /// have taken it back by then.
 const UNCONTESTED: Span = Span::from_millis(200);
 
@@ -151,8 +152,7 @@ impl Address {
     fn seniority(&self, now: Instant) -> Option<Seniority> {
         match &self.role {
             Role::Holder(it) if !it.is_superseded => {
-                let has_clients = it.records.range(..Key::Port(0)).next().is_some();
-                Some(it.lineage.seniority(now, has_clients, self.probes.until()))
+                Some(it.lineage.seniority(now, &it.records, self.probes.until()))
             }
             Role::Heir(heir) => heir.seniority(now),
             _ => None,
@@ -209,12 +209,15 @@ impl Address {
         if let Role::Holder(holder) = &mut self.role {
             self.yielded_to = holder.on_report(now, from, &heard).or(self.yielded_to);
         }
+        let may_be_older = heard.is_on_trial() && self.outranks_trial(now, from);
         match (self.compare(now, &heard), &mut self.role) {
             (Ordering::Greater, Role::Holder(holder)) => holder.is_superseded |= report.is_claiming,
             (Ordering::Less, Role::Holder(_)) => {}
             (Ordering::Less, Role::Heir(heir)) if cx.is_fit && heir.holder != from => heir.distrust_floors(),
+            _ if may_be_older => {}
             _ => self.follow_holder(now, from, &heard, cx),
         }
+        self.leave_if_replaced(now, &heard, cx);
         if let Role::Heir(heir) = &mut self.role {
             let resigned = self.siblings.all.values().filter_map(|it| it.heard?.report.resigned);
             resigned.for_each(|it| heir.on_resigned(it));
@@ -224,6 +227,26 @@ impl Address {
         }
         if matches!(&self.role, Role::Holder(it) if !it.is_superseded) {
             self.siblings.promised_at().into_iter().for_each(|sent| self.probes.on_promised(now, sent));
+        }
+    }
+
+    /// Whether this relay has records that may be newer than those of a `holder` on trial.
+    fn outranks_trial(&self, now: Instant, holder: RelayId) -> bool {
+        match &self.role {
+            Role::Holder(it) => it.trial.is_none(),
+            Role::Heir(it) => it.is_ready(now) && it.holder != holder,
+            Role::Spare => false,
+        }
+    }
+
+    /// As an heir whose holder has long been silent: leaves if a sibling is an heir too, and still hears its holder.
+    fn leave_if_replaced(&mut self, now: Instant, heard: &Heard, cx: &Context) {
+        if let Role::Heir(heir) = &self.role
+            && matches!(heard.report.standing, Standing::Heir { is_ready: true, .. })
+            && (!heard.report.is_claiming && heard.report.fitness > Fitness::Unfit)
+            && (heir.may_be_dismissed(heard.after, cx.grace()) && self.compare(now, heard).is_ge())
+        {
+            self.role = Role::Spare;
         }
     }
 
@@ -250,7 +273,7 @@ impl Address {
 
     /// Takes the role that a sibling's report leaves to this relay, if that is a holder.
     fn follow_holder(&mut self, now: Instant, from: RelayId, heard: &Heard, cx: &Context) {
-        let Standing::Holder { is_leased, appointment } = heard.report.standing else { return };
+        let Standing::Holder { is_leased, appointment, .. } = heard.report.standing else { return };
         let appointment = appointment.filter(|it| it.run == cx.run && cx.is_fit);
         if is_leased {
             self.defeats = 0;
@@ -315,6 +338,7 @@ impl Address {
         }
         self.pass_title(now);
         self.await_successor(now, cx);
+        self.renew_term(now, cx);
         self.begin_or_end(now, cx);
         self.hold(now, cx);
         self.claim(now, cx);
@@ -351,47 +375,6 @@ impl Address {
         }
     }
 
-    /// Time is counted in probes, so that a pause or a cut of this relay does not count.
-    fn count_unserved(&mut self, now: Instant, me: RelayId) {
-        if (self.has_records(now) && self.is_claiming) || self.has_rival(now, me) {
-            self.unserved = Span::ZERO;
-        } else if self.probes.connected_at(now).is_some() {
-            self.unserved += INTERVAL;
-        }
-    }
-
-    /// Whether a sibling with a better right serves the address, or tries to.
-    fn has_rival(&self, now: Instant, me: RelayId) -> bool {
-        self.siblings.recent(now).any(|(relay, it)| match it.report.standing {
-            // It hears a holder that this relay may not, and would claim if that failed.
-            Standing::Heir { is_ready: true, .. }
-                if it.report.fitness > Fitness::Unfit && !self.has_records(now) =>
-            {
-                true
-            }
-            Standing::Holder { .. } | Standing::Heir { is_ready: true, .. } => {
-                (it.report.is_claiming || it.is_leased()) && self.compare(now, it).is_ge()
-            }
-            _ => it.report.is_claiming && self.siblings.rank(relay) < self.siblings.rank(me),
-        })
-    }
-
-    /// Whether this relay is the usual holder, and hears from every sibling that it has no records. So a site starts at once.
-    fn is_surely_vacant(&self, now: Instant, me: RelayId) -> bool {
-        let has_nothing = |it: &Heard| {
-            matches!(it.report.standing, Standing::Spare | Standing::Heir { is_ready: false, .. })
-        };
-        self.siblings.rank(me) == 0
-            && self.siblings.recent(now).filter(|it| has_nothing(it.1)).count() == self.siblings.all.len()
-    }
-
-    /// Whether this relay should serve the address with no records.
-    fn is_vacant(&self, now: Instant, cx: &Context) -> bool {
-        let patience = (PATIENCE + PATIENCE_BY_RANK * self.siblings.rank(cx.me) as u64) * (1 << self.defeats);
-        let patience = if self.is_surely_vacant(now, cx.me) { LEASE } else { patience };
-        self.fitness(cx) == Fitness::Fit && self.unserved >= patience && !self.has_rival(now, cx.me)
-    }
-
     /// As a holder whose lease has ended: gives way to an heir that had the address before then, and may lack a router.
     fn pass_title(&mut self, now: Instant) {
         if let Role::Holder(holder) = &mut self.role
@@ -409,7 +392,9 @@ impl Address {
 
     fn begin_or_end(&mut self, now: Instant, cx: &mut Context) {
         let (here_since, horizon) = (self.probes.here_since(now), self.lease().horizon());
-        let uncontested = UNCONTESTED + self.claims.took.max(cx.slowest_claim());
+        // A holder that lives needs about as long as this relay did to get the address back.
+        let took = self.claims.took.max(now.min(self.claims.over) - self.claims.began);
+        let uncontested = UNCONTESTED + (took + took / 2).max(cx.slowest_claim());
         match &self.role {
             Role::Holder(holder) => {
                 // Its heir may have served and failed while this relay could not see, and then its records are old.
@@ -424,7 +409,11 @@ impl Address {
                     && let Role::Heir(heir) = std::mem::replace(&mut self.role, Role::Spare)
                 {
                     cx.counters.inherited += 1;
+                    let is_late = cx.has_hook && heir.may_be_dismissed(now + LEASE * 2, cx.grace());
                     self.begin(now, Some(heir.origin()), heir.copy.records, cx);
+                    if let Role::Holder(holder) = &mut self.role {
+                        holder.trial = is_late.then_some(now + uncontested);
+                    }
                 }
             }
             _ if !self.is_vacant(now, cx) => {}
@@ -496,6 +485,23 @@ impl Address {
         }
     }
 
+    /// As a holder that has taken its address back, perhaps from an heir that it had given up: begins a term that is later than any of
+    /// that relay's, since the far ends of the calls follow the latest.
+    fn renew_term(&mut self, now: Instant, cx: &mut Context) {
+        if let Role::Holder(holder) = &self.role
+            && (cx.has_hook && holder.lost_heir.is_some() && !holder.is_superseded && holder.trial.is_none())
+            && (self.probes.leased_from().is_none() && self.claims.over >= self.sure_until)
+            && self.probes.is_undisputed(now)
+            && self.probes.here_since(now).is_some_and(|it| holder.is_unchallenged(now, &self.siblings, it))
+            && let Some(mut holder) = self.end_term(cx)
+        {
+            self.known = self.known.max(holder.term + 1);
+            let origin =
+                holder.lost_heir.take().map(|it| Origin::after(&it, holder.term + 1, holder.lineage));
+            self.begin(now, origin, holder.into_saved(), cx);
+        }
+    }
+
     /// As the holder: gets the lease, keeps an heir, and tells the shards what is saved.
     fn hold(&mut self, now: Instant, cx: &mut Context) {
         let is_undisputed = self.probes.is_undisputed(now);
@@ -521,6 +527,7 @@ impl Address {
             self.claims.is_owed = true;
         }
         let leased_from = self.probes.leased_from();
+        holder.trial.take_if(|until| now >= *until && leased_from.is_some());
         if !holder.is_superseded && (leased_from.is_some() || holder.is_new(now)) {
             let before = holder.stage();
             leased_from.into_iter().for_each(|from| holder.review_heir(now, from, &self.siblings, cx));
@@ -534,176 +541,6 @@ impl Address {
             shard,
             mark,
         }));
-    }
-
-    fn wants_address(&self, now: Instant, connected: Instant, cx: &Context) -> bool {
-        match &self.role {
-            Role::Holder(holder) => {
-                // If every router has turned away, the heir may have taken over unheard.
-                let is_here = self.probes.leased_from().is_some() && self.probes.is_partly_here(now);
-                // With no lease, the probes of one router may still come back.
-                let until =
-                    self.probes.leased_from().map_or(now, |_| Instant::NEVER).min(self.probes.until());
-                let since = until.max(self.sure_until) - INTERVAL * 2;
-                !holder.is_superseded && (is_here || holder.is_unchallenged(now, &self.siblings, since))
-            }
-            // A claim can't be taken back, and a holder that fought it would only lengthen the gap.
-            Role::Heir(heir) if heir.is_ready(now) => {
-                cx.is_fit
-                    && (heir.is_due(connected) || (self.is_claiming && self.claims.over == Instant::NEVER))
-            }
-            _ => self.is_vacant(now, cx),
-        }
-    }
-
-    fn claim(&mut self, now: Instant, cx: &mut Context) {
-        self.is_claiming = self.probes.connected_at(now).is_some_and(|at| self.wants_address(now, at, cx));
-        if self.claims.over != Instant::NEVER
-            && std::mem::take(&mut self.claims.is_owed)
-            && self.probes.leased_from().is_some()
-        {
-            self.make_claim(now, cx);
-        }
-        if !self.is_claiming || self.probes.here_since(now).is_some() {
-            self.claims.lacking_since = None;
-        }
-        if !self.is_claiming || !self.probes.is_elsewhere(now) || self.yields_to_heir(now, cx) {
-            return;
-        }
-        // It could not get the lease, and would only end the tenure of a holder that may come back.
-        let may_have_title = match &self.role {
-            Role::Holder(_) => self.probes.leased_from().is_some(),
-            Role::Heir(heir) => heir.appointment.is_asked,
-            Role::Spare => false,
-        };
-        if !may_have_title && self.probes.fully_connected_at(now).is_none() {
-            self.claims.lacking_since = None;
-            return;
-        }
-        let since = *self.claims.lacking_since.get_or_insert(now);
-        if now >= self.claims.over + ((now - since) / 4).clamp(INTERVAL, SLOWEST_REPEAT) {
-            self.make_claim(now, cx);
-        }
-    }
-
-    fn make_claim(&mut self, now: Instant, cx: &mut Context) {
-        self.probes.on_claim(now, std::mem::replace(&mut self.claims.over, Instant::NEVER));
-        self.claims.began = now;
-        cx.counters.claims += 1;
-        cx.events.push_back(Event::Claim(self.floating));
-    }
-
-    /// Whether this relay is a holder whose heir is taking the address, or has been asked to. A silent heir may be doing that unheard,
-    /// one router after another.
-    fn yields_to_heir(&self, now: Instant, cx: &Context) -> bool {
-        let Role::Holder(holder) = &self.role else { return false };
-        holder.claimants().any(|heir| match heir.heard(&self.siblings) {
-            Some(it) if now >= it.at + LEASE && !heir.keeps_holder => true,
-            Some(it) => it.is_recent(now) && (it.report.is_claiming || self.wants_to_leave(now, holder, cx)),
-            None => false,
-        })
-    }
-
-    /// Whether the heir should take the address. While a router is silent a move may lose the title, so none is made only to go back.
-    fn wants_to_leave(&self, now: Instant, holder: &Holder, cx: &Context) -> bool {
-        let may_go_back = self.probes.fully_connected_at(now).is_some();
-        holder.ready_heir().is_some_and(|heir| match self.siblings.fitness(heir).cmp(&self.fitness(cx)) {
-            Ordering::Equal => {
-                may_go_back && holder.is_outranked(now, heir, (&self.siblings, &self.stalls), cx)
-            }
-            other => other.is_gt(),
-        })
-    }
-
-    fn probe(&mut self, now: Instant, cx: &mut Context) {
-        let message = |body| Message { address: self.floating.address, sent: now, body };
-        // A spare has nothing to learn while a sibling serves the address.
-        if matches!(self.role, Role::Spare) && self.siblings.recent(now).any(|it| it.1.is_leased()) {
-            return;
-        }
-        for router in self.probes.routers() {
-            cx.send(Some(router), To::Floating(self.floating), &message(Body::Probe { router }));
-            cx.send(Some(router), To::Relay(cx.me), &message(Body::Loop { router }));
-        }
-        self.promises.on_loops_sent(now);
-    }
-
-    fn report(&mut self, now: Instant, is_tick: bool, cx: &mut Context) {
-        let (has_news, asks_promise) = (std::mem::take(&mut self.has_news), self.asks_promise(now));
-        if asks_promise {
-            self.promises.on_asked(now);
-        }
-        let is_partner = |relay| match &self.role {
-            Role::Holder(holder) => holder.appointees().any(|it| it.relay == relay),
-            Role::Heir(heir) => heir.holder == relay,
-            Role::Spare => false,
-        };
-        let is_due = |relay, last: Option<Instant>| match last {
-            Some(_) if is_partner(relay) => is_tick || has_news,
-            Some(last) => is_tick && (asks_promise || now >= last + SLOW_INTERVAL),
-            None => true,
-        };
-        let due = self.siblings.all.iter().filter(|&(&relay, it)| is_due(relay, it.last_told));
-        for (relay, echo, last) in Vec::from_iter(due.map(|(&relay, it)| (relay, it.stamp, it.last_told))) {
-            // Reports are ordered by their times, so no two may have the same.
-            if last == Some(now) {
-                self.has_news = true;
-                continue;
-            }
-            let report = Report {
-                echo,
-                is_fit: self.fitness(cx) == Fitness::Fit,
-                fitness: self.fitness(cx),
-                seniority: self.seniority(now),
-                resigned: self.resigned,
-                asks_promise,
-                promises: echo.is_some() && self.siblings.all[&relay].promised == echo,
-                is_claiming: self.is_claiming,
-                left: self.probes.until() - now,
-                held: self.held,
-                yielded_to: self.yielded_to,
-                tenure: self.probes.tenure(),
-                passed_to: self.passed_to,
-                standing: self.standing(now, relay, cx),
-            };
-            let message = Message { address: self.floating.address, sent: now, body: Body::Report(report) };
-            let ways = self.probes.routers().map(Some).chain(self.promises.is_direct(now).then_some(None));
-            ways.for_each(|router| cx.send(router, To::Relay(relay), &message));
-            self.siblings.all.entry(relay).or_default().last_told = Some(now);
-        }
-        if is_tick {
-            self.siblings.forget_unlisted(now);
-        }
-    }
-
-    fn standing(&self, now: Instant, to: RelayId, cx: &Context) -> Standing {
-        match &self.role {
-            Role::Spare => Standing::Spare,
-            Role::Heir(heir) => heir.standing(now),
-            Role::Holder(holder) => {
-                let is_asked = self.wants_to_leave(now, holder, cx);
-                let is_leased = self.probes.leased_from().is_some() && !holder.is_superseded;
-                let is_overdue = is_leased && self.siblings.heard(to).is_none_or(|it| !it.is_recent(now));
-                Standing::Holder { is_leased, appointment: holder.appointment(now, to, is_asked, is_overdue) }
-            }
-        }
-    }
-
-    fn send_records(&mut self, now: Instant, cx: &mut Context) {
-        let Role::Holder(holder) = &mut self.role else { return };
-        let is_direct = self.promises.are_loops_lost(now)
-            && self.siblings.promised_at().is_some_and(|it| now < it + GRACE);
-        let router = self.probes.working_router(now).filter(|_| !is_direct);
-        if router.is_none() && !is_direct {
-            return;
-        }
-        for heir in holder.appointees_mut().filter(|it| it.has_answered) {
-            while let Some(segment) = heir.stream.poll_segment(now) {
-                let message =
-                    Message { address: self.floating.address, sent: now, body: Body::Segment(segment) };
-                cx.send(router, To::Relay(heir.relay), &message);
-            }
-        }
     }
 
     pub fn lease(&self) -> Lease {
