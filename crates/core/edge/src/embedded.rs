@@ -4,7 +4,7 @@ use routing::Reservation;
 use trunk::AccessId;
 use wire::access::Epoch;
 use wire::embedded::{Envelope, Packet, Postmark, ToEdge};
-use wire::{Deadline, Instant, Kind, Leg, Location, RelayId, Span, VideoRate};
+use wire::{Deadline, Instant, Kind, Leg, Location, Path, RelayId, Route, Span, VideoRate};
 
 use super::client::Stay;
 use super::pass::Pass;
@@ -38,6 +38,15 @@ impl Edge {
                 self.on_proof(now, parts, id);
             }
             (ToEdge::Refused(user, trouble), _) => parts.out.note_trouble(now, leg, user, trouble),
+            (ToEdge::Bequeath { author, since, video, edge }, _) => {
+                let has_restarted = self.edge_state.restarts.get(&author).is_some_and(|&at| at > since);
+                if has_restarted || !parts.neighbours.tier(now, author).answers() {
+                    let route = Route { primary: Path::at(author.site), backup: None };
+                    let (held, far, lasts) =
+                        (Reservation { route, video }, VideoRate::NONE, routing::GRANT_LIFETIME);
+                    parts.out.tell(edge, Signal::Audit(Audit::Kept { leg, held, far, lasts }));
+                }
+            }
             (ToEdge::Echoes(echoes), Some(id)) => {
                 self.with(now, parts, id, |client, _| {
                     client.call_leg.iter_mut().for_each(|it| it.recorder.note_echoes(now, echoes));

@@ -40,6 +40,11 @@ impl CallLeg {
 
     /// Holds an `inheritance` for as long as the leg waits for the other party.
     pub fn inherit(&mut self, cx: &mut Context, inheritance: Inheritance) {
+        // The other party's TURN server may have died, so that no end yields its video. Its new leg may be admitted without that.
+        if let Some(peer) = self.contact.peer.filter(|it| self.is_turn(cx) && inheritance.far > it.video) {
+            let own = Reservation { video: VideoRate::NONE, ..inheritance.own };
+            tell_kept(cx, peer.location.edge, peer.leg, Inheritance { own, ..inheritance });
+        }
         let is_heir = !self.pass.is_stray && !self.is_webrtc(cx);
         if is_heir && self.phase.is_waiting() && self.inheritance.is_none() {
             self.inheritance = Some(inheritance);

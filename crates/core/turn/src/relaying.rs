@@ -198,6 +198,10 @@ impl Server {
                 self.overlay.handle_refusal(now, session, (relay.site, priority));
                 return None;
             }
+            Ok(Post::Will(will)) => {
+                self.overlay.handle_will(now, relay, will);
+                return None;
+            }
             Err(_) => {
                 self.counters.malformed += 1;
                 return None;

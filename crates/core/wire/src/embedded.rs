@@ -69,6 +69,18 @@ pub enum ToEdge {
         /// That leg's edge.
         edge: RelayId,
     },
+    /// This leg, which may be at another edge, continues a call that had both its ends at a sibling. It is to have that one's
+    /// reservation if the sibling has failed.
+    Bequeath {
+        /// The sibling.
+        author: RelayId,
+        /// When it last spoke of that call.
+        since: Instant,
+        /// What was reserved for this party.
+        video: VideoRate,
+        /// The leg's edge.
+        edge: RelayId,
+    },
     /// Its client sends on a call that has yielded. Unless another yields to it, it needs a reservation of its own.
     Reclaim,
     /// As from the caller library.

@@ -7,6 +7,7 @@
 //! - `refusals`: the ICE sessions whose checks are dropped
 //! - `usage`: what a call has carried, and when it is over
 //! - `takeover`: a call's place follows it to another pair
+//! - `wills`: and outlives a relay that had both its ends
 //! - `last_mile`: how long a client's packets were held up on their way here
 //! - `first_packets`: holding a pair's first packets until they can be dated
 //! - `peer_checks`: timing a client that ignores challenges
@@ -27,6 +28,7 @@ mod refusals;
 mod takeover;
 mod usage;
 mod video;
+mod wills;
 
 use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
@@ -53,6 +55,7 @@ use self::post::Letter;
 pub use self::post::Post;
 use self::refusals::{Refusals, Session};
 use self::takeover::Claim;
+use self::wills::{Will, Wills};
 use crate::by_port::{ByPort, PortTimers};
 use crate::users::CallQuotas;
 use crate::{Commons, Counters, Settings, Terms};
@@ -140,6 +143,7 @@ pub struct Overlay {
 /// What all pairs share.
 struct SharedState {
     site: SiteId,
+    relay: RelayId,
     directory: Arc<Directory>,
     /// The relays that may hold each floating address that it has written to or heard from.
     holders: FxHashMap<IpAddr, Vec<RelayId>>,
@@ -157,6 +161,7 @@ struct SharedState {
     outboxes: Vec<Batch<ToEdge>>,
     refusals_told: Bucket,
     refusals: Refusals,
+    wills: Wills,
     /// Its part in a term, if it is on a floating address, and the ports whose records have changed.
     holding: Option<Holding>,
     touched: BTreeSet<u16>,
@@ -192,6 +197,7 @@ impl Overlay {
     pub fn new(settings: &Settings, own: IpAddr, commons: Arc<Commons>, seed: [u8; 32]) -> Self {
         let shared = SharedState {
             site: settings.relay.site,
+            relay: settings.relay,
             directory: settings.directory.clone(),
             holders: FxHashMap::default(),
             hellos: Hellos::new(own, &settings.fleet_secrets),
@@ -205,6 +211,7 @@ impl Overlay {
             outboxes: Vec::new(),
             refusals_told: Bucket::default(),
             refusals: Refusals::default(),
+            wills: Wills::default(),
             holding: None,
             touched: BTreeSet::new(),
             unleased: Default::default(),
@@ -392,8 +399,21 @@ impl Overlay {
         let calls = self.shared.calls_by_owner.range((owner, first)..).take_while(|it| it.0 == owner);
         for id in calls.map(|&(_, id)| id).collect::<Vec<_>>() {
             if self.with(now, id, counters, |pair, cx| pair.on_claim(cx, relay, claim)) == Some(true) {
-                break;
+                return;
             }
+        }
+        if let Some(lodged) = self.shared.wills.find(now, claim) {
+            let (author, since, video) = (lodged.author, lodged.since, lodged.will.video);
+            let message = ToEdge::Bequeath { author, since, video, edge: relay };
+            let envelope = Envelope { worker: self.shared.worker, leg: claim.heir, message };
+            self.shared.outbox(claim.heir).tell(envelope);
+        }
+    }
+
+    /// Takes a `will` from `relay`, which must be a sibling.
+    pub fn handle_will(&mut self, now: Instant, relay: RelayId, will: Will) {
+        if relay.site == self.shared.site {
+            self.shared.wills.insert(now, relay, will);
         }
     }
 

@@ -12,6 +12,7 @@ use wire::{Deadline, Instant, Kind, Leg, RelayId, SiteId, Span, VideoRate};
 use super::choice::Sites;
 use super::refusals::Session;
 use super::takeover::{Claim, Evidence};
+use super::wills::Will;
 use super::{Far, Near, SharedState};
 
 /// The most bytes of a client's packet in one post. The rest of a signal's room is for the headers.
@@ -25,6 +26,8 @@ pub enum Post {
     Claim(Claim),
     /// The same: "the call of this session was refused, on a candidate of this priority."
     Refusal(Session, u32),
+    /// To one sibling.
+    Will(Will),
 }
 
 #[derive(Serialize, Deserialize)]

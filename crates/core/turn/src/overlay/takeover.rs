@@ -54,6 +54,21 @@ impl Evidence {
     pub fn is_of_restart(self) -> bool {
         self.is_ice && !self.is_new_connection
     }
+
+    /// Whether it shows a call of its users that has these `streams`, and this `session` if that `is_ice`.
+    pub fn shows(self, streams: &[u32], (is_ice, session): (bool, Option<u64>)) -> bool {
+        match self.stream {
+            _ if self.is_of(session) => true,
+            _ if self.is_new_connection || self.is_ice != is_ice => false,
+            Some(stream) => streams.contains(&stream),
+            // A connection that has only a data channel. Without ICE there is only a silence, as of anyone who listens.
+            None => is_ice && streams.is_empty(),
+        }
+    }
+
+    fn is_of(self, session: Option<u64>) -> bool {
+        self.session.is_some() && self.session == session
+    }
 }
 
 impl Claim {
@@ -64,15 +79,8 @@ impl Claim {
         let has_left = |quiet| {
             moved.map_or(self.mover == Side::Near || usage.is_settling(now), |last| now >= last + quiet)
         };
-        match evidence.stream {
-            _ if evidence.session.is_some() && evidence.session == session => has_left(LEFT_IN_SESSION),
-            _ if evidence.is_new_connection || evidence.is_ice != is_ice => false,
-            Some(stream) => usage.streams().contains(&stream) && has_left(LEFT),
-            // A connection that has only a data channel.
-            None if is_ice => usage.streams().is_empty() && has_left(LEFT),
-            // A silence is no evidence: whoever listens is silent. Only an earlier release makes such a claim.
-            None => false,
-        }
+        evidence.shows(usage.streams(), (is_ice, session))
+            && has_left(if evidence.is_of(session) { LEFT_IN_SESSION } else { LEFT })
     }
 }
 

@@ -134,6 +134,14 @@ impl World {
         Self::warm(directory, &rules)
     }
 
+    /// A whole fleet in which London's relays have only this much capacity.
+    pub fn with_small_relays(mbps: f64) -> Self {
+        let mut directory = directory(100.0);
+        let relays = directory.sites.get_mut(&LONDON.site).unwrap().relays.values_mut();
+        relays.for_each(|it| it.rate = Rate::from_mbps(mbps));
+        Self::warm(directory, &Rules::default())
+    }
+
     fn warm(directory: Directory, rules: &Rules) -> Self {
         let mut world = Self::cold(directory, rules);
         world.run(Span::from_secs(12));

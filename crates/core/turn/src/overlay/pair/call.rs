@@ -14,6 +14,7 @@ use crate::overlay::post::Author;
 use crate::overlay::takeover::Tenure;
 use crate::overlay::usage::Usage;
 use crate::overlay::video::{Outcome, Video};
+use crate::overlay::wills::Will;
 use crate::overlay::{Context, News, Verdict};
 use crate::users::{CallQuotas, Permit, Quota};
 
@@ -69,6 +70,8 @@ pub struct Call {
     /// What the client has lately been handed.
     pub handed: RecentPackets,
     pub succession: Option<Box<Succession>>,
+    /// The will that it last left, and when.
+    pub will: Option<Box<(Will, Instant)>>,
     /// The limit on its checks that go by post.
     pub checks: Bucket,
     /// Its unit of the server's limit.
@@ -132,6 +135,7 @@ impl Pair {
             video: Video::new(cx.now, terms, video_quota),
             handed: RecentPackets::new(COPY_MEMORY + terms.deadline.extra()),
             succession: Succession::new(cx),
+            will: None,
             checks: Bucket::default(),
             _permit,
         });
@@ -268,6 +272,7 @@ impl Pair {
                     self.attach(cx, false);
                 }
                 self.report_echoes(cx);
+                self.leave_will(cx);
                 cx.now + REVIEW_EVERY
             }
             Some(_) => {

@@ -5,6 +5,7 @@ use wire::embedded::ToEdge;
 use wire::{Instant, Kind, RelayId};
 
 use super::Pair;
+use super::call::Call;
 use crate::overlay::choice::{Check, Sites};
 use crate::overlay::framing::Deframed;
 use crate::overlay::hello::Meant;
@@ -12,6 +13,7 @@ use crate::overlay::post::{self, Addressee, Author, Content, Letter, Post};
 use crate::overlay::refusals::Session;
 use crate::overlay::takeover::{Claim, Evidence, Tenure};
 use crate::overlay::usage::Side;
+use crate::overlay::wills::{self, Will};
 use crate::overlay::{Context, News};
 use crate::users::CallQuotas;
 
@@ -129,6 +131,26 @@ impl Pair {
             (cx.shared.site_relays(far.peer_sites), None),
             (&Post::Claim(claim), evidence.is_of_restart()),
         );
+    }
+
+    /// Sends its [will](wills) to a sibling, if its call needs one and that is due.
+    pub(super) fn leave_will(&mut self, cx: &mut Context) {
+        let (me, directory) = (cx.shared.relay, &cx.shared.directory);
+        let needs_one = self.last_mile.is_ice() && cx.shared.holding.is_none();
+        let Some((_, far)) = self.far_end.filter(|it| needs_one && it.0 == me) else { return };
+        let holds_place =
+            |it: &&mut Box<Call>| it.usage.is_open() && !matches!(it.tenure, Tenure::Yielded(_));
+        let Some(call) = self.call.as_mut().filter(holds_place) else { return };
+        let (owners, streams) = ([self.near.owner.0, far.owner], call.usage.streams().into());
+        let will =
+            Will { leg: self.leg, owners, session: self.session, streams, video: call.video.reserved() };
+        if call.will.as_ref().is_none_or(|it| it.0 != will || cx.now >= it.1 + wills::RENEW_EVERY)
+            && let Some(sibling) = directory.ranked(me.site, self.leg.call).find(|&it| it != me)
+        {
+            let worker = self.leg.call.lane(directory.lanes(sibling));
+            call.will = Some((will.clone(), cx.now).into());
+            cx.shared.post(cx.now, self.leg, (vec![sibling], Some(worker)), (&Post::Will(will), true));
+        }
     }
 
     /// Its client's ICE session, if it has sent a check.

@@ -98,7 +98,11 @@ pub fn connected(link_mbps: f64) -> (World, Conversation) {
 
 /// Opens calls of other users until one is refused, and returns them. They last for a minute.
 pub fn fill(world: &mut World) -> Vec<[User; 2]> {
-    let servers = [SECOND[0], if world.hosts.contains_key(&SECOND[1]) { SECOND[1] } else { FIRST[1] }];
+    fill_at(world, [SECOND[0], if world.hosts.contains_key(&SECOND[1]) { SECOND[1] } else { FIRST[1] }])
+}
+
+/// The same between these `servers`.
+pub fn fill_at(world: &mut World, servers: [RelayId; 2]) -> Vec<[User; 2]> {
     let open = |number| {
         let [mut a, mut b] = servers.map(|server| allocate(world, &format!("other {number}"), server));
         a.bind(world, CHANNEL, b.relayed).ok()?;

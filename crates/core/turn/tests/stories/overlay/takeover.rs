@@ -303,3 +303,41 @@ fn a_stray_packet_on_another_pair_costs_a_call_on_a_full_link_no_video() {
         assert_eq!(heard.iter().filter(|it| it.payload.len() == VIDEO.bytes).count(), 200);
     }
 }
+
+/// London's other calls are at its second relay, and fill the site.
+#[test]
+fn a_place_outlives_a_relay_that_had_both_its_ends_and_goes_only_to_its_call() {
+    let mut world = World::with_small_relays(3.0);
+    let mut call = checked_pair(&mut world, USERS, [LONDON; 2], 1);
+    assert!(call.connects(&mut world));
+    assert_eq!(call.loses(&mut world, [AUDIO], 2), 0);
+    fill_at(&mut world, [SECOND[0]; 2]);
+    world.hosts.remove(&LONDON);
+    world.run(Span::from_millis(500));
+    let [mut stranger, mut restart] =
+        [(["alice", "eve"], 3), (USERS, 2)].map(|it| checked_pair(&mut world, it.0, [SECOND[0]; 2], it.1));
+    assert_eq!(restart.loses(&mut world, [AUDIO], 2), 0);
+    assert_eq!(stranger.loses(&mut world, [AUDIO], 1), 50);
+}
+
+/// The link has room for audio, so the new pair is admitted by itself before the surviving end yields.
+#[test]
+fn its_video_goes_with_it_in_both_directions_if_it_has_been_admitted_as_audio() {
+    for dead in FIRST {
+        let (mut world, mut call) = connected(3.0);
+        let video = Flow { every_ms: 10, ..VIDEO };
+        call.loses(&mut world, [AUDIO, video], 1);
+        let mut others = fill(&mut world);
+        others[..2].iter_mut().for_each(|it| assert_eq!(it[0].refresh(&mut world, 0), Ok(0)));
+        assert_eq!(call.loses(&mut world, [AUDIO, video], 2), 0);
+        world.hosts.remove(&dead);
+        world.run(Span::from_secs(3));
+        let mut call = checked_pair(&mut world, USERS, SECOND, 2);
+        // A data channel shows nothing of which call it continues.
+        assert!(call.carries(&mut world, 0, &DATA));
+        assert_eq!(call.loses(&mut world, [AUDIO], 1), 0);
+        let cameras = SECOND
+            .map(|it| world.hosts[&it].relay.legs(world.now).filter(|it| it.video_kbps.is_some()).count());
+        assert_eq!(cameras, [1, 1], "{dead:?}");
+    }
+}
