@@ -31,6 +31,8 @@ pub struct Usage {
     /// When it was opened or admitted, and when it was last used.
     began: Instant,
     used: Instant,
+    /// It was inherited, and has carried nothing since.
+    is_untried: bool,
     /// When each side last sent anything but STUN.
     data: [Option<Instant>; 2],
     /// The SSRCs of its RTP, either way.
@@ -48,10 +50,11 @@ pub struct Usage {
 impl Usage {
     pub fn new(now: Instant) -> Self {
         let (is_new_connection, is_first_pair, is_established, is_closing) = Default::default();
-        let (data, streams) = Default::default();
+        let (is_untried, data, streams) = Default::default();
         Self {
             began: now,
             used: now,
+            is_untried,
             data,
             streams,
             is_new_connection,
@@ -61,9 +64,9 @@ impl Usage {
         }
     }
 
-    /// For how long it has carried nothing, if that is more than a pause.
+    /// For how long it has carried nothing, if that is more than a pause. A move is no use of it, however soon the next one comes.
     pub fn idle(&self, now: Instant) -> Option<Span> {
-        Some(now - self.used).filter(|&it| it >= CONSENT / 2)
+        Some(now - self.used).filter(|&it| self.is_untried || it >= CONSENT / 2)
     }
 
     /// Whether a client of ICE would have checked it since it was last used.
@@ -73,7 +76,7 @@ impl Usage {
 
     /// Notes that it continues a call with these `streams`, from a former holder of its address. One that was idle has been so `since` then.
     pub fn resume(&mut self, streams: &[u32], since: Option<Instant>) {
-        self.used = since.unwrap_or(self.used);
+        (self.used, self.is_untried) = (since.unwrap_or(self.used), true);
         (self.streams, self.is_established) = (streams.into(), true);
         self.began = self.began - SETTLING;
     }
@@ -83,6 +86,7 @@ impl Usage {
     }
 
     pub fn on_packet(&mut self, now: Instant, from: Side, packet: &[u8]) {
+        self.is_untried = false;
         match Protocol::of(packet) {
             Protocol::Stun => return self.used = if now < self.used + CONSENT { now } else { self.used },
             Protocol::Rtp(header) if !self.streams.contains(&header.ssrc) => {

@@ -164,6 +164,22 @@ fn a_move_does_not_put_off_the_end_of_an_idle_call_and_is_recorded_as_a_failure(
 }
 
 #[test]
+fn nor_does_a_move_every_two_seconds() {
+    let mut world = floating_world(Rules::default());
+    let mut call = Conversation::open(&mut world, [LONDON, LONDON], 1).unwrap();
+    call.talk(&mut world, &[AUDIO], 1);
+    for [holder, heir] in [[LONDON, HEIR], [HEIR, LONDON]].repeat(17) {
+        let records = records(&mut world, holder);
+        let (now, host) = (world.now, world.host(holder));
+        host.server.end_term(now, &mut host.wires);
+        world.run(ms(1));
+        begin_term(&mut world, heir, records);
+        world.run(ms(2_000));
+    }
+    assert_eq!(world.host(LONDON).server.population().calls, 0);
+}
+
+#[test]
 fn a_drained_holder_gives_its_call_up_without_ending_it() {
     let mut world = floating_world(Rules::default());
     let mut call = Conversation::open(&mut world, [LONDON, NEW_YORK], 1).unwrap();
