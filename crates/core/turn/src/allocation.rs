@@ -48,6 +48,9 @@ pub struct Allocation {
     pub owes_retry: bool,
     /// Its client has gone unheard, with nothing but a nonce to time it by.
     pub has_lagged: bool,
+    /// It has carried checks of ICE, and anything else.
+    has_checked: bool,
+    pub has_carried: bool,
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
@@ -98,6 +101,8 @@ impl Allocation {
             asked: None,
             owes_retry: false,
             has_lagged: false,
+            has_checked: false,
+            has_carried: false,
             expires: now,
             made_at: now,
             user,
@@ -151,11 +156,23 @@ impl Allocation {
         // A newcomer at this address has no allocation, and so sends no data.
         let (was_in_doubt, before) = (std::mem::take(&mut self.is_in_doubt), self.presence.attendance);
         self.presence.on_heard(now);
+        self.note_use(packet);
         // The answer to a check, or to a challenge.
         if matches!(packet, [1, 1 | 0x11, ..]) {
             self.presence.on_echo();
         }
         was_in_doubt || self.presence.attendance != before
+    }
+
+    /// Notes a `packet` to or from its client.
+    #[inline]
+    pub fn note_use(&mut self, packet: &[u8]) {
+        *if rtp::is_stun(packet) { &mut self.has_checked } else { &mut self.has_carried } = true;
+    }
+
+    /// Whether it has never been used, and its client can do without: ICE has chosen another way, or it sees its connection close.
+    pub fn is_spare(&self) -> bool {
+        !self.has_carried && (self.has_checked || self.client.connection.is_some())
     }
 
     /// Whether the RTT to its client is known well enough to admit a call by.
@@ -197,6 +214,10 @@ impl Allocations {
     /// The port of each, in order.
     pub fn ports(&self) -> BTreeSet<u16> {
         self.ports.values().copied().collect()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Allocation> {
+        self.by_port.values().flatten().map(|it| &**it)
     }
 
     pub fn port_of(&self, client: Client) -> Option<u16> {

@@ -30,6 +30,10 @@ impl<T: Default> ByPort<T> {
         &mut self.places[index]
     }
 
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.places.iter()
+    }
+
     pub fn take(&mut self, port: u16) -> T {
         self.get_mut(port).map(std::mem::take).unwrap_or_default()
     }

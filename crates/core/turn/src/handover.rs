@@ -121,6 +121,7 @@ impl Server {
         allocation.resume(own_time(proof.made_at)..own_time(proof.expires), least_round_trip, proof.is_timed);
         (allocation.peers, allocation.is_in_doubt) = (grants.with_times(own_time), proof.is_in_doubt);
         allocation.presence.on_heard(now);
+        allocation.has_carried = !calls.is_empty();
         (allocation.presence.attendance, allocation.has_lagged) = (proof.attendance, proof.has_lagged);
         for pairing in proof.pairs {
             let Way::Overlay(site) = self.peers.way_to(pairing.far) else { continue };

@@ -65,6 +65,9 @@ pub use crate::terms::{Terms, renew};
 /// The most requests that wait while a server catches up, and the longest. Each connection has one at a time.
 const MOST_WAITING: (usize, usize) = (4_096, 1_024);
 
+/// A relay that is told to stop waits this long for allocations that have not been used, since their calls may be ringing.
+const RINGING: Span = Span::from_secs(30);
+
 const FROM_CLIENTS: Pipeline = Pipeline { way: Way::In, depth: 3, stride: 1 };
 const TO_CLIENTS: Pipeline = Pipeline { way: Way::Out, depth: 4, stride: 1 };
 
@@ -343,6 +346,11 @@ impl Server {
     /// Makes no more allocations, so that new clients go to their next server.
     pub fn drain(&mut self) {
         self.is_draining = true;
+    }
+
+    /// Whether its relay must go on, when it has `waited` so long to stop. A browser keeps allocations that it does not use.
+    pub fn is_needed(&self, waited: Span) -> bool {
+        self.allocations.iter().any(|it| waited < RINGING || !it.is_spare())
     }
 
     /// Whether `client` has an allocation.

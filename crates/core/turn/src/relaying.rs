@@ -275,6 +275,7 @@ impl Server {
         let (client, expires) = (allocation.client, sent_at + allocation.login.terms.deadline.max_age());
         let expires = expires.min(self.overlay.lease_end());
         self.counters.delivered += 1;
+        allocation.note_use(payload);
         if let Some(channel) = allocation.peers.channel_of(now, peer) {
             let (head, padding) =
                 message::channel_framing(channel, payload.len(), client.connection.is_some());

@@ -74,6 +74,12 @@ impl WorkerHandle {
         }
     }
 
+    async fn is_needed(&self, waited: wire::Span) -> bool {
+        let (reply, answer) = oneshot::channel();
+        self.tell(move |worker, _| _ = reply.send(worker.servers().any(|it| it.is_needed(waited)))).await;
+        answer.await.unwrap_or(false)
+    }
+
     async fn figures(&self) -> Option<(Counters, Population)> {
         let (reply, answer) = oneshot::channel();
         self.tell(|worker, _| _ = reply.send((worker.counters(), worker.population()))).await;
@@ -177,7 +183,7 @@ impl Turn {
         });
     }
 
-    /// Refuses new allocations, and returns when the existing ones have ended.
+    /// Refuses new allocations, and returns when those that are in use have ended.
     pub async fn drain(&self) {
         join_all(
             self.workers
@@ -185,7 +191,11 @@ impl Turn {
                 .map(|worker| worker.tell(|worker, _| worker.servers().for_each(Server::drain))),
         )
         .await;
-        while self.figures().await.is_some_and(|(_, population)| population.allocations > 0) {
+        let began = tokio::time::Instant::now();
+        while join_all(self.workers.iter().map(|it| it.is_needed(began.elapsed().into())))
+            .await
+            .contains(&true)
+        {
             tokio::time::sleep(DRAIN_POLL).await;
         }
     }

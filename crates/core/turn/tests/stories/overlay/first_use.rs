@@ -255,3 +255,17 @@ fn a_channel_is_not_granted_while_its_call_may_yet_be_refused() {
     let (wait, admitted) = (world.now - asked, world.host(a.server).server.counters().calls_admitted);
     assert!(admitted == 1, "{admitted} were admitted after {wait:?}");
 }
+
+#[test]
+fn a_relay_that_stops_waits_for_an_allocation_in_use_and_not_for_a_spare_one() {
+    let needs = |world: &World| [0, 30].map(|it| world.hosts[&LONDON].server.is_needed(Span::from_secs(it)));
+    let mut world = World::new(100.0, Rules::default());
+    assert_eq!(needs(&world), [false, false]);
+    let mut on_tcp = crate::client::User::new(LONDON, 1);
+    on_tcp.client.connection = Some(1);
+    on_tcp.allocate(&mut world, &[]).unwrap();
+    let call = checked_pair(&mut world, USERS, FIRST, 1);
+    assert_eq!(needs(&world), [true, false]);
+    assert!(call.carries(&mut world, 1, &DATA));
+    assert_eq!(needs(&world), [true, true], "it may only listen");
+}
