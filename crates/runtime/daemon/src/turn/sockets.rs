@@ -58,6 +58,7 @@ impl Sockets {
     ) -> Result<Self, Problem> {
         let listener =
             Socket::bind_shared(listen).map_err(|error| Problem::listening("turn.listen", listen, &error))?;
+        net::allow_fragments(&listener).map_err(Problem::exhausted)?;
         super::steering::steer(&listener, workers.len() as u8).map_err(Problem::exhausted)?;
         let relayed_ip = match (listen.ip(), advertised) {
             (ip, _) if ip.is_ipv4() == advertised.is_ipv4() => ip,
@@ -122,6 +123,7 @@ impl Sockets {
             socket.set_ip_transparent_v4(true)?;
         }
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
+        net::allow_fragments(&socket)?;
         socket.bind(&address.into())?;
         self.epoll.add(
             &socket,
@@ -197,5 +199,38 @@ impl turn::Sockets for Sockets {
                 }
             });
         }
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use std::os::fd::{AsFd, AsRawFd};
+
+    use nix::libc::{IP_MTU_DISCOVER, IP_PMTUDISC_OMIT, IPPROTO_IP, getsockopt};
+
+    use super::*;
+
+    /// Those of one worker, on loopback.
+    pub fn on_loopback() -> Sockets {
+        let (orders, bell) = (tokio::sync::mpsc::channel(1).0, net::Bell::new().unwrap().into());
+        let (workers, ip) =
+            ([WorkerHandle { orders, bell, lease: Arc::default() }], Ipv4Addr::LOCALHOST.into());
+        Sockets::bind((ip, 0).into(), (ip, None), workers.into(), 0, Clock::start()).unwrap()
+    }
+
+    #[test]
+    fn turns_sockets_let_routers_fragment() {
+        let mut sockets = on_loopback();
+        assert!(turn::Sockets::open(&mut sockets, 0));
+        let discovery = |socket: &dyn AsFd| {
+            let (socket, mut value, mut length) = (socket.as_fd().as_raw_fd(), -1, size_of::<i32>() as _);
+            // SAFETY: the kernel writes at most `length` bytes, which is the size of `value`.
+            unsafe { getsockopt(socket, IPPROTO_IP, IP_MTU_DISCOVER, (&raw mut value).cast(), &mut length) };
+            value
+        };
+        assert_eq!(
+            [discovery(&*sockets.listener), discovery(&sockets.relayed[&(0, false)].socket)],
+            [IP_PMTUDISC_OMIT; 2]
+        );
     }
 }

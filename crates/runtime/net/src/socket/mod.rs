@@ -226,3 +226,9 @@ pub(crate) unsafe trait Plain: Sized {
 unsafe impl Plain for libc::mmsghdr {}
 // SAFETY: a raw pointer and an integer.
 unsafe impl Plain for libc::iovec {}
+
+/// Lets routers fragment the IPv4 that a `socket` sends. Linux would wait for ICMP to report the path's MTU, and takes none
+/// for a floating address.
+pub fn allow_fragments(socket: &impl AsFd) -> io::Result<()> {
+    set_option(socket.as_fd(), libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_OMIT)
+}
