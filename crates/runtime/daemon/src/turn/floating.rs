@@ -86,6 +86,16 @@ impl FloatingServers {
         self.slots.get_mut(slot.checked_sub(1)?)?.as_mut().filter(|it| !it.has_ended)
     }
 
+    /// Takes `all` the addresses that the relay may hold. One that it serves may have gained or lost its IPv6 address.
+    pub fn list(&mut self, all: &[Floating]) {
+        self.listed = all.iter().flat_map(|it| it.ips()).collect();
+        for &floating in all {
+            if let Some(served) = self.at(floating.address) {
+                (served.floating, served.sockets.second_ip) = (floating, floating.ipv6);
+            }
+        }
+    }
+
     pub fn is_listed(&self, to: Option<IpAddr>) -> bool {
         to.is_some_and(|it| self.listed.contains(&it))
     }
@@ -177,6 +187,32 @@ fn longest_safe_run(wanted: (u16, u16), ephemeral: &str, reserved: &str) -> (u16
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_server_follows_the_ipv6_address_of_its_floating_one() {
+        use wire::{Directory, Identity, Member, Rate, RelayId, Secret, Site, SiteId};
+        let (relay, secret, rate) =
+            (RelayId { site: SiteId(0), index: 0 }, Secret([1; 32]), Rate::from_mbps(1.0));
+        let member = Member::new(([127, 0, 0, 1], 7_400).into(), &Identity::new(&secret), rate);
+        let directory = Directory::new(
+            [(relay.site, Site::new("london", [(0, member)].into()))].into_iter().collect(),
+            rate,
+        )
+        .into();
+        let config = TurnConfig::new(([127, 0, 0, 1], 0).into(), "");
+        let (fleet_secrets, shared_secrets, rules) = (vec![secret], Vec::new(), config.rules.clone());
+        let commons = AllCommons::new(Commons::new(&rules, 1).into(), &config);
+        let plan = turn::Settings { relay, directory, fleet_secrets, shared_secrets, rules };
+        let mut servers = FloatingServers::new(plan, commons, (0, 1));
+        let floating = Floating::from(IpAddr::from([127, 0, 0, 2]));
+        let term = Term { floating, number: 1, is_failover: false, records: [].into() };
+        servers.begin(Clock::start(), &term, Lease::default(), &super::super::sockets::tests::on_loopback());
+
+        let both = Floating { ipv6: Some(std::net::Ipv6Addr::LOCALHOST), ..floating };
+        servers.list(&[both]);
+        let served = servers.at(floating.address).unwrap();
+        assert_eq!((served.floating, served.sockets.second_ip), (both, both.ipv6));
+    }
 
     #[test]
     fn no_relayed_port_is_one_that_the_kernel_hands_out() {

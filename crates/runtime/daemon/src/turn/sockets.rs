@@ -41,7 +41,7 @@ pub(super) struct Sockets {
     pub workers: Arc<[WorkerHandle]>,
     pub number: u8,
     relayed_ip: IpAddr,
-    second_ip: Option<Ipv6Addr>,
+    pub second_ip: Option<Ipv6Addr>,
     /// The slot of their server, which is 0 unless `relayed_ip` is a floating address.
     slot: usize,
     clock: Clock,

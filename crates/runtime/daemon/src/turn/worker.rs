@@ -165,7 +165,7 @@ impl Worker {
         let now = self.clock.now();
         match *news {
             News::Listed(ref all) => {
-                self.floating.listed = all.iter().flat_map(|it| it.ips()).collect();
+                self.floating.list(all);
                 self.sockets.listener.set_untracked(self.floating.listed.clone());
             }
             News::Began(ref term, lease) => self.floating.begin(self.clock, term, lease, &self.sockets),
