@@ -26,7 +26,10 @@ use crate::Problem;
 use crate::clock::Clock;
 
 /// Most connections that have not yet sent anything, or are still in their TLS handshake.
-const MOST_HANDSHAKES: usize = 1_024;
+const MOST_HANDSHAKES: usize = 4_096;
+
+/// Most connections that wait for their service. Its threads sleep between turns, and must find many when they wake.
+const MOST_READY: usize = 4_096;
 
 /// Handshake timeout. A handshake takes two RTTs, and this leaves time for a few TCP retransmissions.
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(10);
@@ -96,8 +99,8 @@ pub(crate) struct Acceptor {
 
 impl Acceptor {
     pub fn new(protocol: Protocol) -> (Self, Service) {
-        // Waiting connections stay in their handshake tasks, where they count against the limit.
-        let (hand_over, ready) = mpsc::channel(1);
+        // Any more stay in their handshake tasks, where they count against that limit.
+        let (hand_over, ready) = mpsc::channel(MOST_READY);
         (
             Self { ready: Arc::new(ready.into()), heartbeat: Heartbeat::default() },
             Service { protocol, hand_over },
@@ -231,6 +234,17 @@ impl Ready {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_crowd_is_handed_over_while_its_service_sleeps() {
+        let (_acceptor, service) = Acceptor::new(Protocol::Turn);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for _ in 0..100 {
+            let from = listener.local_addr().unwrap();
+            let transport = Transport::Plain(Socket::new(TcpStream::connect(from).await.unwrap()));
+            assert!(service.hand_over.try_send(Ready { from, head: Head::default(), transport }).is_ok());
+        }
+    }
 
     #[tokio::test]
     async fn the_threads_of_a_service_take_connections_in_turn() {

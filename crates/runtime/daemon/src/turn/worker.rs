@@ -33,8 +33,8 @@ const FLOOD: u64 = 512;
 const GRACE: Span = Span::from_secs(15);
 
 /// A connection without an allocation is also closed once this many newer ones have arrived, so that idle connections
-/// can't use up the descriptors.
-const MOST_NEWCOMERS: usize = 1_024;
+/// can't use up the descriptors. That is a whole relay's clients, as when a sibling has died, or a quarter of the descriptors.
+const MOST_NEWCOMERS: u64 = 16_384;
 
 pub(crate) struct Worker {
     pub(super) server: Server,
@@ -378,7 +378,8 @@ impl Worker {
     pub(super) fn connect(&mut self, client: Client, connection: Connection) {
         self.sockets.connections.insert(client, connection);
         self.newcomers.push_back(client);
-        if self.newcomers.len() * self.sockets.workers.len() > MOST_NEWCOMERS
+        let most = MOST_NEWCOMERS.min(net::files_for_clients() / 4) as usize;
+        if self.newcomers.len() * self.sockets.workers.len() > most
             && let Some(oldest) = self.newcomers.pop_front().filter(|&oldest| !self.server.serves(oldest))
         {
             self.sockets.connections.remove(&oldest);
