@@ -18,6 +18,7 @@ mod allocation;
 mod authenticator;
 mod by_port;
 mod commons;
+mod complaints;
 mod counters;
 mod direct;
 mod handover;
@@ -52,6 +53,8 @@ use crate::allocation::Allocations;
 pub use crate::authenticator::password;
 use crate::authenticator::{Authenticator, Login};
 pub use crate::commons::Commons;
+pub use crate::complaints::Complaint;
+use crate::complaints::Complaints;
 pub use crate::counters::{Counters, Population};
 use crate::handover::Handover;
 pub use crate::message::{MAX_PAYLOAD, framed_length};
@@ -133,6 +136,7 @@ pub struct Server {
     next_spare: Instant,
     handover: Handover,
     counters: Counters,
+    complaints: Complaints,
     scratch: Vec<u8>,
 }
 
@@ -164,6 +168,7 @@ impl Server {
             next_spare: now,
             handover: Handover::default(),
             counters: Counters::default(),
+            complaints: Complaints::default(),
             scratch: Vec::new(),
         }
     }
@@ -356,6 +361,11 @@ impl Server {
     /// Whether `client` has an allocation.
     pub fn serves(&self, client: Client) -> bool {
         self.allocations.port_of(client).is_some()
+    }
+
+    /// A client whose credential was refused, and why, for the log. There are few of each kind.
+    pub fn poll_complaint(&mut self) -> Option<(SocketAddr, Complaint)> {
+        self.complaints.poll()
     }
 
     /// What has happened so far.

@@ -1,8 +1,10 @@
 //! The server's configuration, given at its start and at each reload.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use ipnet::IpNet;
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 use wire::{Directory, RelayId, Secret};
 
@@ -33,8 +35,10 @@ pub struct Rules {
     /// Networks that may be peers although they are private.
     /// There are none by default, since every user could send to them. List only a media server that clients must reach.
     /// See `journal/decisions/operations/switches-that-are-off.md`.
+    #[serde(deserialize_with = "networks")]
     pub allow_peers: Vec<IpNet>,
     /// Networks that may not be although they are public.
+    #[serde(deserialize_with = "networks")]
     pub deny_peers: Vec<IpNet>,
     /// The most allocations at once. Without it there are as many as there are ports and descriptors for, since a client
     /// that is refused goes to its next server, which may be across a link.
@@ -68,6 +72,17 @@ impl Rules {
 /// Releases up to 0.3.0 wrote their default of 4,096 into every relay's file, so that number is no choice of the operator's.
 fn chosen_limit<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<usize>, D::Error> {
     Ok(Some(usize::deserialize(deserializer)?).filter(|&limit| limit != 4_096))
+}
+
+/// An address without a prefix length is one host, as in coturn.
+fn networks<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<IpNet>, D::Error> {
+    let read = |text: &String| {
+        let network = text.parse().ok().or_else(|| text.parse::<IpAddr>().ok().map(IpNet::from));
+        network.ok_or_else(|| {
+            D::Error::custom(format!("\"{text}\" is neither an address nor a network such as 10.20.0.0/16"))
+        })
+    };
+    Vec::<String>::deserialize(deserializer)?.iter().map(read).collect()
 }
 
 impl Default for Rules {

@@ -129,3 +129,15 @@ fn the_limit_on_allocations_that_earlier_releases_wrote_is_no_limit_and_is_not_w
     assert_eq!(["", "allocations = 4096", "allocations = 4000"].map(limit), [None, None, Some(4_000)]);
     assert!(!toml::to_string(&Rules::default()).unwrap().contains("allocations ="));
 }
+
+#[test]
+fn a_peer_is_a_network_or_one_address() {
+    let peers = |text| {
+        toml::from_str::<Rules>(&format!("allow_peers = ['{text}']")).map(|it| it.allow_peers[0].to_string())
+    };
+    assert_eq!(
+        ["10.0.0.1", "10.0.0.0/8", "fd00::1"].map(|it| peers(it).unwrap()),
+        ["10.0.0.1/32", "10.0.0.0/8", "fd00::1/128"]
+    );
+    assert!(peers("10.0.0.1-10.0.0.9").unwrap_err().to_string().contains("neither an address nor a network"));
+}

@@ -295,3 +295,20 @@ fn by_default_only_its_ports_limit_a_servers_allocations() {
         assert_eq!(user.allocate(&mut world, &[]).err(), None);
     }
 }
+
+#[test]
+fn the_reason_for_a_401_is_reported_once_a_minute() {
+    use meshline_turn::Complaint::{Expired, Unsigned, Wrong};
+    let mut world = World::lone(Rules { signed_names: true, ..Rules::default() });
+    let (unsigned, mut wrong) = (User::new(LONDON, 1), User::new(LONDON, 2));
+    wrong.password = "wrong".into();
+    let mut users = [wrong, User::new(LONDON, 3).named("7:ada".into()), unsigned];
+    for (wait_s, expected) in
+        [(0, &[Wrong, Expired, Unsigned][..]), (1, &[]), (60, &[Wrong, Expired, Unsigned])]
+    {
+        world.run(Span::from_secs(wait_s));
+        users.iter_mut().for_each(|it| assert_eq!(it.allocate(&mut world, &[]), Err(401)));
+        let complaints = std::iter::from_fn(|| world.host(LONDON).server.poll_complaint());
+        assert_eq!(Vec::from_iter(complaints.map(|it| it.1)), expected);
+    }
+}

@@ -124,6 +124,9 @@ impl Worker {
         let now = self.clock.now();
         self.server.advance(now, &mut self.sockets);
         self.floating.iter_mut().for_each(|it| it.server.advance(now, &mut it.sockets));
+        while let Some((client, why)) = self.servers().find_map(Server::poll_complaint) {
+            tracing::warn!(%client, "refused a TURN credential, since {}", why.advice());
+        }
         self.lanes.flush(self.clock, &mut self.server, relay);
         self.floating.flush(|server| self.lanes.flush(self.clock, server, relay));
         received + self.lanes.feed_relay(self.clock, relay)
