@@ -3,10 +3,12 @@
 //! Such a server lasts for one term. It sends to clients only under the lease, and answers a request only once the heir has
 //! its effect. Windows of copies begin afresh, and a former holder's nonce is good only for an Allocate or a Refresh.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 
 use floating::{Holding, Key, Lease, Record, Shard, Term, Write};
 use party::{Proof, State, TurnProof};
+use serde::Deserialize;
 use wire::{Bucket, Instant, Rate, Span};
 
 use crate::allocation::Allocation;
@@ -18,6 +20,9 @@ use crate::{Client, Server, Sockets, is_barred, worker_of};
 
 /// The time of writing, in a record's own times. It is later than any allocation is old.
 const WRITTEN: Instant = Instant(Span::from_secs(7 * 24 * 3_600).0);
+
+/// How many allocations are adopted in one turn. Each takes 10 to 30 µs, and peers suspect a lane that is held up for 20 ms.
+const ADOPTED_AT_ONCE: usize = 128;
 
 /// How many relayed ports are opened in one turn. All at once would delay the calls by 50 µs each, and few need theirs.
 const OPENED_AT_ONCE: usize = 16;
@@ -39,14 +44,23 @@ const LOOK_EVERY: Span = Span::from_millis(2);
 pub struct Handover {
     /// Each with the mark of the write that it waits for.
     answers: VecDeque<(u64, Client, Vec<u8>)>,
+    /// The records that it has yet to adopt, and the order for that. The last is first, unless another's client is heard.
+    unadopted: BTreeMap<SocketAddr, Record>,
+    order: Vec<SocketAddr>,
     /// The inherited allocations whose ports are not open yet. The last is opened first.
-    unopened: Vec<u16>,
+    unopened: VecDeque<u16>,
     /// The ports that have a record though they are not in use, each with when that was written. The oldest is first.
     resting: VecDeque<(Instant, u16)>,
     /// When it last found that it had no lease.
     unleased_at: Option<Instant>,
     /// A lease has come for which packets were waiting.
     has_news: bool,
+}
+
+/// The start of a [`State`], which says whose worker must read the rest.
+#[derive(Deserialize)]
+struct Head {
+    address: SocketAddr,
 }
 
 /// The answers to one client whose effects are not in its record yet.
@@ -80,22 +94,50 @@ impl Server {
         });
         self.handover.resting = resting.collect();
         self.handover.resting.make_contiguous().sort_unstable();
-        let mut with_calls = Vec::new();
         for record in term.records.iter() {
             let Key::Allocation(port) = record.key else { continue };
-            let state = wire::decode::<State>(&record.bytes).ok();
-            if state.as_ref().map_or(0, |it| worker_of(it.address, workers)) != worker {
-                continue;
-            }
-            // An allocation with no call may have a peer outside the fleet, which needs its port.
-            let has_call = state.as_ref().is_some_and(|it| !it.calls.is_empty());
-            match state.and_then(|state| self.adopt(now, port, record, state)) {
-                Some(()) if has_call => with_calls.push(port),
-                Some(()) => self.handover.unopened.push(port),
+            let address = wire::decode::<Head>(&record.bytes).ok().map(|it| it.address);
+            match address.filter(|it| !self.handover.unadopted.contains_key(it)) {
+                _ if address.map_or(0, |it| worker_of(it, workers)) != worker => {}
+                Some(address) => _ = self.handover.unadopted.insert(address, record.clone()),
                 None => self.rest_port(now, port),
             }
         }
-        self.handover.unopened.splice(..0, with_calls);
+        // Those with calls have the longest records.
+        let Handover { unadopted, order, .. } = &mut self.handover;
+        order.extend(unadopted.keys());
+        order.sort_by_cached_key(|it| unadopted[it].bytes.len());
+        self.adopt_some(now);
+    }
+
+    fn adopt_some(&mut self, now: Instant) {
+        let order = &mut self.handover.order;
+        for address in order.split_off(order.len().saturating_sub(ADOPTED_AT_ONCE)).into_iter().rev() {
+            self.adopt_client(now, address);
+        }
+    }
+
+    /// Adopts the allocation of the client at this `address`, if that is still to be done.
+    #[inline]
+    pub(crate) fn adopt_client(&mut self, now: Instant, address: SocketAddr) {
+        let Some(record @ Record { key: Key::Allocation(port), .. }) =
+            self.handover.unadopted.remove(&address)
+        else {
+            return;
+        };
+        let state = wire::decode::<State>(&record.bytes).ok();
+        // An allocation with no call may have a peer outside the fleet, which needs its port.
+        let has_call = state.as_ref().is_some_and(|it| !it.calls.is_empty());
+        match state.and_then(|state| self.adopt(now, port, &record, state)) {
+            Some(()) if has_call => self.handover.unopened.push_front(port),
+            Some(()) => self.handover.unopened.push_back(port),
+            None => self.rest_port(now, port),
+        }
+    }
+
+    /// How many allocations it has yet to adopt.
+    pub(crate) fn unadopted(&self) -> usize {
+        self.handover.unadopted.len()
     }
 
     fn adopt(&mut self, now: Instant, port: u16, record: &Record, state: State) -> Option<()> {
@@ -269,6 +311,7 @@ impl Server {
     /// With no lease they may not. The clients may be another relay's by now, and a timeout here would end their calls.
     pub(crate) fn attend_term(&mut self, now: Instant, sockets: &mut dyn Sockets) -> bool {
         self.release_unleased(now, sockets);
+        self.adopt_some(now);
         let Some(holding) = self.overlay.holding() else { return true };
         let is_leased = holding.is_leased(now);
         self.handover.unleased_at = (!is_leased).then_some(now);
@@ -290,7 +333,9 @@ impl Server {
     /// The deadline of a server whose timers are due `then`.
     pub(crate) fn deadline_in_term(&self, then: Instant) -> Instant {
         match self.handover.unleased_at {
-            _ if self.handover.has_news || !self.handover.unopened.is_empty() => Instant(0),
+            _ if self.handover.has_news || self.handover.order.len() + self.handover.unopened.len() > 0 => {
+                Instant(0)
+            }
             Some(at) => at + LOOK_EVERY,
             None => then,
         }
@@ -298,7 +343,7 @@ impl Server {
 
     pub(crate) fn close_port(&mut self, port: u16, sockets: &mut dyn Sockets) {
         match self.handover.unopened.iter().position(|&it| it == port) {
-            Some(index) => _ = self.handover.unopened.swap_remove(index),
+            Some(index) => _ = self.handover.unopened.swap_remove_back(index),
             None => sockets.close(port),
         }
     }

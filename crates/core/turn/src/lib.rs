@@ -227,6 +227,7 @@ impl Server {
         bytes: &[u8],
         sockets: &mut dyn Sockets,
     ) {
+        self.adopt_client(now, client.address);
         if let Ok(data) = ChannelData::parse(bytes) {
             return self.handle_channel_data(now, sent_at, client, &data, sockets);
         }
@@ -375,7 +376,10 @@ impl Server {
 
     /// What it holds now.
     pub fn population(&self) -> Population {
-        Population { allocations: self.allocations.len() as u64, calls: self.overlay.calls() as u64 }
+        Population {
+            allocations: (self.allocations.len() + self.unadopted()) as u64,
+            calls: self.overlay.calls() as u64,
+        }
     }
 }
 

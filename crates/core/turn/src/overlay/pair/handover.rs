@@ -2,6 +2,7 @@
 
 use floating::{Floor, Record, Right};
 use party::{Carried, ClockReading, FarEnd, Habits, Pairing};
+use rand::Rng;
 use wire::access::{Epoch, Ticket, Up};
 use wire::embedded::{self, ToEdge};
 use wire::{Instant, RelayId, Span};
@@ -136,6 +137,8 @@ impl Pair {
         if let Some(succession) = &mut call.succession {
             (succession.ticket, succession.floor) =
                 (Some(carried.ticket.clone()), Floor::inherit(carried.least_age));
+            // An heir's calls all begin together, and must not ask for their tickets together.
+            succession.attached = cx.now - Span(cx.shared.random.random_range(0..TICKET_EVERY.0));
         }
         self.permit = pairing.is_used.then(|| quotas.audio.take_anyway());
         let is_failover = cx.shared.holding.as_ref().is_some_and(|it| it.is_failover());

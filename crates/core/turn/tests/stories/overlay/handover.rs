@@ -160,7 +160,8 @@ fn a_move_does_not_put_off_the_end_of_an_idle_call_and_is_recorded_as_a_failure(
         world.host(HEIR).server.population().calls
     });
     assert_eq!(ends, [2, 0]);
-    assert!(world.stretches.last().unwrap().cause == relay::Cause::EdgeFailed);
+    let at_heir = world.stretches.iter().filter(|it| it.epoch.moves == 1);
+    assert_eq!(Vec::from_iter(at_heir.map(|it| it.cause)), [relay::Cause::EdgeFailed; 2]);
 }
 
 #[test]

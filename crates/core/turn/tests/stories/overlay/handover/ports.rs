@@ -64,3 +64,15 @@ fn every_free_port_is_found_and_an_empty_range_is_an_error() {
         assert_eq!(codes, [vec![None; count.into()], vec![Some(508)]].concat());
     }
 }
+
+#[test]
+fn an_heir_adopts_a_batch_in_a_turn_and_any_client_that_it_hears() {
+    let mut world = floating_world(Rules { allocations_per_user: 256, ..Rules::default() });
+    let users = Vec::from_iter((0..=255).map(|it| User::allocated(&mut world, LONDON, it)));
+    hand_over(&mut world);
+    assert_eq!(world.host(HEIR).server.counters().inherited, 128);
+    let mut last = users.into_iter().find(|it| !world.host(HEIR).server.serves(it.client)).unwrap();
+    last.server = HEIR;
+    assert_eq!(last.refresh(&mut world, 600), Ok(600));
+    assert_eq!(world.host(HEIR).server.counters().inherited, 256);
+}
