@@ -1,6 +1,6 @@
 # An IPv6 address that is added to a floating address is dead until the next move
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of floating addresses and TURN's calls on the overlay, in 0.3.0. [The report](../../experiments/floating-addresses-tried-from-outside.md) has the method.
 
@@ -10,6 +10,8 @@ Status: open.
 
 **Cause.** `Address::follow` takes the new `Floating`, but the term's `Served::floating` and `Sockets::second_ip` keep the old one (`daemon/src/turn/floating.rs`). Replacing the second address should be the same.
 
-**Proposed fix.** Update them on `News::Listed`.
+**The tester proposed:** Update them on `News::Listed`.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/hosts_changes.py add-ipv6`.
+**Fix.** As proposed (`FloatingServers::list`). Allocations at an IPv6 address that is replaced end with it.
+
+**Tests.** `a_server_follows_the_ipv6_address_of_its_floating_one`. Among [the findings' cases](../../../tests/outside/findings/README.md): `floating/hosts_changes.py add-ipv6`.

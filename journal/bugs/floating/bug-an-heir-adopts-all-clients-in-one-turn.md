@@ -1,6 +1,6 @@
 # An heir adopts all its TURN clients in one turn
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the design of the stock clients' code, in 0.3.0. [The report](../../experiments/a-review-of-the-stock-clients-code.md) has the method.
 
@@ -11,4 +11,9 @@ Status: open.
 
 Every call was heard afterwards. This may be part of the open find that a full site's TURN calls are silent for 6 s after a crash on hosts that stall; I did not show that. The relays had no real-time priority.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `seams/turn_lockstep.py takeover`.
+**Fix.** A worker reads only the address at the start of each record, and adopts 128 of its own in a turn. The longest records go first, which are those with calls. A client that is heard is adopted at once.
+The calls' next tickets are spread over ten seconds.
+
+**Left.** `Overlay::advance` has no limit in a turn, and ICE's parties are still adopted in one.
+
+**Tests.** `an_heir_adopts_a_batch_in_a_turn_and_any_client_that_it_hears`. Among [the findings' cases](../../../tests/outside/findings/README.md): `seams/turn_lockstep.py takeover`.

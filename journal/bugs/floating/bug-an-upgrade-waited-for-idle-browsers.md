@@ -1,6 +1,6 @@
 # An upgrade still waits for browsers at floating addresses, and the site has no heir meanwhile
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of a coturn app's move, by the manual, in 0.3.0. [The report](../../experiments/moving-a-coturn-app-by-the-manual.md) has the method.
 
@@ -15,4 +15,10 @@ A stopping relay is no heir. When I then killed paris/0, **the call ended, thoug
 **Cause:** `Turn::drain` (`daemon/src/turn/mod.rs:181`) waits until no allocation is left.
 **Fix (not tried):** count only allocations that have lately relayed more than ICE's checks. Failing that, keep a waiting relay fit as an heir (`!node.is_stopping()` in `floating/mod.rs`), and correct the changelog.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `by-hand/upgrade.py idle-tcp`.
+**Fix.** A relay that stops waits only 30 s for an allocation that has never carried anything but STUN, if its client uses ICE or is on TCP. That time is for a call that is ringing.
+One that has carried data once is waited for however silent it is, since its call may be on hold. So is an unused one on UDP without ICE, whose client would not notice its loss.
+A relay that waits is also still an heir, as the last choice.
+
+**Cost.** A call that rings for over 30 s after SIGTERM loses that server, and uses its other one.
+
+**Tests.** `a_relay_that_stops_waits_for_an_allocation_in_use_and_not_for_a_spare_one`. Among [the findings' cases](../../../tests/outside/findings/README.md): `by-hand/upgrade.py idle-tcp`.

@@ -1,6 +1,6 @@
 # At a floating address, TURN loses large IPv4 packets on a narrow path
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of what relays assume about hosts and networks, in 0.3.0. [The report](../../experiments/what-relays-assume-about-hosts.md) has the method.
 
@@ -19,6 +19,8 @@ Packets that leave in one batch seem to pass. Browsers' media fits in 1280, so t
 **Cause.** TURN's sockets keep Linux's default, which sets "don't fragment" and waits for ICMP. That ICMP goes to the floating address, and `net/src/segment/delivery.rs` delivers only UDP on IPv4.
 The same fault was mended for ICE (`bug-packets-over-the-mtu-were-lost.md`), and returned here.
 
-**Proposed fix.** Set `IP_PMTUDISC_OMIT` on the listener and on relayed sockets (`daemon/src/turn/sockets.rs`). It is in the patch, and it also keeps those sockets from filling the cache of [that finding](../../bugs/floating/bug-many-routes-turned-failover-off.md).
+**The tester proposed:** Set `IP_PMTUDISC_OMIT` on the listener and on relayed sockets (`daemon/src/turn/sockets.rs`). It is in the patch, and it also keeps those sockets from filling the cache of [that finding](../../bugs/floating/bug-many-routes-turned-failover-off.md).
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `hosts/floats.py large-packets`.
+**Fix.** As proposed, on the listener and on every relayed socket. Routers then fragment such packets.
+
+**Tests.** `turns_sockets_let_routers_fragment`. Among [the findings' cases](../../../tests/outside/findings/README.md): `hosts/floats.py large-packets`.

@@ -1,6 +1,6 @@
 # A TURN call whose name states no video loses its video when it restarts ICE after its server's death
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of a full fleet under faults, in 0.3.0. [The report](../../experiments/a-full-fleet-with-every-kind-of-client.md) has the method.
 
@@ -13,6 +13,8 @@ It does not show with no death, with `video_kbps` in the names, or with a restar
 
 **Cause** (by reading). The new pair fits as a new audio call, and is admitted before the old end's `Kept` comes. `inherit` (`edge/src/rejoining.rs`) then calls `take_yielded(inheritance.own)`, and drops `inheritance.far`. The dead server yields nothing, so that direction asks for video as new, and is refused.
 
-**Proposed fix.** Pass `far` on to the other leg when the heir is already admitted. Or have a pair whose evidence is of a restart wait for a yield before it asks as new, as it does before it is refused (`WAIT_FOR_YIELD`).
+**The tester proposed:** Pass `far` on to the other leg when the heir is already admitted. Or have a pair whose evidence is of a restart wait for a yield before it asks as new, as it does before it is refused (`WAIT_FOR_YIELD`).
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `record/turn_restart_at_peak.py video`.
+**Fix.** The first: a leg that is already admitted tells the other leg's edge what was yielded for that direction. Waiting for a yield would have added up to 0.8 s to every restart that has nothing to inherit.
+
+**Tests.** `its_video_goes_with_it_in_both_directions_if_it_has_been_admitted_as_audio`. Among [the findings' cases](../../../tests/outside/findings/README.md): `record/turn_restart_at_peak.py video`.
