@@ -67,15 +67,7 @@ impl Agent {
             }
             self.sessions.remove(slot);
         }
-        // A party gives up each candidate that refuses it, so an earlier dial's refusal would cost this one its standbys.
-        // A sidecar is also told when the other party is denied. A check with a denied credential does not get this far.
-        let is_outdated = |it: &Session| {
-            let is_own_denial = it.is_denied || (it.election.is_denied() && !it.is_sidecar);
-            it.election.is_refused() && !is_own_denial && it.paths.is_new_generation(check.origin)
-        };
-        if let Some(slot) = self.sessions.of(claims.leg).filter(|&slot| is_outdated(&self.sessions[slot])) {
-            self.sessions.remove(slot);
-        }
+        self.forget_refusal_of_earlier_dial(check);
         let slot = self.sessions.of(claims.leg).unwrap_or_else(|| {
             self.sessions.insert(now, |slot| Session::new(now, slot, claims, key.clone()))
         });
@@ -99,6 +91,20 @@ impl Agent {
             session.on_check((now, arrived), shared, from, check, bytes)
         });
         evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
+    }
+
+    /// A party gives up each candidate that refuses it, so an earlier dial's refusal would cost this one its standbys.
+    /// A sidecar is also told when the other party is denied. `check` must not have a denied credential.
+    fn forget_refusal_of_earlier_dial(&mut self, check: &Check) {
+        let is_outdated = |it: &Session| {
+            let is_own_denial = it.is_denied || (it.election.is_denied() && !it.is_sidecar);
+            it.election.is_refused() && !is_own_denial && it.paths.is_new_generation(check.origin)
+        };
+        if let Some(slot) =
+            self.sessions.of(check.claims.leg).filter(|&slot| is_outdated(&self.sessions[slot]))
+        {
+            self.sessions.remove(slot);
+        }
     }
 
     /// Handles an echo, and only now binds its address. Otherwise a forged check could divert another party's media, or
