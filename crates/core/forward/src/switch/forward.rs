@@ -189,18 +189,20 @@ impl Switch<'_> {
 
     /// Passes on a packet for a link that this gateway has lost, and that link state says still works.
     ///
-    /// That is done once, so that no packet goes in a circle. If the next gateway has lost the link too, or link state is
-    /// merely late, that one takes a detour.
+    /// It tells the other gateways, which then pass it nothing, so no packet goes in a circle. If none is left, or link state
+    /// is merely late, the packet takes a detour. A relay that has just started says nothing of mere signals.
     #[cold]
     fn leave_to_another_gateway(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         let (me, link) = (self.view.me, &mut self.links[next]);
-        if packet.header.kind.is_media() && link.lost.take_notice(now) {
+        let tells =
+            packet.header.kind.is_media() || now >= self.neighbours.started + self.view.time_to_connect();
+        if tells && link.lost.take_notice(now) {
             for &gateway in link.near.ranked.iter().filter(|&&it| it != me) {
                 self.out.tell_neighbour(gateway, Signal::Local(Local::Lost(next)));
             }
         }
         let passed = match link.is_unconnected() {
-            _ if packet.via != me && link.near.ranked.contains(&packet.via) => None,
+            _ if !tells && packet.via != me && link.near.ranked.contains(&packet.via) => None,
             true => Some(packet),
             false => packet.diverted().filter(|_| packet.header.detours == 0),
         };

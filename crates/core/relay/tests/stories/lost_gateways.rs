@@ -61,3 +61,19 @@ fn relays_that_lose_one_link_leave_its_packets_to_a_sibling_that_has_it() {
         assert!(gap < Span::from_secs(1), "{relays:?}, {lost:?}: {gap:?}");
     }
 }
+
+#[test]
+fn a_new_call_finds_the_one_gateway_that_still_has_the_link_though_no_media_flows() {
+    let mut world = World::new(directory(&[2, 4], 100.0));
+    for (index, london) in [0, 1, 3].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        world.sever(address(relay(1, index)), address(relay(0, london)), true);
+    }
+    world.run(Span::from_secs(8));
+    for nth in 0..12 {
+        let call = world.mint(VideoRate::NONE, [0, 1]).map(|it| world.join(&it, VideoRate::NONE));
+        world.run(Span::from_secs(1));
+        assert!(call.iter().all(|&it| world.phone(it).has_heard()), "call {nth}");
+        call.into_iter().for_each(|it| world.kill(it));
+        world.run(Span::from_secs(1));
+    }
+}
