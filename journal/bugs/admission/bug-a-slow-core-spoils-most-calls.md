@@ -1,6 +1,6 @@
 # The collapse is a core that slows, and not the fault
 
-Status: open.
+Status: partly mended.
 
 **Found by** a tester of failures at peak load, in 0.3.0. [The report](../../experiments/failures-at-peak-load-traced.md) has the method.
 
@@ -21,4 +21,8 @@ A lone edge admits up to 74% busy, and really runs at 70 to 88%, since set-ups a
 `neighbour-dark` is the same. It kept 100% in three runs, with gaps of 166, 190 and 183 ms: taking over 1,332 guests fills a core for 0.2 s. With 80% of Paris's core, **no guest stayed usable** in two runs, and gaps were 0.8 to 1.2 s. Paris's own calls all did.
 `most_busy = 0.8` gave 97 and 3%. So slack is no sure cure there. Lower that aim, or document it.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `peak/at_peak.py slow_core`.
+**Fix.** No lane admits beyond 62% busy ([the decision](../../decisions/admission/slack-by-default.md)), and one that is behind [finds a dead neighbour sooner](../failover/bug-an-overloaded-relay-found-a-dead-neighbour-late.md).
+
+**Left.** The case takes away 23% of the time that the calls *use*, so no slack can help it, and it was not run again. A starved lane may still admit calls until it is 90 ms behind. The judge still charges a fault with harm outside its window.
+
+**Tests.** `a_full_relay_keeps_its_calls_usable_while_its_core_slows_by_a_third`, in the simulator. Among [the findings' cases](../../../tests/outside/findings/README.md): `peak/at_peak.py slow_core`.

@@ -1,6 +1,6 @@
 # A halved link spoils all its calls when its edges are full
 
-Status: open.
+Status: partly mended.
 
 **Found by** a tester of recovery on full relays, in 0.3.0. [The report](../../experiments/whether-recovery-keeps-relays-overloaded.md) has the method.
 
@@ -52,4 +52,24 @@ Both edges together, each second, in that run (traced, 770 WebRTC calls):
 
 Parity and reservations are small. Replay and detours light the fire, and padding feeds it.
 
-**Tests.** Among [the findings' cases](../../../tests/outside/findings/README.md): `herd/halved_link.py webrtc`, `herd/halved_link.py library`.
+## The fix
+
+- An overloaded relay's acknowledgements say how long their datagram waited, so both ends go on measuring the link. [The decision](../../decisions/one-hop/telling-how-long-a-datagram-waited.md) has the format, and a first build that saw queues where there were none.
+- While either end is overloaded the link gets no padding, and its probing curve stands still at all of its gateways and lanes.
+- A cut that can't be tested by padding is confirmed if the delay went on rising for the round trip after it.
+- Lanes keep [more slack](../../decisions/admission/slack-by-default.md).
+
+Towards an overloaded relay of 0.3.0 nothing is measured, as before. That was tried only in the trunk's stories, and not beside the real program.
+
+These runs were in turn, on eight cores of a machine with a load average near 100. The fixed program was a development build, which is slower. A star marks a run that the lab called invalid.
+
+| % usable (calls up) | 0.3.0 | fixed, with the old slack | fixed |
+|---|---|---|---|
+| WebRTC with video | 10 (1,125, none refused), 2.2* (731) | 99.4 (883), 70.7 (668) | 100 (508), 93.8* (615) |
+| library audio | 100 (1,204) | 100 (1,082) | 97.8* (966), 100* (1,057) |
+| its changes of path for each call | 0.88 | 0.77 | 0.88*, 0.88* |
+
+**Left.** Loss now ends in the fault's first second in every run, but that second still spoils calls, since no time is booked for the replay. The aims of 95% in every run, and of 0.75 changes of path, are not shown.
+It was not run with two lanes, by TURN, or with ways round that are full.
+
+**Tests.** In the trunk's stories, `overloaded_ends_still_find_a_halved_link_and_keep_their_cut` and `the_backlog_of_an_overloaded_peer_is_no_queue_whether_or_not_it_tells_its_wait`. The rule on padding has no test of its own. Among [the findings' cases](../../../tests/outside/findings/README.md): `herd/halved_link.py webrtc`, `herd/halved_link.py library`.

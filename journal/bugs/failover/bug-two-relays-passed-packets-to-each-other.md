@@ -19,12 +19,12 @@ In the simulator it lasts as long as the cut (21 s). With only one relay cut, 0 
 
 **The tester proposed.** A packet that a sibling has already passed on should take the detour, as it does in the first 2 s, or go to a gateway other than `packet.via`. Better, gateways tell their siblings which links they have lost, and `near_gateway` skips those.
 
-**Fix.** A packet passes between a link's gateways once, and never back to the relay that it came from. The second gateway takes a detour if it has lost the link too.
-That alone would strand calls where there is no way round, so a gateway that has media for a link that it has lost tells the others every 200 ms (`Local::Lost`, `links/lost.rs`), and they skip it.
+**Fix.** A gateway that has packets for a link that it has lost tells the others every 200 ms (`Local::Lost`, `links/lost.rs`), and they skip it. No packet goes back to the relay that it came from. When no gateway is left, it takes a detour.
+The first version told only when it had media, and let a packet be passed on only once. A tester found that new calls, which have only signals, then failed or took up to 3.7 s with three gateways of four lost and no way round.
 Walking a ring of gateways with no message was considered and not built: a header counts only three detours, so with half of a large mesh lost an eighth of the flows would have had no way.
 
 **Cost.** One new signal inside a site. A relay of 0.3.0 drops it and counts it as malformed, and two such relays still have the bug.
 
 **Result.** Both cases on real processes: no call of 20 was silent, and the longest gaps were 0.06 and 0.08 s.
 
-**Tests.** `relays_that_lose_one_link_leave_its_packets_to_a_sibling_that_has_it`, in the relay's stories, also with three of four lost and no way round. Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/two_lose_a_link.py library`, `failover/two_lose_a_link.py webrtc`.
+**Tests.** `relays_that_lose_one_link_leave_its_packets_to_a_sibling_that_has_it`, in the relay's stories, also with three of four lost and no way round, and `a_new_call_finds_the_one_gateway_that_still_has_the_link_though_no_media_flows`. Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/two_lose_a_link.py library`, `failover/two_lose_a_link.py webrtc`.

@@ -20,6 +20,8 @@ Calls within the site flap likewise, at any distance, and lose 10 to 13%. At a s
 **Fix.** A relay that carries media and has lost all its siblings says so in its load report, and far gateways then stop braiding. It costs one field, which 0.3.0 ignores.
 A first try did nothing: the field before it was left out when empty, and fields are known by their place.
 
+**Result.** On real processes none of the 16 calls lost audio. Their parties still changed edge 16 to 106 times.
+
 **Left.** No lead gets between the two relays, so both may still serve a party, and calls within the site still flap. Sending signals round by another site would not be enough, since each relay would still take the other for failed.
 
 **Tests.** `a_sites_two_relays_that_lose_each_other_are_each_sent_only_their_own_calls`, in the relay's stories, heard 100 packets of 200 without the fix. Among [the findings' cases](../../../tests/outside/findings/README.md): `failover/pair_apart.py long-link`.
