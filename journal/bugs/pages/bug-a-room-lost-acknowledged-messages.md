@@ -22,6 +22,8 @@ A room's `ended` has `isSettled`. The calling example now joins its call even if
 **Cost.** A credential stays in the browser's storage until its call has settled. In a room, a message to a member who has never joined that call is not acknowledged.
 
 **What failed first.** One stored list under one key lost an entry when three tabs wrote at once. Then a call that was shown twice gave its message to two listeners (seeds 167 and 180).
-Three more failures of the histories were the harness's: a killed page's script ran on for one step.
+Six more failures of the histories were the harness's: a killed page's script ran on for one step. A call that ended as `lost` while its room hung up was not tried again (seed 1313).
+
+**Trials.** The final package passed 2,200 fresh seeds, with 63,292 acknowledged messages. Its people have a storage, and come back to a room with others in it.
 
 **Tests.** `clients/js/test/rooms.test.mjs` has stories and random histories. With the package of 0.3.0, it loses an acknowledged message in 28 of its first 30 seeds. Among [the findings' cases](../../../tests/outside/findings/README.md): `apps/rooms.mjs last-word`, `apps/rooms.mjs away`.

@@ -18,6 +18,8 @@ It was then heard again after outages of 15 and 50 s, on the same connection.
 If a connection is spoilt all the same, one rule decides that for both kinds of call: `Transport.isBeyondRepair`. A call by messages replaces the connection, and a signalled one gives `ended` with the reason `lost`.
 The two kinds also share the rule for `interrupted`, which now comes too if an admitted call's connection is not up after 8 s.
 
+**Trials.** `clients/js/test/heard.mjs` checks in random calls of real stacks that a party is heard, or is told within 10 s. It passed 57 seeds, before the last changes to the package. The package of 0.3.0 failed two of five.
+
 **What was tried first.** Only the `ended`, as the tester proposed. That tells the truth, but an app of 0.3.0 that does not join again stays silent.
 
 **Tests.** "ICE that finds no edge is restarted before it can fail" and "with the app's signalling such a connection ends the call…" in `clients/js/test/firefox.test.mjs`. Among [the findings' cases](../../../tests/outside/findings/README.md): `apps/firefox.mjs offline`, `apps/firefox.mjs at-first`.
