@@ -56,13 +56,23 @@ With the rules above, 13 of the first 800 broke a promise.
 | A holder took its address back from a stray claim, and its heir claimed as well (1 of 2,500) | The heir gives it a second |
 | The holder passed the title and ended its term, and the heir died before the second router had turned (1 of 3,200) | That too makes it the presumed heir |
 
-The older histories, whose faults overlap, broke no promise in 8,100 new seeds over these steps.
+5,100 new seeds then broke no promise. The older histories, whose faults overlap, broke none in 8,100 over these steps.
+
+A tester then found that [a hook of over a second](../../bugs/floating/bug-a-cut-with-a-slow-hook-loses-allocations.md) still lost what was granted during a cut. These histories had stopped at 740 ms.
+With that mended, 1,200 new seeds of this kind and 3,200 of the older broke no promise.
 
 Each rule was then taken out in turn, and a story failed each time: the former relays, the wait for a hook, the lineages, the presumed heir, the kept holder, and the change of heir. The 40 random histories that CI runs caught two of the six.
 
+## The same script, with and without moves
+
+`core/turn/tests/stories/overlay/handover/twins.rs` plays one random script on real TURN servers twice, and moves the address in two steps of five in one of the two worlds. Clients allocate, refresh, permit, call, talk and wait for timers. They must get the same answers, packets and endings.
+It held on 158 seeds. It has one worker, no queue on a last mile and no ICE, and its lease is played by the world. So it does not replace the stories of those. It has not been shown to catch a bug.
+
+It differed twice, and both times the test was at fault. Its packets were exact copies, which a server drops and its heir does not know. And the world gave two terms one random seed, so that they numbered their packets alike.
+
 ## Cost
 
-A report has three more fields, an appointment one, and an heir's standing one: about 20 bytes. 0.3.0 skips them, and the old rules then apply between the two.
+A report has three more fields, an appointment one, and each standing one. 0.3.0 skips them, and the old rules then apply between the two.
 A fleet of 0.3.0 was upgraded under calls, with a kill of each version on the way (`floating/rolling.py`). It lost none of 852 allocations by ARP, and none of 488 with a hook.
 
 With a hook, requests wait 1 s when an heir dies, and not 0.4 s.

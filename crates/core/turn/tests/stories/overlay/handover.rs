@@ -11,6 +11,7 @@ use turn_types::message::{ALLOCATE, REFRESH};
 use wire::{Instant, RelayId, Span, UserId};
 
 mod ports;
+mod twins;
 
 use super::{AUDIO, Conversation, VIDEO, calls, cameras};
 use crate::client::{CHANNEL, User};
