@@ -224,9 +224,12 @@ fn a_vote_from_another_host_counts_only_if_it_is_signed_or_comes_by_tls() {
         fleet.attempt("publish").status.success()
     };
     let unsigned = |it: String| it.replace("meshline-signature", "meshline-something");
-    assert!(publishes_through(unsigned), "a relay of 0.3.0 must still vote");
-    fs::rename(secret, away).unwrap();
+    fs::rename(&secret, &away).unwrap();
+    assert!(publishes_through(unsigned), "a fleet that has never signed may be of 0.2.0");
     assert!(publishes_through(|same| same));
+    fs::rename(&away, &secret).unwrap();
+    assert!(publishes_through(unsigned), "a relay that has gone back to 0.3.0 must still vote");
+    fs::rename(secret, away).unwrap();
     assert!(!publishes_through(unsigned));
     assert!(!publishes_through(|it| it.replace("\"lanes\":1", "\"lanes\":2")));
 }

@@ -10,7 +10,7 @@ use wire::{PublicKey, RelayId};
 
 use super::exclusions::Exclusions;
 use super::survey::{FILE_TIMEOUT, Office, Survey, VOTE_TIMEOUT};
-use super::voting::{GIVE_PROOF, Poll};
+use super::voting::{ARE_SIGNED, GIVE_PROOF, Poll};
 use super::{
     Change, Confirmed, Departed, Edition, Unreached, eras, guards, last_valid, preamble, rotation,
     unconfirmed,
@@ -158,6 +158,9 @@ impl<'a> Proposal<'a> {
         let fleet = fleet.clone().with_record(secrets.clone());
         let merged = exclusions.merged().filter(|_| overrules || !self.survey.unmerged.is_empty());
         let next = self.change.amended(&base, &fleet)?.succeeding(newest).with_record(merged.chain(secrets));
+        let all_sign =
+            !self.survey.answers.has_unsigned && newest.voters().all().iter().all(|&it| votes.has(it));
+        let next = next.with_record(all_sign.then(|| (ARE_SIGNED.into(), "true".into())));
         let epochs = self.change.epochs.clone().into_iter().chain(preamble::witnessed_epochs(&newest.file));
         let next = next.with_record(epochs.map(preamble::witnessed_epoch));
         if !overrules && self.change.amendment.is_none() {

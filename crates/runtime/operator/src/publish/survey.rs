@@ -8,7 +8,7 @@ use std::time::Duration;
 use directory::{Ballot, Candidate, Claim, Head, Signed, Version, Vote, Voters};
 use wire::{Identity, PublicKey, RelayId};
 
-use super::voting::{Answers, Proofs, Urls};
+use super::voting::{ARE_SIGNED, Answers, Proofs, Urls};
 use super::{Change, Edition, eras};
 use crate::admin::{Client, Console, in_parallel};
 use crate::{Problem, secrets};
@@ -60,7 +60,12 @@ impl<'a> Office<'a> {
         let ballot = Ballot::new(Version::default(), &self.publisher);
         let named = named.iter().map(|url| url.trim_end_matches('/').into()).collect();
         let admin = Console::secret(self.path, None).ok().flatten();
-        let proofs = Proofs { directories: vec![self.draft.listing.directory.clone()], admin };
+        let signs = |it: &Edition| super::preamble::record(&it.file).contains_key(ARE_SIGNED);
+        let proofs = Proofs {
+            directories: vec![self.draft.listing.directory.clone()],
+            admin,
+            are_needed: signs(&self.draft),
+        };
         let mut urls = Urls { listed: (*self.draft.listing.admin).clone(), named, proofs };
         let salt = secrets::random_number();
         let mut asked = sample(&self.draft, salt);
@@ -90,6 +95,7 @@ impl<'a> Office<'a> {
             answers.remove(id);
         }
         // The fleet may have other voters, and relays that the operator's file lacks or has moved.
+        urls.proofs.are_needed |= signs(&newest);
         urls.proofs.directories.push(newest.listing.directory.clone());
         let mut more = Urls { listed: Default::default(), named: Vec::new(), proofs: urls.proofs.clone() };
         for id in sample(&newest, salt).into_iter().filter(|&id| !answers.votes.has(id)) {

@@ -1,4 +1,5 @@
-//! Asks a fleet's relays for their votes, over HTTP. Beyond loopback a vote counts only with proof of who gave it.
+//! Asks a fleet's relays for their votes, over HTTP. Once they sign those, a vote from beyond loopback counts only with
+//! proof of who gave it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -12,6 +13,9 @@ use crate::admin::{Client, in_parallel, token_of};
 
 /// Relays whose answers take about as long, by this measure, count as equally near.
 const DISTANCE_STEP: Duration = Duration::from_millis(100);
+
+/// The record's key for a fleet whose relays have all been seen to sign. Until then one may be of 0.2.0, which has no proof.
+pub(super) const ARE_SIGNED: &str = "voters.sign";
 
 /// The remedy for a vote that came without proof.
 pub(super) const GIVE_PROOF: &str = "for a relay of 0.3.0 or earlier, put the fleet's admin.key beside the directory, or name a tunnel with --to";
@@ -33,29 +37,35 @@ pub(super) struct Proofs {
     pub directories: Vec<Directory>,
     /// The admin secret. A relay of 0.3.0 signs nothing, but proves by TLS that it has its token.
     pub admin: Option<Secret>,
+    /// Whether one of those directories has [`ARE_SIGNED`].
+    pub are_needed: bool,
 }
 
 impl Proofs {
     /// The votes from `url`, where the `listed` relay should answer. Without one, that relay also asks its neighbours.
+    /// Also says whether they are signed.
     fn ask(
         &self,
         url: &str,
         listed: Option<RelayId>,
         ballot: &Ballot,
         timeout: Duration,
-    ) -> Result<Vec<Vote>, Problem> {
+    ) -> Result<(Vec<Vote>, bool), Problem> {
         let client = |token: Option<&str>| Client::new(url, token).with_timeout(timeout);
         let plain = client(None);
         let answer = plain.signed_votes(ballot, listed.is_none())?;
-        let Some(relay) = listed.or(answer.votes.first().map(|it| it.relay)) else { return Ok(Vec::new()) };
+        let Some(relay) = listed.or(answer.votes.first().map(|it| it.relay)) else {
+            return Ok((Vec::new(), false));
+        };
         let mut keys = self.directories.iter().filter_map(|it| Some(it.member(relay)?.signing_key));
-        if plain.is_near() || keys.any(|key| answer.are_signed_by(key)) {
-            return Ok(answer.votes);
+        let is_signed = !plain.is_near() && keys.any(|key| answer.are_signed_by(key));
+        if is_signed || plain.is_near() || !self.are_needed {
+            return Ok((answer.votes, is_signed));
         }
         let name =
             self.directories.iter().rfind(|it| it.member(relay).is_some()).map(|it| it.unique_name(relay));
         let token = self.admin.zip(name).map(|(secret, name)| String::from(token_of(&secret, &name)));
-        token.and_then(|token| client(Some(&token)).vote(ballot, listed.is_none()).ok()).ok_or_else(|| {
+        token.and_then(|token| client(Some(&token)).vote(ballot, listed.is_none()).ok()).map(|it| (it, false)).ok_or_else(|| {
             Problem::new(
                 format!("{url} has neither signed its vote with a listed key, nor proved that it has its admin token"),
                 GIVE_PROOF,
@@ -74,6 +84,8 @@ pub(super) struct Answers {
     pub distances: BTreeMap<RelayId, u128>,
     /// Why one of the others did not.
     pub problem: Option<Problem>,
+    /// Whether some came with no signature, or by loopback.
+    pub has_unsigned: bool,
 }
 
 /// Asks the relays which directory they have in force. That takes no token.
@@ -122,7 +134,8 @@ impl Urls {
         let mut all = Answers::default();
         for (relay, url, answer, distance) in answers {
             match answer {
-                Ok(votes) => {
+                Ok((votes, is_signed)) => {
+                    all.has_unsigned |= !is_signed;
                     for vote in votes.into_iter().filter(|vote| relay.is_none_or(|it| it == vote.relay)) {
                         all.urls.insert(vote.relay, url.clone());
                         all.distances.insert(vote.relay, distance);
@@ -157,6 +170,7 @@ impl Answers {
     pub fn extend(&mut self, more: Self) {
         more.votes.iter().for_each(|vote| self.votes.insert(vote.clone()));
         self.urls.extend(more.urls);
+        self.has_unsigned |= more.has_unsigned;
         self.distances.extend(more.distances);
         self.problem = self.problem.take().or(more.problem);
     }
