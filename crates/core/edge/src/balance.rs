@@ -4,7 +4,7 @@
 //! average. So an edge with more than its share tells new callers to move to a sibling with less. The move loses no
 //! packets, because the old edge carries their media until they have gone.
 //!
-//! A TURN client can't be told to move. Its call is admitted only where it fits, and its server steers ICE by what is [spare](Edge::spare).
+//! A TURN client can't be told to move. A relay of one lane admits its call only if that fits, and any server steers ICE by what is [spare](Edge::spare).
 //!
 //! An edge can still be overloaded, as when two siblings die. The callers that came last are then limited to the
 //! minimum video rate in both directions, which protects the other calls and all audio.
@@ -72,8 +72,10 @@ pub(super) fn is_full(cx: &Context, leg: Leg, video: VideoRate) -> bool {
     // A call that does not fit here can move to a sibling that it names, if all are ready that the site's ledger counts as room.
     let fits = cx.edge_state.load.staying() + price(cx, video) * 2 <= cx.view.bandwidth_model.each;
     let named = || cx.view.directory.ranked(cx.view.me.site, leg.call).take(EDGES_AT_HOME);
+    // A TURN call can't. But a lane knows only its own share of the relay, so one of several does not refuse it for that.
     let can_move = || {
-        cx.flows.get(&leg).is_none_or(|it| it.access != Access::Turn)
+        (cx.flows.get(&leg).is_none_or(|it| it.access != Access::Turn)
+            || cx.view.directory.lanes(cx.view.me) > 1)
             && siblings_in_use(cx).all(|sibling| is_ready(cx, sibling))
             && named().any(|relay| siblings_in_use(cx).any(|it| it == relay))
     };
@@ -92,11 +94,11 @@ fn siblings_in_use<'a>(cx: &'a Context) -> impl Iterator<Item = RelayId> + 'a {
 
 impl Edge {
     /// The bandwidth that it has left, if a TURN client that does not fit should try a sibling. While one of those has failed
-    /// it should not, since its call may have been admitted there.
+    /// or is drained it should not, since its call may have been admitted there.
     pub fn spare(&mut self, now: Instant, parts: &mut Parts) -> Option<Spare> {
         let cx = &Context::new(now, parts, &mut self.edge_state);
-        let has_choice =
-            siblings_in_use(cx).next().is_some() && siblings_in_use(cx).all(|it| is_ready(cx, it));
+        let siblings = &cx.neighbours.siblings;
+        let has_choice = !siblings.is_empty() && siblings.iter().all(|&it| is_ready(cx, it));
         has_choice.then(|| Spare {
             rate: cx.view.bandwidth_model.each - cx.edge_state.load.staying(),
             prices: [VideoRate::NONE, VideoRate::USUAL].map(|it| price(cx, it) * 2),

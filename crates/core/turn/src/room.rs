@@ -1,7 +1,8 @@
 //! Whether this relay has the bandwidth for one more client's call.
 //!
 //! ICE moves a young call to the best of its user's servers, where it inherits its reservation and can't be refused. So a server
-//! without room lets no check of a newcomer pass, and ICE keeps to the other server.
+//! without room lets no check of a newcomer pass, and ICE keeps to the other server. A client that goes on checking at full pace
+//! has no other. Its checks pass, since it may be restarting an admitted call. If not, the edge decides.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,6 +14,30 @@ const HELD_FOR: Span = Span::from_millis(1_500);
 
 /// How often each lane says what it has left.
 pub const TOLD_EVERY: Span = Span::from_millis(10);
+
+/// An agent has connected by its other server within this long. It then checks a spare pair less often than this, if at all:
+/// libwebrtc at most every 480 ms.
+const INSISTS: (Span, Span) = (Span::from_millis(800), Span::from_millis(400));
+
+/// Whether the checks and answers of one pair pass.
+#[derive(Default)]
+pub struct Gate {
+    is_open: bool,
+    /// When the first of its present run of quick checks was dropped, and when the last was.
+    dropped: Option<(Instant, Instant)>,
+}
+
+impl Gate {
+    /// Takes a packet that `is_check`, or else an answer.
+    pub fn passes(&mut self, now: Instant, is_check: bool, has_room: impl FnOnce() -> bool) -> bool {
+        self.is_open = self.is_open || has_room();
+        if is_check && !self.is_open {
+            let first = self.dropped.filter(|it| now < it.1 + INSISTS.1).map_or(now, |it| it.0);
+            (self.dropped, self.is_open) = (Some((first, now)), now >= first + INSISTS.0);
+        }
+        self.is_open
+    }
+}
 
 #[derive(Default)]
 pub struct Room {
@@ -64,4 +89,13 @@ impl Room {
             self.total -= self.held.remove(&owner).unwrap_or_default();
         }
     }
+}
+
+#[test]
+fn without_room_only_a_client_that_goes_on_checking_quickly_passes() {
+    let first_to_pass = |every_ms: usize| {
+        let mut gate = Gate::default();
+        (0..10_000).step_by(every_ms).find(|&ms| gate.passes(Instant(ms * 1_000), true, || false))
+    };
+    assert_eq!([50, 200, 480].map(first_to_pass), [Some(800), Some(800), None]);
 }

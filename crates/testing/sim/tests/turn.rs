@@ -155,3 +155,13 @@ fn no_server_overfills_its_relay() {
         assert!(report.broken.is_empty() && report.all.calls.admitted >= 9, "{report}");
     }
 }
+
+/// Each call needs more than one lane's share of its relay.
+#[test]
+fn a_relay_of_many_lanes_admits_the_calls_that_it_has_room_for() {
+    let text = "seed = 1\nduration_s = 6
+        world = { sites = ['london', 'new-york'], relays_per_site = 2, lanes = 8, relay_mbps = 30, link_mbps = 200 }
+        calls = [{ name = 'all', count = 2, from = 'london', to = 'new-york', ramp_s = 2, video_share = 1.0, client = 'turn' }]";
+    let report = judge(&Scenario::parse(text, Path::new("test"), Atlas::built_in()).unwrap(), 1);
+    assert_eq!((report.all.calls.admitted, report.all.calls.refused), (2, 0), "{report}");
+}

@@ -26,6 +26,7 @@ use super::last_mile::LastMile;
 use super::post::Author;
 use super::usage::{Side, is_plain_handshake};
 use super::{Context, Dated, Far, Near, Packet, SharedState, Verdict};
+use crate::room::Gate;
 use crate::users::{ASSURED_CHECKS, CallQuotas, Permit};
 
 /// The most packets and bytes that wait for admission: no more than an edge then accepts in one burst. A call that
@@ -71,8 +72,8 @@ pub struct Pair {
     verdict: Verdict,
     /// Its latest call was refused. Until one is admitted nothing goes by post, so that ICE finds the pair broken.
     is_refused: bool,
-    /// This relay has had room for its call, so its client's checks and answers pass.
-    has_room: bool,
+    /// Whether its client's checks and answers pass.
+    gate: Gate,
     not_before: Instant,
     /// Its allocation has ended, and its call is kept until then for another pair to take over.
     kept_until: Option<Instant>,
@@ -106,7 +107,7 @@ impl Pair {
             far_check: None,
             verdict: Verdict::Pending,
             is_refused: false,
-            has_room: false,
+            gate: Gate::default(),
             not_before: Instant(0),
             kept_until: None,
             permit: None,
@@ -229,7 +230,7 @@ impl Pair {
         let may_post = kind == Kind::Audio && !self.is_refused && !self.is_far_end_without_posts();
         let is_stun = rtp::is_stun(payload);
         if may_post && is_stun {
-            if self.is_refused_elsewhere(cx) || !self.finds_room(cx, quotas) {
+            if self.is_refused_elsewhere(cx) || !self.finds_room(cx, payload, quotas) {
                 return cx.counters.unadmitted += 1;
             }
         } else {
@@ -258,13 +259,14 @@ impl Pair {
     }
 
     /// Whether this relay has [room](crate::room) for its call. A user who has a call here may be moving that to this pair.
-    fn finds_room(&mut self, cx: &Context, quotas: CallQuotas) -> bool {
+    fn finds_room(&mut self, cx: &Context, packet: &[u8], quotas: CallQuotas) -> bool {
         let (owner, video) = (self.near.owner, self.near.terms.video.unwrap_or_default());
-        self.has_room = self.has_room
-            || self.call.is_some()
-            || quotas.has_call()
-            || cx.shared.commons.room.lock().hold(cx.now, owner, video);
-        self.has_room
+        let has_room = || {
+            self.call.is_some()
+                || quotas.has_call()
+                || cx.shared.commons.room.lock().hold(cx.now, owner, video)
+        };
+        self.gate.passes(cx.now, super::is_check(packet), has_room)
     }
 
     /// Whether an admitted call's check of so many `bytes` goes by post, ahead of best effort. In the call it would be dropped
