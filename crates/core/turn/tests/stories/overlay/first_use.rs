@@ -269,3 +269,19 @@ fn a_relay_that_stops_waits_for_an_allocation_in_use_and_not_for_a_spare_one() {
     assert!(call.carries(&mut world, 1, &DATA));
     assert_eq!(needs(&world), [true, true], "it may only listen");
 }
+
+/// Its video has been released, and the link has filled. The second party has only listened.
+#[test]
+fn a_channel_that_is_bound_late_ends_no_call() {
+    let mut world = World::new(3.0, Rules::default());
+    let [mut a, mut b] = [0, 1].map(|it| allocate(&mut world, &format!("v1000:{}", USERS[it]), FIRST[it]));
+    a.permit(&mut world, b.relayed).unwrap();
+    b.permit(&mut world, a.relayed).unwrap();
+    a.send(&mut world, b.relayed, &DATA);
+    world.run(Span::from_secs(20));
+    fill(&mut world);
+    assert_eq!([a.bind(&mut world, CHANNEL, b.relayed), b.bind(&mut world, CHANNEL, a.relayed)], [Ok(()); 2]);
+    b.collect(&mut world);
+    a.send_on_channel(&mut world, &CLOSE);
+    assert_eq!(b.collect(&mut world).len(), 1);
+}
