@@ -93,37 +93,38 @@ impl Ports {
                 Grant { port, token: None, is_second: token >> 16 & 1 == 1 }
             });
         }
-        let (count, mut tries) = (self.states.len(), 0);
-        let drawn = random.random_range(0..count.max(1));
-        for rest in RESTS {
-            for index in (drawn..count).chain(0..drawn) {
-                let port = self.first + index as u16;
-                let is_wanted = wish == Wish::Any || port.is_multiple_of(2);
-                let is_free = |port| self.is_rested(now, port, rest);
-                if !is_wanted || !is_free(port) || (wish == Wish::EvenAndNext && !is_free(port + 1)) {
-                    continue;
-                }
-                tries += 1;
-                if tries > MOST_TRIES {
-                    return None;
-                } else if !sockets.open(port) {
-                    continue;
-                } else if wish != Wish::EvenAndNext {
-                    self.set(port, State::Taken);
-                    return Some(Grant { port, token: None, is_second });
-                } else if sockets.open(port + 1) {
-                    // The token's low bits are its port and its address, so that it needs no table.
-                    let token =
-                        random.random::<u64>() << 17 | u64::from(is_second) << 16 | u64::from(port + 1);
-                    self.set(port, State::Taken);
-                    self.set(port + 1, State::Kept { token, until: now + RESERVED_FOR });
-                    sockets.close(port + 1);
-                    return Some(Grant { port, token: Some(token), is_second });
-                }
-                sockets.close(port);
+        for _ in 0..MOST_TRIES {
+            let port = self.find(now, wish, random)?;
+            if !sockets.open(port) {
+                continue;
+            } else if wish != Wish::EvenAndNext {
+                self.set(port, State::Taken);
+                return Some(Grant { port, token: None, is_second });
+            } else if sockets.open(port + 1) {
+                // The token's low bits are its port and its address, so that it needs no table.
+                let token = random.random::<u64>() << 17 | u64::from(is_second) << 16 | u64::from(port + 1);
+                self.set(port, State::Taken);
+                self.set(port + 1, State::Kept { token, until: now + RESERVED_FOR });
+                sockets.close(port + 1);
+                return Some(Grant { port, token: Some(token), is_second });
             }
+            sockets.close(port);
         }
         None
+    }
+
+    /// The first free port from a random place. Each try has a new one, since another program may have a block of ports.
+    fn find(&self, now: Instant, wish: Wish, random: &mut impl Rng) -> Option<u16> {
+        let count = self.states.len();
+        let drawn = random.random_range(0..count.max(1));
+        RESTS.into_iter().find_map(|rest| {
+            let is_free = |port| self.is_rested(now, port, rest);
+            (drawn..count).chain(0..drawn).map(|index| self.first + index as u16).find(|&port| match wish {
+                Wish::Even => port.is_multiple_of(2) && is_free(port),
+                Wish::EvenAndNext => port.is_multiple_of(2) && is_free(port) && is_free(port + 1),
+                _ => is_free(port),
+            })
+        })
     }
 
     /// Takes the state of every port from the `records` of a floating address. Some may be outside this relay's range.

@@ -76,3 +76,10 @@ fn an_heir_adopts_a_batch_in_a_turn_and_any_client_that_it_hears() {
     assert_eq!(last.refresh(&mut world, 600), Ok(600));
     assert_eq!(world.host(HEIR).server.counters().inherited, 256);
 }
+
+#[test]
+fn a_block_of_ports_that_another_program_has_refuses_nobody() {
+    let mut world = World::lone(Rules { ports: (50_000, 50_999), ..Rules::default() });
+    world.host(LONDON).wires.open.extend(50_000..50_300);
+    assert!((0..60).all(|it| User::new(LONDON, it).allocate(&mut world, &[]).is_ok()));
+}
