@@ -1,6 +1,6 @@
 # A block of busy ports makes a TURN server refuse clients while most ports are free
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the fixes to the TURN server, on real processes. It came with `425500c1`.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** `Ports::take` walks upwards from one random place, and gives up once 32 ports have failed to open. Those are now neighbours, where 0.3.0 drew each afresh.
 
-**A possible fix.** Draw a new place after each failure.
+**The tester proposed:** Draw a new place after each failure.
 
-**Test.** Among the findings' cases: `mended_turn/room.py busy-block`.
+**Fix.** Each try begins at a new random place.
+
+**Tests.** `a_block_of_ports_that_another_program_has_refuses_nobody`. Among the findings' cases: `mended_turn/room.py busy-block`.

@@ -1,6 +1,6 @@
 # A relay with several lanes refuses TURN calls for which it has room
 
-Status: open.
+Status: partly mended.
 
 **Found by** a tester of the fixes to the TURN server, on real processes. It came with `1d28bf7c`.
 
@@ -17,6 +17,10 @@ With one lane, none of the calls of the last two rows was refused.
 **Cause.** `is_full` (`edge/src/balance.rs`) compares a lane's load with that lane's share of the relay. A call that does not fit was excused because it can move, and a TURN call no longer is.
 `Room` adds up all lanes, so it passes the checks of a call that its lane then refuses.
 
-**A possible fix.** Judge a TURN call by the whole relay's load.
+**The tester proposed:** Judge a TURN call by the whole relay's load.
 
-**Test.** Among the findings' cases: `mended_turn/room.py lanes`.
+**Fix.** A lane that is one of several judges a TURN call as 0.3.0 did. `Room` still steers ICE by the whole relay's load. So clients without ICE can again overfill a relay of several lanes.
+
+**Left.** In one run on one core, none of the 12 calls was refused, but 1 of the 10 large ones still was. That was not traced. A lane does still refuse for its share while a sibling is not ready, as in 0.3.0.
+
+**Tests.** `a_relay_of_many_lanes_admits_the_calls_that_it_has_room_for` in the simulator. Among the findings' cases: `mended_turn/room.py lanes`.

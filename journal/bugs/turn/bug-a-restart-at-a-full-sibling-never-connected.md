@@ -1,6 +1,6 @@
 # An admitted TURN call that restarts ICE at a full sibling never connects
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the fixes to the TURN server, on real processes. It came with `1d28bf7c`.
 
@@ -10,6 +10,11 @@ With 0.3.0 the gaps were 0.05 and 0.17 s. With room at the sibling, after a drai
 
 **Cause.** `Pair::finds_room` knows a restart only by its user's having a call at this relay. At a sibling the user is a newcomer, so its checks are dropped, and it never comes to claim its place.
 
-**A possible fix.** Hold the checks back only for as long as ICE needs to choose another server. A new call is then refused, and one that restarts inherits its place.
+**The tester proposed:** Hold the checks back only for as long as ICE needs to choose another server. A new call is then refused, and one that restarts inherits its place.
 
-**Test.** Among the findings' cases: `mended_turn/room.py restart`.
+**Fix.** A full server passes the checks of a client that has gone on checking for 0.8 s, at under 400 ms apart (`room::Gate`). It holds none back while a sibling is drained. The case's gap is now 1.03 s.
+To pass every check after a second would bring the overfilling back: an agent that has connected by its other server goes on checking the better pair, slowly, and moves when that works.
+
+**Cost.** Such a restart takes 0.8 s longer than in 0.3.0. An agent that checks each pair less often than that is still held back while the relay is full. The pace of libwebrtc is from memory, and no real browser was tried.
+
+**Tests.** `without_room_only_a_client_that_goes_on_checking_quickly_passes`. Among the findings' cases: `mended_turn/room.py restart`.

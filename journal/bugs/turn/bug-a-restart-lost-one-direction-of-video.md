@@ -15,6 +15,10 @@ It does not show with no death, with `video_kbps` in the names, or with a restar
 
 **The tester proposed:** Pass `far` on to the other leg when the heir is already admitted. Or have a pair whose evidence is of a restart wait for a yield before it asks as new, as it does before it is refused (`WAIT_FOR_YIELD`).
 
-**Fix.** The first: a leg that is already admitted tells the other leg's edge what was yielded for that direction. Waiting for a yield would have added up to 0.8 s to every restart that has nothing to inherit.
+**Fix.** The first: a leg that inherits tells the other leg's edge what was yielded for that direction. Waiting for a yield would have added up to 0.8 s to every restart that has nothing to inherit.
+
+**What failed.** Telling it only from a leg that was already admitted passed the story, and left the case losing 42 to 100% of the video. The heir may still be waiting while the other leg is admitted as audio. Only the case covers that order.
+
+**Cost.** The dead server's direction leaves the ledger after about 4 s. If a new call has taken that room, a later restart overbooks it.
 
 **Tests.** `its_video_goes_with_it_in_both_directions_if_it_has_been_admitted_as_audio`. Among [the findings' cases](../../../tests/outside/findings/README.md): `record/turn_restart_at_peak.py video`.

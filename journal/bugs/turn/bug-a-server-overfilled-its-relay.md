@@ -1,6 +1,6 @@
 # A TURN server overfills its relay, since the edge believes that its clients can move
 
-Status: mended.
+Status: partly mended.
 
 **Found by** a tester of the sweeps' failing worlds, in 0.3.0. [The report](../../experiments/why-the-sweeps-fail.md) has the method.
 
@@ -19,6 +19,10 @@ It adds 100 lines, and takes a lock in each turn of a lane, which should be made
 
 **What failed.** Throttling the video of a TURN call that came to a full edge broke the small world in 6 runs of 6. A call that changes pair at one relay counts twice there for a second, and was taken for such a one.
 
-**Cost.** A call whose two servers are both full does not connect, though a third relay has room. It leaves no record of a refusal.
+The first form also [refused calls for one lane's share](bug-a-lanes-share-refused-turn-calls.md), and [kept out restarts](bug-a-restart-at-a-full-sibling-never-connected.md).
+
+**Cost.** A call whose two servers are both full is refused, though a third relay has room.
+
+**Left.** A relay of several lanes only steers ICE. It can still be overfilled by clients without ICE, or with no other server.
 
 **Tests.** `no_server_overfills_its_relay` in the simulator. Among [the findings' cases](../../../tests/outside/findings/README.md): `worlds/small_world.py turn-fills-one-relay`.
