@@ -4,21 +4,21 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 8 | 12 | 1 | 41 |
-| [Call control](call-control/README.md) | 5 | 3 | 6 | 115 |
-| [Congestion](congestion/README.md) | 8 | 8 | 0 | 10 |
+| [Admission](admission/README.md) | 5 | 13 | 1 | 46 |
+| [Call control](call-control/README.md) | 7 | 3 | 6 | 115 |
+| [Congestion](congestion/README.md) | 7 | 9 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
-| [Directory](directory/README.md) | 13 | 0 | 0 | 118 |
-| [Failover](failover/README.md) | 4 | 14 | 0 | 33 |
-| [Floating](floating/README.md) | 25 | 0 | 0 | 0 |
-| [Mailbox](mailbox/README.md) | 5 | 2 | 4 | 121 |
-| [Packet age](packet-age/README.md) | 5 | 4 | 8 | 37 |
-| [Pages](pages/README.md) | 12 | 4 | 6 | 131 |
-| [Records](records/README.md) | 0 | 1 | 1 | 72 |
-| [Security](security/README.md) | 6 | 0 | 9 | 35 |
+| [Directory](directory/README.md) | 0 | 0 | 0 | 136 |
+| [Failover](failover/README.md) | 2 | 15 | 0 | 35 |
+| [Floating](floating/README.md) | 1 | 0 | 0 | 26 |
+| [Mailbox](mailbox/README.md) | 1 | 3 | 4 | 127 |
+| [Packet age](packet-age/README.md) | 5 | 4 | 8 | 38 |
+| [Pages](pages/README.md) | 3 | 6 | 6 | 147 |
+| [Records](records/README.md) | 6 | 1 | 1 | 73 |
+| [Security](security/README.md) | 0 | 0 | 9 | 42 |
 | [Tests](tests/README.md) | 6 | 4 | 1 | 27 |
-| [TURN](turn/README.md) | 13 | 6 | 4 | 38 |
-| [WebRTC](webrtc/README.md) | 7 | 11 | 8 | 51 |
+| [TURN](turn/README.md) | 1 | 8 | 4 | 54 |
+| [WebRTC](webrtc/README.md) | 5 | 13 | 8 | 58 |
 
 Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.
 [Some finds have no open entry](../experiments/open-finds-without-an-entry.md).
@@ -28,12 +28,11 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 ## Admission
 
 - [A call that had to give way after a failure lost its audio too](admission/bug-a-call-that-gave-way-was-silent.md)
-- [A relay that is cut off admits WebRTC calls that the full fleet has just refused, and earlier calls pay for it](admission/bug-a-cut-off-relay-admitted-refused-calls.md)
+- [Draining a site moves its calls into full sites, where they and others lose their video](admission/bug-a-drain-moved-calls-into-full-sites.md)
 - [A gateway takes more transit than it has time for](admission/bug-a-gateway-takes-more-transit-than-it-has-time-for.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](admission/bug-a-lossy-leader-overfills-a-link.md)
 - [A relay that was losing packets admitted calls](admission/bug-a-lossy-relay-admitted-calls.md)
 - [A WebRTC party that came back to its call was admitted to a full link](admission/bug-a-returning-party-had-no-grant.md)
-- [A rush on TCP makes a site refuse nearly everything](admission/bug-a-rush-on-tcp-made-a-site-refuse.md)
 - [The collapse is a core that slows, and not the fault](admission/bug-a-slow-core-spoils-most-calls.md)
 - [A relay that has slowed spares its own calls in under half of its neighbour's outages](admission/bug-a-slowed-neighbours-own-calls-often-suffer.md)
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](admission/bug-a-starved-leader-stops-new-calls.md)
@@ -45,7 +44,6 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [Media that keeps to the documents is over its reservation](admission/bug-media-within-its-rate-is-over-its-reservation.md)
 - [Relays had no processor time for a dead sibling's calls](admission/bug-no-time-for-a-dead-siblings-calls.md)
 - [A call that a fault had displaced did not get its video back](admission/bug-no-way-home.md)
-- [One stall suspends a quarter of the calls](admission/bug-one-stall-suspended-a-quarter-of-the-calls.md)
 - [Refused calls made admitted calls unusable](admission/bug-refused-calls-spoil-admitted-ones.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 
@@ -55,6 +53,8 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [With the default window, a backlog delays a call's end by over 40 s](call-control/bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [After a hang-up, each message of a backlog waited for a needless fetch](call-control/bug-a-fetch-between-every-two-writes.md)
 - [A hang-up waits for a mailbox that is cut off](call-control/bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
+- [A party that rings beyond its token's expiry does not outlive a change of the fleet secret](call-control/bug-a-new-secret-ends-a-late-ringing.md)
+- [After the steps for a stolen relay, a party that was away gets none of its acknowledged mail](call-control/bug-a-new-secret-shuts-out-a-former-issuers-party.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](call-control/bug-a-ringing-party-that-restarts-is-refused.md)
 - [While the cell is down, messages stop after a cut or one slow receipt](call-control/bug-messages-stop-after-a-cut-while-the-cell-is-down.md)
@@ -79,22 +79,6 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A link that is slow and lossy is taken for a narrow one](congestion/bug-slow-and-lossy-taken-for-narrow.md)
 - [Video that got through was stopped for another call's burst](congestion/bug-video-that-got-through-was-stopped.md)
 
-## Directory
-
-- [A BOM in a PEM file hides its first certificate](directory/bug-a-bom-hid-a-certificate.md)
-- [The dead relays of an ephemeral site can stay listed for good](directory/bug-a-dead-site-stayed-listed.md)
-- [`relay --join` erases a confirmed denial that only overruled relays had, and the user gets in](directory/bug-a-join-erased-an-overruled-denial.md)
-- [A restart of `relay --join` undoes a rotation of the fleet secret, and `status` shows nothing](directory/bug-a-restart-undid-a-rotation.md)
-- [An error about the private key names the certificate's file](directory/bug-an-error-named-the-wrong-pem-file.md)
-- [A host whose first join was not confirmed can run unlisted for good](directory/bug-an-unlisted-host-never-exited.md)
-- [One permanent host that is down for 30 s makes ephemeral hosts most of the voters. If they crash, they can't start again, and the fleet admits no calls](directory/bug-crashed-ephemeral-voters-could-not-start.md)
-- [After any change of a capacity, sites with no relay stay first among the neighbours, and credentials name one relay](directory/bug-credentials-named-one-relay-beside-empty-sites.md)
-- [`plan` says that 20,000 calls fit on two cores](directory/bug-plan-ignored-the-cores.md)
-- [As process 1, `relay --join` loses an early SIGTERM](directory/bug-process-one-lost-an-early-sigterm.md)
-- [`fleet --turn` does nothing to an existing fleet, and says nothing](directory/bug-turn-was-not-added-to-an-existing-fleet.md)
-- [Two joins from one address panic `enrol`, which then runs on and does nothing](directory/bug-two-joins-at-one-address-panicked-enrol.md)
-- [`plan` reads `2,000` as 2 calls](directory/bug-two-thousand-was-read-as-two.md)
-
 ## Failover
 
 - [The loss of a big edge degrades its siblings' own calls](failover/bug-a-big-edge-fails.md)
@@ -112,48 +96,20 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A site's last small relay degraded its own calls](failover/bug-the-last-small-relay.md)
 - [A call of two sites stays silent if the party that is to move can not](failover/bug-the-party-that-was-to-move-could-not.md)
 - [The tickets of a call that had hung up took its bandwidth back](failover/bug-tickets-outlive-a-hang-up.md)
-- [Two relays that lose one link pass its packets to each other, and calls stay silent](failover/bug-two-relays-passed-packets-to-each-other.md)
 - [A site's two relays lose each other: both serve each WebRTC party, and calls over a long link lose half their audio](failover/bug-two-siblings-apart-both-serve-each-party.md)
 - [An edge's word that a rate was lowered cut the video of honest calls](failover/bug-word-of-a-lowered-rate-cut-honest-calls.md)
 
 ## Floating
 
 - [Changing one relay's lanes ends bare ICE calls that had moved safely](floating/bug-a-change-of-lanes-ended-bare-calls.md)
-- [A relay that dies as its address comes back loses every call, though a living sibling had them all](floating/bug-a-crash-at-a-homecoming-lost-every-call.md)
-- [With ufw, or a second network card, a floating address is dead and all says that it is well](floating/bug-a-dead-address-was-reported-as-well.md)
-- [After `ifdown` and `ifup` of a VLAN, bond or bridge, a relay never floats again](floating/bug-a-device-that-was-made-again-never-floated.md)
-- [While a site is drained, its addresses have no heir](floating/bug-a-drained-site-had-no-heirs.md)
-- [Moving an address to another relay's line can end all its calls](floating/bug-a-move-to-another-line-ended-all-calls.md)
-- [A restart renews an allocation's day](floating/bug-a-restart-renewed-an-allocations-day.md)
-- [Behind a router that ignores gratuitous ARP, a move takes 23 s](floating/bug-a-router-that-ignores-arp-delays-a-move.md)
-- [A stall of 45 ms moves floating addresses](floating/bug-a-stall-of-45-ms-moved-addresses.md)
-- [An IPv6 address that is added to a floating address is dead until the next move](floating/bug-an-added-ipv6-address-was-dead.md)
-- [Nothing names a floating address of another network](floating/bug-an-address-of-another-network-was-not-named.md)
-- [An allocation with about 30 calls gets no answer to its requests](floating/bug-an-allocation-of-many-calls-got-no-answer.md)
-- [Following the relay's own advice crashes it](floating/bug-an-empty-range-of-ports-crashed-a-relay.md)
-- [With a hook, a cut between two siblings gives two holders, and the empty one can win](floating/bug-an-empty-term-won-after-a-cut.md)
-- [An heir adopts all its TURN clients in one turn](floating/bug-an-heir-adopts-all-clients-in-one-turn.md)
-- [An heir gives one relayed port to two users, and each gets the other's call](floating/bug-an-heir-gave-one-port-to-two-users.md)
-- [After a move, a vanished client's port is sent its call again, and for pion without end](floating/bug-an-heir-sent-a-call-to-a-vanished-client.md)
-- [An upgrade still waits for browsers at floating addresses, and the site has no heir meanwhile](floating/bug-an-upgrade-waited-for-idle-browsers.md)
-- [Clients of a floating address get 508 below its quota](floating/bug-clients-got-508-below-the-quota.md)
-- [If the router drops or polices the probes, every call at the site's floating addresses goes silent](floating/bug-dropped-probes-silenced-every-call.md)
-- [At a floating address, TURN loses large IPv4 packets on a narrow path](floating/bug-large-packets-were-lost-on-a-narrow-path.md)
-- [After a move, packets that were late at the holder pass at the heir](floating/bug-late-packets-passed-at-the-heir.md)
-- [Ordinary clients can turn failover off, and keep a relay from starting](floating/bug-many-routes-turned-failover-off.md)
-- [One wrong floating address keeps a whole site from starting again, even after it is mended](floating/bug-one-wrong-address-kept-a-site-down.md)
-- [A werift call by TURN ends ten minutes after it began, if its address has moved](floating/bug-werift-fell-silent-after-a-move.md)
 
 ## Mailbox
 
 - [A cell that has had two nodes down waits for all three](mailbox/bug-a-cell-waits-for-all-three.md)
-- [A party that joins again 13 minutes after a clean hang-up is told that mail may be lost](mailbox/bug-a-clean-call-was-forgotten-within-minutes.md)
 - [After a power cut, new calls were not acknowledged until an operator came](mailbox/bug-a-power-cut-needed-an-operator.md)
-- [With a very short `memory_s`, a follower's restart puts the cell in doubt, and its log reports a theft](mailbox/bug-a-restart-reported-a-theft.md)
 - [Removing a dead proxy while one store is down takes the cell down for 5 s or more](mailbox/bug-a-revocation-cost-a-cell-its-quorum.md)
+- [`--after-theft` lists a proxy again, and the stores go on refusing it](mailbox/bug-an-undone-removal-leaves-a-proxy-revoked.md)
 - [Mail that had been collected was kept for a day](mailbox/bug-collected-mail-was-kept-for-a-day.md)
-- [Acknowledged mail is dropped after minutes, not a day, if `memory_s` was higher when its sender joined](mailbox/bug-mail-expired-early-after-memory-was-lowered.md)
-- [Nothing names the store that is out](mailbox/bug-nothing-named-the-store-that-was-out.md)
 
 ## Packet age
 
@@ -173,35 +129,28 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 
 - [A frozen tab is not heard](pages/bug-a-frozen-tab-is-not-heard.md)
 - [After its token had expired, a page that was away for 25 s never had audio again](pages/bug-a-page-that-was-away-after-its-expiry.md)
-- [A phone that made the call is silent for good after the other party's first reload](pages/bug-a-phone-was-silent-after-the-others-reload.md)
-- [After a short outage of the app's signalling, an offer is dropped, and a call stays on hold for good](pages/bug-a-repeated-answer-dropped-an-offer.md)
 - [A restart on a new network sometimes costs a second or two more](pages/bug-a-restart-on-a-new-network-sometimes-costs-a-second-more.md)
-- [In a room, an acknowledged message is lost if its receiver is reloading as its sender leaves, or is offline for over a minute](pages/bug-a-room-lost-acknowledged-messages.md)
-- [A room says that a person is out, and goes on sending their microphone; `hangUp()` does nothing](pages/bug-a-room-sent-the-microphone-after-its-end.md)
-- [With `sendDescription`, Firefox is never heard again after 15 s without a network, and says `connected`](pages/bug-a-signalled-firefox-was-unheard-after-an-outage.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](pages/bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
-- [A call by TURN is silent for good if either party reloads after the credential's hour](pages/bug-a-turn-call-was-silent-after-a-late-reload.md)
 - [A TURN call between Chromium and Firefox can stay silent after a failover](pages/bug-crossed-restarts-leave-a-turn-call-silent.md)
-- [A Firefox page never connects if the first relay of its credential is drained, and never leaves a drained relay](pages/bug-firefox-stayed-at-a-drained-relay.md)
-- [A page and a phone get no event at all when the relays can start no call](pages/bug-no-event-came-when-no-call-could-start.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](pages/bug-page-whose-handshake-fails.md)
+- [The next user of a browser was handed the last user's message](pages/bug-the-next-user-of-a-browser-got-the-mail.md)
 - [`failOverTurn` can put its spare on the call's own server](pages/bug-the-spare-shares-its-calls-server.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](pages/bug-turn-failover-needs-a-valid-credential.md)
 
 ## Records
 
+- [A camera that is turned off is blamed on the receiver's network](records/bug-a-camera-turned-off-was-blamed-on-the-receiver.md)
+- [A page that was away is blamed on the overlay](records/bug-a-page-that-was-away-was-blamed-on-the-overlay.md)
+- [A search for a site or a relay misleads](records/bug-a-search-of-the-dashboard-misled.md)
 - [Some stock clients' records disagree with the judge](records/bug-stock-clients-records-disagree-with-the-judge.md)
+- [The dashboard shows a lossy link as healthy](records/bug-the-dashboard-showed-a-lossy-link-as-healthy.md)
+- [The dashboard shows old news as current](records/bug-the-dashboard-showed-old-news-as-current.md)
+- [The dashboard's telephone tells the wrong move, and hangs up at a double click](records/bug-the-dashboards-telephone-misled.md)
 
 ## Security
 
 - [A stranger's flood degrades admitted calls](security/bug-a-flood-fills-a-link.md)
-- [`deny --wait` exits with 0 while a relay that `enrol` has forgotten carries the denied user's call](security/bug-a-forgotten-relay-missed-a-denial.md)
-- [A removed proxy's certificate works again after a restore, or when the cell is founded again](security/bug-a-restore-undid-a-revocation.md)
-- [The stores log that a stolen proxy's certificate is revoked, and it still opens them](security/bug-a-revocation-was-logged-falsely.md)
-- [The runbook's steps leave a stolen host of `relay --join` in the fleet](security/bug-a-stolen-host-joined-again.md)
 - [A stolen relay denies service for as long as it is listed](security/bug-a-stolen-relay-denies-service.md)
-- [`enrol` prints its token into the system's log](security/bug-enrol-logged-its-token.md)
-- [One TURN user silences other people's calls](security/bug-one-turn-user-silenced-other-calls.md)
 
 ## Tests
 
@@ -219,25 +168,15 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 
 ## TURN
 
-- [A 401 has no reason in the log](turn/bug-a-401-had-no-reason-in-the-log.md)
 - [A TURN call that moves to another site's server overbooks that site](turn/bug-a-call-that-changes-site-overbooks-it.md)
-- [A crowd of TCP clients is cut off, though the relay has room](turn/bug-a-crowd-on-tcp-was-cut-off.md)
-- [On a full link a new TURN call takes the reservation of an admitted one, which goes silent](turn/bug-a-new-call-took-a-quiet-calls-reservation.md)
+- [A relay with several lanes refuses TURN calls for which it has room](turn/bug-a-lanes-share-refused-turn-calls.md)
 - [A short pause of its relay stops a TURN client's video over TCP](turn/bug-a-pause-stops-video-over-tcp.md)
-- [A TURN call whose two parties share a server loses its place when that server dies, and stays silent while new calls get in](turn/bug-a-restart-lost-its-place-when-one-server-had-both-ends.md)
-- [A TURN call whose name states no video loses its video when it restarts ICE after its server's death](turn/bug-a-restart-lost-one-direction-of-video.md)
 - [A TURN server overfills its relay, since the edge believes that its clients can move](turn/bug-a-server-overfilled-its-relay.md)
 - [A slow clock silenced a TURN client](turn/bug-a-slow-clock-silenced-a-turn-client.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
 - [A party lost seconds when its edge was also its TURN server](turn/bug-an-edge-that-is-also-the-turn-server.md)
-- [An overloaded TURN lane loses calls for good](turn/bug-an-overload-outlasted-its-cause.md)
 - [A lane with twice its work lost nearly all its TURN packets](turn/bug-an-overloaded-lane-lost-nearly-all-its-turn-packets.md)
-- [Every new TURN call is announced to every relay of both sites](turn/bug-every-call-is-announced-to-every-relay.md)
-- [`allow_peers` refuses an address without a prefix length](turn/bug-one-peer-needed-a-prefix-length.md)
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
-- [The 6 s silences are the limit of 4,096 allocations](turn/bug-the-limit-of-allocations-sent-calls-abroad.md)
-- [TURN sends a packet that is 395 ms old](turn/bug-turn-kept-no-margin-at-the-deadline.md)
-- [Calls with `video_kbps` and no ICE are admitted without their video in one direction](turn/bug-video-was-admitted-one-way-only.md)
 
 ## WebRTC
 
@@ -246,16 +185,16 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A WebRTC call swings between two edges](webrtc/bug-a-call-swings-between-two-edges.md)
 - [A WebRTC credential that is yet to be used dies with its fleet secret](webrtc/bug-a-credential-dies-with-its-secret.md)
 - [A party whose address is in doubt can wait for its next check](webrtc/bug-a-doubted-party-waits-for-its-check.md)
-- [A refusal by a relay that was cut off ends WebRTC calls that another relay has admitted](webrtc/bug-a-late-refusal-ended-flowing-calls.md)
 - [A party without checks was dropped](webrtc/bug-a-party-without-checks-was-dropped.md)
-- [An edge with no standby at its site restarts at once, and WebRTC calls are silent for up to 6 s](webrtc/bug-a-quick-restart-silenced-calls-for-seconds.md)
+- [A queue towards a WebRTC party silences what it sends](webrtc/bug-a-queue-towards-a-party-silences-what-it-sends.md)
 - [After any second offer, Chromium has no standby](webrtc/bug-a-second-offer-costs-chromium-its-standby.md)
-- [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](webrtc/bug-a-sidecars-call-from-during-a-cut.md)
+- [A sidecar that is away for 5 s misses the other party's denial](webrtc/bug-a-sidecar-misses-a-denial.md)
 - [A browser's standby knew only its old address](webrtc/bug-a-standby-knew-only-the-old-address.md)
 - [A stream that goes on in another call is taken for a newcomer's](webrtc/bug-a-transferred-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC refusal renewed itself for ever between the candidates](webrtc/bug-a-webrtc-refusal-renewed-itself.md)
 - [A WebRTC call that has outlasted its credential dies if all its candidates restart at once](webrtc/bug-an-old-webrtc-call-dies-with-all-its-candidates.md)
 - [Relays drop packets that a WebRTC party's last mile had left in time](webrtc/bug-relays-add-to-a-last-miles-loss.md)
+- [WebRTC callers stay for 2 to 8 s at a site that hears no other site](webrtc/bug-webrtc-callers-stayed-at-a-deaf-site.md)
 - [A WebRTC party whose only relay failed went slowly to a distant site, or to the wrong one](webrtc/bug-webrtc-distant-fallback-site.md)
 - [WebRTC video overfills a small relay](webrtc/bug-webrtc-fills-a-small-relay.md)
 - [Two rarer ways in which a stock client is without media for a second](webrtc/bug-webrtc-gaps-that-are-left.md)

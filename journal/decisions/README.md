@@ -22,6 +22,7 @@
 - [Refusing for want of processor time](admission/refusing-for-want-of-processor-time.md)
 - [Room for callers away from home](admission/room-for-callers-away-from-home.md)
 - [Single file on a narrow link](admission/single-file-on-a-narrow-link.md)
+- [Slack by default](admission/slack-by-default.md)
 - [Relays with room for only a few calls](admission/small-relays.md)
 - [Telling wired callers, and putting off reviews](admission/telling-wired-callers-and-putting-off-reviews.md)
 - [The first moments of an overload](admission/the-first-moments-of-an-overload.md)
@@ -46,16 +47,19 @@
 ## Clients
 
 - [A browser changes its address or its network](clients/a-browser-changes-its-network.md)
+- [A lease by promises](clients/a-lease-by-promises.md)
 - [A longer deadline for slow last miles](clients/a-longer-deadline-for-slow-last-miles.md)
 - [A network that nobody announced](clients/a-network-that-nobody-announced.md)
 - [A packet's age, for a client that can't tell it](clients/a-packets-age-for-a-stock-client.md)
 - [A page that keeps its own call](clients/a-page-that-keeps-its-own-call.md)
 - [A queue on the uplink must not silence the downlink](clients/a-queue-on-the-uplink.md)
+- [A room collects the mail of its calls that are over](clients/a-room-collects-its-own-mail.md)
 - [A service that mints](clients/a-service-that-mints.md)
 - [A sidecar for media servers](clients/a-sidecar-for-servers.md)
 - [A stalled TCP connection: stop writing, and do not reset it](clients/a-stalled-tcp-connection.md)
 - [A TURN call keeps its place](clients/a-turn-call-keeps-its-place.md)
 - [A wait is forgiven only on evidence](clients/a-wait-is-forgiven-only-on-evidence.md)
+- [A will for a TURN call that has both ends at one relay](clients/a-will-for-a-call-at-one-relay.md)
 - [Admitting a TURN call when it is used](clients/admitting-a-turn-call-when-it-is-used.md)
 - [An unknown age counts as old](clients/an-unknown-age-counts-as-old.md)
 - [Feedback in place of heartbeats](clients/feedback-in-place-of-heartbeats.md)
@@ -64,6 +68,7 @@
 - [Floating addresses](clients/floating-addresses.md)
 - [Following a party by its stream](clients/following-a-party-by-its-stream.md)
 - [Moving a browser between sites](clients/moving-a-browser-between-sites.md)
+- [No relay drops the only copy](clients/no-relay-drops-the-only-copy.md)
 - [One reader of RTP, for ICE and TURN](clients/one-reader-of-rtp.md)
 - [One record for a stock party](clients/one-record-for-a-stock-party.md)
 - [One way to join, for pages, phones, servers and TURN users](clients/one-way-to-join.md)
@@ -119,6 +124,7 @@
 - [The gate before etcd](mailbox/the-gate-before-etcd.md)
 - [What a cell keeps for a day](mailbox/what-a-cell-keeps-for-a-day.md)
 - [Which etcd, and whether the gate must still write its log](mailbox/which-etcd.md)
+- [Who remembers a revocation](mailbox/who-remembers-a-revocation.md)
 
 ## One hop
 
@@ -134,6 +140,7 @@
 - [Paths that are only just in time](one-hop/paths-that-are-only-just-in-time.md)
 - [Resend, parity, or both](one-hop/resend-parity-or-both.md)
 - [Telling congestion from loss](one-hop/telling-congestion-from-loss.md)
+- [Telling how long a datagram waited](one-hop/telling-how-long-a-datagram-waited.md)
 - [The onset of a policer](one-hop/the-onset-of-a-policer.md)
 - [What a full link sends, and how soon it is trusted again](one-hop/what-a-full-link-sends.md)
 
@@ -155,6 +162,7 @@
 - [Hosts with several addresses, few descriptors or a proxy](operations/hosts-with-several-addresses-or-a-proxy.md)
 - [Reading the directory one site at a time](operations/reading-the-directory-by-sites.md)
 - [Call records without keepers](operations/records-without-keepers.md)
+- [Relays that were removed, and may still run](operations/relays-that-were-removed-and-may-run.md)
 - [Safe defaults, and no silent guess in a typed file](operations/safe-defaults-and-typed-files.md)
 - [Spreading the directory](operations/spreading-the-directory.md)
 - [The switches that are off by default](operations/switches-that-are-off.md)

@@ -24,6 +24,7 @@
 - [Large sites under faults, checked from outside](large-sites-under-faults.md)
 - [The later mechanisms, switched off](later-mechanisms-switched-off.md)
 - [Leads that were not followed](leads-that-were-not-followed.md)
+- [Lost links, survivors, and cases for the dashboard](lost-links-survivors-and-the-dashboards-cases.md)
 - [Moving a coturn app to Meshline 0.3.0, by the manual](moving-a-coturn-app-by-the-manual.md)
 - [Open finds that have no entry of their own](open-finds-without-an-entry.md)
 - [Call control and the mailbox, tried from outside (0.3.0, `bf85ed7c`)](packed-mail-tried-from-outside.md)
@@ -36,8 +37,11 @@
 - [Seven real stacks, beside 0.2.0](real-stacks-beside-0-2-0.md)
 - [Real stacks by TURN, on four kinds of network](real-stacks-by-turn-on-four-networks.md)
 - [Reloads, frozen video and slower links, as a user meets them](reloads-freezes-and-slower-links-as-a-user.md)
+- [Hosts that return, and an upgrade from 0.3.0, tried from outside](returning-hosts-and-an-upgrade-tried-from-outside.md)
 - [Clients and connectors: finds in Meshline 0.3.0](rooms-and-phones-tried-from-outside.md)
 - [Runs on separate machines](runs-on-separate-machines.md)
+- [Sidecars under faults, the C library, and Firefox by TLS](sidecars-the-c-library-and-firefox-by-tls.md)
+- [Testing the fixes to the TURN server](testing-the-fixes-to-turn.md)
 - [Tests that changed after 0.2.0](tests-that-changed-after-0-2-0.md)
 - [Are the tests that changed after `6a4c57e6` as strict?](tests-that-changed-after-6a4c57e6.md)
 - [Tests that gave way before 0.2.0](tests-that-gave-way-before-0-2-0.md)
@@ -45,6 +49,8 @@
 - [The dashboard and the calling example, in a browser](the-dashboard-and-the-example-in-a-browser.md)
 - [The fault table at 0.2.0](the-fault-table-at-0-2-0.md)
 - [The figures of 0.3.0](the-figures-of-0-3-0.md)
+- [The fixes to floating addresses, ICE's election and the sidecar, under faults](the-fixes-to-floating-addresses-and-the-election-under-faults.md)
+- [The fixes to rooms, pages and the calling example, tried from outside](the-fixes-to-rooms-tried-from-outside.md)
 - [The fleet on hosts that fit](the-fleet-on-hosts-that-fit.md)
 - [The flow table, the fast path and AF_XDP under faults](the-flow-table-under-faults.md)
 - [The hardest rows at peak load, beside the release](the-hardest-rows-beside-the-release.md)
@@ -55,6 +61,7 @@
 - [The checks from outside, before 0.3.0](the-outside-suites-before-0-3-0.md)
 - [The planet after the redesigns](the-planet-after-the-redesigns.md)
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
+- [The runbook's procedures under calls, at 0.3.0](the-runbook-under-calls-at-0-3-0.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
 - [The whole fleet on separate machines](the-whole-fleet-on-separate-machines.md)
 - [The whole suites on real processes, after the fixes to 0.2.0](the-whole-suites-after-0-2-0.md)
@@ -81,6 +88,7 @@
 - [Does recovery keep full relays overloaded?](whether-recovery-keeps-relays-overloaded.md)
 - [Who held the late packets](who-held-the-late-packets.md)
 - [Whole calls beside coturn, over veth](whole-calls-beside-coturn-over-veth.md)
+- [Whole sites and only links under faults](whole-sites-and-only-links-under-faults.md)
 - [Why the big relay's death was not survived](why-the-big-relay-was-not-survived.md)
 - [Why the sweeps fail](why-the-sweeps-fail.md)
 

@@ -114,7 +114,7 @@ A denied user still knows the call's secret, so to keep its mail from a changed 
 | over 1,024 restarts | | hears them only by mail |
 | mail or state of `84367a9` | `StaleState` | gets that mail, and ends unsettled |
 
-See also [the limits](../../docs/limits.md#3-acknowledged-messages-arrive-exactly-once-and-in-order), [the known issues](../../docs/known-issues.md#messages), and [the reasons](../decisions/call-control/a-window-of-messages.md).
+See also [the limits](../../docs/limits.md#3-acknowledged-messages-arrive-exactly-once-and-in-order), [the known issues](../../docs/known-issues.md#messages-wait), and [the reasons](../decisions/call-control/a-window-of-messages.md).
 
 ## Web pages
 

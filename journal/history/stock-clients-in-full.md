@@ -16,7 +16,7 @@ Only then does it move its other calls. The systemd unit waits as long, and Dock
 | Media again within 1 s | For any link, and any relay **but the client's own server.** For that one too on UDP at a [floating address](../../docs/operate/floating-addresses.md), or [without TURN](../../docs/use/webrtc.md) |
 | At most once | For RTP, SRTCP and DTLS, even after a NACK. So use RTX (RFC 4588), as browsers do. For other data, once 16 packets in a row have differed, until one is sent three times or over 64 in a row are repeats |
 | Never from another call | But a client that has vanished is still sent its call, for 0.7 s. If it answers only its peer's checks, that counts from the next one. Without ICE it is ten minutes |
-| Never after 400 ms | The server [measures each last mile](../../docs/use/turn.md#how-a-packet-is-dated), and [misses some queues](../../docs/known-issues.md#a-packets-age). It does not repair a last mile |
+| Never after 400 ms | The server [measures each last mile](../../docs/use/turn.md#how-a-packet-is-dated), and [misses some queues](../../docs/known-issues.md#timely-packets-are-dropped). It does not repair a last mile |
 | Control messages | None. Keep the app's own signalling |
 | Refused rather than degraded | [Audio and video are admitted in turn](../../docs/use/turn.md#how-two-allocations-become-a-call) |
 

@@ -2,13 +2,10 @@
 
 ## Open
 
-- [A relay that is cut off admits WebRTC calls that the full fleet has just refused, and earlier calls pay for it](bug-a-cut-off-relay-admitted-refused-calls.md)
+- [Draining a site moves its calls into full sites, where they and others lose their video](bug-a-drain-moved-calls-into-full-sites.md)
 - [A gateway takes more transit than it has time for](bug-a-gateway-takes-more-transit-than-it-has-time-for.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](bug-a-lossy-leader-overfills-a-link.md)
-- [A rush on TCP makes a site refuse nearly everything](bug-a-rush-on-tcp-made-a-site-refuse.md)
-- [The collapse is a core that slows, and not the fault](bug-a-slow-core-spoils-most-calls.md)
 - [A relay that has slowed spares its own calls in under half of its neighbour's outages](bug-a-slowed-neighbours-own-calls-often-suffer.md)
-- [One stall suspends a quarter of the calls](bug-one-stall-suspended-a-quarter-of-the-calls.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 
 ## Partly mended
@@ -16,6 +13,7 @@
 - [A call that had to give way after a failure lost its audio too](bug-a-call-that-gave-way-was-silent.md)
 - [A relay that was losing packets admitted calls](bug-a-lossy-relay-admitted-calls.md)
 - [A WebRTC party that came back to its call was admitted to a full link](bug-a-returning-party-had-no-grant.md)
+- [The collapse is a core that slows, and not the fault](bug-a-slow-core-spoils-most-calls.md)
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
 - [A relay admitted a call between two spells of overload](bug-admitted-between-two-overloads.md)
 - [Callers fled from a stall to a site that was too small for them](bug-callers-fled-a-stall-to-a-small-site.md)
@@ -35,6 +33,7 @@
 - [A browser that went home was denied the link that it held itself](bug-a-browser-was-in-its-own-way-home.md)
 - [A claim on the way home could keep its own call out](bug-a-claim-kept-its-own-call-out.md)
 - [An edge that was cut off holds the bandwidth of calls that have moved or ended](bug-a-cut-off-edge-keeps-its-reservations.md)
+- [A relay that is cut off admits WebRTC calls that the full fleet has just refused, and earlier calls pay for it](bug-a-cut-off-relay-admitted-refused-calls.md)
 - [New calls at a site that has lost the other relays are refused for `capacity`](bug-a-cut-off-site-refuses-for-capacity.md)
 - [A drained relay counted as room](bug-a-drained-relay-counted-as-room.md)
 - [A fallback site admits calls to a link that is full from their home](bug-a-fallback-site-admits-to-a-full-link.md)
@@ -47,6 +46,8 @@
 - [A site leader recorded a refresh twice, over a later one](bug-a-refresh-was-recorded-twice.md)
 - [A renewal took another call's secret](bug-a-renewal-took-any-secret.md)
 - [A rollback, or a crash during an upgrade, overbooks a full link](bug-a-rollback-overbooked-a-link.md)
+- [A rush on TCP makes a site refuse nearly everything](bug-a-rush-on-tcp-made-a-site-refuse.md)
+- [A rush of callers made a relay drop its calls in transit](bug-a-rush-suspended-calls-in-transit.md)
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
 - [A slow stand-in and the returned leader both lead, and overbook a link](bug-a-slow-stand-in-overbooked-a-link.md)
 - [A stale ticket started a call that its token could not](bug-a-stale-ticket-started-a-call.md)
@@ -66,6 +67,8 @@
 - [Idle lanes keep bandwidth that a dead sibling's calls need](bug-idle-lanes-keep-bandwidth.md)
 - [Ledgers held more than the running calls, 40 s after a link had flapped](bug-ledgers-hold-too-much-after-flaps.md)
 - [With very long names of sites, parties are never told of their admission](bug-long-names-hide-an-admission.md)
+- [New calls fail where several gateways have lost a link](bug-new-calls-fail-where-gateways-have-lost-a-link.md)
+- [One stall suspends a quarter of the calls](bug-one-stall-suspended-a-quarter-of-the-calls.md)
 - [Calls that join with their cameras off overfill a lane](bug-quiet-calls-overfill-a-lane.md)
 - [Requests that came together were all refused](bug-requests-together-all-refused.md)
 - [A call without a reservation stayed on a path that was too slow](bug-stranded-on-a-slow-path.md)

@@ -1,6 +1,6 @@
 # New calls fail where several gateways have lost a link
 
-Status: open.
+Status: mended.
 
 **Found by** a tester of the fixes to forwarding and admission, on real processes.
 
@@ -11,6 +11,6 @@ In two runs of 12 calls, one and two were not heard within 8 s, and most others 
 **Cause,** by reading. `leave_to_another_gateway` tells the other gateways of the loss only when it has a packet of media, and they believe that for 500 ms. A new call has only signals.
 So a signal can be passed to another gateway that has lost the link. That one may not pass it on, and two sites have no detour.
 
-**A possible fix.** Give the notice for signals too, or at once to the sibling that has passed one.
+**Fix.** A gateway gives the notice for signals too (`8a785c4e`). All 12 calls were then heard within 0.2 s.
 
 **Test.** Among the findings' cases: `gateways/new_calls.py 2,4 0,1,3`.

@@ -5,6 +5,8 @@
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [A hang-up waits for a mailbox that is cut off](bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
+- [A party that rings beyond its token's expiry does not outlive a change of the fleet secret](bug-a-new-secret-ends-a-late-ringing.md)
+- [After the steps for a stolen relay, a party that was away gets none of its acknowledged mail](bug-a-new-secret-shuts-out-a-former-issuers-party.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](bug-a-ringing-party-that-restarts-is-refused.md)
 

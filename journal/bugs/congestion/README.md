@@ -3,7 +3,6 @@
 ## Open
 
 - [A congested link that has room stops media for up to 2.7 s](bug-a-congested-link-with-room-stops-media.md)
-- [A halved link spoils all its calls when its edges are full](bug-a-halved-link-spoiled-all-its-calls.md)
 - [Video stops when a last mile narrows behind a deep queue](bug-a-last-mile-narrows.md)
 - [Callers away from home keep a narrow link's queue full](bug-away-behind-a-narrow-link.md)
 - [A crash overfills full links whose hosts stall](bug-full-links-on-late-hosts.md)
@@ -14,6 +13,7 @@
 ## Partly mended
 
 - [A fall in a link's MTU was taken for congestion](bug-a-fall-in-mtu-was-taken-for-congestion.md)
+- [A halved link spoils all its calls when its edges are full](bug-a-halved-link-spoiled-all-its-calls.md)
 - [One long message on a thin uplink stops audio, and may never arrive](bug-a-long-message-stops-audio.md)
 - [After a link grew longer, its gateways held up media that would have been in time](bug-a-longer-link-held-up-fresh-media.md)
 - [Behind a deep queue, audio stopped for as long as the link was narrow](bug-deep-queue.md)

@@ -4,8 +4,6 @@
 
 - [When a full hub goes dark, the library's video often freezes, and once for a second](bug-a-dark-hubs-library-video-is-seen.md)
 - [A dark site costs 1.4 s if the fallback site is far, and a relay there has just restarted](bug-a-far-fallback-that-has-restarted.md)
-- [Two relays that lose one link pass its packets to each other, and calls stay silent](bug-two-relays-passed-packets-to-each-other.md)
-- [A site's two relays lose each other: both serve each WebRTC party, and calls over a long link lose half their audio](bug-two-siblings-apart-both-serve-each-party.md)
 
 ## Partly mended
 
@@ -22,6 +20,7 @@
 - [A site's last small relay degraded its own calls](bug-the-last-small-relay.md)
 - [A call of two sites stays silent if the party that is to move can not](bug-the-party-that-was-to-move-could-not.md)
 - [The tickets of a call that had hung up took its bandwidth back](bug-tickets-outlive-a-hang-up.md)
+- [A site's two relays lose each other: both serve each WebRTC party, and calls over a long link lose half their audio](bug-two-siblings-apart-both-serve-each-party.md)
 - [An edge's word that a rate was lowered cut the video of honest calls](bug-word-of-a-lowered-rate-cut-honest-calls.md)
 
 ## Mended
@@ -46,6 +45,7 @@
 - [A local call that rang as its site was cut off was neither admitted nor refused](bug-a-ringing-party-stayed-on-an-island.md)
 - [A party can't resume after its edges have changed their lanes](bug-a-state-file-lacks-the-edges-ports.md)
 - [A relay found a token void before its caller had shown its voucher](bug-a-token-was-found-void-before-its-voucher.md)
+- [An overloaded relay found a dead neighbour late](bug-an-overloaded-relay-found-a-dead-neighbour-late.md)
 - [An overloaded transit relay silences calls whose backup is idle](bug-an-overloaded-transit-relay-silences-calls.md)
 - [In one full world, a call that begins as an edge dies is slowed by the failover](bug-call-begins-as-an-edge-dies-in-a-full-world.md)
 - [Publishing relays before they were started could cut a link](bug-gateways-listed-before-they-run.md)
@@ -57,6 +57,7 @@
 - [A relay that had lost the other relays kept its callers, in silence](bug-relay-cut-off-from-relays.md)
 - [Callers with slow last miles turned to a site from which they were not heard](bug-silent-at-a-fallback-site.md)
 - [A hang of a thread that serves TCP went unseen](bug-threads-that-serve-tcp-were-not-watched.md)
+- [Two relays that lose one link pass its packets to each other, and calls stay silent](bug-two-relays-passed-packets-to-each-other.md)
 - [In a fleet of two sites, a cut of their link silences every call](bug-two-sites-stay-silent-when-their-link-is-cut.md)
 - [Offers that nobody answered went ahead of media without end](bug-unanswered-offers-went-ahead-of-media.md)
 

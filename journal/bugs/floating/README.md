@@ -3,7 +3,11 @@
 ## Open
 
 - [Changing one relay's lanes ends bare ICE calls that had moved safely](bug-a-change-of-lanes-ended-bare-calls.md)
+
+## Mended
+
 - [A relay that dies as its address comes back loses every call, though a living sibling had them all](bug-a-crash-at-a-homecoming-lost-every-call.md)
+- [With a hook that takes over a second, a cut between siblings loses allocations](bug-a-cut-with-a-slow-hook-loses-allocations.md)
 - [With ufw, or a second network card, a floating address is dead and all says that it is well](bug-a-dead-address-was-reported-as-well.md)
 - [After `ifdown` and `ifup` of a VLAN, bond or bridge, a relay never floats again](bug-a-device-that-was-made-again-never-floated.md)
 - [While a site is drained, its addresses have no heir](bug-a-drained-site-had-no-heirs.md)
@@ -20,6 +24,7 @@
 - [An heir gives one relayed port to two users, and each gets the other's call](bug-an-heir-gave-one-port-to-two-users.md)
 - [After a move, a vanished client's port is sent its call again, and for pion without end](bug-an-heir-sent-a-call-to-a-vanished-client.md)
 - [An upgrade still waits for browsers at floating addresses, and the site has no heir meanwhile](bug-an-upgrade-waited-for-idle-browsers.md)
+- [Behind a hook, an address stays at a host whose firewall drops it](bug-behind-a-hook-a-blocked-address-stays.md)
 - [Clients of a floating address get 508 below its quota](bug-clients-got-508-below-the-quota.md)
 - [If the router drops or polices the probes, every call at the site's floating addresses goes silent](bug-dropped-probes-silenced-every-call.md)
 - [At a floating address, TURN loses large IPv4 packets on a narrow path](bug-large-packets-were-lost-on-a-narrow-path.md)

@@ -2,15 +2,12 @@
 
 ## Open
 
-- [A party that joins again 13 minutes after a clean hang-up is told that mail may be lost](bug-a-clean-call-was-forgotten-within-minutes.md)
-- [With a very short `memory_s`, a follower's restart puts the cell in doubt, and its log reports a theft](bug-a-restart-reported-a-theft.md)
-- [Removing a dead proxy while one store is down takes the cell down for 5 s or more](bug-a-revocation-cost-a-cell-its-quorum.md)
-- [Acknowledged mail is dropped after minutes, not a day, if `memory_s` was higher when its sender joined](bug-mail-expired-early-after-memory-was-lowered.md)
-- [Nothing names the store that is out](bug-nothing-named-the-store-that-was-out.md)
+- [`--after-theft` lists a proxy again, and the stores go on refusing it](bug-an-undone-removal-leaves-a-proxy-revoked.md)
 
 ## Partly mended
 
 - [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)
+- [Removing a dead proxy while one store is down takes the cell down for 5 s or more](bug-a-revocation-cost-a-cell-its-quorum.md)
 - [Mail that had been collected was kept for a day](bug-collected-mail-was-kept-for-a-day.md)
 
 ## No fix is possible
@@ -29,6 +26,7 @@
 - [The runbook took a cell out while its mail was still due](bug-a-cell-was-retired-before-its-mail.md)
 - [A cell whose lines had been taken out was published](bug-a-cell-without-lines-was-published.md)
 - [Turning TLS on had three sound disks called damaged](bug-a-change-of-tls-passed-for-damage.md)
+- [A party that joins again 13 minutes after a clean hang-up is told that mail may be lost](bug-a-clean-call-was-forgotten-within-minutes.md)
 - [A cell that started under load stayed down until the load stopped](bug-a-cold-start-under-load-never-ended.md)
 - [A copy of a damaged store stays, and the sound store freezes](bug-a-copy-of-a-damaged-store-stays.md)
 - [A crash amid the rewriting of a log made its disk pass for an empty one](bug-a-crash-amid-a-logs-rewriting-emptied-its-disk.md)
@@ -89,6 +87,7 @@
 - [After a rejoin, a store's log had no space allocated](bug-a-rejoined-log-had-no-space.md)
 - [A party whose cell was taken out is not told that its mail is gone](bug-a-removed-cell-tells-nobody.md)
 - [A renewed cell ignored a loss that stores of `61ee3f41` had recorded](bug-a-renewal-ignored-an-earlier-gates-loss.md)
+- [With a very short `memory_s`, a follower's restart puts the cell in doubt, and its log reports a theft](bug-a-restart-reported-a-theft.md)
 - [A restore in the middle of an upgrade goes untold](bug-a-restore-amid-an-upgrade-goes-untold.md)
 - [A restore into etcd's existing folder is not noticed](bug-a-restore-into-the-member-folder.md)
 - [One file that had gone back handed out old messages, and said nothing](bug-a-restored-file-said-nothing.md)
@@ -121,9 +120,11 @@
 - [Four remedies for a cell that stays down did nothing as they were written](bug-four-remedies-did-nothing.md)
 - [A cell on full file systems gave no error, and no mail](bug-full-file-systems-gave-no-error.md)
 - [Later writes hid a restore from the proxies that remembered the cell](bug-later-writes-hid-a-restore.md)
+- [Acknowledged mail is dropped after minutes, not a day, if `memory_s` was higher when its sender joined](bug-mail-expired-early-after-memory-was-lowered.md)
 - [One user's mail passed for a database's meta page](bug-mail-passed-for-a-meta-page.md)
 - [Most proxies vouched for a cell that had lost a write](bug-most-proxies-vouched-for-a-lost-write.md)
 - [A new call had no messages while the one-file mailbox was down](bug-new-calls-waited-for-one-file.md)
+- [Nothing names the store that is out](bug-nothing-named-the-store-that-was-out.md)
 - [One damaged database lost a later write, or kept the cell down](bug-one-damaged-database.md)
 - [One party at its quota paged the operator for a cell that was well](bug-one-full-mailbox-paged-for-its-cell.md)
 - [One reset connection kept a cell down after a flipped index](bug-one-reset-kept-a-cell-down.md)
@@ -136,12 +137,14 @@
 - [After a restore, `renew` believed an old reading from a proxy of 0.2.0](bug-renew-believed-a-proxy-of-0-2-0.md)
 - [Through a tunnel, `renew` went by an old folder](bug-renew-went-by-an-old-folder.md)
 - [A cell's renewed certificates were not read](bug-renewed-certificates-were-not-read.md)
+- [A fleet that has removed 200,000 relays revokes no more certificates](bug-revocation-stops-in-an-old-fleet.md)
 - [Setting two stores' clocks right invented a loss](bug-setting-clocks-right-invented-a-loss.md)
 - [Slow clocks that are set right still hide a loss, if they differed or were very slow](bug-steps-of-unequal-clocks-are-not-followed.md)
 - [After a long power cut the gate wiped both sound disks](bug-the-gate-wiped-sound-disks.md)
 - [The default mailbox acknowledged from one disk](bug-the-one-file-mailbox-acknowledged.md)
 - [Two usable disks are set aside for a host that can't start](bug-two-disks-give-way-to-one-that-can-not-start.md)
 - [After a restore, two gates damaged the history of their cell](bug-two-gates-wrote-two-dates.md)
+- [After a revocation, two stores restart etcd at the same moment](bug-two-stores-restart-together-after-a-revocation.md)
 - [Half-way through an upgrade, one damaged database keeps the cell down](bug-two-versions-wait-for-an-unfit-host.md)
 
 <!-- Written by scripts/journal_index.py. -->

@@ -34,6 +34,7 @@
 - [A WebRTC party's media is delivered up to 2 s late when its uplink stalls or slows](bug-a-new-edge-takes-a-queue-for-fresh.md)
 - [A new trunk corrected its clock for a route that had ended](bug-a-new-trunk-took-over-an-old-route.md)
 - [A pause within a turn sent expired packets](bug-a-pause-within-a-turn-sent-expired-packets.md)
+- [A server's media comes late if it queues on the way to its sidecar](bug-a-queue-before-a-sidecar-goes-unseen.md)
 - [Packets are late through a relay that first met their sender during a queue](bug-a-relay-first-met-a-party-in-a-queue.md)
 - [Once its stream had stopped, a resent packet came again and again](bug-a-resent-packet-came-again-and-again.md)
 - [A lone stream with a clock of 1 kHz loses timely packets](bug-a-slow-clock-loses-timely-packets.md)

@@ -3,23 +3,16 @@
 ## Open
 
 - [A frozen tab is not heard](bug-a-frozen-tab-is-not-heard.md)
-- [A phone that made the call is silent for good after the other party's first reload](bug-a-phone-was-silent-after-the-others-reload.md)
-- [After a short outage of the app's signalling, an offer is dropped, and a call stays on hold for good](bug-a-repeated-answer-dropped-an-offer.md)
 - [A restart on a new network sometimes costs a second or two more](bug-a-restart-on-a-new-network-sometimes-costs-a-second-more.md)
-- [In a room, an acknowledged message is lost if its receiver is reloading as its sender leaves, or is offline for over a minute](bug-a-room-lost-acknowledged-messages.md)
-- [A room says that a person is out, and goes on sending their microphone; `hangUp()` does nothing](bug-a-room-sent-the-microphone-after-its-end.md)
-- [With `sendDescription`, Firefox is never heard again after 15 s without a network, and says `connected`](bug-a-signalled-firefox-was-unheard-after-an-outage.md)
-- [A call by TURN is silent for good if either party reloads after the credential's hour](bug-a-turn-call-was-silent-after-a-late-reload.md)
-- [A TURN call between Chromium and Firefox can stay silent after a failover](bug-crossed-restarts-leave-a-turn-call-silent.md)
-- [A Firefox page never connects if the first relay of its credential is drained, and never leaves a drained relay](bug-firefox-stayed-at-a-drained-relay.md)
-- [A page and a phone get no event at all when the relays can start no call](bug-no-event-came-when-no-call-could-start.md)
 - [`failOverTurn` can't leave a failed server once its credential has expired](bug-turn-failover-needs-a-valid-credential.md)
 
 ## Partly mended
 
 - [After its token had expired, a page that was away for 25 s never had audio again](bug-a-page-that-was-away-after-its-expiry.md)
 - [A TURN call in Firefox does not outlive an outage of 30 s](bug-a-turn-call-in-firefox-did-not-outlive-an-outage.md)
+- [A TURN call between Chromium and Firefox can stay silent after a failover](bug-crossed-restarts-leave-a-turn-call-silent.md)
 - [A page whose DTLS handshake failed had no audio for the rest of its call](bug-page-whose-handshake-fails.md)
+- [The next user of a browser was handed the last user's message](bug-the-next-user-of-a-browser-got-the-mail.md)
 - [`failOverTurn` can put its spare on the call's own server](bug-the-spare-shares-its-calls-server.md)
 
 ## No fix is possible
@@ -88,6 +81,7 @@
 - [A page with an expired token sends, and can end a page that rings](bug-a-page-with-an-expired-token-sends.md)
 - [A party that moved to a device whose clock was behind was not heard for 8 s](bug-a-page-with-another-clock-was-not-heard.md)
 - [A page's socket was read at 800 Mbit/s](bug-a-pages-socket-was-not-paced.md)
+- [A phone that made the call was silent for good after the other party's first reload](bug-a-phone-was-silent-after-the-others-reload.md)
 - [While the cell was down, a replaced tab repeated a message without its mark](bug-a-probe-let-a-replaced-tab-repeat-unmarked.md)
 - [A page was told `peer-hung-up`, though the other party had not hung up](bug-a-refusal-or-an-answer-was-told-as-a-hang-up.md)
 - [No `ending` came for a token that was expired or forged](bug-a-refused-page-had-no-ending.md)
@@ -95,6 +89,8 @@
 - [A reload forgot that mail had expired, and ended settled](bug-a-reload-forgot-that-mail-had-expired.md)
 - [The other page's reload half undid a hold, and every later one](bug-a-reload-half-undid-a-hold.md)
 - [A reload of a refused call was not told why](bug-a-reload-was-not-told-its-refusal.md)
+- [After a short outage of the app's signalling, an offer was dropped, and a call stayed on hold for good](bug-a-repeated-answer-dropped-an-offer.md)
+- [A repeated answer was taken for the next one after 3 s, and the call stayed on hold](bug-a-repeated-answer-was-taken-after-a-wait.md)
 - [A replaced tab forgot its counts, and numbered from 1 again](bug-a-replaced-tab-counted-from-one-again.md)
 - [A replaced tab that joined again ended both itself and the live tab](bug-a-replaced-tab-ended-both-tabs.md)
 - [A replaced tab was handed a repeat without its mark](bug-a-replaced-tab-repeated-without-a-mark.md)
@@ -102,10 +98,14 @@
 - [A restart of ICE under an open offer could leave a call unable to negotiate](bug-a-restart-took-extensions-that-were-declined.md)
 - [A restart of ICE withdrew the offer to a reloaded page, and the call stayed silent](bug-a-restart-withdrew-the-offer-to-a-reloaded-page.md)
 - [A ringing tab that crashed after its token's expiry was refused](bug-a-ringing-tab-that-crashed-was-refused.md)
+- [In a room, an acknowledged message was lost if its receiver was away as its sender left](bug-a-room-lost-acknowledged-messages.md)
+- [A room said that a person was out, and went on sending their microphone](bug-a-room-sent-the-microphone-after-its-end.md)
+- [A room ended as settled, and left an acknowledged message behind](bug-a-room-was-settled-and-left-mail.md)
 - [A second Firefox tab waited for its handshake at the wrong edge](bug-a-second-firefox-tab-waited-at-the-wrong-edge.md)
 - [After offers had crossed, Firefox refused Chromium's next](bug-a-second-offer-used-a-number-twice.md)
 - [`joinServer` ignored `online`](bug-a-server-call-ignored-a-new-network.md)
 - [A page ended settled without recording its last message](bug-a-settled-page-repeated-a-message.md)
+- [With `sendDescription`, Firefox was never heard again after 15 s without a network, and said `connected`](bug-a-signalled-firefox-was-unheard-after-an-outage.md)
 - [A page that had reloaded, and repeated its handshake slowly, never connected](bug-a-slow-handshake-was-never-believed.md)
 - [A standby renews a page's voucher after its call has ended](bug-a-standby-renews-a-voucher-after-the-call.md)
 - [Soon after an ICE restart, Firefox heard a standby and went on sending to its failed edge](bug-a-standbys-audio-hid-a-failed-edge.md)
@@ -114,6 +114,7 @@
 - [After its store had gone back, a page left repeats unmarked, and took messages after it had settled](bug-a-store-that-went-back-misled-a-page.md)
 - [A tab that woke overwrote a later tab's storage](bug-a-tab-that-woke-overwrote-the-storage.md)
 - [A tab that woke was handed a message that a later tab had had](bug-a-tab-that-woke-repeated-a-message.md)
+- [A call by TURN was silent for good if either party reloaded after the credential's hour](bug-a-turn-call-was-silent-after-a-late-reload.md)
 - [A voucher lets a call that has hung up be admitted again](bug-a-voucher-outlives-a-hang-up.md)
 - [After an issuer's removal, callers were slow to reach a relay of an earlier version](bug-a-voucher-shuts-out-an-earlier-relay.md)
 - [Firefox never showed a camera whose first offer was withdrawn](bug-a-withdrawn-offer-hid-a-camera.md)
@@ -122,6 +123,7 @@
 - [A second tab with an expired token ended the tab that was ringing](bug-an-expired-tab-ended-the-ringing-one.md)
 - [A tab with an expired token ended `superseded` at every load](bug-an-expired-tab-never-collected.md)
 - [One word of an expired token ended a call for both pages](bug-an-expired-token-ended-a-pages-call.md)
+- [A device that only collected mail threw the user's live device out of the room](bug-an-idle-device-threw-the-live-one-out.md)
 - [`joinServer` never gave a failed answer again if the page offered next](bug-an-offer-overtook-a-failed-answer.md)
 - [A call of pages that had outlasted its token did not survive a restart of the whole fleet](bug-an-old-call-of-pages-died-with-the-fleet.md)
 - [Old storage with a hang-up ended `superseded` again and again](bug-an-old-hang-up-was-superseded-again-and-again.md)
@@ -131,8 +133,11 @@
 - [Offers that crossed left two pages without their new tracks](bug-crossed-offers-lose-a-track.md)
 - [Chromium could not restart ICE once its simulcast had been declined](bug-declined-simulcast-ended-restarts.md)
 - [Ended calls filled `localStorage`, and then no message was delivered](bug-ended-calls-filled-the-storage.md)
+- [In Firefox, a call by TURN ends at a mute or a failover once its credential has expired](bug-firefox-by-turn-ends-after-its-credential.md)
+- [In Firefox by TURN, each restart of ICE makes the next failover slower](bug-firefox-by-turn-fails-over-ever-more-slowly.md)
 - [After one TURN failover with Firefox, Chromium could make no other](bug-firefox-changed-its-dtls-role-in-a-turn-call.md)
 - [After Firefox had restarted ICE, a Chromium page could add no track](bug-firefox-changed-its-dtls-role.md)
+- [A Firefox page never connected if the first relay of its credential was drained, and never left a drained relay](bug-firefox-stayed-at-a-drained-relay.md)
 - [Firefox could stop watching its call for good](bug-firefox-stops-watching.md)
 - [Firefox stayed with a dead edge for up to 2 s after any restart of ICE](bug-firefox-waited-for-a-restart-that-was-over.md)
 - [Firefox never connected again after the other page's reload](bug-firefox-waits-at-the-wrong-edge.md)
@@ -141,6 +146,7 @@
 - [While the cell was down, a page missed the last messages of one that hung up](bug-last-messages-were-lost-while-the-cell-was-down.md)
 - [A page's later loads did not know how its call had ended](bug-later-loads-did-not-know-how-a-call-ended.md)
 - [The library was acknowledged for messages that a page can't read](bug-library-calls-a-page.md)
+- [A page and a phone got no event at all when the relays could start no call](bug-no-event-came-when-no-call-could-start.md)
 - [One call's notes could get a link's new calls refused](bug-notes-filled-a-link.md)
 - [After a hang-up, `send` gave the same number twice](bug-numbers-after-a-hang-up-were-given-twice.md)
 - [A page was acknowledged after the other had left or was denied](bug-page-acknowledged-after-the-end.md)
@@ -156,7 +162,10 @@
 - [A page that was party A, and had no track, never connected](bug-party-a-without-a-track.md)
 - [One call's tokens piled up WebSockets](bug-replaced-sockets-pile-up.md)
 - [Replacing hosts, or changing their addresses, ends the calls that are under way](bug-replacing-hosts-ends-their-calls.md)
+- [A record ignored late audio, a room took no new token, and descriptions had an address](bug-small-untruths-of-the-package.md)
 - [The calling example ended answered calls](bug-the-calling-example-ended-answered-calls.md)
+- [The calling example rang on, stayed silent or named the wrong person](bug-the-calling-example-showed-untrue-states.md)
+- [The calling example ended an answered call after a short outage of its backend](bug-the-example-ended-an-answered-call.md)
 - [The other party could fill a page's storage, and crash its tab](bug-the-other-party-filled-a-pages-storage.md)
 - [The spare made the app's `setParameters` fail](bug-the-spare-made-the-apps-parameters-stale.md)
 - [The spare connection sent a microphone that was switched off by `setParameters`](bug-the-spare-sent-a-microphone-that-was-switched-off.md)

@@ -1,5 +1,14 @@
 # Bugs: Records
 
+## Open
+
+- [A camera that is turned off is blamed on the receiver's network](bug-a-camera-turned-off-was-blamed-on-the-receiver.md)
+- [A page that was away is blamed on the overlay](bug-a-page-that-was-away-was-blamed-on-the-overlay.md)
+- [A search for a site or a relay misleads](bug-a-search-of-the-dashboard-misled.md)
+- [The dashboard shows a lossy link as healthy](bug-the-dashboard-showed-a-lossy-link-as-healthy.md)
+- [The dashboard shows old news as current](bug-the-dashboard-showed-old-news-as-current.md)
+- [The dashboard's telephone tells the wrong move, and hangs up at a double click](bug-the-dashboards-telephone-misled.md)
+
 ## Partly mended
 
 - [Some stock clients' records disagree with the judge](bug-stock-clients-records-disagree-with-the-judge.md)
@@ -31,6 +40,7 @@
 - [A floating address's move lengthened the record of a call of ICE that had ended](bug-a-move-lengthened-a-record.md)
 - [A WebRTC call that failed over past a live sibling was recorded as usable](bug-a-move-past-a-live-sibling-left-no-gap.md)
 - [A muted WebRTC sender was recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)
+- [A host that restarts under a new name hides the records on its disk](bug-a-new-name-hides-a-hosts-records.md)
 - [A record judged a call by a part of it](bug-a-record-judged-by-part-of-its-call.md)
 - [A call that lost most of its video was recorded as usable](bug-a-record-misses-lost-video.md)
 - [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)

@@ -1,6 +1,6 @@
 # A queue towards a WebRTC party silences what it sends
 
-Status: open.
+Status: partly mended.
 
 **Found by** a tester of the fixes to ICE's election and the sidecar, on real processes.
 
@@ -19,6 +19,8 @@ Each new edge begins a stream as old as its first echo allows, and drops its pac
 
 Servers have been exposed to that since [their echoes wait for them](../packet-age/bug-a-queue-before-a-sidecar-goes-unseen.md). `Echoes::send` holds an echo for a whole round trip to the server, though only the way back delays the server's media.
 
-**A possible fix.** An edge keeps a party whose echoes still come and whose media keeps time. The sidecar holds an echo only for the wait that the server's timestamps show.
+**Mended for servers.** The sidecar holds echoes only while its server's timestamps lag. Both of those cases then lost none of 1,657 packets.
+
+**What is left** is the third row, which 0.3.0 has too. An edge should keep a party whose echoes still come and whose media keeps time.
 
 **Test.** Among the findings' cases: `heirs/downlink.py sidecar`, `heirs/downlink.py answers`, `heirs/downlink.py browser`.
