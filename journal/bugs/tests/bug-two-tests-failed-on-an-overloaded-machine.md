@@ -14,4 +14,7 @@ A build had just written gigabytes, and may have stalled the lab's disk.
 **`route_shows_a_path_only_while_a_new_call_is_admitted`** failed once later, on five cores that it shared with browsers and builds. `route` found London full, and the call was admitted all the same: the log shows that London's party had joined at Paris, its fallback.
 `route` does not know which edge a call will come to. Why the party went there was not traced. 96 more runs passed, three to a core.
 
-**What is left.** The last two tests, which are unchanged.
+**Four tests in browsers** failed at `8f6aea8d`, with nine runnable threads for each core: the first third of the package's calls, its test of a satellite's last mile, the calls that outlive their relays, and the dashboard's record.
+The second and third passed three more runs each, and no cause was found in the package. When `four.mjs` was starved again, its call was refused as `slow`. "Page calls Phone" was once admitted after 8 s and then had no audio, which was not traced.
+
+**What is left.** All but the first test, which are unchanged.
