@@ -1,8 +1,8 @@
 //! Whether this relay has the bandwidth for one more client's call.
 //!
 //! ICE moves a young call to the best of its user's servers, where it inherits its reservation and can't be refused. So a server
-//! without room lets no check of a newcomer pass, and ICE keeps to the other server. A client that goes on checking at full pace
-//! has no other. Its checks pass, since it may be restarting an admitted call. If not, the edge decides.
+//! without room lets no check of a newcomer pass, and ICE keeps to the other server. A client that goes on checking at full pace,
+//! or repeats one check, has no other. Its checks pass, since it may be restarting an admitted call. If not, the edge decides.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -23,17 +23,17 @@ const INSISTS: (Span, Span) = (Span::from_millis(800), Span::from_millis(400));
 #[derive(Default)]
 pub struct Gate {
     is_open: bool,
-    /// When the first of its present run of quick checks was dropped, and when the last was.
-    dropped: Option<(Instant, Instant)>,
+    /// When the first of its present run of quick or repeated checks was dropped, when the last was, and that one's transaction.
+    dropped: Option<(Instant, Instant, [u8; 12])>,
 }
 
 impl Gate {
-    /// Takes a packet that `is_check`, or else an answer.
-    pub fn passes(&mut self, now: Instant, is_check: bool, has_room: impl FnOnce() -> bool) -> bool {
+    /// Takes a `check`, by its transaction, or else an answer.
+    pub fn passes(&mut self, now: Instant, check: Option<[u8; 12]>, has_room: impl FnOnce() -> bool) -> bool {
         self.is_open = self.is_open || has_room();
-        if is_check && !self.is_open {
-            let first = self.dropped.filter(|it| now < it.1 + INSISTS.1).map_or(now, |it| it.0);
-            (self.dropped, self.is_open) = (Some((first, now)), now >= first + INSISTS.0);
+        if let Some(id) = check.filter(|_| !self.is_open) {
+            let first = self.dropped.filter(|it| now < it.1 + INSISTS.1 || it.2 == id).map_or(now, |it| it.0);
+            (self.dropped, self.is_open) = (Some((first, now, id)), now >= first + INSISTS.0);
         }
         self.is_open
     }
@@ -95,7 +95,16 @@ impl Room {
 fn without_room_only_a_client_that_goes_on_checking_quickly_passes() {
     let first_to_pass = |every_ms: usize| {
         let mut gate = Gate::default();
-        (0..10_000).step_by(every_ms).find(|&ms| gate.passes(Instant(ms * 1_000), true, || false))
+        (0..10_000)
+            .step_by(every_ms)
+            .find(|&ms| gate.passes(Instant(ms * 1_000), Some([(ms / 50) as u8; 12]), || false))
     };
     assert_eq!([50, 200, 480].map(first_to_pass), [Some(800), Some(800), None]);
+}
+
+#[test]
+fn without_room_a_check_passes_that_is_repeated_ever_more_slowly() {
+    let mut gate = Gate::default();
+    let passed = [0, 500, 1_500].map(|ms| gate.passes(Instant(ms * 1_000), Some([7; 12]), || false));
+    assert_eq!(passed, [false, false, true]);
 }

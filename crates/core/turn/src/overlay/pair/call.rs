@@ -12,7 +12,7 @@ use super::handover::Succession;
 use crate::overlay::hello::Meant;
 use crate::overlay::post::Author;
 use crate::overlay::takeover::Tenure;
-use crate::overlay::usage::Usage;
+use crate::overlay::usage::{Side, Usage};
 use crate::overlay::video::{Outcome, Video};
 use crate::overlay::wills::Will;
 use crate::overlay::{Context, News, Verdict};
@@ -81,14 +81,14 @@ pub struct Call {
 impl Pair {
     /// Prepares a call, unless the pair has had one: clients refresh channels long after they stop using them.
     ///
-    /// If the channel `is_new` and the peer has just opened the call, that is yet to be admitted with this client's video.
+    /// If the channel `is_new` and the peer has opened the call but sent nothing, that is yet to be admitted with this client's video.
     pub fn expect(&mut self, cx: &mut Context, is_new: bool, quotas: CallQuotas) {
         let is_first_use = is_new && self.permit.is_none();
         if self.verdict != Verdict::Admitted && !self.acquire(cx, quotas) {
             cx.shared.note_refusal(cx.now, self.leg, self.near.user, Trouble::OverQuota);
             self.decide(cx, Verdict::Refused);
         } else if let Some(call) =
-            self.call.as_mut().filter(|it| is_first_use && it.usage.age(cx.now) < PATIENCE)
+            self.call.as_mut().filter(|it| is_first_use && it.usage.last_from(Side::Far).is_none())
             && call.video.ask_for_terms(cx.now, quotas.video)
         {
             (call.awaits_video, self.verdict) = (true, Verdict::Pending);

@@ -266,7 +266,8 @@ impl Pair {
                 || quotas.has_call()
                 || cx.shared.commons.room.lock().hold(cx.now, owner, video)
         };
-        self.gate.passes(cx.now, super::is_check(packet), has_room)
+        let check = super::is_check(packet).then(|| packet[8..].first_chunk().copied()).flatten();
+        self.gate.passes(cx.now, check, has_room)
     }
 
     /// Whether an admitted call's check of so many `bytes` goes by post, ahead of best effort. In the call it would be dropped

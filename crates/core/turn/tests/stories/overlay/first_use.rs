@@ -285,3 +285,20 @@ fn a_channel_that_is_bound_late_ends_no_call() {
     a.send_on_channel(&mut world, &CLOSE);
     assert_eq!(b.collect(&mut world).len(), 1);
 }
+
+/// The link had no room for video when the caller began to talk.
+#[test]
+fn a_listener_that_binds_a_channel_in_a_young_call_goes_on_hearing() {
+    let mut world = World::new(3.0, Rules::default());
+    let mut a = allocate(&mut world, USERS[0], FIRST[0]);
+    let mut b = allocate(&mut world, &format!("v1000:{}", USERS[1]), FIRST[1]);
+    a.permit(&mut world, b.relayed).unwrap();
+    b.permit(&mut world, a.relayed).unwrap();
+    a.send(&mut world, b.relayed, &DATA);
+    world.run(Span::from_secs(1));
+    fill(&mut world);
+    assert_eq!(b.collect(&mut world).len(), 1);
+    assert_eq!(b.bind(&mut world, CHANNEL, a.relayed), Ok(()));
+    a.send(&mut world, b.relayed, &CLOSE);
+    assert_eq!(b.collect(&mut world).len(), 1);
+}
