@@ -76,6 +76,14 @@ fn at_a_third_more_work_video_gives_way_and_audio_stays_usable() {
     }
 }
 
+/// The same with the default slack, where more callers are refused and dial again.
+#[test]
+#[should_panic(expected = "admitted calls paid for refused ones")]
+fn known_issue_an_overloaded_lane_suspends_admitted_calls_to_answer_new_ones() {
+    let report = run(TOO_MANY, "webrtc", 0.0, "kind = 'starve', load_share = 0.5, for_s = 5");
+    assert!(report.all.calls.usable_share >= Some(0.35), "admitted calls paid for refused ones: {report}");
+}
+
 /// Rented cores do that, with no fault.
 #[test]
 fn a_full_relay_keeps_its_calls_usable_while_its_core_slows_by_a_third() {

@@ -167,16 +167,26 @@ fault = [
 /// The simulator has a core for control for each 25 Gbit/s. At this rate all four can resume callers, as lanes would.
 #[test]
 fn one_big_edge_dies_unnoticed_by_the_calls_of_siblings_that_use_all_their_cores() {
+    // Its calls make an edge up to 66% busy, which leaves time for a sibling's but is more than the default slack allows.
+    let report = one_big_edge_dies(Policy { most_busy: 0.96, ..Policy::default() });
+    assert_eq!((report.all.calls.refused, report.promises.admission), (0, check::Verdict::Held), "{report}");
+}
+
+#[test]
+fn one_big_edge_dies_unnoticed_in_a_site_that_is_full_by_default() {
+    let report = one_big_edge_dies(Policy::default());
+    assert!((1..70).contains(&report.all.calls.refused), "{report}");
+    assert_eq!(report.promises.admission, check::Verdict::Held, "{report}");
+}
+
+fn one_big_edge_dies(policy: Policy) -> check::Report {
     let text = BIG_EDGES.replace("relay_mbps = 4000", "relay_mbps = 100000, lanes = 4");
     let text = text.lines().filter(|line| !line.contains("pause")).collect::<Vec<_>>().join("\n");
     let text = text.replace("duration_s = 9", "duration_s = 7.5");
     let scenario = Scenario::parse(&text, Path::new("test"), Atlas::built_in()).unwrap();
     let sample = Sample::of(&scenario, Some(40));
-    // Its calls make an edge up to 66% busy, which leaves time for a sibling's but is more than the default slack allows.
-    let policy = Policy { most_busy: 0.96, ..Policy::default() };
     let (run, recordings) = meshline_sim::run_sampled(&scenario, sample, policy, 2, &mut ());
-    let report = check::judge(&run, &recordings);
-    assert_eq!((report.all.calls.refused, report.promises.admission), (0, check::Verdict::Held), "{report}");
+    check::judge(&run, &recordings)
 }
 
 #[test]

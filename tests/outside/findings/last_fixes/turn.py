@@ -52,15 +52,16 @@ def young_bind():
 
 
 class BackingOff(Party):
-    """Leaves out the checks that are not yet due."""
+    """Sends its first check again whenever that is due."""
 
-    due, wait = 0, float(os.environ.get("RTO", 0.5))
+    check, due, wait = None, 0, float(os.environ.get("RTO", 0.5))
 
     def put(self, data):
         if data[:2] == b"\0\1" and not self.has_passed:
             if now() < self.due - 0.02:
                 return
             self.due, self.wait = now() + self.wait, self.wait * 2
+            data = self.check = self.check or data
         super().put(data)
 
 

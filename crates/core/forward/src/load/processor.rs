@@ -303,7 +303,7 @@ mod tests {
     fn neither_one_quick_second_nor_a_short_burst_changes_what_is_admitted() {
         let needed = |last: &[f64]| lane([&[0.7; KEPT], last].concat()).needed(callers(100));
         assert_eq!([needed(&[0.55; 4]), needed(&[1.0; 3])], [needed(&[]); 2]);
-        assert!(needed(&[1.0; 4]) > 1.0 && needed(&[0.55; 8]) < 0.8);
+        assert!(needed(&[1.0; 4]) > 1.2 && needed(&[0.55; 8]) < 0.8);
     }
 
     #[test]
@@ -345,7 +345,7 @@ mod tests {
             (0..KEPT).for_each(|_| processor.note_busy(0.3, was_overloaded, callers(100), NONE));
             processor.needed(callers(100))
         });
-        assert!(needed[0] > 0.9 && needed[1] < 0.43, "{needed:?}");
+        assert!(needed[0] > 1.07 && needed[1] < 0.43, "{needed:?}");
     }
 
     #[test]
