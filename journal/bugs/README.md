@@ -4,7 +4,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 5 | 13 | 1 | 46 |
+| [Admission](admission/README.md) | 6 | 13 | 1 | 46 |
 | [Call control](call-control/README.md) | 7 | 3 | 6 | 115 |
 | [Congestion](congestion/README.md) | 7 | 9 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
@@ -17,7 +17,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Records](records/README.md) | 6 | 1 | 1 | 73 |
 | [Security](security/README.md) | 0 | 0 | 9 | 42 |
 | [Tests](tests/README.md) | 6 | 4 | 1 | 27 |
-| [TURN](turn/README.md) | 1 | 8 | 4 | 54 |
+| [TURN](turn/README.md) | 1 | 9 | 4 | 55 |
 | [WebRTC](webrtc/README.md) | 5 | 13 | 8 | 58 |
 
 Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.
@@ -38,6 +38,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](admission/bug-a-starved-leader-stops-new-calls.md)
 - [A call that is admitted as a fault begins is degraded by it](admission/bug-admitted-as-a-fault-begins.md)
 - [A relay admitted a call between two spells of overload](admission/bug-admitted-between-two-overloads.md)
+- [An overloaded lane suspends admitted calls to answer new ones](admission/bug-an-overloaded-lane-answers-new-calls.md)
 - [Callers fled from a stall to a site that was too small for them](admission/bug-callers-fled-a-stall-to-a-small-site.md)
 - [Calls that go home after a fault can find no room there](admission/bug-calls-return-to-a-full-relay.md)
 - [Callers from another site kept a ledger overbooked after the fault](admission/bug-guests-overbook-a-site.md)
@@ -171,6 +172,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A TURN call that moves to another site's server overbooks that site](turn/bug-a-call-that-changes-site-overbooks-it.md)
 - [A relay with several lanes refuses TURN calls for which it has room](turn/bug-a-lanes-share-refused-turn-calls.md)
 - [A short pause of its relay stops a TURN client's video over TCP](turn/bug-a-pause-stops-video-over-tcp.md)
+- [An ICE restart at a full sibling never connects if its checks back off](turn/bug-a-restart-whose-checks-back-off-never-connects.md)
 - [A TURN server overfills its relay, since the edge believes that its clients can move](turn/bug-a-server-overfilled-its-relay.md)
 - [A slow clock silenced a TURN client](turn/bug-a-slow-clock-silenced-a-turn-client.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)

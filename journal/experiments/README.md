@@ -44,16 +44,19 @@
 - [Testing the fixes to the TURN server](testing-the-fixes-to-turn.md)
 - [Tests that changed after 0.2.0](tests-that-changed-after-0-2-0.md)
 - [Are the tests that changed after `6a4c57e6` as strict?](tests-that-changed-after-6a4c57e6.md)
+- [Tests that gave way after 0.3.0](tests-that-gave-way-after-0-3-0.md)
 - [Tests that gave way before 0.2.0](tests-that-gave-way-before-0-2-0.md)
 - [The baseline](the-baseline.md)
 - [The dashboard and the calling example, in a browser](the-dashboard-and-the-example-in-a-browser.md)
 - [The fault table at 0.2.0](the-fault-table-at-0-2-0.md)
 - [The figures of 0.3.0](the-figures-of-0-3-0.md)
+- [The fixes at peak load, beside 0.3.0](the-fixes-at-peak-load-beside-0-3-0.md)
 - [The fixes to floating addresses, ICE's election and the sidecar, under faults](the-fixes-to-floating-addresses-and-the-election-under-faults.md)
 - [The fixes to rooms, pages and the calling example, tried from outside](the-fixes-to-rooms-tried-from-outside.md)
 - [The fleet on hosts that fit](the-fleet-on-hosts-that-fit.md)
 - [The flow table, the fast path and AF_XDP under faults](the-flow-table-under-faults.md)
 - [The hardest rows at peak load, beside the release](the-hardest-rows-beside-the-release.md)
+- [The last fixes to TURN, gateways and votes](the-last-fixes-to-turn-gateways-and-votes.md)
 - [The library on other systems](the-library-on-other-systems.md)
 - [The media path of WebRTC parties by ICE, and of the library (0.3.0, `bf85ed7c`)](the-media-path-under-cuts-and-restarts.md)
 - [The operator's tools in 0.3.0 (`bf85ed7c`)](the-operators-tools-under-an-autoscaler.md)

@@ -41,3 +41,8 @@ Both keep their calls, faults, seeds and bars. **Neither now tests the default p
 | `LONGEST_REPORT` | 200 bytes, from 150 | **Slightly looser:** `RecordLoss` spares datagrams of records between those sizes |
 | `an_address_moves_to_a_far_line…` (`aec588c6`) | six seeds with random delays became five fixed delays | **Stricter for its rule.** It is new since 0.3.0, and the random histories still draw delays |
 | the judge, and the random histories | three more checks, and a run with policed probes | **As strict or stricter.** The earlier seeds draw the same faults. The world has gained a direct way between relays, which a router's failure does not cut |
+
+## What was done about it
+
+The two bounds in `load/processor.rs` are now 1.2 and 1.07. Both simulated worlds also run with the default policy.
+That of big edges passes, with a few calls refused. The other is [expected to fail](../bugs/admission/bug-an-overloaded-lane-answers-new-calls.md). The room's case and the stories of floating addresses are still looser.

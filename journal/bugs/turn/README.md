@@ -9,6 +9,7 @@
 - [A TURN call that moves to another site's server overbooks that site](bug-a-call-that-changes-site-overbooks-it.md)
 - [A relay with several lanes refuses TURN calls for which it has room](bug-a-lanes-share-refused-turn-calls.md)
 - [A short pause of its relay stops a TURN client's video over TCP](bug-a-pause-stops-video-over-tcp.md)
+- [An ICE restart at a full sibling never connects if its checks back off](bug-a-restart-whose-checks-back-off-never-connects.md)
 - [A TURN server overfills its relay, since the edge believes that its clients can move](bug-a-server-overfilled-its-relay.md)
 - [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
 - [A party lost seconds when its edge was also its TURN server](bug-an-edge-that-is-also-the-turn-server.md)
@@ -34,6 +35,7 @@
 - [A relay that drains its TURN allocations is called ready](bug-a-draining-turn-relay-is-called-ready.md)
 - [A full downlink stopped what pion sent through TURN](bug-a-full-downlink-stopped-an-uplink.md)
 - [A ChannelBind in the middle of an admitted call ends it on a full link](bug-a-late-channelbind-ended-an-admitted-call.md)
+- [A listener's ChannelBind ends an admitted call that is under ten seconds old](bug-a-listeners-channelbind-ends-a-young-call.md)
 - [With `failOverTurn`, a short mute costs a call its video on a busy link](bug-a-mute-costs-a-turn-call-its-video.md)
 - [On a full link a new TURN call takes the reservation of an admitted one, which goes silent](bug-a-new-call-took-a-quiet-calls-reservation.md)
 - [A minting service that starts while a site is dark names only that site's TURN servers](bug-a-new-minter-names-a-dark-sites-servers.md)

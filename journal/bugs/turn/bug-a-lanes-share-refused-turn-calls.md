@@ -21,6 +21,6 @@ With one lane, none of the calls of the last two rows was refused.
 
 **Fix.** A lane that is one of several judges a TURN call as 0.3.0 did. `Room` still steers ICE by the whole relay's load. So clients without ICE can again overfill a relay of several lanes.
 
-**Left.** In one run on one core, none of the 12 calls was refused, but 1 of the 10 large ones still was. That was not traced. A lane does still refuse for its share while a sibling is not ready, as in 0.3.0.
+**Left.** In one run on one core, none of the 12 calls was refused, but 1 of the 10 large ones still was. That was not traced, and another tester saw the same with 0.3.0. A lane does still refuse for its share while a sibling is not ready, as in 0.3.0.
 
 **Tests.** `a_relay_of_many_lanes_admits_the_calls_that_it_has_room_for` in the simulator. Among the findings' cases: `mended_turn/room.py lanes`.

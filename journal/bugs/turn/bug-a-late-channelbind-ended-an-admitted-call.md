@@ -12,6 +12,6 @@ It got 508, and the audio stopped for 5.02 s in both runs. With 0.3.0 it got suc
 
 **The tester proposed:** Ask so only if the pair's own client has sent no data.
 
-**Fix.** A ChannelBind asks for the name's video only if its client has not used the call, and that is under ten seconds old. The first test alone would have missed a party that only listens.
+**Fix.** A ChannelBind asks for the name's video only if its client has not used the call, and that is under ten seconds old. The first test alone would have missed a party that only listens. The second [was later replaced](bug-a-listeners-channelbind-ends-a-young-call.md).
 
 **Tests.** `a_channel_that_is_bound_late_ends_no_call`. Among the findings' cases: `mended_turn/room.py late-bind`.

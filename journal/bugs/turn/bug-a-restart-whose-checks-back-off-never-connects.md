@@ -1,6 +1,6 @@
 # An ICE restart at a full sibling never connects if its checks back off
 
-Status: open.
+Status: partly mended.
 
 **Found by** a tester of the last fixes to the TURN server, on real processes with scripted clients. It is what `1f41aa54` left of [an earlier bug](bug-a-restart-at-a-full-sibling-never-connected.md), and 0.3.0 does not have it.
 
@@ -9,6 +9,9 @@ So it was with a first wait of 0.1 s. With 0.3.0 the longest gaps were 0.03 and 
 
 **Cause.** `room::Gate` opens after 0.8 s of checks that are under 400 ms apart. Waits that double add up to less than 0.8 s before one reaches 400 ms, whatever the first is.
 
-**A possible fix.** Count the retransmission of a check as insisting, or pass the checks of a user who has an admitted call anywhere at the site.
+**Fix.** A check with the last one's transaction continues the run, however long after it. An agent that has connected by its other server cancels its checks, or begins new ones. The case's gap is now 1.5 s.
+The case's agent had drawn a new transaction for each repeat, and now sends the same check again, as STUN says. So changed, it still shows the bug at `6b05cf7c`.
 
-**Test.** Among the findings' cases: `last_fixes/turn.py backing-off`.
+**What is left.** An agent that begins each check anew, and waits 400 ms or more between them, is still held back while the relay is full. No real stack was tried.
+
+**Tests.** `without_room_a_check_passes_that_is_repeated_ever_more_slowly`, and `without_room_only_a_client_that_goes_on_checking_quickly_passes` for what is left. Among the findings' cases: `last_fixes/turn.py backing-off`.
