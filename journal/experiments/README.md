@@ -66,6 +66,7 @@
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
 - [The runbook's procedures under calls, at 0.3.0](the-runbook-under-calls-at-0-3-0.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
+- [The testers' cases after the first fixes](the-testers-cases-after-the-first-fixes.md)
 - [The whole fleet on separate machines](the-whole-fleet-on-separate-machines.md)
 - [The whole suites on real processes, after the fixes to 0.2.0](the-whole-suites-after-0-2-0.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
