@@ -56,6 +56,8 @@ export class Browser {
   async open() {
     const page = await this.program.newPage();
     await page.goto(this.url);
+    // Chromium gives up a script's download when an interface comes up, as a phone's does.
+    if (!(await page.evaluate('"meshline" in globalThis'))) await page.reload();
     return page;
   }
 

@@ -17,4 +17,8 @@ A build had just written gigabytes, and may have stalled the lab's disk.
 **Four tests in browsers** failed at `8f6aea8d`, with nine runnable threads for each core: the first third of the package's calls, its test of a satellite's last mile, the calls that outlive their relays, and the dashboard's record.
 The second and third passed three more runs each, and no cause was found in the package. When `four.mjs` was starved again, its call was refused as `slow`. "Page calls Phone" was once admitted after 8 s and then had no audio, which was not traced.
 
-**What is left.** All but the first test, which are unchanged.
+**Two more** failed in one of three whole runs of nearly the same code, with little else on the machine.
+In "a phone that may use only TURN's port connects" the page had not loaded the package. By reading, the phone's interface comes up during that load, and Chromium then gives up its downloads. The rig now loads such a page again.
+`the_relays_are_not_blamed_for_packets_that_the_lab_held_up` stops the lab for 600 ms, and two packets were judged late. The likely cause is a stop between the lab's reading of its clock and its use of that time. That is not confirmed.
+
+**What is left.** All but the first test and the phone's, which are unchanged.
