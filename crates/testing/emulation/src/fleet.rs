@@ -159,8 +159,8 @@ impl Fleet {
         })
     }
 
-    /// A model party names its candidates after its `edges`, so those are made to match any floating addresses.
-    fn with_ice(&self, credential: Credential) -> Credential {
+    /// Adds the `ice` part. A model party names its candidates after its `edges`, so those are made to match any floating addresses.
+    pub fn with_ice(&self, credential: Credential) -> Credential {
         let mut credential =
             credential.with_ice(&self.ice_key(), &self.issuer).at_floating(&self.directory, |_| true);
         let call = CallId::named(&credential.call);
