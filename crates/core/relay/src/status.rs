@@ -114,6 +114,13 @@ impl Relay {
         }
     }
 
+    /// The CPU time that this lane would need in a failure, as a share of what it may use. It refuses calls at 1.
+    /// A rig's lane that refuses none is judged as if it could use its whole core.
+    pub fn cpu_fullness(&self) -> f64 {
+        let Parts { load, view, .. } = &self.parts;
+        load.processor.needed(load.work) / view.policy.most_busy.min(1.0)
+    }
+
     /// About how many more bytes this lane would need at once, if a sibling failed.
     pub fn memory_for_takeover(&self, now: Instant) -> usize {
         let Parts { neighbours, load, .. } = &self.parts;

@@ -1,20 +1,26 @@
 //! Interrupt coalescing for a thread of the packet path: how long input accumulates between two turns of its event loop.
 //!
 //! A wake-up costs as much as several datagrams, and so does each half-empty bundle. A thread with input therefore polls
-//! at an interval, the beat, instead of waking for each datagram. The beat slows as the thread gets busy, since time is
-//! then worth more than latency, until its turns are full. See journal/decisions/speed/a-beat-that-fills-a-turn.md.
+//! at an interval, the beat, instead of waking for each datagram. The beat slows as the thread nears the load at which
+//! it refuses calls, since only then is time worth more than latency, until its turns are full.
+//! See journal/decisions/speed/delay-only-where-it-buys-calls.md.
 //!
 //! A thread that waits for its core shares the host with many others, and their wake-ups are most of that host's work.
 //! So its beat slows too. See journal/decisions/speed/a-slower-beat-on-a-crowded-host.md.
+
+use std::ops::Range;
 
 use wire::{Instant, Span};
 
 /// The interval of a lightly loaded thread. It adds half of that to the mean latency.
 const LIGHT: Span = Span::from_micros(1_400);
 
-/// The interval of one that is at least so busy. In between, the two are in proportion.
+/// The interval of one that is nearly full.
 const LOADED: Span = Span::from_millis(4);
-const LOADED_FROM: f64 = 0.2;
+
+/// The interval grows from the one to the other over this range of [`Beat::fullness`]. A longer interval lowers that
+/// figure, so in a narrower range the two would swing.
+const SLOWING: Range<f64> = 0.5..0.8;
 
 /// The longest on a crowded host. A trunk's acknowledgements may wait as long anyway.
 const SLOWEST_IF_CROWDED: Span = Span::from_millis(5);
@@ -52,8 +58,8 @@ pub(crate) struct Intake {
 
 /// Decides when a thread takes its next turn.
 pub(crate) struct Beat {
-    /// The share of its time for which the thread has lately been busy.
-    pub busy: f64,
+    /// The thread's [`cpu_fullness`](relay::Relay::cpu_fullness). It refuses calls at 1.
+    pub fullness: f64,
     /// The most datagrams that may gather in its socket.
     room: u64,
     last_turn: Instant,
@@ -73,7 +79,7 @@ impl Beat {
     /// That of a thread whose input waits in a `buffer` of so many bytes, as Linux counts them.
     pub fn new(buffer: usize) -> Self {
         let (room, never) = ((buffer / TRUE_SIZE / BUFFER_SHARE) as u64, Instant::default());
-        Self { busy: 0.0, room, last_turn: never, last_input: never, lateness: Span::ZERO }
+        Self { fullness: 0.0, room, last_turn: never, last_input: never, lateness: Span::ZERO }
     }
 
     /// Notes that a sleep has ended this `late`.
@@ -89,7 +95,8 @@ impl Beat {
             return None;
         }
         let for_crowd = SLOWEST_IF_CROWDED.min(LIGHT + (self.lateness / SLEEPS - USUAL_LATENESS) * GIVE_WAY);
-        let slowest = for_crowd.max(LOADED.scaled((self.busy / LOADED_FROM).min(1.0)));
+        let slowed = ((self.fullness - SLOWING.start) / (SLOWING.end - SLOWING.start)).clamp(0.0, 1.0);
+        let slowest = for_crowd.max(LIGHT + (LOADED - LIGHT).scaled(slowed));
         let is_sparse = began - std::mem::replace(&mut self.last_input, began) > slowest * 2;
         let until_full =
             (gathered * FULL_TURN / (bytes + datagrams * OVERHEAD)).min(gathered * self.room / datagrams);
@@ -122,21 +129,22 @@ mod tests {
     }
 
     #[test]
-    fn the_beat_slows_as_the_thread_gets_busy() {
-        let at = |busy| interval(Beat { busy, ..Beat::default() }, 100, AUDIO);
-        assert_eq!([0.0, 0.07, 0.1, 0.2, 1.0].map(at), [1_400, 1_400, 2_000, 4_000, 4_000]);
+    fn the_beat_slows_only_as_the_thread_nears_its_limit() {
+        let at = |fullness| interval(Beat { fullness, ..Beat::default() }, 100, AUDIO);
+        assert_eq!([0.0, 0.5, 0.8, 1.2].map(at), [1_400, 1_400, 4_000, 4_000]);
+        assert!(at(0.65).abs_diff(2_700) <= 1);
     }
 
     #[test]
     fn it_quickens_once_turns_are_full_and_video_fills_them_sooner() {
-        let with = |(datagrams, size)| interval(Beat { busy: 0.5, ..Beat::default() }, datagrams, size);
+        let with = |(datagrams, size)| interval(Beat { fullness: 1.0, ..Beat::default() }, datagrams, size);
         let loads = [(240, AUDIO), (480, AUDIO), (150, VIDEO), (2_000, VIDEO)];
         assert_eq!(loads.map(with), [4_000, 2_000, 1_000, QUICKEST.0]);
     }
 
     #[test]
     fn input_fills_only_a_quarter_of_the_small_buffer_that_linux_grants_by_default() {
-        let with = |datagrams| interval(Beat { busy: 0.5, ..Beat::new(2 * 212_992) }, datagrams, AUDIO);
+        let with = |datagrams| interval(Beat { fullness: 1.0, ..Beat::new(2 * 212_992) }, datagrams, AUDIO);
         assert_eq!([46, 184].map(with), [4_000, 1_000]);
     }
 
