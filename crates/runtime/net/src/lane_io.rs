@@ -22,12 +22,13 @@ pub struct Outgoing<'a> {
     /// Its bytes.
     pub bytes: &'a [u8],
     /// It must not leave after this time, counted from boot, however long the thread is paused.
-    /// Such a datagram is a stock client's, whose size no relay chose. So it may also be fragmented.
+    /// Such a datagram is a stock client's, whose size no relay chose. So it may also be fragmented. It leaves
+    /// from the lane's own port.
     pub expires: Option<Duration>,
 }
 
-/// The longest datagram that fits the least MTU of IPv6 (RFC 8200, section 5).
-const FITS_ANY_PATH: usize = 1_232;
+/// About as many datagrams as a busy lane sends in a turn.
+const USUAL_TURN: usize = 256;
 
 /// What became of a batch of output.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -126,8 +127,8 @@ impl LaneIo {
     /// Sends the `datagrams`. Those to one peer keep their order, if they leave from one port and all or none expire.
     pub fn send<'a>(&mut self, sender: &mut Sender, datagrams: impl Iterator<Item = Outgoing<'a>>) -> Sent {
         let ports = self.spares.len() as u8;
-        let known =
-            |it: Outgoing<'a>| Outgoing { source: if it.source > ports { 0 } else { it.source }, ..it };
+        let is_spare = |it: Outgoing| it.source <= ports && it.expires.is_none();
+        let known = |it: Outgoing<'a>| Outgoing { source: if is_spare(it) { it.source } else { 0 }, ..it };
         let Some(xdp) = &mut self.xdp else {
             return Sent { refused: self.send_by_sockets(sender, datagrams.map(known)), by_xdp: 0 };
         };
@@ -154,34 +155,23 @@ impl LaneIo {
         sender: &mut Sender,
         datagrams: impl Iterator<Item = Outgoing<'a>>,
     ) -> usize {
-        // Nearly all leave from the lane's own port.
-        let mut groups = vec![Group::default()];
-        for Outgoing { source, to, bytes, expires } in datagrams {
-            groups.resize_with(groups.len().max(usize::from(source) + 1), Group::default);
-            let group = &mut groups[usize::from(source)];
-            match expires {
-                None => group.lasting.push((to, bytes)),
-                Some(expires) => group.expiring.push((to, bytes, expires)),
+        let (mut expiring, mut by_spares) = (Vec::with_capacity(USUAL_TURN), Vec::new());
+        let lasting = datagrams.filter_map(|it| {
+            match it {
+                Outgoing { source: 0, to, bytes, expires: None } => return Some((to, bytes)),
+                Outgoing { source: 0, to, bytes, expires: Some(at) } => expiring.push((to, bytes, at)),
+                _ => by_spares.push(it),
             }
+            None
+        });
+        let mut refused = sender.send(&self.socket, lasting);
+        by_spares.sort_by_key(|it| it.source);
+        for group in by_spares.chunk_by(|one, next| one.source == next.source) {
+            let socket = &self.spares[usize::from(group[0].source) - 1];
+            refused += sender.send(socket, group.iter().map(|it| (it.to, it.bytes)));
         }
-        let send = |(source, Group { lasting, expiring }): (usize, Group)| {
-            let socket = source.checked_sub(1).map_or(&self.socket, |spare| &self.spares[spare]);
-            let may_need_fragments = source == 0 && expiring.iter().any(|it| it.1.len() > FITS_ANY_PATH);
-            sender.send(socket, lasting)
-                + match may_need_fragments {
-                    true => socket.with_fragments(|| sender.send_in_time(socket, expiring)),
-                    false => sender.send_in_time(socket, expiring),
-                }
-        };
-        groups.into_iter().enumerate().map(send).sum()
+        refused + sender.send_in_time(&self.socket, expiring)
     }
-}
-
-/// The datagrams that leave from one port.
-#[derive(Default)]
-struct Group<'a> {
-    lasting: Vec<(SocketAddr, &'a [u8])>,
-    expiring: Vec<(SocketAddr, &'a [u8], Duration)>,
 }
 
 #[cfg(test)]

@@ -58,7 +58,7 @@ impl Sockets {
     ) -> Result<Self, Problem> {
         let listener =
             Socket::bind_shared(listen).map_err(|error| Problem::listening("turn.listen", listen, &error))?;
-        net::allow_fragments(&listener).map_err(Problem::exhausted)?;
+        let listener = listener.allow_needed_fragments().map_err(Problem::exhausted)?;
         super::steering::steer(&listener, workers.len() as u8).map_err(Problem::exhausted)?;
         let relayed_ip = match (listen.ip(), advertised) {
             (ip, _) if ip.is_ipv4() == advertised.is_ipv4() => ip,

@@ -2,6 +2,7 @@
 
 mod address;
 mod arrival;
+mod fragments;
 mod inbox;
 mod offload;
 mod sender;
@@ -16,12 +17,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, OnceLock};
 
 pub(crate) use address::RawAddress;
+pub use fragments::allow_fragments;
 pub use inbox::Inbox;
 use nix::sys::socket::{setsockopt, sockopt};
 pub use sender::Sender;
 use socket2::{Domain, Type};
 
 use self::arrival::Readings;
+use self::fragments::Fragments;
 use self::offload::WithoutOffload;
 use self::source::Sources;
 
@@ -34,6 +37,8 @@ pub struct Socket {
     socket: UdpSocket,
     /// Whether the kernel and the card can cut one buffer into datagrams (GSO).
     segments: AtomicBool,
+    /// Without a rule, the host's default holds for all datagrams.
+    fragments: Option<Fragments>,
     /// When it was last known to be empty.
     emptied: Mutex<Readings>,
     /// There are none until the kernel tells where datagrams were sent to.
@@ -66,30 +71,7 @@ impl Socket {
         setsockopt(&socket, sockopt::UdpGroSegment, &true).ok();
         WithoutOffload::follow();
         let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok().into();
-        Ok(Self { socket: socket.into(), segments, emptied, sources: OnceLock::new() })
-    }
-
-    /// Sets "don't fragment", for a sender that discovers the path MTU itself. The kernel then also ignores ICMP's
-    /// reports of the MTU, which anyone can forge.
-    pub fn forbid_fragments(self) -> io::Result<Self> {
-        self.set_mtu_discovery(libc::IP_PMTUDISC_PROBE, libc::IPV6_PMTUDISC_PROBE).map(|()| self)
-    }
-
-    /// Lets this host and routers fragment what `send` sends, on a socket that forbids that and has no other thread.
-    /// No router of IPv6 does, so there ICMP's reports count meanwhile. A forged one can cause only fragments.
-    pub(crate) fn with_fragments<T>(&self, send: impl FnOnce() -> T) -> T {
-        self.set_mtu_discovery(libc::IP_PMTUDISC_OMIT, libc::IPV6_PMTUDISC_WANT).ok();
-        let outcome = send();
-        self.set_mtu_discovery(libc::IP_PMTUDISC_PROBE, libc::IPV6_PMTUDISC_PROBE).ok();
-        outcome
-    }
-
-    fn set_mtu_discovery(&self, ipv4: libc::c_int, ipv6: libc::c_int) -> io::Result<()> {
-        // An IPv6 socket serves IPv4 too, and has an option for each.
-        if self.local_addr()?.is_ipv6() {
-            self.set_option(libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, ipv6)?;
-        }
-        self.set_option(libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, ipv4)
+        Ok(Self { socket: socket.into(), segments, fragments: None, emptied, sources: OnceLock::new() })
     }
 
     /// A switch by which any thread can make this socket answer each peer from the address to which it sends. That costs
@@ -226,9 +208,3 @@ pub(crate) unsafe trait Plain: Sized {
 unsafe impl Plain for libc::mmsghdr {}
 // SAFETY: a raw pointer and an integer.
 unsafe impl Plain for libc::iovec {}
-
-/// Lets routers fragment the IPv4 that a `socket` sends. Linux would wait for ICMP to report the path's MTU, and takes none
-/// for a floating address.
-pub fn allow_fragments(socket: &impl AsFd) -> io::Result<()> {
-    set_option(socket.as_fd(), libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_OMIT)
-}

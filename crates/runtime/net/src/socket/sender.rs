@@ -42,6 +42,8 @@ unsafe impl Send for Sender {}
 /// Consecutive datagrams to one peer, all of one size but the last, which may be shorter.
 struct Run {
     to: SocketAddr,
+    /// The hash of that address, by which the batch is sorted.
+    peer: u32,
     datagrams: Range<usize>,
     size: usize,
     bytes: usize,
@@ -57,6 +59,7 @@ impl Run {
     fn starting(at: usize, to: SocketAddr, size: usize, expires: Duration) -> Self {
         Self {
             to,
+            peer: 0,
             datagrams: at..at + 1,
             size,
             bytes: size,
@@ -186,7 +189,8 @@ impl Sender {
 
         let mut batch = [IoSlice::new(&[]); BATCH];
         self.runs.clear();
-        for (at, place) in self.order.iter().map(|&key| key as usize % BATCH).enumerate() {
+        for (at, &key) in self.order.iter().enumerate() {
+            let (peer, place) = (key / BATCH as u32, key as usize % BATCH);
             let ((to, expires), size) = (self.peers[place], given[place].len());
             batch[at] = given[place];
             if !self
@@ -194,7 +198,7 @@ impl Sender {
                 .last_mut()
                 .is_some_and(|run| run.to == to && takes_runs(to.ip()) && run.extend(size, expires))
             {
-                self.runs.push(Run::starting(at, to, size, expires));
+                self.runs.push(Run { peer, ..Run::starting(at, to, size, expires) });
             }
         }
         batch
@@ -243,7 +247,16 @@ impl Sender {
                 salvage(socket, run, &error, |at| matches!(send(&mut run.part(at, batch)), Some(Ok(_))))
             }
         };
-        self.runs.iter_mut().map(refused).sum()
+        // A peer's runs go together, so that they keep their order.
+        let short = socket.fragments.map_or(usize::MAX, |it| it.above);
+        let mut send_all = |may_fragment: bool| {
+            let mut peers = (self.runs.chunk_by_mut(|one, next| one.peer == next.peer))
+                .filter(|runs| runs.iter().any(|it| it.size > short) == may_fragment)
+                .peekable();
+            peers.peek()?;
+            Some(socket.with_fragments(may_fragment, || peers.flatten().map(refused).sum::<usize>()))
+        };
+        send_all(false).unwrap_or(0) + send_all(true).unwrap_or(0)
     }
 }
 
