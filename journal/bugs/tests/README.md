@@ -40,6 +40,7 @@
 - [The relay benchmark counted calls that were placed, not packets that arrived](bug-the-benchmark-counted-calls-placed.md)
 - [The `ice` fuzz target stopped on a false alarm](bug-the-ice-fuzzer-raises-a-false-alarm.md)
 - [The judge let a packet that reached a WebRTC party twice pass](bug-the-judge-let-webrtc-copies-pass.md)
+- [The lab blamed relays for packets that it had held up itself](bug-the-lab-took-an-overdue-datagram-for-punctual.md)
 - [The check from outside said "all held" while all four promises broke](bug-the-outside-check-excused-too-much.md)
 - [The pages' histories with expiring tokens missed their floor on their own seeds](bug-the-pages-histories-miss-their-floor.md)
 - [Twelve cases about wrong clocks ran with right ones](bug-the-rigs-wrong-clocks-were-right.md)

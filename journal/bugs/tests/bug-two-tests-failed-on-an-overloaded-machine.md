@@ -19,6 +19,6 @@ The second and third passed three more runs each, and no cause was found in the 
 
 **Two more** failed in one of three whole runs of nearly the same code, with little else on the machine.
 In "a phone that may use only TURN's port connects" the page had not loaded the package. By reading, the phone's interface comes up during that load, and Chromium then gives up its downloads. The rig now loads such a page again.
-`the_relays_are_not_blamed_for_packets_that_the_lab_held_up` stops the lab for 600 ms, and two packets were judged late. The likely cause is a stop between the lab's reading of its clock and its use of that time. That is not confirmed.
+The other was [a fault of the lab](bug-the-lab-took-an-overdue-datagram-for-punctual.md).
 
-**What is left.** All but the first test and the phone's, which are unchanged.
+**What is left.** All but the first test and those two.

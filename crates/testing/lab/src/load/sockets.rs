@@ -78,7 +78,7 @@ impl Legs for Sockets {
         }
     }
 
-    fn let_in(&mut self, arrived: &mut Batch<Delivery>, _pace: &mut Pace) {
+    fn let_in(&mut self, arrived: &mut Batch<Delivery>) {
         self.ready.resize(self.open.len().max(1), EpollEvent::empty());
         // After an interruption the next round will do.
         let count = self.epoll.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);

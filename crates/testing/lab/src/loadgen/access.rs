@@ -84,7 +84,7 @@ impl Legs for Access {
     }
 
     fn let_out(&mut self, pace: &mut Pace) {
-        self.up.entrance.enter(&self.network, &mut self.up.held, pace);
+        self.up.entrance.enter(&self.network, &mut self.up.held);
         let now = time::now();
         while let Some((due, mut batch)) = self.up.held.take(now) {
             batch.sort_by_key(|ends, _| ends.key());
@@ -99,7 +99,7 @@ impl Legs for Access {
         pace.lost += self.socket.take_losses();
 
         let Self { network, port, down, up_by_tcp, streams, .. } = self;
-        up_by_tcp.entrance.enter(network, &mut up_by_tcp.held, pace);
+        up_by_tcp.entrance.enter(network, &mut up_by_tcp.held);
         while let Some((due, batch)) = up_by_tcp.held.take(now) {
             (0..batch.len())
                 .map(|index| batch.get(index))
@@ -115,13 +115,13 @@ impl Legs for Access {
         });
     }
 
-    fn let_in(&mut self, arrived: &mut Batch<Delivery>, pace: &mut Pace) {
+    fn let_in(&mut self, arrived: &mut Batch<Delivery>) {
         let Self { network, socket, port, down, .. } = self;
         socket.drain(|Arrival { ends, sent, datagrams }| {
             let Some(trip) = way_down(network, *port, sent, ends) else { return };
             datagrams.for_each(|datagram| down.entrance.push(trip, datagram));
         });
-        down.entrance.enter(network, &mut down.held, pace);
+        down.entrance.enter(network, &mut down.held);
 
         let now = time::now();
         while let Some((due, batch)) = down.held.take(now) {

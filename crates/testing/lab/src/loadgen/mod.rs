@@ -55,7 +55,7 @@ pub trait Legs: Send + 'static {
     fn let_out(&mut self, pace: &mut Pace);
 
     /// Adds to `arrived` what has come through.
-    fn let_in(&mut self, arrived: &mut Batch<Delivery>, pace: &mut Pace);
+    fn let_in(&mut self, arrived: &mut Batch<Delivery>);
 }
 
 /// How a datagram came to a caller.
@@ -234,7 +234,7 @@ impl<L: Legs> LoadGenerator<L> {
             self.take_orders();
             self.let_join(&mut pace);
             // Input comes before timers, or a late round would look to the callers like a silent edge.
-            self.access.let_in(&mut arrived, &mut pace);
+            self.access.let_in(&mut arrived);
             self.placements.deliver(&mut arrived, &mut self.log, &mut pace);
             self.placements.advance(&mut self.access, &mut self.log, &mut pace);
             self.access.let_out(&mut pace);

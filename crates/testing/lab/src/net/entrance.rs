@@ -6,7 +6,7 @@
 use emulation::{Arrivals, Flow, Host};
 use wire::{Instant, SiteId, Span};
 
-use super::{Batch, Ends, Network, Pace, Slot, Wheel};
+use super::{Batch, Ends, Network, Slot, Wheel};
 use crate::time;
 
 /// How long it goes on trying a lock in one round: several times as long as a running thread holds one.
@@ -50,7 +50,7 @@ impl Entrance {
     }
 
     /// Puts what can enter now into `wheel`, at the times when it comes out. Its bytes may be corrupted.
-    pub fn enter(&mut self, network: &Network, wheel: &mut Wheel<Batch>, pace: &mut Pace) {
+    pub fn enter(&mut self, network: &Network, wheel: &mut Wheel<Batch>) {
         let Self { waiting, sites, fates } = self;
         let until = time::now() + PATIENCE;
         sites.retain(|&site| {
@@ -67,10 +67,6 @@ impl Entrance {
             for (index, fate) in fates.drain(..).enumerate() {
                 let (trip, datagram) = batch.get(index);
                 for due in fate {
-                    // The wheel would take one that it has passed already for punctual.
-                    if due + wheel.tick() * 2 < wheel.next_tick() {
-                        pace.note(1, time::now() - due);
-                    }
                     wheel.near(due).push(trip.ends, datagram);
                 }
             }

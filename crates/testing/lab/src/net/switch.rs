@@ -45,7 +45,7 @@ impl Switch {
     pub fn run(mut self, stop: &Stop) {
         while !stop.is_asked() {
             let mut pace = Pace::default();
-            let busy = self.take_in(&mut pace);
+            let busy = self.take_in();
             self.let_out(&mut pace);
             self.network.switches_pace.lock().merge(pace);
             if busy {
@@ -57,7 +57,7 @@ impl Switch {
     }
 
     /// Puts what is waiting into the wheel, and says whether there was any.
-    fn take_in(&mut self, pace: &mut Pace) -> bool {
+    fn take_in(&mut self) -> bool {
         let Self { network, lane, socket, entrance, held } = self;
         let mut any = !entrance.is_empty();
         socket.drain(|Arrival { ends, sent, datagrams }| {
@@ -70,7 +70,7 @@ impl Switch {
             let trip = Trip { sent, from, to, flow: [ends.remote, onward.remote], ends: onward };
             datagrams.for_each(|datagram| entrance.push(trip, datagram));
         });
-        entrance.enter(network, held, pace);
+        entrance.enter(network, held);
         any
     }
 

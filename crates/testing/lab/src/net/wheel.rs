@@ -43,7 +43,14 @@ impl<S: Slot> Wheel<S> {
     }
 
     /// The slot of the tick nearest to `due`, so that delays are right on average.
+    ///
+    /// It turns back for one that it passed over two ticks ago, which would otherwise be taken for punctual.
     pub fn near(&mut self, due: Instant) -> &mut S {
+        if due + self.tick * 2 < self.next_tick() {
+            let ticks = self.first - due.0 / self.tick.0;
+            (0..ticks).for_each(|_| self.slots.push_front(None));
+            self.first -= ticks;
+        }
         self.at(due - self.tick / 2)
     }
 
@@ -67,10 +74,6 @@ impl<S: Slot> Wheel<S> {
     pub fn hand_back(&mut self, mut slot: S) {
         slot.clear();
         self.spare.push(slot);
-    }
-
-    pub(crate) fn tick(&self) -> Span {
-        self.tick
     }
 
     /// The next tick, whether or not anything is due then.
@@ -102,5 +105,16 @@ mod tests {
         assert_eq!(take(9_000_100), Some((1_500, vec![1_251, 1_500])));
         assert_eq!(take(9_000_100), None);
         assert_eq!(wheel.deadline(), Instant(9_000_250));
+    }
+
+    #[test]
+    fn a_datagram_whose_tick_has_long_passed_comes_out_with_its_own_time() {
+        let mut wheel = Wheel::<Vec<u64>>::new(Instant(1_000), Span(250));
+        wheel.near(Instant(700_000)).push(2);
+        assert_eq!(wheel.take(Instant(601_000)), None);
+        wheel.near(Instant(12_000)).push(1);
+        let mut take = |now| wheel.take(Instant(now)).map(|(due, slot)| (due.0, slot));
+        assert_eq!([take(601_250), take(601_250)], [Some((12_000, vec![1])), None]);
+        assert_eq!(take(700_000), Some((700_000, vec![2])));
     }
 }
