@@ -25,7 +25,7 @@ await main({
     const tabs = [];
     const open = async (...what) => (what[1] === "cy" ? Phone : Tab).open(...what).then((tab) => (tabs.push(tab), tab));
     const people = [];
-    for (const name of ["ada", "bob", "cy"]) people.push(await open(await newDevice(), name, pick(["london", "paris"]), { isLasting: name === "cy" || random() < 0.4 }));
+    for (const name of ["ada", "bob", "cy"]) people.push(await open(await newDevice(), name, pick(["london", "paris"]), { isLasting: name === "cy" || random() < 0.4, keepsMessages: true }));
     const backend = await meet(people);
     const end = Date.now() + 1000 * Number(process.argv[4]);
     let [count, steps] = [0, 0];
@@ -53,8 +53,10 @@ await main({
     }
     await Promise.all([...people.keys()].map(live).concat(crash()));
     const noted = (name) => tabs.flatMap((tab) => tab.events(name).map((it) => ({ ...it, at: tab.name })));
-    const lost = () => noted("safe").filter(({ body }) => !noted("message").some((it) => it.body === body)).map((it) => it.body);
     await sleep(5000);
+    const kept = (await Promise.all(people.slice(0, 2).map((it) => it.page.evaluate(() => Object.keys(localStorage))))).flat();
+    const untold = () => noted("safe").filter(({ body }) => !noted("message").some((it) => it.body === body)).map((it) => it.body);
+    const lost = () => untold().filter((body) => !kept.includes(`noted ${body}`));
     await until("the mail", () => lost().length === 0, 150_000).catch(() => {});
     const [seen, last, wrong] = [new Set(), new Map(), []];
     for (const { body, at, peer, mayBeRepeat } of noted("message")) {
@@ -67,7 +69,7 @@ await main({
     }
     log("endings", noted("room ending").filter((it) => it.reason !== "hung-up"), "errors", [...new Set([...noted("error"), ...noted("room error")].map((it) => it.message))]);
     log("heard", await backend.allHear(20_000).then(() => "by all", String), "settled", await Promise.all(people.map((it) => it.hangUp().then((it) => it.isSettled, String))));
-    const words = `${steps} steps, ${noted("safe").length} acknowledged, ${seen.size} delivered, ${noted("message").length - seen.size} repeats`;
+    const words = `${steps} steps, ${noted("safe").length} acknowledged, ${seen.size} delivered, ${noted("message").length - seen.size} repeats, ${untold().length - lost().length} only in a closed tab's storage`;
     return [lost().length + wrong.length > 0, `${words}; lost ${JSON.stringify(lost())}; ${JSON.stringify(wrong)}`];
   },
 });

@@ -25,12 +25,21 @@ async function enter({ isLasting }) {
   });
 }
 
+/** Runs in the page. What a tab tells can be lost as it closes, so a message may also be kept in its device's storage. */
+function keepNotes(keepsMessages) {
+  globalThis.note = (event) => {
+    if (keepsMessages && event.name === "message") localStorage.setItem(`noted ${event.body}`, "");
+    globalThis.tell(event);
+  };
+}
+
 export class Tab extends Person {
   record = [];
 
   static async open(device, name, site, options = {}) {
     const tab = Object.assign(new Tab(), { device, name, site, options, page: await device.profile.newPage() });
-    await tab.page.exposeFunction("note", (event) => void (tab.record.push(event), process.env.TRACE && log(tab.name, event)));
+    await tab.page.exposeFunction("tell", (event) => void (tab.record.push(event), process.env.TRACE && log(tab.name, event)));
+    await tab.page.evaluateOnNewDocument(keepNotes, options.keepsMessages);
     await tab.page.goto(device.url);
     await tab.start();
     return tab;
