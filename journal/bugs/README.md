@@ -5,7 +5,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
 | [Admission](admission/README.md) | 6 | 13 | 1 | 46 |
-| [Call control](call-control/README.md) | 7 | 3 | 6 | 115 |
+| [Call control](call-control/README.md) | 5 | 3 | 6 | 117 |
 | [Congestion](congestion/README.md) | 7 | 9 | 0 | 10 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 136 |
@@ -16,7 +16,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Pages](pages/README.md) | 3 | 6 | 6 | 147 |
 | [Records](records/README.md) | 6 | 1 | 1 | 73 |
 | [Security](security/README.md) | 0 | 0 | 9 | 42 |
-| [Tests](tests/README.md) | 6 | 4 | 1 | 27 |
+| [Tests](tests/README.md) | 6 | 4 | 1 | 28 |
 | [TURN](turn/README.md) | 1 | 9 | 4 | 55 |
 | [WebRTC](webrtc/README.md) | 5 | 13 | 8 | 58 |
 
@@ -54,8 +54,6 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [With the default window, a backlog delays a call's end by over 40 s](call-control/bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [After a hang-up, each message of a backlog waited for a needless fetch](call-control/bug-a-fetch-between-every-two-writes.md)
 - [A hang-up waits for a mailbox that is cut off](call-control/bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
-- [A party that rings beyond its token's expiry does not outlive a change of the fleet secret](call-control/bug-a-new-secret-ends-a-late-ringing.md)
-- [After the steps for a stolen relay, a party that was away gets none of its acknowledged mail](call-control/bug-a-new-secret-shuts-out-a-former-issuers-party.md)
 - [A party that restarts is not heard until its disk has synced](call-control/bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](call-control/bug-a-ringing-party-that-restarts-is-refused.md)
 - [While the cell is down, messages stop after a cut or one slow receipt](call-control/bug-messages-stop-after-a-cut-while-the-cell-is-down.md)

@@ -5,8 +5,6 @@
 - [A backlog behind a stuck reader drains more slowly](bug-a-backlog-drains-more-slowly.md)
 - [With the default window, a backlog delays a call's end by over 40 s](bug-a-backlog-in-the-default-window-delays-the-end.md)
 - [A hang-up waits for a mailbox that is cut off](bug-a-hang-up-waits-for-a-mailbox-that-is-cut-off.md)
-- [A party that rings beyond its token's expiry does not outlive a change of the fleet secret](bug-a-new-secret-ends-a-late-ringing.md)
-- [After the steps for a stolen relay, a party that was away gets none of its acknowledged mail](bug-a-new-secret-shuts-out-a-former-issuers-party.md)
 - [A party that restarts is not heard until its disk has synced](bug-a-restart-waits-for-the-disk.md)
 - [A ringing party that restarts after its token's expiry is refused](bug-a-ringing-party-that-restarts-is-refused.md)
 
@@ -56,6 +54,8 @@
 - [A restarted sender's messages overtook its earlier ones](bug-a-later-stream-overtook.md)
 - [A device that was left behind hung up the call](bug-a-lost-device-hung-up-the-call.md)
 - [A message inside a torn record could pass for the state](bug-a-message-passed-for-a-record.md)
+- [A party that rings beyond its token's expiry did not outlive a change of the fleet secret](bug-a-new-secret-ends-a-late-ringing.md)
+- [After the steps for a stolen relay, a party that was away got none of its acknowledged mail](bug-a-new-secret-shuts-out-a-former-issuers-party.md)
 - [A party that has been started 1,024 times in a call is never heard again](bug-a-party-is-not-heard-after-1024-starts.md)
 - [A party that had left wrote that it was still reading](bug-a-party-that-had-left-said-it-was-reading.md)
 - [A party that rejoined while offline lost its call](bug-a-party-that-rejoined-offline-was-lost.md)

@@ -24,6 +24,7 @@ Any other write gets `Barred`, and that run ends at once. It also forgets its go
 
 A former issuer's token that nobody vouches for is answered `expired`, and not `denied`. The library takes an expiry for no goodbye, which is what the undone attempt lacked.
 A thief of the key can sign for any call, so such a token reaches the mailbox only with something that a relay has sealed: a ticket of its leg, or for a page the `joined` proof, which it now stores.
+Once the secret of that seal has gone, [the record stands in for it](../../bugs/call-control/bug-a-new-secret-shuts-out-a-former-issuers-party.md).
 An edge first waits 10 s for a voucher, unless the issuer is denied.
 
 **A first trial** had the stamp and the condition, for the library only. On real processes:

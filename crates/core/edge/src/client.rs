@@ -9,6 +9,7 @@ use wire::{BaseRtt, Claims, IceClaims, Instant, LIFETIME, RelayId, Span, Trouble
 use super::history::Account;
 use super::pass::Pass;
 use super::phase::Phase;
+use super::ticket::TicketSealer;
 use super::vouching::Unvouched;
 use super::{CallLeg, Context, EdgeState, LegState};
 use forward::flow::{Access, Flow, FromParty};
@@ -361,15 +362,33 @@ impl ClientSession {
     fn on_unvouched_message(&mut self, cx: &mut Context, message: Up) -> Stay {
         match message {
             Up::Attach { epoch, ticket, .. } if self.advance_to(epoch) => {
-                let ticket = ticket.and_then(|it| cx.edge_state.seal.open(&it, self.pass.leg));
-                self.unvouched.iter_mut().for_each(|it| it.has_ticket |= ticket.is_some());
+                let ticket = ticket.filter(|it| TicketSealer::read(it, self.pass.leg).is_some());
+                let opens = ticket.map(|it| cx.edge_state.seal.open(&it, self.pass.leg).is_some());
+                if let Some(unvouched) = &mut self.unvouched {
+                    unvouched.has_ticket |= opens == Some(true);
+                    unvouched.has_unknown_ticket |= opens == Some(false);
+                }
+                self.ask_for_origin(cx);
                 self.refuse(cx, Reason::Expired);
             }
-            Up::Mail { attempt, request } => self.post(cx, attempt, request),
+            Up::Mail { attempt, request } => {
+                self.ask_for_origin(cx);
+                self.post(cx, attempt, request);
+            }
             Up::Leave => return Stay::No,
             _ => {}
         }
         Stay::Yes
+    }
+
+    /// Lets the party's record stand in for a ticket whose seal has gone.
+    fn ask_for_origin(&mut self, cx: &mut Context) {
+        if let Some(unvouched) = self.unvouched.as_mut().filter(|it| it.has_unknown_ticket && !it.has_ticket)
+            && let Some((token, cell)) = self.token.zip(self.pass.cell)
+        {
+            let party = (self.pass.leg, token);
+            unvouched.has_ticket = cx.edge_state.has_outlived_its_seal(cx.now, cx.view, cx.out, party, cell);
+        }
     }
 
     /// Records the caller's epoch. Returns false if the message is older than one already seen.
@@ -446,13 +465,12 @@ impl ClientSession {
             call_leg.on_video_request(cx, video);
             let Pass { leg, expires, .. } = self.pass;
             let may_outwait_token = cx.unix_time() + LONGEST_WAIT_S >= expires;
-            if call_leg.phase == Phase::Waiting
-                && may_outwait_token
-                && self.token.is_some()
-                && ticket.is_none()
-            {
-                let proof = cx.edge_state.seal.prove_joining(leg, expires);
-                cx.out.tell_caller(self.id, Down::Joined(proof));
+            if call_leg.phase == Phase::Waiting && may_outwait_token && self.token.is_some() {
+                let (seal, proof) = (&cx.edge_state.seal, cx.edge_state.seal.prove_joining(leg, expires));
+                // A proof of a secret that is on its way out is replaced, as a ticket is.
+                if ticket.is_none_or(|shown| *shown != proof && seal.proves_joining(shown, leg, expires)) {
+                    cx.out.tell_caller(self.id, Down::Joined(proof));
+                }
             }
         }
         self.repeat_changes(cx);
@@ -586,11 +604,14 @@ impl ClientSession {
 
     fn post(&self, cx: &mut Context, attempt: u8, request: mail::Request) {
         let holder = mail::Holder::new(&cx.view.directory, self.pass.user, self.issuer, self.pass.expires);
+        let writes_record = matches!(request, mail::Request::Put(..)) && !request.stores_message();
+        let holder =
+            holder.with_origin(self.token.filter(|_| writes_record).map(|it| cx.edge_state.origin(it)));
         let request = request.held_by(if self.unvouched.is_some() { holder.unvouched() } else { holder });
         // A party that is denied must still record its goodbye, or the mailbox would go on acknowledging messages for
         // it, and must collect those that it has acknowledged. An expiry is no goodbye, so any record will do.
         let is_parting = match self.unvouched {
-            Some(Unvouched { has_ticket }) => has_ticket && !request.stores_message(),
+            Some(Unvouched { has_ticket, .. }) => has_ticket && !request.stores_message(),
             None => self.objection(cx, true) == Some(Reason::Denied) && request.is_parting(),
         };
         if is_parting {

@@ -61,6 +61,7 @@ mod history;
 mod home;
 mod island;
 mod moves;
+mod origins;
 mod orphans;
 mod pass;
 mod phase;
@@ -379,6 +380,7 @@ impl Edge {
         self.edge_state.shortages.forget(now);
         self.edge_state.load.invitations.expire(now);
         self.edge_state.vouched.forget(now);
+        self.edge_state.origins.forget(now);
         self.edge_state.vouched.repeat_endings(now, parts);
         self.edge_state.changes.forget(now);
         self.edge_state.goodbyes.forget(now);

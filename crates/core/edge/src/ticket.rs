@@ -67,6 +67,21 @@ impl TicketSealer {
         Self(fleet_secrets.iter().map(key).collect())
     }
 
+    /// Names the secret that seals.
+    pub fn secret(&self) -> u32 {
+        Self::name(&self.0[0])
+    }
+
+    /// Whether it can open what the `secret` of that name has sealed.
+    pub fn lists(&self, secret: u32) -> bool {
+        self.0.iter().any(|key| Self::name(key) == secret)
+    }
+
+    fn name(key: &hmac::Key) -> u32 {
+        let tag = hmac::sign(key, &wire::encode(&"name"));
+        u32::from_le_bytes(*tag.as_ref().first_chunk().expect("32 bytes"))
+    }
+
     pub fn close(&self, admission: &TicketContents) -> Ticket {
         let mut bytes = wire::encode(admission);
         let tag = hmac::sign(&self.0[0], &bytes);
@@ -109,6 +124,12 @@ impl TicketSealer {
     pub fn open(&self, ticket: &Ticket, leg: Leg) -> Option<TicketContents> {
         let (body, tag) = ticket.0.split_last_chunk::<TAG>()?;
         self.0.iter().find(|key| hmac::verify(key, body, tag).is_ok())?;
+        Self::read(ticket, leg)
+    }
+
+    /// What `ticket` says, if it is of `leg`, whoever wrote it.
+    pub fn read(ticket: &Ticket, leg: Leg) -> Option<TicketContents> {
+        let (body, _) = ticket.0.split_last_chunk::<TAG>()?;
         wire::decode(body).ok().filter(|admission: &TicketContents| admission.leg == leg)
     }
 }

@@ -68,11 +68,13 @@ pub struct HangUp {
 /// A caller with a former issuer's token that no edge vouches for.
 ///
 /// A thief of that issuer's key can sign a token for any call. So it reaches the mailbox only with a ticket, which only
-/// relays can seal.
+/// relays can seal, or as [`super::origins`] allows once that seal has gone.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Unvouched {
-    /// It has shown a ticket of its leg, however old.
+    /// It has shown a ticket of its leg, however old, or its record stands in for one.
     pub has_ticket: bool,
+    /// It has shown a ticket of its leg that no listed secret opens.
+    pub has_unknown_ticket: bool,
 }
 
 /// The tokens that this relay has asked about, and those that were vouched for; each until when.

@@ -123,6 +123,19 @@ impl Relay {
         self.edge.proves_joining(page, proof)
     }
 
+    /// What the record that a page writes with `token` is stamped with.
+    pub fn origin_of_page(&self, token: &[u8]) -> mail::Origin {
+        self.edge.origin_of_page(token)
+    }
+
+    /// Whether the `token` of a `page` wrote its record, under a fleet secret that has been removed since. If that is not
+    /// known here, the mailbox is asked, and a later call may know better.
+    pub fn has_page_outlived_its_seal(&mut self, now: Instant, page: &Claims, token: &[u8]) -> bool {
+        let has_outlived = self.edge.has_page_outlived_its_seal(now, &mut self.parts, page, token);
+        self.handle_signals(now);
+        has_outlived
+    }
+
     /// Where the call of `leg` stands.
     pub fn page_status(&self, now: Instant, leg: Leg) -> PageStatus {
         let (status, agent, view) =
@@ -162,6 +175,7 @@ impl Relay {
 
     /// A mailbox's reply is for the leg's library session, or else for its page.
     pub(super) fn deliver_mail(&mut self, now: Instant, leg: Leg, reply: mail::Reply) {
+        let Some(reply) = self.edge.take_origin(leg, reply) else { return };
         if self
             .parts
             .flows

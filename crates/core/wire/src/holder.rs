@@ -17,8 +17,20 @@ pub struct Holder {
     issuer: u32,
     /// Its expiry, in seconds since 1970.
     expires: u32,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     void: Option<Void>,
+    /// It is absent if a relay of 0.3.0 had a part in the write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
+}
+
+/// Names the very token that has written a record. It never reaches a party.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// Eight bytes of the token's SHA-256.
+    pub token: u64,
+    /// Names the fleet secret that sealed tickets when that token first wrote.
+    pub secret: u32,
 }
 
 /// Why a token is void though its call may go on.
@@ -42,7 +54,19 @@ impl Holder {
                 true => Some(Void::IssuerDenied),
                 false => is_user_denied.then_some(Void::UserDenied),
             },
+            origin: None,
         }
+    }
+
+    /// The same, with the `origin` of its token.
+    pub fn with_origin(self, origin: Option<Origin>) -> Self {
+        Self { origin, ..self }
+    }
+
+    /// What the store keeps when it replaces the record that `last` wrote.
+    pub fn after(self, last: Option<Self>) -> Self {
+        let is_same = |last: &Origin| self.origin.is_some_and(|it| it.token == last.token);
+        self.with_origin(last.and_then(|it| it.origin).filter(is_same).or(self.origin))
     }
 
     /// The same, if its issuer was removed and no edge vouches for it.

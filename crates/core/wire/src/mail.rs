@@ -3,7 +3,7 @@
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
-pub use crate::holder::Holder;
+pub use crate::holder::{Holder, Origin};
 
 /// The largest fragment that crosses the overlay in one packet. Longer messages are sent as several.
 pub const MAX_FRAGMENT: usize = 1_150;
@@ -13,6 +13,9 @@ pub const FETCH_LIMIT: usize = 32;
 
 /// A put with this number and a [`Claim`] replaces the party's [`Record`], if the claim's `after` is the present version.
 pub const RECORD: u64 = 0;
+
+/// A fetch from this number is an edge's own. It is answered with the [`Origin`] of the party's record, and no records.
+pub const WHO_WROTE: u64 = u64::MAX;
 
 /// The library numbers its fragments from here on. Its *former* version, which kept no record, numbered them from 1.
 pub const FIRST_NUMBER: u64 = 1 << 44;
@@ -156,22 +159,28 @@ pub struct Records {
     /// The store is one file, and was opened after the call began. It may be an old copy, whose records lack any number of receipts.
     #[serde(default)]
     pub is_reopened: bool,
+    /// That of the requester's record, only for a fetch from [`WHO_WROTE`].
+    #[serde(default)]
+    pub origin: Option<Origin>,
 }
 
 /// Fields are known by their place, so one that has its default is left out only if all after it are.
 impl Serialize for Records {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let has_source = self.source.is_some() || self.is_reopened;
-        let count = 3 + usize::from(has_source) + usize::from(self.is_reopened);
-        let mut fields = serializer.serialize_struct("Records", count)?;
+        let is_set = [self.source.is_some(), self.is_reopened, self.origin.is_some()];
+        let optional = is_set.iter().rposition(|&it| it).map_or(0, |last| last + 1);
+        let mut fields = serializer.serialize_struct("Records", 3 + optional)?;
         fields.serialize_field("own", &self.own)?;
         fields.serialize_field("theirs", &self.theirs)?;
         fields.serialize_field("next", &self.next)?;
-        if has_source {
+        if optional > 0 {
             fields.serialize_field("source", &self.source)?;
         }
-        if self.is_reopened {
-            fields.serialize_field("is_reopened", &true)?;
+        if optional > 1 {
+            fields.serialize_field("is_reopened", &self.is_reopened)?;
+        }
+        if optional > 2 {
+            fields.serialize_field("origin", &self.origin)?;
         }
         fields.end()
     }
@@ -340,8 +349,10 @@ mod tests {
     fn records_are_read_back_whichever_fields_they_leave_out() {
         let sources = [None, Some(Source { node: 1, digest: 2 })];
         for (source, is_reopened) in sources.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-            let records = Records { next: 7, source, is_reopened, ..Records::default() };
-            assert_eq!(crate::decode(&crate::encode(&records)), Ok(records));
+            for origin in [None, Some(Origin { token: u64::MAX, secret: 3 })] {
+                let records = Records { next: 7, source, is_reopened, origin, ..Records::default() };
+                assert_eq!(crate::decode(&crate::encode(&records)), Ok(records));
+            }
         }
     }
 }

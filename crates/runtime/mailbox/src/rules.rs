@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 use wire::mail::{
     Assurance, CLOSING, Claim, FIRST_NUMBER, Holder, MAX_FRAGMENT, MAX_RECORD, MessageFragment, RECORD,
-    Record, Records, Rejection, Reply, SUMMARY, version_before_record,
+    Record, Records, Rejection, Reply, SUMMARY, WHO_WROTE, version_before_record,
 };
 
 /// Most ranges in a ledger, which keeps it under 10 KiB even for a hostile sender. Beyond this the oldest gap is
@@ -198,7 +198,7 @@ impl Ledger {
             return Err(Rejection::Overtaken(Claim::new(claim.stream, claim.after)));
         }
         self.record(RECORD);
-        (self.record, self.holder) = (Some(record), claim.holder);
+        (self.record, self.holder) = (Some(record), claim.holder.map(|it| it.after(self.holder)));
         self.writer = Some(Claim { holder: None, ..claim });
         Ok(())
     }
@@ -220,6 +220,15 @@ impl Ledger {
     /// all read together with this one.
     pub fn answer(&self, from: u64, fragments: Vec<MessageFragment>, own: &Self) -> Vec<Reply> {
         let (found, expired) = (begins_at(&fragments, from), self.misses(from, &fragments));
+        let records = match from {
+            WHO_WROTE => Records { origin: own.holder.and_then(|it| it.origin), ..Records::default() },
+            _ => Records {
+                own: own.record.clone(),
+                theirs: self.record.clone(),
+                next: self.record.as_ref().and(self.next(from)).unwrap_or(0),
+                ..Records::default()
+            },
+        };
         let fetched = Reply::Fetched {
             from,
             highest: self.highest(),
@@ -227,12 +236,7 @@ impl Ledger {
             own_highest: own.highest(),
             found,
             assurance: Assurance::Replicated,
-            records: Records {
-                own: own.record.clone(),
-                theirs: self.record.clone(),
-                next: self.record.as_ref().and(self.next(from)).unwrap_or(0),
-                ..Records::default()
-            },
+            records,
         };
         fragments.into_iter().map(Reply::MessageFragment).chain([fetched]).collect()
     }

@@ -11,4 +11,9 @@ impl TokenDigest {
     pub fn of(token: &[u8]) -> Self {
         Self(*digest(&SHA256, token).as_ref().first_chunk().expect("32 bytes"))
     }
+
+    /// Half of it, which is enough where every guess takes a handshake.
+    pub fn short(self) -> u64 {
+        u64::from_le_bytes(*self.0.first_chunk().expect("16 bytes"))
+    }
 }

@@ -51,6 +51,24 @@ fn a_webrtc_call_outlives_its_fleet_secret_and_a_restart_of_every_relay() {
     assert!(!connects(&mut world, latecomers), "the old secret started a call");
 }
 
+#[test]
+fn a_party_that_rings_beyond_its_expiry_outlives_its_fleet_secret_and_a_restart_of_every_relay() {
+    let mut world = three_sites(100.0);
+    let [ringing, _] = world.mint(VideoRate::NONE, [0, 1]);
+    let party = world.join(&ringing, VideoRate::NONE);
+    world.run(Span::from_secs(5));
+    set_secrets(&mut world, &[NEXT_KEY, attack::FLEET_SECRET]);
+    world.run(Span::from_secs(60));
+    set_secrets(&mut world, &[NEXT_KEY]);
+    for relay in relays(&world) {
+        world.kill(address(relay));
+        world.start(relay);
+        world.relay(relay).set_fleet_secrets(vec![NEXT_KEY]);
+        world.run(Span::from_secs(8));
+    }
+    assert!(!world.phone(party).is_refused);
+}
+
 /// An edge can't tell such a credential from one whose password a thief has worked out with the old secret.
 #[test]
 #[should_panic(expected = "a credential is good until it expires")]

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use attack::{APP_KEY, Handle, World, directory, relay};
 use caller::{Checkpoint, EndReason};
+use wire::access::{Down, Ticket, Up};
 use wire::mail::{Claim, MessageFragment, Reply, Request};
 use wire::{
     CallId, Cell, CellId, Claims, Credential, Directory, Issuer, Leg, RelayId, Secret, Span, UserId,
@@ -133,6 +134,23 @@ impl Stage {
         });
     }
 
+    fn set_secrets(&mut self, secrets: &[Secret]) {
+        for relay in self.world.directory.clone().relays() {
+            self.world.relay(relay).set_fleet_secrets(secrets.into());
+        }
+    }
+
+    /// Whether the mailbox answers a fetch of this `token`, which shows a `ticket` whose seal is broken.
+    fn answers(&mut self, token: &str, mut ticket: Ticket) -> bool {
+        *ticket.0.last_mut().unwrap() ^= 1;
+        let party = crate::attach(&mut self.world, self.credential.edges[0].id, token, Some(ticket));
+        for _ in 0..3 {
+            self.world.rogue(party).tell(&Up::Mail { attempt: 0, request: Request::fetch(1) });
+            self.run(1);
+        }
+        self.world.rogue(party).messages().any(|it| matches!(it, Down::Mail(_)))
+    }
+
     /// Why a run has ended, if it has, and the messages that it was given.
     fn outcome(&mut self, party: Handle) -> (Option<EndReason>, Vec<Vec<u8>>) {
         let phone = self.world.phone(party);
@@ -222,6 +240,50 @@ fn a_party_that_was_away_when_its_issuer_was_removed_collects_with_its_ticket() 
         let reason = if is_denied { EndReason::Refused } else { EndReason::PeerHungUp };
         assert_eq!(stage.outcome(again), (Some(reason), MAIL.map(Vec::from).into()));
         assert!(stage.world.phone(again).ended.unwrap().settled);
+    }
+}
+
+#[test]
+fn it_also_collects_after_the_secret_that_sealed_its_ticket_has_gone() {
+    for is_denied in [true, false] {
+        let mut stage = Stage::new();
+        let credential = signed(&stage.credential, "bob", APP_KEY, 0);
+        let state = stage.visit(&credential);
+        stage.send_mail();
+        stage.set_secrets(&[Secret([55; 32])]);
+        stage.remove_issuer(is_denied);
+        let now = stage.world.now;
+        stage.world.phone(stage.sender).caller.hang_up(now);
+        stage.run(150);
+        let again = stage.join(&credential, Some(state), if is_denied { 5 } else { 20 });
+        let reason = if is_denied { EndReason::Refused } else { EndReason::PeerHungUp };
+        assert_eq!(stage.outcome(again), (Some(reason), MAIL.map(Vec::from).into()));
+        assert!(stage.world.phone(again).ended.unwrap().settled);
+    }
+}
+
+#[test]
+fn a_record_stands_in_for_a_ticket_only_for_its_very_token_and_once_its_secret_has_gone() {
+    let next = Secret([55; 32]);
+    for (secrets, longer, is_answered) in
+        [(&[next][..], 0, true), (&[next], 1, false), (&[next, attack::FLEET_SECRET], 0, false)]
+    {
+        let mut stage = Stage::new();
+        let credential = signed(&stage.credential, "bob", APP_KEY, 0);
+        let state = stage.visit(&credential);
+        // A later write does not hide that it may have a proof of the first secret.
+        stage.set_secrets(&[next, attack::FLEET_SECRET]);
+        let party = stage.join(&credential, Some(state), 3);
+        stage.kill(party);
+        let rogue = crate::attach(&mut stage.world, credential.edges[0].id, &credential.token, None);
+        stage.run(1);
+        let ticket = stage.world.rogue(rogue).ticket().unwrap();
+        stage.world.kill(rogue);
+        stage.set_secrets(secrets);
+        stage.remove_issuer(true);
+        stage.run(150);
+        let token = signed(&stage.credential, "bob", APP_KEY, longer).token;
+        assert_eq!(stage.answers(&token, ticket), is_answered, "{} secrets, {longer}", secrets.len());
     }
 }
 

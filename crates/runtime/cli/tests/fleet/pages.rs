@@ -4,6 +4,7 @@ use std::fs;
 use std::net::TcpStream;
 use std::sync::Arc;
 
+use daemon::secrets;
 use serde_json::{Value, json};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::CertificateDer;
@@ -133,6 +134,40 @@ fn a_summary_replaces_the_last_unless_it_is_late_and_both_pages_can_read_it() {
     assert_eq!(recalled["summary"], json!({ "number": 2, "body": "Mg==" }));
     assert_eq!(fetched["summary"], recalled["summary"]);
     assert!(fetched["highest"] == 2 && fetched["expired"] == false);
+}
+
+#[test]
+fn a_page_collects_after_both_its_issuer_and_the_secret_of_its_proof_have_gone() {
+    let (fleet, certificate) = start();
+    let [a, mut b] = fleet.mint("london", "london");
+    let [mut writer, mut reader] = [&a, &b].map(|credential| Page::open(credential, &certificate).unwrap());
+    reader.send(json!({ "type": "status", "stand_by": false }));
+    let proof = reader.read()["joined"].as_str().unwrap().to_owned();
+    for (page, is_summary) in [(&mut reader, true), (&mut writer, false)] {
+        page.send(json!({ "type": "put", "attempt": 0, "state": 1, "number": 1, "body": "aGk=", "is_summary": is_summary }));
+        assert_eq!(page.read()["type"], "carried", "the cell is one file");
+    }
+    drop((writer, reader));
+
+    let reloads = fleet.report(RELAY).reloads.accepted;
+    secrets::create(&fleet.file(RELAY, "next.key")).unwrap();
+    fleet.configure(RELAY, |it| it.fleet_secret_files = vec!["next.key".into()]);
+    eventually("it has reloaded", || fleet.report(RELAY).reloads.accepted > reloads);
+    let mut listing = fleet.listing();
+    listing.directory.issuers = vec![wire::Issuer::new(&secrets::random()).public_key()];
+    fleet.publish(&listing);
+
+    b.edges[0].web = Some(format!("wss://{NAME}:{PORT}/?member={proof}"));
+    let fetch = |credential: &Credential| {
+        let mut page = Page::open(credential, &certificate).unwrap();
+        page.send(json!({ "type": "fetch", "attempt": 0, "copy": 0, "from": 1 }));
+        page.0.read().is_ok_and(|it| it.is_text() && it.to_text().unwrap().contains("aGk="))
+    };
+    eventually("the mail comes", || fetch(&b));
+    let claims = wire::Claims::peek(&b.token).unwrap();
+    let thief = wire::Issuer::new(&secrets::read(&fleet.shared("issuer.key")).unwrap());
+    let token = thief.sign(&wire::Claims { exp: claims.exp + 1, ..claims });
+    assert!(!fetch(&Credential { token, ..b }));
 }
 
 #[test]
