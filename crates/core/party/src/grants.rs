@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
-use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
 const PERMISSION_LIFETIME: Span = Span::from_secs(300);
@@ -92,22 +91,16 @@ impl Grants {
         self.channels.retain(|channel| channel.number != number);
     }
 
-    /// The peer of a live channel.
+    /// The peer of a live channel, and when that expires.
     #[inline]
-    pub fn peer_of(&self, now: Instant, number: u16) -> Option<SocketAddr> {
-        self.live_channels(now).find(|channel| channel.number == number).map(|channel| channel.peer)
+    pub fn peer_of(&self, now: Instant, number: u16) -> Option<(SocketAddr, Instant)> {
+        self.live_channels(now).find(|channel| channel.number == number).map(|it| (it.peer, it.expires))
     }
 
     /// The live channel of a `peer`.
     #[inline]
     pub fn channel_of(&self, now: Instant, peer: SocketAddr) -> Option<u16> {
         self.live_channels(now).find(|channel| channel.peer == peer).map(|channel| channel.number)
-    }
-
-    /// Prefetches what those two need.
-    #[inline]
-    pub fn prefetch(&self, pass: Pass) {
-        pass.fetch(&self.channels[..]);
     }
 
     fn live_channels(&self, now: Instant) -> impl Iterator<Item = &Channel> {

@@ -1,11 +1,10 @@
 //! TURN allocations (RFC 8656): each client's relayed port, permissions and channels.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::ops::Range;
 use std::sync::Arc;
 
-use party::Grants;
 use rustc_hash::FxHashMap;
 use stun_types::message::TransactionId;
 use wire::prefetch::Pass;
@@ -19,6 +18,7 @@ use crate::message::Question;
 use crate::overlay::Near;
 use crate::ports::Grant;
 use crate::presence::Presence;
+use crate::routes::Routes;
 use crate::users::{Permit, User};
 
 /// The longest that an allocation lasts, however often it is refreshed. As with a call's token, a credential is then
@@ -28,19 +28,29 @@ const LONGEST_LIFETIME: Span = Span::from_secs(24 * 3_600);
 /// A longer RTT of a nonce may include a retransmission.
 const DOUBTFUL: Span = Span::from_millis(200);
 
+/// What a usual packet needs comes first, so that little has to be fetched.
+#[repr(C)]
 pub struct Allocation {
     pub client: Client,
-    pub login: Login,
     pub grant: Grant,
-    /// The transaction that created it. Retransmissions of that request get the same response.
-    pub made_by: TransactionId,
+    pub presence: Presence,
+    pub user: Arc<User>,
+    /// The age at which its packets are late, by the terms of its login.
+    pub max_age: Span,
+    /// The least RTT that a nonce has shown.
+    pub round_trip: Span,
     /// Another client has shown a credential at its address, and its own has not been heard since. It is sent no data.
     pub is_in_doubt: bool,
-    pub presence: Presence,
+    /// It has carried checks of ICE, and anything else.
+    has_checked: bool,
+    pub has_carried: bool,
+    pub routes: Routes,
+    pub login: Login,
+    /// The transaction that created it. Retransmissions of that request get the same response.
+    pub made_by: TransactionId,
     /// Distinguishes it from other allocations that have had the same port.
     incarnation: u64,
-    /// The least RTT that a nonce has shown, and whether its client has answered a second one.
-    pub round_trip: Span,
+    /// Its client has answered a second nonce.
     is_timed_again: bool,
     /// When its client was sent a new nonce because it seemed to wait, until it has used that.
     pub asked: Option<Instant>,
@@ -48,19 +58,14 @@ pub struct Allocation {
     pub owes_retry: bool,
     /// Its client has gone unheard, with nothing but a nonce to time it by.
     pub has_lagged: bool,
-    /// It has carried checks of ICE, and anything else.
-    has_checked: bool,
-    pub has_carried: bool,
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
-    pub user: Arc<User>,
     /// The hash of that user's name.
     owner: UserId,
     /// Its units of the user's quota of allocations, and of the server's.
     _permits: [Permit; 2],
     pub held: Vec<Held>,
-    pub peers: Grants,
     /// On a floating address: the answers that wait for its next record.
     pub unrecorded: Unrecorded,
     /// The limit on replies to requests without a credential.
@@ -90,6 +95,7 @@ impl Allocation {
         Self {
             client,
             owner: UserId::named(login.user()),
+            max_age: login.terms.deadline.max_age(),
             login,
             grant,
             made_by,
@@ -108,7 +114,7 @@ impl Allocation {
             user,
             _permits: permits,
             held: Vec::new(),
-            peers: Grants::default(),
+            routes: Routes::default(),
             unrecorded: Unrecorded::default(),
             replies: Bucket::default(),
         }
@@ -197,67 +203,84 @@ impl Allocation {
 /// Every allocation, found by its port or by its client.
 pub struct Allocations {
     by_port: ByPort<Option<Box<Allocation>>>,
-    ports: FxHashMap<Client, u16>,
+    /// The ports of clients on UDP and IPv4. Their entries are short, so that the table stays in the cache.
+    usual_ports: FxHashMap<SocketAddrV4, u16>,
+    other_ports: FxHashMap<Client, u16>,
     alarms: PortTimers,
 }
 
 impl Allocations {
     /// For a range of ports that ends with the `last`.
     pub fn new(last: u16) -> Self {
-        Self { by_port: ByPort::new(last), ports: FxHashMap::default(), alarms: PortTimers::new(last) }
+        let (usual_ports, other_ports) = Default::default();
+        Self { by_port: ByPort::new(last), usual_ports, other_ports, alarms: PortTimers::new(last) }
     }
 
     pub fn len(&self) -> usize {
-        self.ports.len()
+        self.usual_ports.len() + self.other_ports.len()
     }
 
     /// The port of each, in order.
     pub fn ports(&self) -> BTreeSet<u16> {
-        self.ports.values().copied().collect()
+        self.usual_ports.values().chain(self.other_ports.values()).copied().collect()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Allocation> {
         self.by_port.values().flatten().map(|it| &**it)
     }
 
+    #[inline]
     pub fn port_of(&self, client: Client) -> Option<u16> {
-        self.ports.get(&client).copied()
+        usual_address(client)
+            .map_or_else(|| self.other_ports.get(&client), |it| self.usual_ports.get(&it))
+            .copied()
     }
 
+    #[inline]
     pub fn at(&mut self, port: u16) -> Option<&mut Allocation> {
         self.by_port.get_mut(port)?.as_deref_mut()
     }
 
+    #[inline]
     pub fn of(&mut self, client: Client) -> Option<&mut Allocation> {
         self.at(self.port_of(client)?)
     }
 
     /// Prefetches what a packet to or from the client at `port` will need.
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass, port: u16) -> Option<()> {
         let entry = self.by_port.get(port)?;
         let (pass, allocation) = (pass.follow(entry)?, entry.as_deref()?);
-        let pass = pass.follow(allocation)?;
-        allocation.peers.prefetch(pass);
+        pass.fetch_part(allocation, 0..std::mem::offset_of!(Allocation, routes) + Routes::USUAL_BYTES);
+        let pass = pass.deeper()?;
         pass.receives().then(|| pass.fetch(&allocation.user.traffic))
     }
 
     pub fn insert(&mut self, allocation: Allocation) {
         let port = allocation.grant.port;
-        self.ports.insert(allocation.client, port);
+        match usual_address(allocation.client) {
+            Some(address) => self.usual_ports.insert(address, port),
+            None => self.other_ports.insert(allocation.client, port),
+        };
         *self.by_port.entry(port) = Some(allocation.into());
         self.set_alarm(port);
     }
 
     pub fn remove(&mut self, port: u16) {
         let Some(Allocation { client, .. }) = self.by_port.take(port).map(|it| *it) else { return };
-        self.ports.remove(&client);
+        match usual_address(client) {
+            Some(address) => self.usual_ports.remove(&address),
+            None => self.other_ports.remove(&client),
+        };
         self.alarms.set(port, Instant::NEVER);
     }
 
-    /// Has the allocations of some logins expire at once.
-    pub fn expire(&mut self, is_meant: impl Fn(&Login) -> bool) {
-        for port in 0..=u16::MAX {
-            if let Some(allocation) = self.at(port).filter(|allocation| is_meant(&allocation.login)) {
+    /// Follows new settings. Routes are found afresh, and the allocation of each login that `is_barred` expires at once.
+    pub fn follow(&mut self, is_barred: impl Fn(&Login) -> bool) {
+        for port in self.ports() {
+            let Some(allocation) = self.at(port) else { continue };
+            allocation.routes.forget();
+            if is_barred(&allocation.login) {
                 allocation.expires = Instant(0);
                 self.set_alarm(port);
             }
@@ -279,4 +302,11 @@ impl Allocations {
     pub fn deadline(&self) -> Instant {
         self.alarms.deadline()
     }
+}
+
+/// The address of a `client` on UDP and IPv4.
+#[inline]
+fn usual_address(client: Client) -> Option<SocketAddrV4> {
+    let Client { address: SocketAddr::V4(address), connection: None } = client else { return None };
+    Some(address)
 }

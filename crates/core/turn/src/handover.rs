@@ -120,6 +120,12 @@ impl Server {
     /// Adopts the allocation of the client at this `address`, if that is still to be done.
     #[inline]
     pub(crate) fn adopt_client(&mut self, now: Instant, address: SocketAddr) {
+        if !self.handover.unadopted.is_empty() {
+            self.adopt_record(now, address);
+        }
+    }
+
+    fn adopt_record(&mut self, now: Instant, address: SocketAddr) {
         let Some(record @ Record { key: Key::Allocation(port), .. }) =
             self.handover.unadopted.remove(&address)
         else {
@@ -161,10 +167,12 @@ impl Server {
         let mut allocation =
             Allocation::new(now, client, login, grant, made_by, proof.incarnation, (user, permits));
         allocation.resume(own_time(proof.made_at)..own_time(proof.expires), least_round_trip, proof.is_timed);
-        (allocation.peers, allocation.is_in_doubt) = (grants.with_times(own_time), proof.is_in_doubt);
+        (*allocation.routes.grants_mut(), allocation.is_in_doubt) =
+            (grants.with_times(own_time), proof.is_in_doubt);
         allocation.presence.on_heard(now);
         allocation.has_carried = !calls.is_empty();
         (allocation.presence.attendance, allocation.has_lagged) = (proof.attendance, proof.has_lagged);
+        self.overlay.reserve(port, proof.pairs.len());
         for pairing in proof.pairs {
             let Way::Overlay(site) = self.peers.way_to(pairing.far) else { continue };
             let (ends, quotas) =
@@ -199,7 +207,7 @@ impl Server {
             has_lagged: it.has_lagged,
         };
         let (address, least_round_trip, grants) =
-            (it.client.address, it.round_trip, it.peers.with_times(record_time));
+            (it.client.address, it.round_trip, it.routes.grants().with_times(record_time));
         Some(State { address, proof: Proof::Turn(proof), least_round_trip, calls, grants })
     }
 

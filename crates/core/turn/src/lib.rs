@@ -7,7 +7,7 @@
 //!
 //! - `authenticator` checks credentials and their `terms`, and rate-limits replies to clients that have none.
 //! - `requests` creates and refreshes each `allocation`, on a port from `ports`.
-//! - `relaying` forwards data, directly or over the overlay as `peers` decides.
+//! - `relaying` forwards data, directly or over the overlay as `peers` decides. Each client's `routes` keep the decision.
 //! - `presence` finds that a client has left its address.
 //! - `users` enforces each user's quotas, and `direct` shares the rate for peers outside the fleet.
 //! - `room` keeps ICE away from a relay that has no bandwidth left.
@@ -30,6 +30,7 @@ mod presence;
 mod relaying;
 mod requests;
 mod room;
+mod routes;
 mod server_list;
 mod settings;
 mod terms;
@@ -177,7 +178,7 @@ impl Server {
     /// the secret that authenticated them, but not the denial of their user, or a demand for a signature that they lack.
     pub fn follow(&mut self, settings: Settings) {
         self.authenticator.follow(&settings);
-        self.allocations.expire(|login| is_barred(&self.authenticator, &settings.rules, login));
+        self.allocations.follow(|login| is_barred(&self.authenticator, &settings.rules, login));
         self.overlay.follow(&settings);
         self.peers.follow(&settings);
         self.is_drained = settings.directory.drained.has_relay(settings.relay);
@@ -274,6 +275,7 @@ impl Server {
         });
     }
 
+    #[inline(always)]
     fn prefetch(&self, pass: Pass, port: u16) {
         self.allocations.prefetch(pass, port);
         self.overlay.prefetch(pass, port);

@@ -36,6 +36,11 @@ impl Presence {
         self.attendance.returns = 0;
     }
 
+    /// Whether it has been heard so lately that there is nothing to ask.
+    pub fn is_fresh(&self, now: Instant) -> bool {
+        now < self.heard + QUIET.0 && !self.attendance.is_absent
+    }
+
     /// Notes a packet for the client, and says whether to challenge it.
     pub fn is_challenge_due(&mut self, now: Instant, round_trip: Span) -> bool {
         let (count, first, last) = self.unanswered;

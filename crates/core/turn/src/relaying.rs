@@ -9,10 +9,12 @@ use turn_types::channel::ChannelData;
 use wire::embedded::{self, Postmark};
 use wire::{CallId, IP_UDP_OVERHEAD, Instant, Kind, Rate};
 
+use crate::allocation::Allocation;
 use crate::direct::BURST;
 use crate::message::{self, MAX_PAYLOAD};
-use crate::overlay::{Far, Near, Packet, Post, is_check};
+use crate::overlay::{Far, Packet, Post, is_check};
 use crate::peers::{Way, is_webrtc};
+use crate::routes::Route;
 use crate::{Client, Server, Sockets};
 
 impl Server {
@@ -24,13 +26,12 @@ impl Server {
         data: &ChannelData,
         sockets: &mut dyn Sockets,
     ) {
-        match self
-            .allocations
-            .of(client)
-            .and_then(|it| Some((it.grant.port, it.peers.peer_of(now, data.id())?)))
+        let allocation = self.allocations.of(client);
+        match allocation
+            .and_then(|it| Some((it.grant.port, it.routes.of_channel(now, data.id(), &self.peers)?)))
         {
-            Some((port, peer)) => {
-                self.forward(now, Some(port), peer, Packet { sent_at, payload: data.data() }, sockets)
+            Some((port, Route { peer, way, .. })) => {
+                self.forward(now, port, (peer, way), Packet { sent_at, payload: data.data() }, sockets)
             }
             None => self.counters.unpermitted += 1,
         }
@@ -47,7 +48,7 @@ impl Server {
         if let Ok(data) = ChannelData::parse(datagram)
             && matches!(data.data(), [128..=191, ..])
             && let Some(allocation) = self.allocations.of(client)
-            && let Some(peer) = allocation.peers.peer_of(now, data.id())
+            && let Some(Route { peer, .. }) = allocation.routes.of_channel(now, data.id(), &self.peers)
             && self.overlay.sheds(
                 now,
                 (allocation.grant.port, self.peers.canonical(peer)),
@@ -72,38 +73,35 @@ impl Server {
         send: &Message,
         sockets: &mut dyn Sockets,
     ) {
-        match (message::peers(send).next(), send.attribute::<Data>(), message::not_understood(send).next()) {
-            (Some(Ok(peer)), Ok(data), None) => self.forward(
-                now,
-                self.allocations.port_of(client),
-                peer,
-                Packet { sent_at, payload: data.data() },
-                sockets,
-            ),
-            _ => self.counters.malformed += 1,
+        let (Some(Ok(peer)), Ok(data), None) =
+            (message::peers(send).next(), send.attribute::<Data>(), message::not_understood(send).next())
+        else {
+            return self.counters.malformed += 1;
+        };
+        match self.allocations.of(client).filter(|it| it.routes.grants().permits(now, peer)) {
+            Some(allocation) => {
+                let (port, packet) = (allocation.grant.port, Packet { sent_at, payload: data.data() });
+                self.forward(now, port, (peer, self.peers.way_to(peer)), packet, sockets)
+            }
+            None => self.counters.unpermitted += 1,
         }
     }
 
+    /// Sends a `packet` of the client at `port` to a `peer` that it has permitted.
     fn forward(
         &mut self,
         now: Instant,
-        port: Option<u16>,
-        peer: SocketAddr,
+        port: u16,
+        (peer, way): (SocketAddr, Way),
         packet: Packet,
         sockets: &mut dyn Sockets,
     ) {
-        let Some(allocation) =
-            port.and_then(|port| self.allocations.at(port)).filter(|it| it.peers.permits(now, peer))
-        else {
-            self.counters.unpermitted += 1;
-            return;
-        };
+        let Some(allocation) = self.allocations.at(port) else { return };
         if allocation.note_data(now, packet.payload) {
             self.overlay.touch(allocation.grant.port);
         }
-        let near @ Near { port, .. } = allocation.near();
         let payload = packet.payload;
-        let way = match self.peers.way_to(peer) {
+        let way = match way {
             Way::Edge if !is_webrtc(payload) => Way::Forbidden,
             way => way,
         };
@@ -117,9 +115,9 @@ impl Server {
             }
             Way::Overlay(site) => {
                 let Some(allocation) = self.allocations.at(port) else { return };
-                let quotas = allocation.user.calls(&self.rules);
                 let far = Far { address: self.peers.canonical(peer), site };
-                if let Some(payload) = &self.overlay.send(now, near, far, packet, quotas, &mut self.counters)
+                if let Some(payload) =
+                    &self.overlay.send(now, (allocation, far), packet, &self.rules, &mut self.counters)
                 {
                     self.deliver(now, port, peer, Packet { sent_at: now, payload }, sockets);
                 }
@@ -151,7 +149,7 @@ impl Server {
             }
             Way::Forbidden => self.counters.forbidden += 1,
             Way::Edge | Way::Direct
-                if !allocation.peers.permits(now, peer) || allocation.presence.is_absent() =>
+                if !allocation.routes.grants().permits(now, peer) || allocation.presence.is_absent() =>
             {
                 self.counters.unpermitted += 1
             }
@@ -188,6 +186,9 @@ impl Server {
     /// Takes a post from another server. If it brings a packet for a client, returns that one's port, its source and its payload.
     fn handle_post(&mut self, now: Instant, body: &[u8]) -> Option<(u16, SocketAddr, Vec<u8>)> {
         let (Postmark { relay, .. }, body) = Postmark::split(body)?;
+        if !self.overlay.is_addressee(body) {
+            return None;
+        }
         let letter = match wire::decode(body) {
             Ok(Post::Letter(letter)) => letter,
             Ok(Post::Claim(claim)) => {
@@ -207,9 +208,6 @@ impl Server {
                 return None;
             }
         };
-        if !self.overlay.is_addressee(&letter) {
-            return None;
-        }
         // An invitation is repeated, and admission needs the client's last mile.
         let allocation = self.allocations.at(letter.to).filter(|it| it.is_timed())?;
         let (near, quotas) = (allocation.near(), allocation.user.calls(&self.rules));
@@ -233,7 +231,9 @@ impl Server {
         peer: SocketAddr,
         sockets: &mut dyn Sockets,
     ) -> bool {
-        let Some(allocation) = self.allocations.at(port).filter(|it| it.client.connection.is_none()) else {
+        let may_have_left =
+            |it: &&mut Allocation| it.client.connection.is_none() && !it.presence.is_fresh(now);
+        let Some(allocation) = self.allocations.at(port).filter(may_have_left) else {
             return true;
         };
         let Some(last_mile) =
@@ -242,9 +242,7 @@ impl Server {
             return !allocation.presence.is_absent();
         };
         let was_absent = allocation.presence.is_absent();
-        let is_due = allocation
-            .presence
-            .is_challenge_due(now, allocation.round_trip.min(allocation.login.terms.deadline.max_age()));
+        let is_due = allocation.presence.is_challenge_due(now, allocation.round_trip.min(allocation.max_age));
         let is_absent = allocation.presence.is_absent();
         if let Some(payload) = &is_due.then(|| last_mile.probe(now)).flatten() {
             self.deliver(now, port, peer, Packet { sent_at: now, payload }, sockets);
@@ -265,18 +263,19 @@ impl Server {
         Packet { sent_at, payload }: Packet,
         sockets: &mut dyn Sockets,
     ) {
-        let peer = self.allocations.at(port).map_or(peer, |it| self.peers.as_seen_from(it.grant, peer));
-        let Some(allocation) =
-            self.allocations.at(port).filter(|it| !it.is_in_doubt && it.peers.permits(now, peer))
-        else {
-            self.counters.unpermitted += 1;
-            return;
+        let Some(allocation) = self.allocations.at(port).filter(|it| !it.is_in_doubt) else {
+            return self.counters.unpermitted += 1;
         };
-        let (client, expires) = (allocation.client, sent_at + allocation.login.terms.deadline.max_age());
+        let peer = self.peers.as_seen_from(allocation.grant, peer);
+        let route = allocation.routes.to_peer(now, peer, &self.peers);
+        if route.is_none() && !allocation.routes.grants().permits(now, peer) {
+            return self.counters.unpermitted += 1;
+        }
+        let (client, expires) = (allocation.client, sent_at + allocation.max_age);
         let expires = expires.min(self.overlay.lease_end());
         self.counters.delivered += 1;
         allocation.note_use(payload);
-        if let Some(channel) = allocation.peers.channel_of(now, peer) {
+        if let Some(Route { channel, .. }) = route {
             let (head, padding) =
                 message::channel_framing(channel, payload.len(), client.connection.is_some());
             sockets.relay_to_client(client, &[&head, payload, padding], expires);
@@ -316,11 +315,11 @@ impl Server {
     fn police(&mut self, now: Instant, port: u16, way: Way, payload: &[u8]) -> bool {
         let Some(allocation) = self.allocations.at(port) else { return false };
         let (user, bytes) = (&allocation.user, payload.len() + IP_UDP_OVERHEAD);
-        let [each, all] = [self.rules.user_mbps, self.rules.direct_mbps].map(Rate::from_mbps);
+        let (each, all) = (Rate::from_mbps(self.rules.user_mbps), || Rate::from_mbps(self.rules.direct_mbps));
         let fits = payload.len() <= MAX_PAYLOAD
             && user.traffic.take(now, bytes, each, BURST)
             && (!matches!(way, Way::Edge | Way::Direct)
-                || self.commons.direct.lock().take(now, &mut user.rates.lock().direct, bytes, all));
+                || self.commons.direct.lock().take(now, &mut user.rates.lock().direct, bytes, all()));
         self.counters.policed += u64::from(!fits);
         fits
     }

@@ -27,8 +27,13 @@ pub struct Check {
 }
 
 impl Check {
+    #[inline]
     pub fn of(packet: &[u8]) -> Option<Self> {
-        let message = is_check(packet).then(|| Message::from_bytes(packet))?.ok()?;
+        is_check(packet).then(|| Self::read(packet))?
+    }
+
+    fn read(check: &[u8]) -> Option<Self> {
+        let message = Message::from_bytes(check).ok()?;
         let username = message.attribute::<Username>().ok()?;
         let (first, second) = username.username().split_once(':')?;
         let priority = message.raw_attribute(PRIORITY).and_then(|it| it.value.first_chunk().copied());

@@ -60,6 +60,7 @@ impl Framer {
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub struct Deframer {
     has_series: bool,
     series: u16,
@@ -81,6 +82,9 @@ pub enum Deframed<'a> {
 }
 
 impl Deframer {
+    /// A packet of audio needs only so many of its first bytes.
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, windows) + size_of::<Window>();
+
     pub fn deframe<'a>(&mut self, kind: Kind, body: &'a [u8]) -> Deframed<'a> {
         let Some((&[a, b, c, d, high, low, pieces], body)) = body.split_first_chunk() else {
             return Deframed::Piece;

@@ -12,6 +12,7 @@
 //! echo's challenge. So such a client is challenged all the time. So is any other while it sends no RTP, since only a
 //! missing echo can then show that its reports, or its data channel, have met a stall.
 
+use std::mem::offset_of;
 use std::ops::RangeInclusive;
 
 use party::{ClockReading, Habits, Pairing};
@@ -33,13 +34,14 @@ const MOST_UNANSWERED: u8 = 12;
 /// A client is silenced once all its packets have been late for this long, with no answer and no sign of catching up.
 const LONGEST_UNHEARD: Span = Span::from_secs(10);
 
+/// The fields are in the order in which packets need them, so that little has to be fetched.
+#[repr(C)]
 pub struct LastMile {
-    /// The RTT that its allocation's nonce has shown.
-    pub by_nonce: Span,
+    // For both directions.
     /// The age at which a packet is late.
-    max_age: Span,
-    /// How each challenge's identifier begins. It ends in when it was sent, in ms.
-    prefix: [u8; 8],
+    pub max_age: Span,
+    summary: Summary,
+    stalls: Stalls,
     is_ice: bool,
     has_answered_check: bool,
     /// A check of its own has been answered.
@@ -47,24 +49,25 @@ pub struct LastMile {
     /// It has answered one of its peer's with success.
     has_accepted: bool,
     has_sent_data: bool,
+    /// This call has had a packet that is neither STUN, DTLS nor RTP.
+    has_own_format: bool,
+    peer_checks: PeerChecks,
+
+    // For packets from the client.
+    /// The RTT that its allocation's nonce has shown.
+    by_nonce: Span,
     /// When its last packet of RTP came.
     last_rtp: Instant,
     /// How many challenges it has been sent, and when the last was.
     challenges: (u8, Instant),
-    /// How it has answered since the call's record last took that.
-    echoes: Echoes,
-    measured: Measured,
     first_packets: FirstPackets,
     /// None of those was sent before this.
     pub first_sent_after: Instant,
-    /// This call has had a packet that is neither STUN, DTLS nor RTP.
-    has_own_format: bool,
-    /// When the latest challenge that has been answered since then was sent.
+    /// When the latest challenge that has been answered since a packet of its own format was sent.
     answered: Option<Instant>,
     /// When this call had its first data from the client.
     data_since: Option<Instant>,
-    peer_checks: PeerChecks,
-    /// Until then it is asked with those though no packet comes, since its frames seem to have waited.
+    /// Until then it is asked with its peer's checks though no packet comes, since its frames seem to have waited.
     polled_until: Instant,
     /// When it is asked with those, if its RTP has stopped.
     stop_query: Option<Instant>,
@@ -73,18 +76,56 @@ pub struct LastMile {
     unheard: Option<Unheard>,
     /// The wait of its last packet of RTP.
     wait: Span,
-    stalls: Stalls,
+    measured: Measured,
+
+    /// How each challenge's identifier begins. It ends in when it was sent, in ms.
+    prefix: [u8; 8],
+    /// How it has answered since the call's record last took that.
+    echoes: Echoes,
 }
 
 /// What is known of a client's uplink, as one pair hands it to another.
 #[derive(Clone, Default)]
+#[repr(C)]
 pub struct Measured {
-    delays: party::LastMile,
     /// When the latest request that has been answered was sent.
     asked: Instant,
     /// The client has echoed a challenge.
     echoes: bool,
     uplink: Uplink,
+    delays: party::LastMile,
+}
+
+/// What a client's RTTs come to. Every packet needs this, and it changes only with an answer or a nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Summary {
+    /// The RTT with no queue. All of it counts in a packet's age, since one direction may be much the slower.
+    least: Span,
+    /// The present RTT. It is the least of three, so that one stall is not taken for it.
+    round_trip: Span,
+    /// The same without what is known to be a wait on the uplink.
+    way_down: Span,
+    has_answered: bool,
+    lacks_samples: bool,
+    /// The latest answer met a queue, or all have. Packets may be dropped for it until one shows that it has drained.
+    has_queue: bool,
+}
+
+impl Summary {
+    /// Until there are enough samples of the `delays`, the RTT `by_nonce` counts too.
+    fn of(delays: &party::LastMile, by_nonce: Span) -> Self {
+        let (least, lacks_samples) = (delays.least().unwrap_or(by_nonce), delays.lacks_samples());
+        let once_sampled = |delay| if lacks_samples { least.min(by_nonce) } else { delay };
+        Self {
+            least,
+            round_trip: once_sampled(delays.round_trip()),
+            // The time matters only to a path that crosses a link.
+            way_down: once_sampled(delays.downlink_delay(Instant(0), None)),
+            has_answered: delays.latest().is_some(),
+            lacks_samples,
+            has_queue: delays.last_queue() >= NOTABLE || least >= by_nonce + PAUSE,
+        }
+    }
 }
 
 /// A run of packets that were all late.
@@ -96,10 +137,15 @@ struct Unheard {
 }
 
 impl LastMile {
+    /// A usual packet in each direction needs only so many of its first bytes.
+    pub const BYTES_TO_CLIENT: usize = offset_of!(Self, by_nonce);
+    pub const BYTES_FROM_CLIENT: usize = offset_of!(Self, measured.delays);
+
     pub fn new(now: Instant, by_nonce: Span, max_age: Span, prefix: [u8; 8]) -> Self {
         Self {
             by_nonce,
             max_age,
+            summary: Summary::of(&party::LastMile::default(), by_nonce),
             prefix,
             is_ice: false,
             has_answered_check: false,
@@ -125,28 +171,38 @@ impl LastMile {
         }
     }
 
-    /// The RTT with no queue. All of it counts in a packet's age, since one direction may be much the slower.
+    /// The RTT with no queue.
+    #[inline]
     pub fn least(&self) -> Span {
-        self.measured.delays.least().unwrap_or(self.by_nonce)
+        self.summary().least
     }
 
-    /// The present RTT. It is the least of three, so that one stall is not taken for it.
-    fn round_trip(&self) -> Span {
-        self.once_sampled(self.measured.delays.round_trip())
+    /// Takes the RTT that its allocation's nonces have shown.
+    #[inline]
+    pub fn set_by_nonce(&mut self, round_trip: Span) {
+        if std::mem::replace(&mut self.by_nonce, round_trip) != round_trip {
+            self.summarise();
+        }
     }
 
-    /// The same without what is known to be a wait on the uplink.
-    fn way_down(&self, now: Instant) -> Span {
-        self.once_sampled(self.measured.delays.downlink_delay(now, None))
+    #[inline]
+    fn summary(&self) -> Summary {
+        debug_assert_eq!(self.summary, Summary::of(&self.measured.delays, self.by_nonce));
+        self.summary
     }
 
-    /// A `delay` by the echoes, once there are enough of them. Until then the nonce counts too.
-    fn once_sampled(&self, delay: Span) -> Span {
-        if self.measured.delays.lacks_samples() { self.least().min(self.by_nonce) } else { delay }
+    /// Must follow any change of the RTTs.
+    fn summarise(&mut self) {
+        self.summary = Summary::of(&self.measured.delays, self.by_nonce);
     }
 
     /// Takes any `packet` from the client. Says whether it answers this server, and so goes no further.
+    #[inline]
     pub fn on_echo(&mut self, now: Instant, packet: &[u8]) -> bool {
+        matches!(packet, [0 | 1, ..]) && self.on_stun(now, packet)
+    }
+
+    fn on_stun(&mut self, now: Instant, packet: &[u8]) -> bool {
         self.is_ice |= is_check(packet);
         let Some((head @ [1, ..], &[a, b, c, d, ..])) = packet.split_at_checked(16) else { return false };
         if head[8..] != self.prefix {
@@ -182,6 +238,7 @@ impl LastMile {
         delays.note_round_trip(now, round_trip);
         delays.compare_with(now, uplink, now - asked, least);
         (self.measured.asked, self.unheard) = (self.measured.asked.max(asked), None);
+        self.summarise();
     }
 
     /// When a `packet` from the client can first have been due at this host, unless that makes it late.
@@ -234,7 +291,8 @@ impl LastMile {
         packet: &[u8],
         kind: Kind,
     ) -> (Instant, bool) {
-        let (least, protocol) = (self.least(), Protocol::of(packet));
+        let Summary { least, round_trip, way_down, has_answered, has_queue, .. } = self.summary();
+        let protocol = Protocol::of(packet);
         self.data_since = self.data_since.or(is_data(packet).then_some(now));
         if is_data(packet) {
             self.stalls.on_packet(arrived);
@@ -249,7 +307,7 @@ impl LastMile {
         let sent_after = match self.first_packets {
             _ if *echoes => Some(*asked),
             // An answer that a stall holds up can't date the packets ahead of it.
-            FirstPackets::Fresh(since) if self.has_answered_check && delays.latest().is_none() => Some(since),
+            FirstPackets::Fresh(since) if self.has_answered_check && !has_answered => Some(since),
             first => (first.is_just_answered(now) && uplink.is_new(packet)).then_some(*asked),
         };
         let mut wait = uplink.wait(now, packet, kind == Kind::Video, sent_after.map(|it| now - it - least));
@@ -262,16 +320,11 @@ impl LastMile {
             }
             _ if wakes_peer => wait = Span::ZERO,
             // Nothing would end the doubt of a client that can't be asked.
-            _ if is_data(packet)
-                && delays.latest().is_some()
-                && (*echoes || self.peer_checks.can_ask(now)) =>
-            {
+            _ if is_data(packet) && has_answered && (*echoes || self.peer_checks.can_ask(now)) => {
                 wait = wait.max(uplink.wait_of_data(now, now - *asked - least, is_overdue));
             }
             // Its next report may have waited for all of a stop.
-            Protocol::Rtcp
-                if delays.latest().is_some() && *asked < self.last_rtp && now >= self.last_rtp + STOPPED =>
-            {
+            Protocol::Rtcp if has_answered && *asked < self.last_rtp && now >= self.last_rtp + STOPPED => {
                 wait = wait.max(now - self.last_rtp);
             }
             _ => {}
@@ -288,8 +341,8 @@ impl LastMile {
         let way_up = match !*echoes && !seems_to_wait && uplink.keeps_time(packet) {
             _ if wakes_peer => least,
             true if uplink.is_anchored(packet) => least,
-            true => self.way_down(now),
-            false => self.round_trip(),
+            true => way_down,
+            false => round_trip,
         };
         let sent = (arrived - way_up).min(now - wait - least) - lag;
         let sent = self.answered.map_or(sent, |answered| sent.min(answered));
@@ -297,12 +350,12 @@ impl LastMile {
             self.note_age(now, now - sent, packet);
         }
         // Other data is dated only by the RTT, which must not stay high for want of a check.
-        if self.last_rtp == now || (self.has_queue() && now >= self.last_rtp + LONGEST_UNHEARD) {
+        if self.last_rtp == now || (has_queue && now >= self.last_rtp + LONGEST_UNHEARD) {
             self.peer_checks.on_packet(now, sent);
         }
         self.has_own_format |= matches!(packet, [64..=127 | 192..=255, ..]);
         self.has_sent_data |= is_data(packet);
-        (sent, seems_to_wait || self.has_queue())
+        (sent, seems_to_wait || has_queue)
     }
 
     /// The request that a client which sends data is due, if any. They come more often while it `seems_to_wait`.
@@ -319,9 +372,9 @@ impl LastMile {
 
     /// A challenge, or a check of its peer's, if one is due.
     fn request(&mut self, now: Instant, seems_to_wait: bool) -> Option<Vec<u8>> {
-        let Measured { echoes, ref delays, .. } = self.measured;
+        let echoes = self.measured.echoes;
         let is_urgent = match echoes {
-            true => seems_to_wait || delays.lacks_samples(),
+            true => seems_to_wait || self.summary().lacks_samples,
             false => self.challenges.0 < MOST_UNANSWERED,
         };
         if self.is_ice && now >= self.challenges.1 + if is_urgent { INTERVALS.0 } else { INTERVALS.1 } {
@@ -341,13 +394,14 @@ impl LastMile {
         (sent, far): (Instant, Span),
         packet: &[u8],
     ) -> Option<Instant> {
-        let needs_checks = !self.measured.echoes;
+        let (Summary { least, way_down, .. }, is_needed_check) =
+            (self.summary(), is_check(packet) && !self.measured.echoes);
         // A queue on the uplink does not delay it. And only the answer to a check can show such a client's queue to be gone.
-        let spare = (self.least() + far) / 2 + (LIFETIME - MAX_AGE);
-        let way_down = match needs_checks && is_check(packet) {
-            true => self.least(),
-            false if rtp::is_stun(packet) => self.way_down(now),
-            false => self.way_down(now) + (self.stalls.margin() - spare),
+        let spare = (least + far) / 2 + (LIFETIME - MAX_AGE);
+        let way_down = match is_needed_check {
+            true => least,
+            false if rtp::is_stun(packet) => way_down,
+            false => way_down + (self.stalls.margin() - spare),
         };
         let is_in_time = now - sent + way_down <= self.max_age;
         self.peer_checks.on_peer_heard(now);
@@ -356,7 +410,7 @@ impl LastMile {
         if is_first_success || rtp::is_handshake(packet) {
             self.first_packets.on_prerequisite(now);
         }
-        if is_in_time && needs_checks {
+        if is_in_time && is_needed_check {
             self.peer_checks.on_delivery(now, packet);
         }
         is_in_time.then(|| sent - way_down)
@@ -423,6 +477,7 @@ impl LastMile {
     pub fn inherit(&mut self, measured: Measured) {
         self.measured = measured;
         self.measured.delays.void_challenges();
+        self.summarise();
     }
 
     pub fn habits(&self) -> Habits {
@@ -445,6 +500,7 @@ impl LastMile {
             has_accepted: self.has_accepted,
         } = pairing.habits;
         self.measured.delays.begin_with(pairing.least_round_trip);
+        self.summarise();
         self.measured.asked = now - pairing.least_round_trip - self.max_age;
         self.measured.uplink.inherit(pairing.clock.map(|clock| ClockReading { clock, at: written }));
         (self.first_packets, self.has_succeeded) = (FirstPackets::Awaited(Instant(0)), self.has_sent_data);
@@ -454,7 +510,8 @@ impl LastMile {
 
     /// When a request is next due though no packet comes.
     pub fn deadline(&self) -> Instant {
-        let repeat = Some(self.peer_checks.next_repeat(INTERVALS.0)).filter(|&it| it < self.polled_until);
+        let repeat = (self.polled_until > Instant(0)).then(|| self.peer_checks.next_repeat(INTERVALS.0));
+        let repeat = repeat.filter(|&it| it < self.polled_until);
         let heartbeat =
             self.heartbeat_after(self.challenges.1).filter(|&it| it < self.measured.asked + LONGEST_UNHEARD);
         self.answered
@@ -509,6 +566,7 @@ impl LastMile {
         self.measured.delays.void_challenges();
     }
 
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
         self.measured.uplink.prefetch(pass);
     }
@@ -537,11 +595,6 @@ impl LastMile {
     /// The request that asks it.
     pub fn probe(&mut self, now: Instant) -> Option<Vec<u8>> {
         if self.measured.echoes { Some(self.challenge(now).into()) } else { self.peer_checks.probe(now) }
-    }
-
-    /// Whether the latest answer met a queue, or all have. Packets may be dropped for it until one shows that it has drained.
-    fn has_queue(&self) -> bool {
-        self.measured.delays.last_queue() >= NOTABLE || self.least() >= self.by_nonce + PAUSE
     }
 }
 

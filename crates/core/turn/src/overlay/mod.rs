@@ -56,9 +56,10 @@ pub use self::post::Post;
 use self::refusals::{Refusals, Session};
 use self::takeover::Claim;
 use self::wills::{Will, Wills};
+use crate::allocation::Allocation;
 use crate::by_port::{ByPort, PortTimers};
 use crate::users::CallQuotas;
-use crate::{Commons, Counters, Settings, Terms};
+use crate::{Commons, Counters, Rules, Settings, Terms};
 
 /// The most pairs for one allocation. Three URLs and two networks at the far end make six.
 const MOST_PAIRS: usize = 32;
@@ -100,6 +101,9 @@ type Dated<'a> = (Instant, Cow<'a, [u8]>);
 
 /// A pair, by its port here and its address there.
 type PairId = (u16, SocketAddr);
+
+/// A pair, by its port and its index among that port's.
+type Place = (u16, usize);
 
 /// Whether the overlay will carry a pair's traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -148,8 +152,8 @@ struct SharedState {
     /// The relays that may hold each floating address that it has written to or heard from.
     holders: FxHashMap<IpAddr, Vec<RelayId>>,
     hellos: Hellos,
-    /// The pair of each call that is open.
-    calls: FxHashMap<Leg, PairId>,
+    /// The port of each call that is open.
+    calls: FxHashMap<Leg, u16>,
     calls_by_owner: BTreeSet<(UserId, PairId)>,
     most_calls: usize,
     commons: Arc<Commons>,
@@ -282,39 +286,41 @@ impl Overlay {
     pub fn send(
         &mut self,
         now: Instant,
-        near: Near,
-        far: Far,
+        (allocation, far): (&Allocation, Far),
         packet: Packet,
-        quotas: CallQuotas,
+        rules: &Rules,
         counters: &mut Counters,
     ) -> Option<Vec<u8>> {
-        let id = self.find_or_make(now, near, far, MOST_PAIRS);
-        let pairs = self.pairs.entry(near.port);
-        if let Some(index) = index_of(pairs, far.address) {
-            if pairs.len() > 1
-                && Check::of(packet.payload)
-                    .is_some_and(|it| choice::is_deferred(now, pairs, far, it.session))
-            {
-                counters.deferred += 1;
-                return None;
-            }
-            if pairs[index].last_mile.begins_with(packet.payload)
-                && let Some(measured) = LastMile::latest(pairs.iter().map(|it| &it.last_mile))
-            {
-                pairs[index].last_mile.inherit(measured);
-            }
-            let last = pairs.len() - 1;
-            if index != last && !rtp::is_stun(packet.payload) {
-                pairs.swap(index, last);
-            }
+        let port = allocation.grant.port;
+        let found = self.index_of((port, far.address));
+        let Some(mut index) = found.or_else(|| self.make(now, allocation.near(), far, MOST_PAIRS)) else {
+            counters.unadmitted += 1;
+            return None;
+        };
+        let pairs = self.pairs.get_mut(port)?;
+        pairs[index].last_mile.set_by_nonce(allocation.round_trip);
+        if pairs.len() > 1
+            && Check::of(packet.payload).is_some_and(|it| choice::is_deferred(now, pairs, far, it.session))
+        {
+            counters.deferred += 1;
+            return None;
         }
-        let request = self.with(now, id, counters, |pair, cx| {
-            let request = pair.send(cx, packet, quotas);
-            cx.shared.news.extend(pair.last_mile.is_silenced().then_some((near.port, News::Silenced)));
+        if pairs[index].last_mile.begins_with(packet.payload)
+            && let Some(measured) = LastMile::latest(pairs.iter().map(|it| &it.last_mile))
+        {
+            pairs[index].last_mile.inherit(measured);
+        }
+        let last = pairs.len() - 1;
+        if index != last && !rtp::is_stun(packet.payload) {
+            pairs.swap(std::mem::replace(&mut index, last), last);
+        }
+        self.with_place(now, (port, index), counters, |pair, cx| {
+            let request = pair.send(cx, packet, allocation.user.calls(rules));
+            if pair.last_mile.is_silenced() {
+                cx.shared.news.push_back((port, News::Silenced));
+            }
             request
-        });
-        counters.unadmitted += u64::from(request.is_none());
-        request?
+        })?
     }
 
     /// Whether a pair's call `is_shed`, in which case its client's `packet` goes no further.
@@ -357,9 +363,9 @@ impl Overlay {
         })
     }
 
-    /// Whether a `letter` is for this server's address. Every server of the relay may get it.
-    pub fn is_addressee(&self, letter: &Letter) -> bool {
-        letter.floating[1] == self.shared.floating()
+    /// Whether a `post` is for this server. Every server of the relay may get a letter that is for one's address.
+    pub fn is_addressee(&self, post: &[u8]) -> bool {
+        post::floating_addressee(post).is_none_or(|it| it == self.shared.floating())
     }
 
     /// Takes a `letter` from `far`, at `relay`. Returns the payload for the client, if that is what it brought.
@@ -372,8 +378,7 @@ impl Overlay {
         quotas: CallQuotas,
         counters: &mut Counters,
     ) -> Option<Vec<u8>> {
-        let is_known = self.pairs.get(near.port).is_some_and(|pairs| index_of(pairs, far.address).is_some());
-        if !is_known && !letter.addressee.is(now, &near) {
+        if self.index_of((near.port, far.address)).is_none() && !letter.addressee.is(now, &near) {
             counters.unpermitted += 1;
             return None;
         }
@@ -418,8 +423,8 @@ impl Overlay {
     }
 
     pub fn handle_signal(&mut self, now: Instant, leg: Leg, signal: Down, counters: &mut Counters) {
-        if let Some(&id) = self.shared.calls.get(&leg) {
-            self.with(now, id, counters, |pair, cx| pair.on_signal(cx, signal));
+        if let Some(place) = self.place_of(leg) {
+            self.with_place(now, place, counters, |pair, cx| pair.on_signal(cx, signal));
         }
     }
 
@@ -431,19 +436,19 @@ impl Overlay {
         body: &'a [u8],
         counters: &mut Counters,
     ) -> Option<(u16, SocketAddr, Dated<'a>)> {
-        let id @ (port, peer) = *self.shared.calls.get(&packet.leg)?;
-        Some((
-            port,
-            peer,
-            self.with(now, id, counters, |pair, cx| pair.on_packet(cx, (arrived, packet), body))??,
-        ))
+        let place @ (port, _) = self.place_of(packet.leg)?;
+        self.with_place(now, place, counters, |pair, cx| {
+            Some((port, pair.far.address, pair.on_packet(cx, (arrived, packet), body)?))
+        })?
     }
 
+    #[inline]
     pub fn port_of(&self, leg: Leg) -> Option<u16> {
-        self.shared.calls.get(&leg).map(|&(port, _)| port)
+        self.shared.calls.get(&leg).copied()
     }
 
     /// Prefetches the pair that the client at `port` uses.
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass, port: u16) -> Option<()> {
         let pairs = self.pairs.get(port)?;
         let pass = pass.follow(pairs)?;
@@ -460,8 +465,10 @@ impl Overlay {
     /// Forgets those pairs at `port` that are over, and sets the alarm of the rest.
     fn tidy(&mut self, port: u16) {
         let pairs = self.pairs.entry(port);
-        pairs.retain(|pair| !pair.is_over());
-        pairs.shrink_to_fit();
+        if pairs.iter().any(Pair::is_over) {
+            pairs.retain(|pair| !pair.is_over());
+            pairs.shrink_to_fit();
+        }
         self.alarms.set(port, earliest_alarm(pairs));
     }
 
@@ -500,48 +507,79 @@ impl Overlay {
     fn with<T>(
         &mut self,
         now: Instant,
-        (port, peer): PairId,
+        id @ (port, _): PairId,
         counters: &mut Counters,
         act: impl FnOnce(&mut Pair, &mut Context) -> T,
     ) -> Option<T> {
-        let pair = self.pairs.get_mut(port)?.iter_mut().rfind(|pair| pair.far.address == peer)?;
-        let alarm = pair.alarm;
-        let outcome = act(pair, &mut Context { now, shared: &mut self.shared, counters });
-        if pair.alarm != alarm {
-            self.alarms.set(port, earliest_alarm(self.pairs.entry(port)));
+        self.with_place(now, (port, self.index_of(id)?), counters, act)
+    }
+
+    /// The same for one that has been found.
+    #[inline]
+    fn with_place<T>(
+        &mut self,
+        now: Instant,
+        (port, index): Place,
+        counters: &mut Counters,
+        act: impl FnOnce(&mut Pair, &mut Context) -> T,
+    ) -> Option<T> {
+        let pairs = self.pairs.get_mut(port)?;
+        let alarm = pairs[index].alarm;
+        let outcome = act(&mut pairs[index], &mut Context { now, shared: &mut self.shared, counters });
+        if pairs[index].alarm != alarm {
+            self.alarms.set(port, earliest_alarm(pairs));
         }
         Some(outcome)
     }
 
-    /// Makes the pair, unless it exists or the allocation has `most` active ones. The oldest idle one may be evicted.
+    #[inline]
+    fn index_of(&self, (port, peer): PairId) -> Option<usize> {
+        self.pairs.get(port)?.iter().rposition(|pair| pair.far.address == peer)
+    }
+
+    /// That of the pair whose call is open, and has this `leg`.
+    #[inline]
+    fn place_of(&self, leg: Leg) -> Option<Place> {
+        let port = self.port_of(leg)?;
+        Some((port, self.pairs.get(port)?.iter().rposition(|pair| pair.leg == leg)?))
+    }
+
+    /// Makes room for so many `more` pairs at `port`.
+    pub fn reserve(&mut self, port: u16, more: usize) {
+        self.pairs.entry(port).reserve_exact(more.min(MOST_PAIRS));
+    }
+
     fn find_or_make(&mut self, now: Instant, near: Near, far: Far, most: usize) -> PairId {
-        let pairs = self.pairs.entry(near.port);
-        if index_of(pairs, far.address).is_none()
-            && pairs.iter().filter(|pair| !pair.is_idle()).count() < most
-        {
-            if let Some(idle) = pairs.iter().position(Pair::is_idle).filter(|_| pairs.len() == MOST_PAIRS) {
-                pairs.remove(idle);
-            }
-            // Most allocations have one pair, and a pair is large.
-            pairs.reserve_exact(1);
-            pairs.push(Pair::new(now, &mut self.shared, near, far));
-            let mut sites = Sites::default();
-            pairs.iter().rev().for_each(|pair| sites.insert(pair.far.site));
-            pairs.iter_mut().for_each(|pair| pair.far_sites = sites);
+        let id = (near.port, far.address);
+        if let Some(index) = self.index_of(id).or_else(|| self.make(now, near, far, most)) {
+            self.pairs.entry(near.port)[index].last_mile.set_by_nonce(near.round_trip);
         }
-        index_of(pairs, far.address)
-            .into_iter()
-            .for_each(|index| pairs[index].last_mile.by_nonce = near.round_trip);
-        (near.port, far.address)
+        id
+    }
+
+    /// Makes a pair and returns its index, unless the allocation has `most` active ones. The oldest idle one may be evicted.
+    fn make(&mut self, now: Instant, near: Near, far: Far, most: usize) -> Option<usize> {
+        let pairs = self.pairs.entry(near.port);
+        if pairs.iter().filter(|pair| !pair.is_idle()).count() >= most {
+            return None;
+        }
+        if let Some(idle) = pairs.iter().position(Pair::is_idle).filter(|_| pairs.len() == MOST_PAIRS) {
+            pairs.remove(idle);
+        }
+        // Many allocations have one pair, and a pair is large.
+        if pairs.len() == pairs.capacity() {
+            pairs.reserve_exact(pairs.len().clamp(1, 4));
+        }
+        pairs.push(Pair::new(now, &mut self.shared, near, far));
+        let mut sites = Sites::default();
+        pairs.iter().rev().for_each(|pair| sites.insert(pair.far.site));
+        pairs.iter_mut().for_each(|pair| pair.far_sites = sites);
+        Some(pairs.len() - 1)
     }
 }
 
 fn earliest_alarm(pairs: &[Pair]) -> Instant {
     pairs.iter().map(|pair| pair.alarm).min().unwrap_or(Instant::NEVER)
-}
-
-fn index_of(pairs: &[Pair], peer: SocketAddr) -> Option<usize> {
-    pairs.iter().rposition(|pair| pair.far.address == peer)
 }
 
 fn most_calls(settings: &Settings) -> usize {

@@ -42,6 +42,28 @@ pub struct Letter {
     pub content: Content,
 }
 
+/// The start of a [`Post`]. Most servers that get a letter need no more of it.
+#[derive(Deserialize)]
+enum Head {
+    Letter(LetterHead),
+    Claim,
+    Refusal,
+    Will,
+}
+
+#[derive(Deserialize)]
+struct LetterHead {
+    _from: u16,
+    _to: u16,
+    floating: [Option<IpAddr>; 2],
+}
+
+/// If a `post` is a letter: the address that it is for, if that is floating.
+pub fn floating_addressee(post: &[u8]) -> Option<Option<IpAddr>> {
+    let Ok(Head::Letter(LetterHead { floating: [_, to], .. })) = wire::decode(post) else { return None };
+    Some(to)
+}
+
 /// Which of a port's successive allocations a letter is for.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Addressee {
@@ -159,5 +181,7 @@ fn the_longest_letter_leaves_room_for_a_signals_envelope() {
         },
         content: Content::Piece(vec![u8::MAX; super::framing::HEADER + PIECE]),
     };
-    assert!(wire::encode(&Post::Letter(letter)).len() + 64 <= wire::MAX_SEALED);
+    let (to, post) = (letter.floating[1], wire::encode(&Post::Letter(letter)));
+    assert!(post.len() + 64 <= wire::MAX_SEALED);
+    assert_eq!(floating_addressee(&post), Some(to));
 }

@@ -1,5 +1,6 @@
 //! What a pair's call has carried. That decides when the call is over, and whether another pair continues it.
 
+use arrayvec::ArrayVec;
 use rtp::Protocol;
 use serde::{Deserialize, Serialize};
 use wire::{Instant, Span};
@@ -27,16 +28,15 @@ pub enum Side {
     Far,
 }
 
+#[repr(C)]
 pub struct Usage {
     /// When it was opened or admitted, and when it was last used.
     began: Instant,
     used: Instant,
-    /// It was inherited, and has carried nothing since.
-    is_untried: bool,
     /// When each side last sent anything but STUN.
     data: [Option<Instant>; 2],
-    /// The SSRCs of its RTP, either way.
-    streams: Vec<u32>,
+    /// It was inherited, and has carried nothing since.
+    is_untried: bool,
     /// Its first data was of a handshake, so it is not the continuation of a connection that was up.
     is_new_connection: bool,
     /// That was the handshake's very first record, so the connection has had no other pair.
@@ -45,9 +45,14 @@ pub struct Usage {
     is_established: bool,
     /// Its latest packet of DTLS was an alert, as is sent to close a connection.
     is_closing: bool,
+    /// The SSRCs of its RTP, either way.
+    streams: ArrayVec<u32, MOST_STREAMS>,
 }
 
 impl Usage {
+    /// A packet of a call with four streams needs only so many of its first bytes.
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, streams) + 5 * size_of::<u32>();
+
     pub fn new(now: Instant) -> Self {
         let (is_new_connection, is_first_pair, is_established, is_closing) = Default::default();
         let (is_untried, data, streams) = Default::default();
@@ -77,7 +82,7 @@ impl Usage {
     /// Notes that it continues a call with these `streams`, from a former holder of its address. One that was idle has been so `since` then.
     pub fn resume(&mut self, streams: &[u32], since: Option<Instant>) {
         (self.used, self.is_untried) = (since.unwrap_or(self.used), true);
-        (self.streams, self.is_established) = (streams.into(), true);
+        (self.streams, self.is_established) = (streams.iter().copied().take(MOST_STREAMS).collect(), true);
         self.began = self.began - SETTLING;
     }
 
@@ -85,6 +90,7 @@ impl Usage {
         (self.began, self.used) = (now, now);
     }
 
+    #[inline]
     pub fn on_packet(&mut self, now: Instant, from: Side, packet: &[u8]) {
         self.is_untried = false;
         match Protocol::of(packet) {

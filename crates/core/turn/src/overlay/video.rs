@@ -23,7 +23,10 @@ const TOLERATED: (Rate, Span) = (Rate::from_kbps(320), Span::from_millis(500));
 /// Video waits for an answer for no longer than this. It would be late.
 const LONGEST_WAIT: Span = Span::from_millis(300);
 
+#[repr(C)]
 pub struct Video {
+    /// There is none unless the client is held back, or has just been.
+    pub shaper: Option<Box<Shaper>>,
     follower: Follower,
     terms: Terms,
     /// What the edge last said was reserved.
@@ -33,8 +36,6 @@ pub struct Video {
     passed: Bucket,
     /// When it last asked for what it had seen.
     asked: Instant,
-    /// There is none unless the client is held back, or has just been.
-    pub shaper: Option<Box<Shaper>>,
     is_held: bool,
     last_packet: Instant,
     /// Its unit of the user's quota, held from the first packet until the reservation ends.
@@ -42,6 +43,9 @@ pub struct Video {
 }
 
 impl Video {
+    /// A packet of audio needs only so many of its first bytes.
+    pub const BYTES_FOR_AUDIO: usize = std::mem::offset_of!(Self, follower);
+
     /// It begins by asking for the video in its `terms`, if it may use a `quota` and that has room.
     pub fn new(now: Instant, terms: Terms, quota: Option<Quota>) -> Self {
         let permit = quota.filter(|_| terms.video > Some(VideoRate::NONE)).and_then(Quota::take);

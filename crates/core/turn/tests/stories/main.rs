@@ -9,4 +9,5 @@ mod overlay;
 mod protocol;
 mod quotas;
 mod records;
+mod routes;
 mod world;

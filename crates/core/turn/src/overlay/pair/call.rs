@@ -1,10 +1,13 @@
 //! A pair's call on the overlay: when it opens, what the edge says of it, and when it ends.
 
+use std::mem::offset_of;
+
 use rand::Rng;
 use rtp::RecentPackets;
 use serde::{Deserialize, Serialize};
 use wire::access::{Down, Epoch, Reason, Refusal, State, Up};
 use wire::embedded::ToEdge;
+use wire::prefetch::Pass;
 use wire::{Bucket, Instant, Kind, Span, Trouble};
 
 use super::Pair;
@@ -50,32 +53,53 @@ enum Note {
     Goodbye,
 }
 
-/// A call, from its opening to its end.
+/// A call, from its opening to its end. The fields are in the order in which packets need them.
+#[repr(C)]
 pub struct Call {
-    pub epoch: Epoch,
-    pub is_admitted: bool,
-    /// Its client's ChannelBind waits for the video in its terms.
-    pub awaits_video: bool,
-    /// When it opened, or the far server was last heard.
-    pub heard: Instant,
-    /// When the far server is next sent a note or an invitation.
-    next_note: Instant,
-    /// When an admitted call repeats its invitation. It is never once the far server has been heard.
-    pub next_invitation: Instant,
-    pub usage: Usage,
-    pub tenure: Tenure,
-    /// Another pair has had its place at some time.
-    pub has_yielded: bool,
-    pub video: Video,
+    // For packets to the client.
     /// What the client has lately been handed.
     pub handed: RecentPackets,
     pub succession: Option<Box<Succession>>,
+    /// When it opened, or the far server was last heard.
+    pub heard: Instant,
+    /// When an admitted call repeats its invitation. It is never once the far server has been heard.
+    pub next_invitation: Instant,
+
+    // For both directions.
+    pub usage: Usage,
+
+    // For packets from the client.
+    pub is_admitted: bool,
+    pub tenure: Tenure,
+    pub video: Video,
+
+    pub epoch: Epoch,
+    /// Its client's ChannelBind waits for the video in its terms.
+    pub awaits_video: bool,
+    /// When the far server is next sent a note or an invitation.
+    next_note: Instant,
+    /// Another pair has had its place at some time.
+    pub has_yielded: bool,
     /// The will that it last left, and when.
     pub will: Option<Box<(Will, Instant)>>,
     /// The limit on its checks that go by post.
     pub checks: Bucket,
     /// Its unit of the server's limit.
     _permit: Permit,
+}
+
+impl Call {
+    #[inline(always)]
+    pub fn prefetch(&self, pass: Pass) -> Option<()> {
+        if pass.receives() {
+            pass.fetch_part(self, offset_of!(Self, usage)..offset_of!(Self, video) + Video::BYTES_FOR_AUDIO);
+            return None;
+        }
+        pass.fetch_part(self, 0..offset_of!(Self, usage) + Usage::USUAL_BYTES);
+        let pass = pass.deeper()?;
+        self.handed.prefetch(pass);
+        self.succession.as_ref().map(|it| pass.fetch(&it.floor))
+    }
 }
 
 impl Pair {
@@ -142,7 +166,7 @@ impl Pair {
             _permit,
         });
         cx.shared.commons.room.lock().on_opened(cx.now, self.near.owner);
-        cx.shared.calls.insert(self.leg, id);
+        cx.shared.calls.insert(self.leg, self.near.port);
         cx.shared.calls_by_owner.insert((self.near.owner, id));
         self.decide(cx, Verdict::Pending);
         self.tell_edge(

@@ -26,7 +26,7 @@ pub struct Succession {
     /// The heir that its edge was last told of, and when.
     pub standby: Option<RelayId>,
     attached: Instant,
-    floor: Floor,
+    pub floor: Floor,
     /// What its record says of its client and of its [disuse](Pair::disuse), and its clock.
     recorded: ((Habits, (bool, bool)), Option<ClockReading>),
 }

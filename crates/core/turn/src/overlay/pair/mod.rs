@@ -9,6 +9,7 @@ mod far_end;
 mod handover;
 
 use std::collections::VecDeque;
+use std::mem::offset_of;
 use std::net::SocketAddr;
 
 use party::{Media, Shaped};
@@ -48,21 +49,41 @@ struct Waiting {
     payload: Vec<u8>,
 }
 
+/// The fields are in the order in which packets need them, so that little has to be fetched.
+#[repr(C)]
 pub struct Pair {
-    pub near: Near,
-    pub far: Far,
-    /// The sites of all its allocation's peers.
-    pub far_sites: Sites,
-    pub leg: Leg,
+    // For packets from the client.
+    classifier: Classifier,
+    waiting: VecDeque<Waiting>,
+    /// Its unit of the local user's quota, held from that user's first use until the call ends.
+    permit: Option<Permit>,
+    framer: Framer,
+
+    // For both directions.
     /// When [`Self::review`] is next due.
     pub alarm: Instant,
     call: Option<Box<Call>>,
-    /// Which allocation at the far address it is for, so that a client that keeps sending can't reach the port's next owner.
-    meant: Meant,
-    /// The far end's relay, and what that has said of itself by post.
-    far_end: Option<(RelayId, Author)>,
+    /// Its allocation has ended, and its call is kept until then for another pair to take over.
+    kept_until: Option<Instant>,
+    pub far: Far,
     /// The far server has sent a hello.
     has_had_hello: bool,
+    /// Its latest call was refused. Until one is admitted nothing goes by post, so that ICE finds the pair broken.
+    is_refused: bool,
+    pub leg: Leg,
+    /// The far end's relay, and what that has said of itself by post.
+    far_end: Option<(RelayId, Author)>,
+    handshake: Handshake,
+    pub last_mile: LastMile,
+
+    // For packets to the client.
+    deframer: Deframer,
+
+    pub near: Near,
+    /// The sites of all its allocation's peers.
+    pub far_sites: Sites,
+    /// Which allocation at the far address it is for, so that a client that keeps sending can't reach the port's next owner.
+    meant: Meant,
     /// The session of its client's latest check, and the priority in that.
     session: Option<u64>,
     priority: u32,
@@ -70,21 +91,9 @@ pub struct Pair {
     pub far_check: Option<(Check, Instant)>,
     /// What became of the latest attempt. A pair that was once admitted stays so, since later requests are refreshes.
     verdict: Verdict,
-    /// Its latest call was refused. Until one is admitted nothing goes by post, so that ICE finds the pair broken.
-    is_refused: bool,
     /// Whether its client's checks and answers pass.
     gate: Gate,
     not_before: Instant,
-    /// Its allocation has ended, and its call is kept until then for another pair to take over.
-    kept_until: Option<Instant>,
-    /// Its unit of the local user's quota, held from that user's first use until the call ends.
-    permit: Option<Permit>,
-    waiting: VecDeque<Waiting>,
-    classifier: Classifier,
-    handshake: Handshake,
-    pub last_mile: LastMile,
-    framer: Framer,
-    deframer: Deframer,
 }
 
 impl Pair {
@@ -152,7 +161,7 @@ impl Pair {
     }
 
     fn max_age(&self) -> wire::Span {
-        self.near.terms.deadline.max_age()
+        self.last_mile.max_age
     }
 
     /// Takes a packet from the client. Returns a request for it, if one is due.
@@ -386,17 +395,21 @@ impl Pair {
         }
     }
 
+    #[inline(always)]
     pub fn prefetch(&self, pass: Pass) -> Option<()> {
-        let pass = pass.follow(self)?;
-        let call = self.call.as_deref()?;
+        let last_mile = offset_of!(Self, last_mile);
         if pass.receives() {
-            pass.fetch(&call.is_admitted);
+            pass.fetch_part(self, 0..last_mile + LastMile::BYTES_FROM_CLIENT);
+        } else {
+            pass.fetch_part(self, offset_of!(Self, alarm)..last_mile + LastMile::BYTES_TO_CLIENT);
+            pass.fetch_part(&self.deframer, 0..Deframer::USUAL_BYTES);
+        }
+        let pass = pass.deeper()?;
+        if pass.receives() {
             self.classifier.prefetch(pass);
             self.last_mile.prefetch(pass);
-        } else {
-            call.handed.prefetch(pass.follow(call)?);
         }
-        Some(())
+        self.call.as_deref()?.prefetch(pass)
     }
 
     /// Takes a packet from the edge, and returns the payload for the client if that is what it brought.
