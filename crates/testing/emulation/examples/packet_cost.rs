@@ -2,8 +2,9 @@
 //!
 //! `cargo run --release -p meshline-emulation --example packet_cost -- audio 500`
 //!
-//! The arguments are the media, the callers at each of two edges, and perhaps the virtual seconds to measure. The media are
-//! `audio`, `video`, or `mixed`, in which a quarter of the calls have video. With `webrtc-` before that, the callers are browsers.
+//! The arguments are the media, the callers at each of two sites, and perhaps the virtual seconds to measure and the relays
+//! of each site. The media are `audio`, `video`, or `mixed`, in which a quarter of the calls have video. With `webrtc-`
+//! before that, the callers are browsers.
 //! Callgrind counts the edges alone with `--collect-atstart=no --toggle-collect='*measure_edge*'`.
 //! The callers run between the edges' turns, and so empty the caches as a kernel would.
 
@@ -28,7 +29,7 @@ const HOP: usize = 5;
 /// The datagrams that a relay reads at once.
 const READ: usize = 64;
 
-/// Datagrams on their way, each with the places of its sender and its receiver: the two edges, and then the callers.
+/// Datagrams on their way, each with the places of its sender and its receiver: the edges, and then the callers.
 type InFlight = Batch<(usize, usize)>;
 
 struct World {
@@ -105,15 +106,24 @@ fn place(address: SocketAddr) -> usize {
 
 impl World {
     /// One call in every `video_in` has video.
-    fn with_calls(calls: usize, is_webrtc: bool, video_in: Option<usize>) -> Self {
-        let text = "duration_s = 10\n[world]\nsites = ['london', 'paris']\nrelays_per_site = 1\n\
-                    relay_mbps = 100000\nlink_mbps = 100000";
-        let scenario = Scenario::parse(text, Path::new("packet_cost"), Atlas::built_in()).unwrap();
-        let mut fleet = Fleet::new(&scenario, Secret([1; 32]), |_| 1, |id| address(id.site.index()));
+    fn with_calls(calls: usize, is_webrtc: bool, video_in: Option<usize>, relays: usize) -> Self {
+        let text = format!(
+            "duration_s = 10\n[world]\nsites = ['london', 'paris']\nrelays_per_site = {relays}\n\
+                    relay_mbps = 100000\nlink_mbps = 100000"
+        );
+        let scenario = Scenario::parse(&text, Path::new("packet_cost"), Atlas::built_in()).unwrap();
+        let mut fleet = Fleet::new(
+            &scenario,
+            Secret([1; 32]),
+            |_| 1,
+            |id| address(id.site.index() * relays + usize::from(id.index)),
+        );
         // No store runs here, and callers would keep asking for one.
         std::sync::Arc::make_mut(&mut fleet.directory).cells.clear();
         let now = Instant(60_000_000);
-        let start = |id: wire::RelayId| Relay::new(now, fleet.setup(id, Policy::default(), [id.site.0; 32]));
+        let start = |id: wire::RelayId| {
+            Relay::new(now, fleet.setup(id, Policy::default(), [id.site.0 * 16 + id.index; 32]))
+        };
         let mut world = Self {
             now,
             edges: fleet.directory.relays().map(start).collect(),
@@ -274,7 +284,7 @@ fn main() {
     let number = |nth, default| argument(nth).map_or(default, |it| it.parse().expect("a whole number"));
     let name = argument(1).unwrap_or("audio".into());
     let video_in = [("video", 1), ("mixed", 4)].into_iter().find(|it| name.ends_with(it.0)).map(|it| it.1);
-    let mut world = World::with_calls(number(2, 500), name.starts_with("webrtc-"), video_in);
+    let mut world = World::with_calls(number(2, 500), name.starts_with("webrtc-"), video_in, number(4, 1));
     world.is_sending = true;
     let warm_up = world.run(3_500);
     world.is_measured = true;
