@@ -25,14 +25,14 @@ pub struct Carrier<'a> {
 impl Carrier<'_> {
     /// Takes a `packet` for a settled party's own, and gives its path's place, if it goes on with a known stream from an
     /// address that is not in question. Otherwise nothing changes, and control must decide.
-    #[inline]
+    #[inline(always)]
     pub fn recognise(&mut self, arrived: Instant, from: SocketAddr, packet: &[u8]) -> Option<usize> {
         let is_known = self.media.classifier.knows(packet) && is_in_step(packet, self.media.position);
         is_known.then(|| self.paths.on_settled_media(arrived, from))?
     }
 
     /// Dates a `packet` from the path in this `place`, unless it is malformed.
-    #[inline]
+    #[inline(always)]
     pub fn date(
         &mut self,
         (now, arrived): (Instant, Instant),
@@ -53,7 +53,7 @@ impl Carrier<'_> {
     }
 
     /// Gives a `packet` of an admitted party if it goes on now, and any news for control.
-    #[inline]
+    #[inline(always)]
     pub fn judge(
         &mut self,
         times: (Instant, Instant),

@@ -131,7 +131,10 @@ impl Agent {
             if is_signed {
                 self.review_newcomer(slot, from);
             }
-            if let Some(answer) = self.sessions[slot].paths.take_owed_answer(from) {
+            // To borrow the session for a change would send its next packet through control.
+            if self.sessions[slot].paths.at(from).is_some_and(|it| it.owes_answer())
+                && let Some(answer) = self.sessions[slot].paths.take_owed_answer(from)
+            {
                 self.shared.outbox.push(from, &answer);
             }
         }

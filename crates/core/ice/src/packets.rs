@@ -51,7 +51,7 @@ impl Agent {
     #[inline(always)]
     pub fn prefetch_sender(&self, pass: Pass, Sender { slot, is_stun }: Sender) {
         let (sessions, slot) = (&self.sessions, slot as usize);
-        _ = if is_stun { sessions.prefetch_control(pass, slot) } else { sessions.prefetch(pass, slot) };
+        _ = if is_stun { sessions.prefetch_control(pass, slot, true) } else { sessions.prefetch(pass, slot) };
     }
 
     /// Whether [`Self::poll_action`] has any.

@@ -106,11 +106,12 @@ impl Table {
 
     /// Prefetches what control needs.
     #[inline(always)]
-    pub fn prefetch_control(&self, pass: Pass, slot: usize) -> Option<()> {
+    pub fn prefetch_control(&self, pass: Pass, slot: usize, is_echo: bool) -> Option<()> {
         let session = self.get(slot)?;
-        pass.fetch(session);
         session.paths.prefetch(pass, true);
-        session.media.prefetch_streams(pass)
+        session.media.prefetch_control(pass, is_echo);
+        pass.fetch_part(session, std::mem::offset_of!(Session, afloat)..size_of::<Session>());
+        Some(())
     }
 
     pub fn link_flow(&mut self, slot: usize, flow: u32) {
@@ -286,8 +287,8 @@ impl Table {
         let due = |at: usize| self.alarms.as_slice().get(at).filter(|it| it.0.0 <= now).map(|it| it.0.1);
         let Some(first) = due(0) else { return };
         let second = [1, 2].into_iter().max_by_key(|&at| self.alarms.as_slice().get(at)).and_then(due);
-        self.prefetch_control(Pass::hint(Way::In, 1), first);
-        second.and_then(|slot| self.prefetch_control(Pass::hint(Way::In, 0), slot));
+        self.prefetch_control(Pass::hint(Way::In, 1), first, false);
+        second.and_then(|slot| self.prefetch_control(Pass::hint(Way::In, 0), slot, false));
     }
 
     /// The next session that is due. Its alarm is cleared.

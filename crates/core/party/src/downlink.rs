@@ -9,16 +9,16 @@ use wire::{Deadline, Instant};
 
 use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
-/// What a usual packet needs comes first, and ends with the start of `recent`.
-#[repr(C, align(64))]
+/// A usual packet needs only the start of each of its first fields.
+#[repr(C)]
 pub struct Downlink {
     /// Those that were lent to the standby and have not come back. Most edges never lend any.
     pub lent: Option<Box<RecentPackets>>,
     pub resequencer: Resequencer,
-    pub classifier: Classifier,
     pub overtaking: Overtaking,
     /// Those that were sent or handed on.
     pub recent: RecentPackets,
+    pub classifier: Classifier,
     pub joiner: rtp::pieces::Joiner,
     /// Those that wait, each with its send time, because another call has claimed the party's address.
     pub withheld: Vec<(Instant, Vec<u8>)>,
@@ -27,7 +27,7 @@ pub struct Downlink {
 impl Downlink {
     pub fn new(deadline: Deadline) -> Self {
         let (resequencer, overtaking, joiner, withheld) = Default::default();
-        let (recent, lent) = (RecentPackets::new(deadline.span()), None);
+        let (recent, lent) = (RecentPackets::of_webrtc(deadline.span()), None);
         Self { recent, lent, resequencer, classifier: Classifier::of_webrtc(), overtaking, joiner, withheld }
     }
 
@@ -46,25 +46,36 @@ impl Downlink {
 
     /// Notes a `packet` that is lent to the standby.
     pub fn lend(&mut self, now: Instant, packet: &[u8]) {
-        self.lent.get_or_insert_with(|| RecentPackets::new(self.recent.memory()).into()).insert(now, packet);
+        self.lent
+            .get_or_insert_with(|| RecentPackets::of_webrtc(self.recent.memory()).into())
+            .insert(now, packet);
     }
 
+    #[inline]
     pub fn is_lent(&self, packet: &[u8]) -> bool {
         self.lent.as_ref().is_some_and(|it| it.contains(packet))
     }
 
+    /// Prefetches the usual bytes of one that may be in this `place`, without reading it.
     #[inline(always)]
-    pub fn prefetch(&self, pass: Pass) -> Option<()> {
-        pass.fetch_part(self, 0..offset_of!(Self, recent) + RecentPackets::USUAL_BYTES);
-        let pass = pass.deeper()?;
+    pub fn prefetch_place(place: &Option<Self>, pass: Pass) {
+        const { assert!(size_of::<Option<Self>>() == size_of::<Self>()) };
+        let (recent, classifier) = (offset_of!(Self, recent), offset_of!(Self, classifier));
+        pass.fetch_part(place, 0..offset_of!(Self, overtaking) + Overtaking::USUAL_BYTES);
+        pass.fetch_part(place, recent..recent + RecentPackets::USUAL_BYTES);
+        pass.fetch_part(place, classifier..classifier + Classifier::USUAL_BYTES);
+    }
+
+    /// Prefetches what lies beyond those.
+    #[inline(always)]
+    pub fn prefetch(&self, pass: Pass) {
         self.recent.prefetch(pass);
         self.classifier.prefetch(pass);
         self.overtaking.prefetch(pass);
-        self.resequencer.prefetch(pass);
-        Some(())
     }
 
     /// Notes that `packet` is being sent, and says whether that is the first time.
+    #[inline(always)]
     pub fn is_new(&mut self, now: Instant, packet: &[u8]) -> bool {
         // Another copy may have been lent while this one waited for its turn.
         !self.is_lent(packet) && self.recent.insert(now, packet)
@@ -72,6 +83,7 @@ impl Downlink {
 
     /// Passes `packet` to `send`, unless it is a duplicate. Video may be held for reordering, if it `expires` late
     /// enough.
+    #[inline(always)]
     pub fn push(
         &mut self,
         now: Instant,

@@ -18,22 +18,29 @@ const MOST_CHALLENGES: usize = 128;
 /// For how long challenges go twice, after data that only echoes can date.
 const DOUBLING: Span = Span::from_secs(8);
 
-/// The challenges to one address, and the RTTs that their echoes have shown.
+/// The challenges to one address, and the RTTs that their echoes have shown. What a usual packet needs comes first.
 #[derive(Clone, Default)]
 #[repr(C)]
 pub struct LastMile {
+    echoed: Option<Instant>,
+    shortest: Option<Span>,
+    /// What [`Self::derive`] makes of the samples: the latest RTT, the present one, and the way down at home.
+    latest: Span,
+    present: Span,
+    way_down: Span,
+    /// When the oldest of the open challenges was sent.
+    oldest: Option<Instant>,
+    /// The RTT of a slow way that an echo has overtaken, and until when packets may still come by that way.
+    overtaken: (Span, Instant),
+
     /// The identifiers of the open challenges, and when each was sent.
     challenges: VecDeque<(u128, Instant)>,
     /// Until when each challenge is sent twice.
     doubled_until: Instant,
-    echoed: Option<Instant>,
     /// The latest RTTs, newest first.
     round_trips: [Option<Span>; SAMPLES],
     /// How much of each is known to have been a wait on the uplink.
     uplink_waits: [Span; SAMPLES],
-    shortest: Option<Span>,
-    /// The RTT of a slow way that an echo has overtaken, and until when packets may still come by that way.
-    overtaken: (Span, Instant),
     /// The last challenge that went that way, and how long before the quick one.
     last_slow: Option<(u128, Span)>,
 }
@@ -41,14 +48,29 @@ pub struct LastMile {
 /// Challenges and their echoes.
 impl LastMile {
     /// A packet of media needs only so many of its first bytes.
-    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, last_slow);
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, challenges);
 
     /// Notes a challenge that is sent now.
     pub fn note_challenge(&mut self, now: Instant, id: u128) {
         if self.is_full() {
-            self.challenges.pop_front();
+            self.close_oldest(1);
         }
         self.challenges.push_back((id, now));
+        self.oldest.get_or_insert(now);
+    }
+
+    fn close_oldest(&mut self, count: usize) {
+        self.challenges.drain(..count);
+        self.oldest = self.challenges.front().map(|&(_, sent)| sent);
+    }
+
+    /// Works out what each packet asks of the samples. It follows each change to them.
+    fn derive(&mut self) {
+        let samples = || self.round_trips.into_iter().flatten();
+        let ways_down = samples().zip(self.uplink_waits).map(|(round_trip, wait)| round_trip - wait);
+        self.way_down = ways_down.min().max(self.shortest).unwrap_or_default();
+        self.present = samples().min().unwrap_or_default();
+        self.latest = self.round_trips[0].unwrap_or_default();
     }
 
     /// The identifiers of the open challenges, oldest first, and when each was sent.
@@ -63,7 +85,7 @@ impl LastMile {
 
     /// Forgets them all.
     pub fn void_challenges(&mut self) {
-        self.challenges.clear();
+        self.close_oldest(self.challenges.len());
     }
 
     /// Whether a queue that is being followed needs another challenge.
@@ -96,17 +118,18 @@ impl LastMile {
             let (last, sent) = self.challenges[index - 1];
             self.last_slow = Some((last, self.challenges[index].1 - sent));
         }
-        self.challenges.drain(..=index);
+        self.close_oldest(index + 1);
         self.note_round_trip(now, round_trip);
         true
     }
 
     /// Takes a `round_trip` that has just ended, however it was measured.
     pub fn note_round_trip(&mut self, now: Instant, round_trip: Span) {
-        self.round_trips.rotate_right(1);
-        self.uplink_waits.rotate_right(1);
+        self.round_trips.copy_within(..SAMPLES - 1, 1);
+        self.uplink_waits.copy_within(..SAMPLES - 1, 1);
         (self.round_trips[0], self.uplink_waits[0], self.echoed) = (Some(round_trip), Span::ZERO, Some(now));
         self.shortest = Some(self.shortest.map_or(round_trip, |shortest| shortest.min(round_trip)));
+        self.derive();
     }
 
     /// Gives the latest echo to the `uplink` that it has come by, and learns how long it waited there. It took at most
@@ -114,17 +137,19 @@ impl LastMile {
     pub fn compare_with(&mut self, now: Instant, uplink: &mut Uplink, round_trip: Span, least: Span) {
         uplink.on_echo(round_trip, least, self.overtaken_queue(now));
         self.uplink_waits[0] = uplink.wait_of_echo(now);
+        self.derive();
     }
 
     /// Closes the challenge that has this `id`, and those before it, if its echo is timed in another way.
     pub fn close(&mut self, id: u128) {
         let count = self.challenges.iter().position(|&(open, _)| open == id).map_or(0, |index| index + 1);
-        self.challenges.drain(..count);
+        self.close_oldest(count);
     }
 
     /// Takes a `round_trip` from before the first echo for the least so far.
     pub fn begin_with(&mut self, round_trip: Span) {
         self.shortest.get_or_insert(round_trip);
+        self.derive();
     }
 
     /// When the last echo came.
@@ -142,34 +167,41 @@ impl LastMile {
 impl LastMile {
     /// The present RTT.
     pub fn round_trip(&self) -> Span {
-        self.round_trips.into_iter().flatten().min().unwrap_or_default()
+        self.present
     }
 
     /// The most that a packet which arrives now has taken. On a last mile that is the whole RTT, since one direction
     /// may be much the slower. If the path also crosses a `link` with this RTT, each direction has half of that, and all
     /// growth of the RTT is assumed to be a queue in this direction.
+    #[inline]
     pub fn uplink_delay(&self, now: Instant, link: Option<Span>) -> Span {
+        if link.is_none() {
+            return self.present.max(self.shortest.unwrap_or_default());
+        }
         // A packet may have left just after the last echo, and where there is a queue it may have waited ever since.
-        let behind_echo = self.echoed.filter(|_| link.is_some() && self.queue(now) >= NOTABLE);
+        let behind_echo = self.echoed.filter(|_| self.queue(now) >= NOTABLE);
         // On a path that has not been challenged since, the time since that echo shows no queue.
         let since =
-            |echoed| if self.challenges.is_empty() { AWAY_INTERVAL.min(now - echoed) } else { now - echoed };
+            |echoed| if self.oldest.is_none() { AWAY_INTERVAL.min(now - echoed) } else { now - echoed };
         let queue = behind_echo.map_or(Span::ZERO, |echoed| self.last_queue() + since(echoed));
         self.delay(now, link, 1).max(self.uplink_delay_after(queue, link))
     }
 
     /// The same for a packet that is known to have had this `wait` in a queue.
+    #[inline]
     pub fn uplink_delay_after(&self, wait: Span, link: Option<Span>) -> Span {
         let shortest = self.shortest.unwrap_or_default();
         shortest - link.unwrap_or_default().min(shortest) / 2 + wait
     }
 
     /// The longest wait in a queue for a packet that `arrived` then. It was sent after the last echo's challenge.
+    #[inline]
     pub fn longest_wait(&self, arrived: Instant) -> Option<Span> {
         self.echoed.map(|echoed| self.last_queue().max(self.overtaken_queue(arrived)) + (arrived - echoed))
     }
 
     /// The wait of packets that echoes have overtaken, while those may still come.
+    #[inline]
     pub fn overtaken_queue(&self, now: Instant) -> Span {
         let (round_trip, until) = self.overtaken;
         if now < until { round_trip - self.shortest.unwrap_or_default() } else { Span::ZERO }
@@ -191,19 +223,20 @@ impl LastMile {
     }
 
     /// By how much the latest echo was slower than the quickest.
+    #[inline]
     pub fn last_queue(&self) -> Span {
-        self.round_trips[0].unwrap_or_default() - self.shortest.unwrap_or_default()
+        self.latest - self.shortest.unwrap_or_default()
     }
 
     /// How long a packet that is sent now will take. A challenge shows the queue as it was when the challenge joined
     /// it. If a link is offered three times its rate, as when a whole site's parties move to it, the queue has tripled
     /// by the time that the challenge comes out.
+    #[inline]
     pub fn downlink_delay(&self, now: Instant, link: Option<Span>) -> Span {
         if link.is_some() {
             return self.delay(now, link, 0) + self.downlink_queue(now) * 3;
         }
-        let samples = self.round_trips.into_iter().flatten().zip(self.uplink_waits);
-        samples.map(|(round_trip, wait)| round_trip - wait).min().max(self.shortest).unwrap_or_default()
+        self.way_down
     }
 
     /// How much of the growth of the RTT may be on the way down.
@@ -234,18 +267,21 @@ impl LastMile {
     }
 
     /// Whether an echo has come since this `time`.
+    #[inline]
     pub fn has_echoed_since(&self, time: Instant) -> bool {
         self.echoed >= Some(time)
     }
 
     /// Whether an echo is later than jitter explains.
+    #[inline]
     pub fn is_echo_overdue(&self, now: Instant) -> bool {
-        self.challenges.front().is_some_and(|&(_, sent)| now >= sent + self.round_trip() + NOTABLE)
+        self.oldest.is_some_and(|sent| now >= sent + self.round_trip() + NOTABLE)
     }
 
     /// How much the RTT has grown, by the latest echo or by the wait for one that is overdue.
+    #[inline]
     pub fn queue(&self, now: Instant) -> Span {
-        let overdue = self.challenges.front().map_or(Span::ZERO, |&(_, sent)| now - sent);
-        self.round_trips[0].unwrap_or_default().max(overdue) - self.shortest.unwrap_or_default()
+        let overdue = self.oldest.map_or(Span::ZERO, |sent| now - sent);
+        self.latest.max(overdue) - self.shortest.unwrap_or_default()
     }
 }

@@ -18,6 +18,7 @@ const HOLD: Span = Span::from_secs(15);
 
 /// What a `packet` adds to the rate. Every reservation provides for one stream of audio, but an SFU sends several.
 /// So audio counts too, with its headers, if it is not of the same stream as the `last`.
+#[inline]
 pub fn bytes_to_reserve(kind: Kind, packet: &[u8], last: Option<u32>) -> usize {
     match (kind, rtp::position(packet).zip(last)) {
         (Kind::Video, _) => packet.len(),
@@ -82,6 +83,7 @@ impl Follower {
 
     /// Counts a packet with so many bytes of video, and says whether there is a new request.
     /// A party that `has_outgrown` its reservation can't wait for the window to show it.
+    #[inline]
     pub fn on_packet(
         &mut self,
         now: Instant,
@@ -104,6 +106,7 @@ impl Follower {
         wanted != reserved
     }
 
+    #[inline]
     fn wanted(&mut self, now: Instant, reserved: VideoRate, rate: Rate, has_outgrown: bool) -> VideoRate {
         let with_headroom = |rate: Rate| VideoRate((rate.scaled(HEADROOM).0 / 1_000) as u32);
         let more = with_headroom(reserved.payload());

@@ -4,7 +4,7 @@
 //! once. After three in a minute it adds an RTT to its video jitter buffer, and delays the audio to match. A packet
 //! that leaves a gap therefore waits briefly for the one before it.
 
-use wire::prefetch::Pass;
+use smallvec::SmallVec;
 use wire::{Instant, Span};
 
 /// How long a gap is waited for. A packet that was really lost delays those behind it by this much.
@@ -18,7 +18,7 @@ const MOST_HELD: usize = 32;
 
 #[derive(Default)]
 pub struct Resequencer {
-    streams: Vec<Stream>,
+    streams: SmallVec<[Stream; 2]>,
 }
 
 struct Stream {
@@ -61,7 +61,9 @@ impl Resequencer {
             stream.next = stream.next.wrapping_add((ahead(sequence) == 0).into());
             send(packet, expires);
         }
-        stream.release(now, send);
+        if !stream.held.is_empty() {
+            stream.release(now, send);
+        }
     }
 
     /// Passes to `send` what has waited long enough.
@@ -69,16 +71,13 @@ impl Resequencer {
         self.streams.iter_mut().for_each(|stream| stream.release(now, &mut send));
     }
 
-    #[inline(always)]
-    pub fn prefetch(&self, pass: Pass) {
-        self.streams.first().into_iter().for_each(|stream| pass.fetch(stream));
-    }
-
+    #[inline]
     pub fn deadline(&self) -> Instant {
         self.streams.iter().map(Stream::deadline).min().unwrap_or(Instant::NEVER)
     }
 
     /// A new stream takes the place of one that holds nothing, if there are too many.
+    #[inline]
     fn stream(&mut self, (ssrc, sequence): (u32, u16)) -> Option<&mut Stream> {
         if let Some(index) = self.streams.iter().position(|stream| stream.ssrc == ssrc) {
             return Some(&mut self.streams[index]);
@@ -86,7 +85,8 @@ impl Resequencer {
         if self.streams.len() == MOST_STREAMS {
             self.streams.remove(self.streams.iter().position(|stream| stream.held.is_empty())?);
         }
-        Some(self.streams.push_mut(Stream { ssrc, next: sequence, held: Vec::new() }))
+        self.streams.push(Stream { ssrc, next: sequence, held: Vec::new() });
+        self.streams.last_mut()
     }
 }
 

@@ -115,6 +115,7 @@ impl Shaper {
     }
 
     /// Whether the party has run further ahead than a key frame explains.
+    #[inline]
     pub fn is_outgrown(&self, now: Instant) -> bool {
         self.bucket.debt(now) > KEY_FRAME
     }
@@ -125,6 +126,7 @@ impl Shaper {
     }
 
     /// An overloaded relay holds nothing back. Its backlog is delay enough, and its timers run late.
+    #[inline]
     pub fn offer(&mut self, now: Instant, media: Media, packet: &[u8], is_overloaded: bool) -> Verdict {
         match self.allowed {
             Some(VideoRate::NONE) if media.kind == Kind::Video => Verdict::Dropped,
@@ -209,6 +211,7 @@ impl Shaper {
     }
 
     /// When that is.
+    #[inline]
     pub fn deadline(&self) -> Instant {
         self.queue.front().map_or(Instant::NEVER, |&(at, ..)| at)
     }

@@ -11,6 +11,7 @@
 
 use std::ops::RangeInclusive;
 
+use smallvec::SmallVec;
 use wire::prefetch::Pass;
 use wire::{Bucket, Instant, Kind, Rate, Span};
 
@@ -47,24 +48,28 @@ pub(crate) const OPUS_TICKS: u64 = 960;
 /// The most SSRCs tracked: those that an SFU sends of twenty speakers.
 pub(crate) const MOST_STREAMS: usize = 64;
 
+/// So many lie in the record itself: audio, video, and its retransmissions.
+pub(crate) const USUAL_STREAMS: usize = 3;
+
 /// The most that are named to another relay: audio, three video layers and their retransmissions, and a few more.
 const MOST_NAMED: usize = 10;
 
 /// A stream is video from this score on, so that the marker which starts a talk spurt does not make it so.
 const VIDEO_SCORE: u8 = 2;
 
-/// Classifies one client's packets, and remembers its streams.
+/// Classifies one client's packets, and remembers its streams. What a usual packet needs comes first.
 #[derive(Default)]
+#[repr(C)]
 pub struct Classifier {
-    /// Latest first.
-    streams: Vec<Stream>,
     /// The client is known to send RTP. Other data may look like it, and have any marker or padding bit.
     sends_rtp: bool,
     /// RTCP and STUN. They have their own pace, so that a busy data channel can't get them shed.
     upkeep: Pace,
+    resends: Resends,
+    /// Latest first.
+    streams: SmallVec<[Stream; USUAL_STREAMS]>,
     /// All else. Until `sends_rtp`, also each SSRC's first packet, since other data may seem to have a new one each time.
     other: Pace,
-    resends: Resends,
 }
 
 #[derive(Default)]
@@ -97,12 +102,16 @@ pub fn is_surely_video(packet: &[u8]) -> bool {
 }
 
 impl Classifier {
+    /// A client with one stream needs only so many of its first bytes.
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, streams) + 8 + size_of::<Stream>();
+
     /// One for a client that is known to be of WebRTC. The default finds that out.
     pub fn of_webrtc() -> Self {
         Self { sends_rtp: true, ..Self::default() }
     }
 
     /// Audio or video. RTCP goes as audio, since the sender needs it most when video is being dropped.
+    #[inline(always)]
     pub fn classify(&mut self, now: Instant, packet: &[u8]) -> Kind {
         let (bytes, limit) = (packet.len(), (FASTEST_SPEECH, Span::ZERO));
         // WebRTC begins with a handshake of DTLS.
@@ -120,11 +129,13 @@ impl Classifier {
     }
 
     /// Whether a `packet` that was just classified should be dropped, to end a storm of retransmissions.
+    #[inline]
     pub fn is_surplus_resend(&mut self, now: Instant, packet: &[u8]) -> bool {
         self.resends.is_surplus(now, packet)
     }
 
     /// Whether `packet` is RTP of a stream that has been seen, or RTCP from its sender.
+    #[inline]
     pub fn knows(&self, packet: &[u8]) -> bool {
         let ssrc = crate::sender(packet);
         self.streams.iter().any(|it| Some(it.ssrc) == ssrc)
@@ -150,14 +161,19 @@ impl Classifier {
         self.streams.retain(|it| !streams.contains(&it.ssrc));
     }
 
-    /// Prefetches what [`Self::classify`] will need.
+    /// Prefetches what [`Self::classify`] will need beyond the [usual bytes](Self::USUAL_BYTES).
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
-        pass.fetch(&self.streams[..]);
+        if self.streams.len() > 1 {
+            pass.fetch(&self.streams[usize::from(!self.streams.spilled())..]);
+        }
     }
 
+    #[inline(always)]
     fn is_video(&mut self, now: Instant, header: Header, bytes: usize) -> bool {
-        self.put_first(header.ssrc);
+        if self.streams.first().is_none_or(|it| it.ssrc != header.ssrc) {
+            self.put_first(header.ssrc);
+        }
         let stream = &mut self.streams[0];
         let last = stream.last.replace((header.sequence, header.timestamp));
         if let Some((_, before)) = last.filter(|last| header.sequence == last.0.wrapping_add(1)) {
@@ -182,8 +198,7 @@ impl Classifier {
 
     fn put_first(&mut self, ssrc: u32) {
         match self.streams.iter().position(|it| it.ssrc == ssrc) {
-            Some(0) => {}
-            Some(index) => self.streams[..=index].rotate_right(1),
+            Some(index) => (0..index).rev().for_each(|it| self.streams.swap(it, it + 1)),
             None => {
                 self.streams.truncate(MOST_STREAMS - 1);
                 self.streams.insert(0, Stream { ssrc, ..Stream::default() });
@@ -194,6 +209,7 @@ impl Classifier {
 
 impl Stream {
     /// Its header's flags count only if it `is_rtp` for sure.
+    #[inline(always)]
     fn is_video(&mut self, now: Instant, header: Header, bytes: usize, is_rtp: bool) -> bool {
         // A frame of video now and then takes as many ticks as a packet of audio.
         let has_audio_clock = self.audio_steps.0 >= self.video_signs.0.max(1);
@@ -224,6 +240,7 @@ impl Score {
 
 impl Pace {
     /// Counts a packet, and says whether it is beyond `rate`. A flow that is so for longer than `patience` becomes video.
+    #[inline(always)]
     fn exceeds(&mut self, now: Instant, bytes: usize, (rate, patience): (Rate, Span)) -> bool {
         if self.bucket.debt(now) <= BURST / 2 {
             self.calm = now;

@@ -4,10 +4,10 @@
 //! numbers, so the digests are only appended to, and seldom searched.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 
 use arrayvec::ArrayVec;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHasher};
 use wire::prefetch::Pass;
 use wire::{Instant, LIFETIME, Span};
 
@@ -18,6 +18,9 @@ const MOST_RANGES: usize = 3;
 
 /// A list of so many digests is moved to a set, which bounds a search. In a lifetime that is 10,000 packets a second.
 const LONGEST_LIST: usize = 4_096;
+
+/// So many digests gather before they are moved to their list, which lies elsewhere in memory.
+const GATHERED: usize = 15;
 
 /// A format of a client's own counts as one that numbers its packets once so many in a row have differed.
 const NUMBERED: u8 = 16;
@@ -33,6 +36,8 @@ pub struct RecentPackets {
     turned: Instant,
     /// Those since `turned`, and those of the period before.
     periods: [Period; 2],
+    /// All that looks like media is SRTP or SRTCP.
+    is_srtp: bool,
     /// A handshake of DTLS has passed, or a stream's numbers have gone up by one (RFC 3550, A.1). Until then, what looks
     /// like RTP may be other data.
     has_rtp: bool,
@@ -40,8 +45,11 @@ pub struct RecentPackets {
     has_handshake: bool,
     /// How many packets of another format have differed since one was last repeated on purpose.
     distinct: u8,
-    /// How many have come again since the last new one, and the digests of the latest that did.
+    /// How many have come again since the last new one.
     copies_in_a_row: u8,
+    /// The latest digests of the first period.
+    latest: ArrayVec<u64, GATHERED>,
+    /// The digests of the latest that have come again.
     copies: VecDeque<u64>,
 }
 
@@ -71,10 +79,10 @@ enum Key {
 }
 
 impl Key {
-    #[inline]
-    fn of(packet: &[u8]) -> Self {
+    #[inline(always)]
+    fn of(packet: &[u8], digest: impl FnOnce() -> u64) -> Self {
         let bits = |digest: u64| 1 << (digest % 64) | 1 << (digest / 64 % 64);
-        Header::of(packet).map_or_else(|| Self::Other(bits(digest(packet))), Self::Rtp)
+        Header::of(packet).map_or_else(|| Self::Other(bits(digest())), Self::Rtp)
     }
 }
 
@@ -86,8 +94,8 @@ impl Default for RecentPackets {
 }
 
 impl RecentPackets {
-    /// A packet of RTP or RTCP needs only so many of its first bytes.
-    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, copies);
+    /// A packet of RTP or RTCP needs only so many of its first bytes, and what [`Self::prefetch`] adds.
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, latest) + 8;
 
     /// One that has at least so long a `memory`.
     pub fn new(memory: Span) -> Self {
@@ -95,12 +103,20 @@ impl RecentPackets {
             memory,
             turned: Instant(0),
             periods: Default::default(),
+            is_srtp: false,
+            latest: ArrayVec::new(),
             has_rtp: false,
             has_handshake: false,
             distinct: 0,
             copies: VecDeque::new(),
             copies_in_a_row: 0,
         }
+    }
+
+    /// The same for a party of WebRTC. Its media ends with a tag of all its bytes (RFC 3711, section 3.1), so only
+    /// the ends of such a packet are read.
+    pub fn of_webrtc(memory: Span) -> Self {
+        Self { is_srtp: true, ..Self::new(memory) }
     }
 
     /// For how long it remembers at least.
@@ -114,28 +130,26 @@ impl RecentPackets {
     }
 
     /// Whether a packet with the very same bytes is remembered.
+    #[inline(always)]
     pub fn contains(&self, packet: &[u8]) -> bool {
-        let key = Key::of(packet);
-        self.periods.iter().any(|it| it.may_have(key) && it.has(digest(packet)))
+        self.may_have(Key::of(packet, || self.digest(packet))) && self.has(self.digest(packet))
     }
 
     /// Remembers `packet`, and says whether it is new.
+    #[inline(always)]
     pub fn insert(&mut self, now: Instant, packet: &[u8]) -> bool {
         if now >= self.turned + self.memory {
-            self.periods.swap(0, 1);
-            self.periods[0].ranges.clear();
-            self.periods[0].digests.clear();
-            (self.periods[0].earlier, self.periods[0].others) = (None, 0);
-            self.turned = now;
+            self.turn(now);
         }
-        let (key, digest) = (Key::of(packet), digest(packet));
-        let is_new = !self.periods.iter().any(|it| it.may_have(key) && it.has(digest));
+        let digest = self.digest(packet);
+        let key = Key::of(packet, || digest);
+        let is_new = !(self.may_have(key) && self.has(digest));
         if is_new {
-            let [current, before] = &mut self.periods;
-            if current.digests.len() == LONGEST_LIST {
-                current.earlier.get_or_insert_default().extend(current.digests.drain(..));
+            if self.latest.is_full() {
+                self.file_latest();
             }
-            current.digests.push(digest);
+            self.latest.push(digest);
+            let [current, before] = &mut self.periods;
             match key {
                 Key::Rtp(header) => self.has_rtp |= current.extend(header, before),
                 Key::Other(bits) => current.others |= bits,
@@ -144,10 +158,52 @@ impl RecentPackets {
         is_new
     }
 
+    #[inline(always)]
+    fn digest(&self, packet: &[u8]) -> u64 {
+        match (packet.first_chunk::<16>(), packet.last_chunk::<16>()) {
+            (Some(head @ [128..=191, ..]), Some(tail)) if self.is_srtp => {
+                let mut hasher = FxHasher::with_seed(packet.len());
+                hasher.write(head);
+                hasher.write(tail);
+                hasher.finish()
+            }
+            _ => digest(packet),
+        }
+    }
+
+    #[inline(always)]
+    fn may_have(&self, key: Key) -> bool {
+        self.periods[0].may_have(key) || self.periods[1].may_have(key)
+    }
+
+    fn has(&self, digest: u64) -> bool {
+        self.latest.contains(&digest) || self.periods.iter().any(|it| it.has(digest))
+    }
+
+    /// Begins a period, and forgets the one before the last.
+    fn turn(&mut self, now: Instant) {
+        self.file_latest();
+        self.periods.swap(0, 1);
+        self.periods[0].ranges.clear();
+        self.periods[0].digests.clear();
+        (self.periods[0].earlier, self.periods[0].others) = (None, 0);
+        self.turned = now;
+    }
+
+    fn file_latest(&mut self) {
+        let current = &mut self.periods[0];
+        if current.digests.len() + GATHERED > LONGEST_LIST {
+            current.earlier.get_or_insert_default().extend(current.digests.drain(..));
+        }
+        current.digests.extend_from_slice(&self.latest);
+        self.latest.clear();
+    }
+
     /// Forgets `packet`.
     pub fn remove(&mut self, packet: &[u8]) {
-        for period in self.periods.iter_mut().filter(|it| it.may_have(Key::of(packet))) {
-            let digest = digest(packet);
+        let digest = self.digest(packet);
+        self.latest.retain(|it| *it != digest);
+        for period in self.periods.iter_mut().filter(|it| it.may_have(Key::of(packet, || digest))) {
             period.digests.retain(|&it| it != digest);
             period.earlier.iter_mut().for_each(|it| _ = it.remove(&digest));
         }
@@ -155,9 +211,10 @@ impl RecentPackets {
 
     /// Forgets what has expired, before a `packet` of a handshake that was `sent` then. werift retransmits the very
     /// same bytes, and while its handshake waits no other packet comes to age this memory.
+    #[inline]
     pub fn allow_retransmission(&mut self, sent: Instant, packet: &[u8]) {
         if matches!(packet, [20 | 22, ..]) && self.is_idle(sent) {
-            self.periods = Default::default();
+            (self.periods, self.latest) = Default::default();
         }
     }
 
@@ -212,7 +269,10 @@ impl RecentPackets {
     /// Prefetches what [`Self::insert`] will need.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
-        pass.fetch_end(&self.periods[0].digests, 1);
+        match self.latest.is_full() {
+            true => pass.fetch_end(&self.periods[0].digests, GATHERED),
+            false => pass.fetch_end(&self.latest[self.latest.len()..], 1),
+        }
     }
 }
 
@@ -221,11 +281,12 @@ impl Period {
         self.digests.contains(&digest) || self.earlier.as_ref().is_some_and(|it| it.contains(&digest))
     }
 
+    #[inline]
     fn range(&self, ssrc: u32) -> Option<&Range> {
         self.ranges.iter().find(|it| it.ssrc == ssrc)
     }
 
-    #[inline]
+    #[inline(always)]
     fn may_have(&self, key: Key) -> bool {
         match key {
             Key::Rtp(Header { ssrc, sequence, .. }) => self
@@ -236,6 +297,7 @@ impl Period {
     }
 
     /// Makes a stream's range take in one more number, by whichever end is nearer. Says whether that was the very next.
+    #[inline]
     fn extend(&mut self, Header { ssrc, sequence, .. }: Header, before: &Self) -> bool {
         let Some(range) = self.ranges.iter_mut().find(|it| it.ssrc == ssrc) else {
             self.ranges.try_push(Range { ssrc, first: sequence, more: 0 }).ok();
@@ -305,11 +367,13 @@ mod tests {
     #[test]
     fn it_agrees_with_a_set_however_the_numbers_jump_and_however_many_streams_there_are() {
         for seed in 0..200 {
-            let (mut recent, mut set) = (RecentPackets::default(), BTreeSet::new());
+            let is_srtp = seed % 2 == 1;
+            let (mut recent, mut set) = (RecentPackets { is_srtp, ..Default::default() }, BTreeSet::new());
             for n in 0..300 {
                 let [a, b, c, d, ..] = wire::mix(seed, n).to_le_bytes();
                 let sequence = (u16::from(b % 4) << 14).wrapping_sub((c % 3).into());
-                let packet = packet(a % (1 + seed as u8 % 7), sequence, d % 2);
+                let mut packet = packet(a % (1 + seed as u8 % 7), sequence, d % 2);
+                packet.extend(is_srtp.then_some(d % 2));
                 assert_eq!(recent.insert(Instant(n * 2_000), &packet), set.insert(packet), "{seed}, {n}");
             }
         }

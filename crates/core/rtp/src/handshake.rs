@@ -46,6 +46,7 @@ impl Handshake {
     }
 }
 
+#[inline]
 fn needs_keys(packet: &[u8]) -> bool {
     Protocol::of(packet).is_media() || is_channel_data(packet)
 }

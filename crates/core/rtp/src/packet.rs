@@ -25,7 +25,7 @@ pub enum Protocol {
 
 impl Protocol {
     /// The protocol of `packet`.
-    #[inline]
+    #[inline(always)]
     pub fn of(packet: &[u8]) -> Self {
         match *packet {
             [128..=191, 192..=223, ..] => Self::Rtcp,
@@ -45,6 +45,7 @@ impl Protocol {
     }
 
     /// Whether it is RTP or RTCP.
+    #[inline]
     pub fn is_media(self) -> bool {
         matches!(self, Self::Rtp(_) | Self::Rtcp)
     }
@@ -71,7 +72,7 @@ pub struct Header {
 
 impl Header {
     /// The header of `packet`, if that is RTP.
-    #[inline]
+    #[inline(always)]
     pub fn of(packet: &[u8]) -> Option<Self> {
         let Protocol::Rtp(header) = Protocol::of(packet) else { return None };
         Some(header)
@@ -100,6 +101,7 @@ pub fn is_stun(datagram: &[u8]) -> bool {
 }
 
 /// Whether `packet` begins with a DTLS handshake record that is not encrypted, as the first from each end does.
+#[inline]
 pub fn is_handshake(packet: &[u8]) -> bool {
     packet.first() == Some(&22)
 }
@@ -110,8 +112,9 @@ pub fn is_dtls_data(packet: &[u8]) -> bool {
 }
 
 /// Whether `packet` is a data channel's. DTLS 1.3 also encrypts the end of its handshake, in epoch 2.
+#[inline]
 pub fn is_channel_data(packet: &[u8]) -> bool {
-    is_dtls_data(packet) && packet[0] & 0xe3 != 0x22
+    matches!(packet, [first @ 20..=63, ..] if first & 0xe3 != 0x22) && is_dtls_data(packet)
 }
 
 /// What follows the first such record in `bytes`.

@@ -30,6 +30,7 @@ pub struct Resends {
 
 impl Resends {
     /// Notes a packet of video that comes next after one with the timestamp `before`.
+    #[inline]
     pub fn note(&mut self, now: Instant, header: Header, before: u32) {
         let Ok(ticks @ 1..) = u64::try_from(before.wrapping_sub(header.timestamp).cast_signed()) else {
             return;
@@ -44,6 +45,7 @@ impl Resends {
     }
 
     /// Whether a packet is part of a storm, and of a frame that has had its turn.
+    #[inline]
     pub fn is_surplus(&mut self, now: Instant, packet: &[u8]) -> bool {
         let header = self.is_storm(now).then(|| Header::of(packet)).flatten();
         let Some(Header { timestamp, .. }) = header.filter(|it| it.ssrc == self.ssrc) else { return false };
@@ -53,6 +55,7 @@ impl Resends {
         timestamp != self.newest.0 || now >= self.newest.1 + ROUND
     }
 
+    #[inline]
     fn is_storm(&self, now: Instant) -> bool {
         self.forgiven > now + TOLERATED.0 / TOLERATED.1
     }

@@ -26,20 +26,27 @@ impl Paths {
     ///
     /// A party never leaves a working path by itself, and a takeover may have left it on TCP or a mobile network. A
     /// path with a higher priority is therefore used as soon as it echoes, for long enough that the party can follow.
+    #[inline]
     pub fn best(&mut self, now: Instant) -> Option<&mut Path> {
         let index = self.best_index(now)?;
         Some(&mut self.all[index])
     }
 
     /// The same, only to be read.
+    #[inline]
     pub fn peek_best(&self, now: Instant) -> Option<&Path> {
         Some(&self.all[self.best_index(now)?])
     }
 
+    #[inline]
     pub(super) fn best_index(&self, now: Instant) -> Option<usize> {
-        if let [only] = &self.all[..] {
-            return only.has_consent(now).then_some(0);
+        match &self.all[..] {
+            [only] => only.has_consent(now).then_some(0),
+            _ => self.best_of_several(now),
         }
+    }
+
+    fn best_of_several(&self, now: Instant) -> Option<usize> {
         let favourite = self.favourite(now)?;
         // Whoever has been given an old address may echo too, so the party must also have been checking from it.
         let works = |&index: &usize| {

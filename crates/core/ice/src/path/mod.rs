@@ -108,6 +108,7 @@ pub struct Path {
 }
 
 impl Path {
+    #[inline]
     pub fn has_consent(&self, now: Instant) -> bool {
         self.last_mile.echoed().is_some_and(|echoed| now < echoed + CONSENT) && !self.has_lapsed(now)
     }
@@ -127,6 +128,7 @@ impl Path {
     }
 
     /// Whether a challenge is due to renew the consent of a party that sends no checks, as GStreamer does.
+    #[inline]
     pub fn needs_consent(&self, now: Instant) -> bool {
         self.last_mile.echoed().is_some_and(|echoed| now >= echoed + CONSENT / 2)
             && self.last_mile.open().back().is_none_or(|&(_, sent)| now >= sent + PROOF)
@@ -192,16 +194,19 @@ impl Path {
     }
 
     /// Whether the address may now belong to a party of another call, and so must get no media.
+    #[inline]
     pub fn may_be_anothers(&self, now: Instant) -> bool {
         self.is_disowned(now) || now >= self.proved + if self.is_in_doubt { PROOF } else { OWNED }
     }
 
     /// Whether another call has claimed it since its party last proved itself.
+    #[inline]
     pub fn is_claimed(&self) -> bool {
         self.claimed > Some(self.proved)
     }
 
     /// Whether its party has missed two checks, and has stopped even its reports.
+    #[inline]
     pub fn is_deserted(&self, now: Instant) -> bool {
         let has_stopped = self.sent > Instant(0) && now >= self.sent + CHECK_INTERVAL;
         has_stopped && !self.is_owned(now) && !self.is_kept_alive(now)
@@ -229,6 +234,7 @@ impl Path {
     }
 
     /// Whether nothing is in question about it, so that a known stream from there is its party's.
+    #[inline]
     fn is_settled(&self, now: Instant) -> bool {
         self.disputed.is_none() && !self.is_in_doubt && !self.is_claimed() && self.has_consent(now)
     }
@@ -251,6 +257,7 @@ impl Path {
     }
 
     /// Watches an address that is being sent media, and says whether to challenge it for its silence.
+    #[inline]
     pub fn watch_silence(&mut self, now: Instant) -> bool {
         let ((count, last), active) = (self.unanswered, self.heard.max(self.worked));
         if self.is_in_doubt || now < active + QUIET.0 || now < last + QUIET.1 {

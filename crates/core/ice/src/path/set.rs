@@ -1,8 +1,10 @@
 //! All of one party's paths, and what its checks, echoes and media show of them.
 
+use std::mem::offset_of;
 use std::net::{IpAddr, SocketAddr};
 
 use party::LastMile;
+use smallvec::SmallVec;
 use stun_types::message::TransactionId;
 use wire::prefetch::Pass;
 use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
@@ -19,11 +21,13 @@ const UNCHECKED: Span = OWNED_AT_FIRST;
 /// A party that is sending on one path is drawn to a newer one at most this often.
 const DRAW_INTERVAL: Span = Span::from_secs(8);
 
+/// What a usual packet needs comes first, and ends with the start of its only path.
 #[derive(Default)]
+#[repr(C)]
 pub struct Paths {
-    pub(super) all: Vec<Path>,
     /// Where the party's media last came from, and when.
     pub(super) source: Option<(SocketAddr, Instant)>,
+    pub(super) all: SmallVec<[Path; 1]>,
     /// When the last attempt began to draw the party to a newer path.
     pub(super) drawn: Option<Instant>,
     /// When the party's last check came, from any address.
@@ -65,9 +69,8 @@ impl Paths {
         let signer =
             same_socket.max_by_key(|it| it.checks.1).and_then(|it| Some(it.signer.as_ref()?.fresh()));
         let evicted = (known.is_none() && self.all.len() == MOST_PATHS).then(|| self.evict(now));
-        let path = match known {
-            Some(index) => &mut self.all[index],
-            None => self.all.push_mut(Path {
+        if known.is_none() {
+            self.all.push(Path {
                 address,
                 origin,
                 signer,
@@ -87,8 +90,10 @@ impl Paths {
                 kept_until: Instant(0),
                 sent: Instant(0),
                 next_challenge: Instant(0),
-            }),
-        };
+            });
+        }
+        let index = known.unwrap_or(self.all.len() - 1);
+        let path = &mut self.all[index];
         path.lapses = path.lapses.map(|_| self.checked + UNCHECKED);
         (path.origin, path.heard) = (origin, now);
         let (first, last, longest) = path.checks;
@@ -190,7 +195,7 @@ impl Paths {
 
     /// Forgets `address` if no check has come from there, and says whether it did.
     pub fn forget_unchecked(&mut self, address: SocketAddr) -> bool {
-        self.all.extract_if(.., |path| path.address == address && path.lapses.is_some()).count() > 0
+        !self.forget(|path| path.address == address && path.lapses.is_some()).is_empty()
     }
 
     /// Notes that the party has stopped answering, here or at its edge. Whoever answers next may be another.
@@ -229,12 +234,14 @@ impl Paths {
     }
 
     /// The same for a known stream, which is proof, if nothing is in question about `address`. No path may be [a copy](Self::has_copies).
+    #[inline]
     pub fn on_settled_media(&mut self, now: Instant, address: SocketAddr) -> Option<usize> {
         let index = self.all.iter().position(|path| path.address == address && path.is_settled(now))?;
         self.note_media(now, index).note_proof(now);
         Some(index)
     }
 
+    #[inline]
     fn note_media(&mut self, now: Instant, index: usize) -> &mut Path {
         let path = &mut self.all[index];
         (self.source, path.worked, path.sent) = (Some((path.address, now)), now, now);
@@ -242,6 +249,7 @@ impl Paths {
     }
 
     /// The path at a place that either has just given.
+    #[inline]
     pub fn in_place(&mut self, index: usize) -> &mut Path {
         &mut self.all[index]
     }
@@ -345,29 +353,28 @@ impl Paths {
 
     /// Forgets the addresses from which no credential has come of a user who `may_stay`, and returns them.
     pub fn keep_to(&mut self, may_stay: impl Fn(UserId) -> bool) -> Vec<SocketAddr> {
-        let gone = self.all.extract_if(.., |path| !path.users.iter().copied().any(&may_stay));
-        gone.map(|path| path.address).collect()
+        self.forget(|path| !path.users.iter().copied().any(&may_stay))
     }
 
     /// Forgets the addresses on UDP, and returns them.
     pub fn keep_tunnelled(&mut self) -> Vec<SocketAddr> {
-        self.all
-            .extract_if(.., |path| !wire::framing::is_tunnelled(path.address))
-            .map(|path| path.address)
-            .collect()
+        self.forget(|path| !wire::framing::is_tunnelled(path.address))
+    }
+
+    fn forget(&mut self, is_gone: impl Fn(&Path) -> bool) -> Vec<SocketAddr> {
+        let gone = self.all.iter().filter(|it| is_gone(it)).map(|it| it.address).collect();
+        self.all.retain(|it| !is_gone(it));
+        gone
     }
 
     /// Prefetches what a usual packet needs, or `all`.
     #[inline(always)]
-    pub fn prefetch(&self, pass: Pass, all: bool) -> Option<()> {
-        let pass = pass.follow(self)?;
-        match &self.all[..] {
-            [only] if !all => {
-                pass.fetch_part(only, 0..std::mem::offset_of!(Path, last_mile) + LastMile::USUAL_BYTES)
-            }
-            paths => pass.fetch(paths),
+    pub fn prefetch(&self, pass: Pass, all: bool) {
+        let usual = offset_of!(Self, all) + 8 + offset_of!(Path, last_mile) + LastMile::USUAL_BYTES;
+        pass.fetch_part(self, 0..if all { size_of::<Self>() } else { usual });
+        if let Some(pass) = pass.deeper().filter(|it| it.is_here() && self.all.spilled()) {
+            pass.fetch(&self.all[..]);
         }
-        Some(())
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {

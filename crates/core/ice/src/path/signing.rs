@@ -39,6 +39,11 @@ impl Path {
         }
     }
 
+    /// Whether the answer to a check waits for an echo.
+    pub fn owes_answer(&self) -> bool {
+        self.signer.as_ref().is_some_and(|it| it.owed_answer.is_some())
+    }
+
     /// The signer of the challenge that has this `id`.
     pub fn signer_of(&self, id: TransactionId) -> Option<&ChallengeSigner> {
         self.signer.as_deref().filter(|_| u128::from(id) & SIGNED != 0)
@@ -66,6 +71,7 @@ impl Path {
     }
 
     /// Whether a challenge is due, to end a doubt or a dispute.
+    #[inline]
     pub fn needs_signature(&self, now: Instant) -> bool {
         let is_asked =
             || self.last_mile.open().back().is_some_and(|&(id, _)| self.signer_of(id.into()).is_some());

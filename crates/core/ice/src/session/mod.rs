@@ -134,9 +134,10 @@ pub fn slot_of_challenge(id: TransactionId) -> usize {
     (u128::from(id) >> 64) as usize
 }
 
+#[repr(C)]
 pub struct Session {
-    pub media: MediaRecord,
     pub paths: Paths,
+    pub media: MediaRecord,
     /// There is one if its checks have come to a floating address.
     pub afloat: Option<Box<Afloat>>,
     pub slot: usize,

@@ -39,6 +39,7 @@ pub struct Dated {
 
 impl Dated {
     /// Whether the party should be challenged. Echoes wait in the relay's own `backlog` too, so that much proves nothing.
+    #[inline]
     pub fn needs_echo(&self, backlog: Span) -> bool {
         self.doubted_wait.is_some_and(|wait| wait - backlog >= NOTABLE)
     }
@@ -69,6 +70,7 @@ pub enum News {
 impl MediaRecord {
     /// Dates a `packet` that `arrived` by this `last_mile` then at the earliest, unless it is neither DTLS nor SRTP.
     /// It may have come over TCP, and across a [`link`](Terms::link).
+    #[inline(always)]
     pub fn date(
         &mut self,
         (now, arrived): (Instant, Instant),
@@ -112,6 +114,7 @@ impl MediaRecord {
     }
 
     /// Decides about a `packet` of an admitted party, which has just been `dated`. A relay that `is_overloaded` holds nothing back.
+    #[inline(always)]
     pub fn judge(
         &mut self,
         (now, arrived): (Instant, Instant),
@@ -152,6 +155,7 @@ impl MediaRecord {
 
     /// The next packet that was [held](Verdict::Held), and has waited long enough.
     pub fn release_shaped(&mut self, now: Instant) -> Option<(Media, Vec<u8>)> {
+        (now >= self.shaped_until).then_some(())?;
         let released = self.shaper.release(now);
         self.shaped_until = self.shaper.deadline();
         released
@@ -162,6 +166,7 @@ impl MediaRecord {
     ///
     /// Its first copy was sent a `lag` ago, if a newer packet shows that. Otherwise it was as long ago as its audio's clock
     /// says, or the party's habit allows.
+    #[inline]
     fn may_have_passed_elsewhere(
         &mut self,
         terms: &Terms,

@@ -24,24 +24,25 @@ pub const DTLS_LIFETIME: Span = Span::from_secs(1);
 
 /// One party's media at one relay.
 ///
-/// Its fields lie in four groups, so that a packet fetches few cache lines: those that only a packet from the party needs,
-/// those of both directions, those that only a packet for the party needs, and those that no usual packet does.
+/// It holds all that a usual packet needs, and points to none of it, since each further page of memory costs a packet more
+/// than all its rules. Its fields lie in groups, so that a packet fetches few cache lines: those of a packet from the party,
+/// of both directions, of a packet for the party, and of no usual packet.
 #[repr(C, align(64))]
 pub struct MediaRecord {
+    uplink: Uplink,
+    /// The party's own latest packets. The other party's edge drops copies too, but it may change between the two.
+    passed_on: RecentPackets,
     /// The party's streams.
     pub classifier: Classifier,
+    shaper: Shaper,
     /// The SSRC and the sequence number of its latest audio, or of video while it sends none.
     pub position: Option<(u32, u16)>,
     /// When that came.
     positioned: Instant,
-    uplink: Uplink,
-    /// The party's own latest packets. The other party's edge drops copies too, but it may change between the two.
-    passed_on: RecentPackets,
     /// When its media began to come here, since it last had another edge. This relay knows none of its earlier packets.
     pub heard_since: Option<Instant>,
     /// Its reservation of video.
     pub follower: Follower,
-    shaper: Shaper,
 
     /// Control's terms, while the party is *settled*: it is admitted, this relay is its edge, and nothing is in question.
     /// Whatever may change any of that must void them first.
@@ -52,8 +53,6 @@ pub struct MediaRecord {
     shaped_until: Instant,
     reordered_until: Instant,
 
-    /// Only the edge has one, and a relay that still gets packets for the party.
-    downlink: Option<Box<Downlink>>,
     /// When the last packet came that this relay is to send it.
     pub last_delivery: Instant,
     /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
@@ -62,6 +61,8 @@ pub struct MediaRecord {
     pub late: Option<(Instant, Instant)>,
     /// Its part of the lease under which this relay sends it packets.
     pub floor: Floor,
+    /// Only the edge has one, and a relay that still gets packets for the party.
+    downlink: Option<Downlink>,
 
     /// How far its audio had got at that edge.
     pub audio_clock: AudioClock,
@@ -79,7 +80,7 @@ impl MediaRecord {
             handshake: Handshake::default(),
             stalls: Stalls::default(),
             uplink: Uplink::default(),
-            passed_on: RecentPackets::new(deadline.span()),
+            passed_on: RecentPackets::of_webrtc(deadline.span()),
             heard_since: None,
             audio_clock: AudioClock::default(),
             follower: Follower::new(now, video),
@@ -126,6 +127,7 @@ impl MediaRecord {
     }
 
     /// The SSRC of its [position](Self::position).
+    #[inline]
     pub fn ssrc(&self) -> Option<u32> {
         self.position.map(|(ssrc, _)| ssrc)
     }
@@ -157,27 +159,39 @@ impl MediaRecord {
         self.shaped_until.min(self.reordered_until)
     }
 
-    /// Prefetches the streams that control reads, once it has prefetched the record.
+    /// Prefetches what control reads at each review, and the streams too for an echo.
     #[inline(always)]
-    pub fn prefetch_streams(&self, pass: Pass) -> Option<()> {
-        pass.deeper().map(|pass| self.uplink.prefetch(pass))
+    pub fn prefetch_control(&self, pass: Pass, is_echo: bool) {
+        pass.fetch_part(&self.uplink, 0..Uplink::USUAL_BYTES);
+        pass.fetch_part(self, offset_of!(Self, settled)..offset_of!(Self, floor));
+        pass.deeper().filter(|_| is_echo).into_iter().for_each(|pass| self.uplink.prefetch_streams(pass));
     }
 
     /// Prefetches what a usual packet needs.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) -> Option<()> {
-        let shared = offset_of!(Self, settled)..offset_of!(Self, downlink);
-        let pass = pass.follow_record(self, shared, offset_of!(Self, audio_clock))?;
+        if pass.receives() {
+            pass.fetch_part(&self.uplink, 0..Uplink::USUAL_BYTES);
+            pass.fetch_part(&self.passed_on, 0..RecentPackets::USUAL_BYTES);
+            pass.fetch_part(&self.classifier, 0..Classifier::USUAL_BYTES);
+            pass.fetch_part(self, offset_of!(Self, shaper)..offset_of!(Self, last_delivery));
+        }
+        if pass.sends() {
+            pass.fetch_part(self, offset_of!(Self, settled)..offset_of!(Self, downlink));
+            Downlink::prefetch_place(&self.downlink, pass);
+        }
+        let pass = pass.deeper().filter(|it| it.is_here())?;
         if pass.receives() {
             self.classifier.prefetch(pass);
             self.uplink.prefetch(pass);
             self.passed_on.prefetch(pass);
         }
-        self.downlink.as_deref().filter(|_| pass.sends())?.prefetch(pass)
+        self.downlink.as_ref().filter(|_| pass.sends()).map(|it| it.prefetch(pass))
     }
 }
 
 /// The kind of a packet of WebRTC. DTLS goes as control, which the overlay repairs for longer.
+#[inline(always)]
 fn classify(classifier: &mut Classifier, now: Instant, packet: &[u8]) -> Option<Kind> {
     match Protocol::of(packet) {
         Protocol::Rtp(_) | Protocol::Rtcp => Some(classifier.classify(now, packet)),

@@ -42,6 +42,7 @@ impl MediaRecord {
     }
 
     /// Whether a `packet` that was `sent` then has been here before. One that was lent may come back, if it `is_handed` here.
+    #[inline(always)]
     pub fn is_copy_for_party(&mut self, sent: Instant, packet: &[u8], is_handed: bool) -> bool {
         let Some(downlink) = &mut self.downlink else { return false };
         if let Some(lent) = downlink.lent.as_mut().filter(|_| is_handed) {
@@ -86,6 +87,7 @@ impl MediaRecord {
     }
 
     /// Passes to `send` a whole `packet` that the other party `sent` then, with the time when it would be late on this `last_mile`.
+    #[inline(always)]
     pub fn send(
         &mut self,
         (now, sent): (Instant, Instant),
@@ -121,6 +123,7 @@ impl MediaRecord {
     pub fn release_reordered(&mut self, now: Instant, send: Option<impl FnMut(&[u8], Instant)>) {
         let Some(downlink) = &mut self.downlink else { return };
         match send {
+            Some(_) if now < self.reordered_until => return,
             Some(send) => downlink.resequencer.release(now, send),
             None => downlink.resequencer = Default::default(),
         }
@@ -133,6 +136,14 @@ impl MediaRecord {
     }
 }
 
-fn downlink_in(place: &mut Option<Box<Downlink>>, deadline: Deadline) -> &mut Downlink {
-    place.get_or_insert_with(|| Downlink::new(deadline).into())
+#[inline(always)]
+fn downlink_in(place: &mut Option<Downlink>, deadline: Deadline) -> &mut Downlink {
+    #[cold]
+    fn begin(place: &mut Option<Downlink>, deadline: Deadline) -> &mut Downlink {
+        place.insert(Downlink::new(deadline))
+    }
+    match place {
+        Some(downlink) => downlink,
+        None => begin(place, deadline),
+    }
 }

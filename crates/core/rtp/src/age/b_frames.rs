@@ -23,6 +23,11 @@ pub struct BFrames {
 }
 
 impl BFrames {
+    /// Whether none has come since the newest.
+    pub fn is_empty(&self) -> bool {
+        self.filled == 0 && self.depth == 0
+    }
+
     /// Notes a packet that is so many `ticks` ahead of the newest.
     pub fn on_step(&mut self, ticks: u64) {
         if ticks > 0 {

@@ -19,14 +19,39 @@ pub struct Gain {
     recent: [u64; RUN],
     /// The length of this period so far, and whether a queue may have drained in it.
     period: (Span, bool),
-    /// The lead in µs over the last period's quickest packet: of the newest packet, and of this period's quickest.
-    lead: i64,
-    best: Option<i64>,
+    lead: Lead,
     /// The queue that there must be, if the clock has kept that pace.
     hidden: Span,
 }
 
+/// The lead in µs over the last period's quickest packet: of the newest packet, and of this period's quickest.
+#[derive(Clone, Copy)]
+pub struct Lead {
+    newest: i64,
+    best: i64,
+}
+
+impl Default for Lead {
+    fn default() -> Self {
+        Self { newest: 0, best: i64::MIN }
+    }
+}
+
+impl Lead {
+    /// Notes a packet whose timestamp has `counted` so much in the `interval` since the last.
+    #[inline]
+    pub fn on_packet(&mut self, counted: Span, interval: Span) {
+        self.newest += counted.0.cast_signed() - interval.0.cast_signed();
+        self.best = self.best.max(self.newest);
+    }
+}
+
 impl Gain {
+    /// Its lead, and for how long packets will change nothing else, unless the clock is fast.
+    pub fn steady(&self) -> Option<(Lead, Span)> {
+        (self.pace == 0).then(|| (self.lead, PERIOD - self.period.0))
+    }
+
     /// How much of the time that timestamps have `counted` has really passed.
     pub fn correct(&self, counted: Span) -> Span {
         Span(counted.0.saturating_mul(1_000_000) / (1_000_000 + self.pace))
@@ -34,16 +59,21 @@ impl Gain {
 
     /// Notes a packet whose timestamp has `counted` so much in the `interval` since one that had this `wait`.
     pub fn on_packet(&mut self, counted: Span, interval: Span, wait: Span) {
-        self.lead += counted.0.cast_signed() - interval.0.cast_signed();
-        let best = self.best.map_or(self.lead, |best| best.max(self.lead));
-        (self.best, self.period) =
-            (Some(best), (self.period.0 + interval, self.period.1 || wait >= super::NOTABLE));
+        let mut lead = self.lead;
+        lead.on_packet(counted, interval);
+        self.on_lead(lead, interval, wait);
+    }
+
+    /// Takes its `lead` after an `interval`, which began with a packet that had this `wait`.
+    pub fn on_lead(&mut self, lead: Lead, interval: Span, wait: Span) {
+        self.lead = lead;
+        self.period = (self.period.0 + interval, self.period.1 || wait >= super::NOTABLE);
         if self.period.0 < PERIOD {
             return;
         }
         let (time, may_have_drained) = std::mem::take(&mut self.period);
-        let gained = Span(best.try_into().unwrap_or(0));
-        (self.lead, self.best) = (self.lead - best, None);
+        let gained = Span(lead.best.try_into().unwrap_or(0));
+        self.lead = Lead { newest: lead.newest - lead.best, ..Lead::default() };
         self.hidden = self.hidden + time * self.pace / 1_000_000 - gained;
         self.recent.rotate_right(1);
         self.recent[0] = if may_have_drained { 0 } else { gained.min(time).0 * 1_000_000 / time.0 };

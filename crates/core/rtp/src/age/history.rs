@@ -39,6 +39,11 @@ impl History {
         }
     }
 
+    /// When it next takes a sample.
+    pub fn next(&self) -> Instant {
+        self.next
+    }
+
     /// Whether a `packet` can't be one of those seconds. It has the number of a sample but other bytes, or is before one
     /// by its number and over so many `ticks` after it by its timestamp.
     pub fn excludes(&self, header: Header, packet: &[u8], ticks: u64) -> bool {

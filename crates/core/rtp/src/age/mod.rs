@@ -12,6 +12,7 @@ mod clock_reading;
 mod gain;
 mod history;
 mod overtaking;
+mod run;
 mod stalls;
 mod stream;
 mod uplink;

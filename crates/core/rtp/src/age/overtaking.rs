@@ -5,6 +5,7 @@
 //!
 //! Video is left alone. Its timestamps do not count its pacer, and the overlay itself reorders it under load.
 
+use smallvec::SmallVec;
 use wire::prefetch::Pass;
 use wire::{Instant, Span};
 
@@ -14,16 +15,18 @@ use crate::Header;
 use crate::classifier::MOST_STREAMS;
 
 /// The newest packet of a stream.
+#[repr(C)]
 struct Newest {
     ssrc: u32,
-    sequence: u16,
     timestamp: u32,
+    sequence: u16,
     sent: Instant,
     arrived: Instant,
     rate: ClockRate,
 }
 
 impl Newest {
+    #[inline]
     fn advance(&mut self, now: Instant, sent: Instant, header: Header) {
         let interval = now - self.arrived;
         if let Ok(ticks @ 1..) = u64::try_from(header.timestamp.wrapping_sub(self.timestamp).cast_signed()) {
@@ -40,21 +43,30 @@ impl Newest {
 /// The streams of audio that one party is sent.
 #[derive(Default)]
 pub struct Overtaking {
-    streams: Vec<Newest>,
+    streams: SmallVec<[Newest; 1]>,
 }
 
 impl Overtaking {
-    /// Prefetches what [`Self::date`] will need.
+    /// One stream needs only so many of its first bytes, but at the end of a period.
+    pub const USUAL_BYTES: usize = 8 + std::mem::offset_of!(Newest, rate) + ClockRate::USUAL_BYTES;
+
+    /// Prefetches what [`Self::date`] will need beyond those.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
-        pass.fetch(&self.streams[..]);
+        if self.streams.spilled() {
+            pass.fetch(&self.streams[..]);
+        }
     }
 
     /// When a `packet` was sent, which its sender's edge has dated as `sent`.
+    #[inline]
     pub fn date(&mut self, now: Instant, sent: Instant, packet: &[u8]) -> Instant {
         let Some(header @ Header { ssrc, sequence, timestamp, .. }) = Header::of(packet) else { return sent };
         // A stream may begin again with lower numbers.
-        self.streams.retain(|it| now < it.sent + RESTART);
+        let is_current = |it: &Newest| now < it.sent + RESTART;
+        if !self.streams.iter().all(is_current) {
+            self.streams.retain(|it| is_current(it));
+        }
         let has_room = self.streams.len() < MOST_STREAMS;
         match self.streams.iter_mut().find(|it| it.ssrc == ssrc) {
             Some(newest)

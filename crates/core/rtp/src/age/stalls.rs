@@ -30,6 +30,7 @@ pub struct Stalls {
 impl Stalls {
     /// Notes a packet from the party, and returns how long a stall may have held it. That holds for the whole burst
     /// which follows a silence.
+    #[inline]
     pub fn on_packet(&mut self, now: Instant) -> Span {
         let silence = self.last_packet.replace(now).map_or(Span::ZERO, |last| now - last);
         let seen = (silence - AUDIO_INTERVAL).min(LONGEST);
@@ -48,6 +49,7 @@ impl Stalls {
     }
 
     /// How long a stall may hold a packet that is sent to the party now.
+    #[inline]
     pub fn margin(&self) -> Span {
         LONGEST.min(self.longest + UNSEEN)
     }
