@@ -108,8 +108,10 @@ impl Carrier<'_> {
         if standby.site != shared.me.site {
             return Right::Send;
         }
-        for sibling in shared.custody.keep(now, &shared.directory, shared.me, standby).into_iter().flatten() {
-            shared.liveness.watch(now, Watched::Sibling(sibling));
+        if let Some(siblings) =
+            shared.custody.keep(now, (&shared.directory, shared.directories), shared.me, standby)
+        {
+            siblings.into_iter().for_each(|it| shared.liveness.watch(now, Watched::Sibling(it)));
         }
         if !shared.custody.needs_lease(standby) || shared.custody.is_waived(now, standby, sent) {
             return Right::Send;

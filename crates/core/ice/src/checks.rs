@@ -120,8 +120,8 @@ impl Agent {
             return self.shared.counters.malformed += 1;
         }
         // Another call's party also echoes for a session that has only heard of its address.
-        let is_taken = self.sessions.is_anothers(slot, from);
-        if is_taken && self.sessions.get_mut(slot).is_some_and(|it| it.paths.is_unproved(now, from)) {
+        let is_unproved = self.sessions.get(slot).is_some_and(|it| it.paths.is_unproved(now, from));
+        if is_unproved && self.sessions.is_anothers(slot, from) {
             return;
         }
         if self.with(Some(slot), |session, shared| session.on_echo((now, arrived), shared, from, id))

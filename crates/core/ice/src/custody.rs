@@ -100,6 +100,8 @@ pub struct Custody {
     started: Instant,
     leases: BTreeMap<RelayId, Lease>,
     lapses: BTreeMap<RelayId, Lapse>,
+    /// A standby with which this edge has no witness, by the directory of this count.
+    unwitnessed: Option<(RelayId, u32)>,
     /// The siblings that have been asked for a renewal, and when.
     renewals: Vec<(RelayId, Instant)>,
     /// Counts the readings of trunks. After each, the packets that wait must ask again, before any other.
@@ -112,30 +114,38 @@ impl Custody {
             started: now,
             leases: BTreeMap::new(),
             lapses: BTreeMap::new(),
+            unwitnessed: None,
             renewals: Vec::new(),
             readings: 0,
         }
     }
 
     /// Begins a lease, or keeps it. Returns the siblings whose trunks must be probed for it, once a second.
+    /// The directory comes with the `count` of its changes.
+    #[inline]
     pub fn keep(
         &mut self,
         now: Instant,
-        directory: &Directory,
+        (directory, count): (&Directory, u32),
         me: RelayId,
         standby: RelayId,
     ) -> Option<[RelayId; 2]> {
-        if self.leases.get(&standby).is_some_and(|lease| now < lease.watched + Span::from_secs(1)) {
+        if self.unwitnessed == Some((standby, count))
+            || self.leases.get(&standby).is_some_and(|lease| now < lease.watched + Span::from_secs(1))
+        {
             return None;
         }
         let before = self.leases.remove(&standby);
-        let witness = witness(directory, me, standby)?;
+        let witness = witness(directory, me, standby);
+        self.unwitnessed = witness.is_none().then_some((standby, count));
+        let witness = witness?;
         let new = Lease::new(now, witness);
         self.leases.insert(standby, Lease { witness, watched: now, ..before.unwrap_or(new) });
         Some([standby, witness])
     }
 
     /// Whether it needs a lease from this `standby`. It does not if they have no witness.
+    #[inline]
     pub fn needs_lease(&self, standby: RelayId) -> bool {
         self.leases.contains_key(&standby)
     }
@@ -208,6 +218,7 @@ impl Custody {
     }
 
     /// Whether the `standby` has promised not to take a packet that was `sent` then.
+    #[inline]
     pub fn is_waived(&self, now: Instant, standby: RelayId, sent: Timestamp) -> bool {
         self.leases.get(&standby).is_some_and(|it| it.waived.start <= sent.earliest() && now < it.waived.end)
     }

@@ -24,13 +24,13 @@ impl Agent {
     /// edge for that, and never answer here again.
     pub fn take_echoes(&mut self, now: Instant, leg: Leg) -> Echoes {
         let Some(slot) = self.sessions.of(leg) else { return Echoes::default() };
-        let session = &mut self.sessions[slot];
+        let session = &self.sessions[slot];
         let last_media = session.paths.last_media();
-        let open = session.paths.best(now).map(|path| {
+        let open = session.paths.peek_best(now).map(|path| {
             let due = last_media - path.last_mile.latest().unwrap_or_default();
             Echoes::of_overdue(path.last_mile.open().iter().map(|&(_, sent)| sent).take_while(|&it| it < due))
         });
-        std::mem::take(&mut session.echoes).then(open.unwrap_or_default())
+        self.sessions.take_echoes(slot).then(open.unwrap_or_default())
     }
 
     /// Whether a relay at its home site hears the party of `leg`, whose edge this relay is.

@@ -2,17 +2,20 @@
 //!
 //! To borrow a session for a change voids its record's terms, so no packet is carried on terms that are out of date.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
 use wire::prefetch::{Pass, Way};
+use wire::reception::Echoes;
 use wire::{Instant, Leg, RelayId};
 
 use crate::Handle;
+use crate::addresses::Addresses;
+use crate::alarms::Alarms;
 use crate::carrier::Carrier;
+use crate::election::QUIET;
 use crate::floating::Afloat;
 use crate::session::Session;
 
@@ -38,19 +41,19 @@ pub struct Table {
     by_flow: Vec<Option<u32>>,
     free: Vec<usize>,
     by_leg: FxHashMap<Leg, usize>,
-    by_address: FxHashMap<SocketAddr, usize>,
+    by_address: Addresses,
     /// How often `by_address` has changed. It wraps.
     changes: u32,
     /// Whose check last came from an address, which it may not have validated yet.
-    by_check: FxHashMap<SocketAddr, usize>,
+    by_check: Addresses,
     /// Whose stream last seemed to go on from an address that was not validated.
-    by_stray: FxHashMap<SocketAddr, usize>,
+    by_stray: Addresses,
     by_ssrc: BTreeSet<(u32, usize)>,
     /// All the streams that each session knew when it last heard from its edge.
     by_name: BTreeSet<(u32, usize)>,
     /// How many parties would come here if each relay that is alone at another site failed.
     by_lone_edge: BTreeMap<RelayId, u64>,
-    alarms: BinaryHeap<Reverse<(Instant, usize)>>,
+    alarms: Alarms,
     /// The records of the sessions on floating addresses that have been removed.
     pub departed: Vec<(IpAddr, Leg)>,
 }
@@ -67,8 +70,9 @@ impl Table {
         Some(slot as usize).filter(|&slot| self.get(slot).map(leg_of) == Some(leg)).or_else(|| self.of(leg))
     }
 
+    #[inline]
     pub fn at(&self, address: SocketAddr) -> Option<usize> {
-        self.by_address.get(&address).copied()
+        self.by_address.get(address)
     }
 
     #[inline]
@@ -191,6 +195,11 @@ impl Table {
         self.slots.get_mut(slot)?.as_deref_mut()?.afloat.as_deref_mut()
     }
 
+    /// Takes the count of the echoes of the session in `slot`. Its terms stay too.
+    pub fn take_echoes(&mut self, slot: usize) -> Echoes {
+        self.slots[slot].as_deref_mut().map(|it| std::mem::take(&mut it.echoes)).unwrap_or_default()
+    }
+
     /// Every slot that may be in use.
     pub fn slots(&self) -> Range<usize> {
         0..self.slots.len()
@@ -238,7 +247,7 @@ impl Table {
 
     /// Gives the session in `slot` the media from an address that it has validated.
     pub fn bind(&mut self, slot: usize, address: SocketAddr) {
-        let has_changed = self.by_address.insert(address, slot) != Some(slot);
+        let has_changed = self.by_address.insert(address, slot);
         self.changes = self.changes.wrapping_add(has_changed.into());
     }
 
@@ -251,56 +260,63 @@ impl Table {
     }
 
     pub fn strayed_to(&self, address: SocketAddr) -> Option<usize> {
-        self.by_stray.get(&address).copied()
+        self.by_stray.get(address)
     }
 
     /// Whether a session other than that in `slot` has validated `address`, or had the last check from it.
     pub fn is_anothers(&self, slot: usize, address: SocketAddr) -> bool {
-        [&self.by_address, &self.by_check]
-            .iter()
-            .any(|index| index.get(&address).is_some_and(|&it| it != slot))
+        [&self.by_address, &self.by_check].iter().any(|index| index.get(address).is_some_and(|it| it != slot))
     }
 
     pub fn unbind(&mut self, slot: usize, address: SocketAddr) {
         self.changes = self.changes.wrapping_add(1);
         for index in [&mut self.by_address, &mut self.by_check, &mut self.by_stray] {
-            if index.get(&address) == Some(&slot) {
-                index.remove(&address);
-            }
+            index.remove(address, slot);
         }
     }
 
     /// Makes the session due at `time`, unless it is due sooner.
     pub fn wake_by(&mut self, slot: usize, time: Instant) {
-        if let Some(session) = self.slots[slot].as_deref_mut().filter(|it| time < it.alarm) {
-            session.alarm = time;
-            self.alarms.push(Reverse((time, slot)));
+        if self.set_alarm(slot, time) {
+            self.alarms.push((time, slot));
         }
     }
 
-    pub fn deadline(&self) -> Instant {
-        self.alarms.peek().map_or(Instant::NEVER, |Reverse((time, _))| *time)
+    /// The same for one that was due `now`.
+    pub fn wake_again(&mut self, now: Instant, slot: usize, time: Instant) {
+        if time != now + QUIET {
+            self.wake_by(slot, time);
+        } else if self.set_alarm(slot, time) {
+            self.alarms.push_review((time, slot));
+        }
     }
 
-    /// Prefetches the sessions that will be due next, as far as the top of the heap shows them.
-    pub fn prefetch_due(&self, now: Instant) {
-        let due = |at: usize| self.alarms.as_slice().get(at).filter(|it| it.0.0 <= now).map(|it| it.0.1);
-        let Some(first) = due(0) else { return };
-        let second = [1, 2].into_iter().max_by_key(|&at| self.alarms.as_slice().get(at)).and_then(due);
-        self.prefetch_control(Pass::hint(Way::In, 1), first, false);
-        second.and_then(|slot| self.prefetch_control(Pass::hint(Way::In, 0), slot, false));
+    fn set_alarm(&mut self, slot: usize, time: Instant) -> bool {
+        self.slots[slot].as_deref_mut().filter(|it| time < it.alarm).map(|it| it.alarm = time).is_some()
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.alarms.first().map_or(Instant::NEVER, |(time, _)| time)
+    }
+
+    /// Prefetches the sessions that will be due next. Unless this `is_first` in a turn, the very next already has been.
+    pub fn prefetch_due(&self, now: Instant, is_first: bool) {
+        let reviews =
+            [self.alarms.review_after(now, 0).filter(|_| is_first), self.alarms.review_after(now, 1)];
+        for slot in reviews.into_iter().chain([self.alarms.first_other(now)]).flatten() {
+            self.prefetch_control(Pass::hint(Way::In, 0), slot, false);
+        }
     }
 
     /// The next session that is due. Its alarm is cleared.
     pub fn pop_due(&mut self, now: Instant) -> Option<usize> {
-        while self.deadline() <= now {
-            let Reverse((time, slot)) = self.alarms.pop()?;
+        loop {
+            let (time, slot) = self.alarms.pop(now)?;
             if let Some(session) = self.slots[slot].as_deref_mut().filter(|session| session.alarm == time) {
                 session.alarm = Instant::NEVER;
                 return Some(slot);
             }
         }
-        None
     }
 }
 

@@ -4,7 +4,7 @@
 //! that site as the party's home. The party is then *away*, like one whose site has failed: its last mile counts on the
 //! link between the two sites, and it is [moved](super::moves) home.
 
-use wire::{Instant, SiteId, Span, WORTH_A_CHANGE};
+use wire::{Instant, RelayId, SiteId, Span, WORTH_A_CHANGE};
 
 use super::Offer;
 use crate::Action;
@@ -20,6 +20,12 @@ impl Session {
         self.election.lead.as_ref()?.home
     }
 
+    /// Notes the `round_trip` in an offer `from` a relay, so that a review need not read offers that can't be near.
+    pub(super) fn note_distance(&mut self, shared: &Shared, from: RelayId, round_trip: Option<Span>) {
+        let abroad = round_trip.filter(|_| from.site != shared.me.site);
+        self.election.least_abroad = self.election.least_abroad.into_iter().chain(abroad).min();
+    }
+
     /// As the edge, makes another site the party's home if it is nearer.
     ///
     /// A candidate has few samples, and one may have met a queue. So an offer can show that its site is near, but never
@@ -27,6 +33,9 @@ impl Session {
     pub(super) fn review_home(&mut self, now: Instant, shared: &mut Shared) {
         let (here, home) = (shared.me.site, self.home());
         let Some(own) = self.own_round_trip(now).filter(|_| shared.backlog.is_none()) else { return };
+        if self.election.least_abroad.is_none_or(|it| it + WORTH_A_CHANGE >= own) {
+            return;
+        }
         let offers = self.election.offers.iter().filter(|it| it.from.site != here);
         let nearest = offers.filter_map(|it| Some((self.measured_by(it)?, it.from.site))).min();
         let Some((round_trip, site)) = nearest.filter(|&(it, _)| it + WORTH_A_CHANGE < own) else { return };

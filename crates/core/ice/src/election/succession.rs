@@ -84,7 +84,12 @@ impl Agent {
         }
         for &sibling in &siblings {
             shared.tell(sibling, Message::CatchingUp);
-            for it in shared.custody.keep(now, &shared.directory, shared.me, sibling).into_iter().flatten() {
+            for it in shared
+                .custody
+                .keep(now, (&shared.directory, shared.directories), shared.me, sibling)
+                .into_iter()
+                .flatten()
+            {
                 shared.liveness.watch(now, Watched::Sibling(it));
             }
         }

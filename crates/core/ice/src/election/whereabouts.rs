@@ -36,6 +36,8 @@ const ANNOUNCING: (Rate, Span) = (Rate(8), Span::from_secs(5));
 pub(super) struct Whereabouts {
     /// What an edge last vouched for.
     vouched: Sighting,
+    /// The party's only path, if that is all that this relay has vouched for.
+    only: Option<SocketAddr>,
     /// As the edge: whether the party is there now.
     is_present: bool,
     /// The party has shown this relay an address for which another edge has vouched.
@@ -54,7 +56,7 @@ pub(super) struct Whereabouts {
     named: Bucket,
 }
 
-/// Makes `set` these `items`, sorted and each once. It keeps its memory, since every edge does this ten times a second.
+/// Makes `set` these `items`, sorted and each once.
 fn refill<T: Ord>(set: &mut Vec<T>, items: impl Iterator<Item = T>) {
     set.clear();
     set.extend(items);
@@ -72,6 +74,10 @@ impl Session {
         if let Some(origin) = heard {
             let Sighting { addresses, generation, ports, .. } = &mut whereabouts.vouched;
             *generation = origin.generation;
+            let only = self.paths.only_address();
+            if std::mem::replace(&mut whereabouts.only, only) == only && only.is_some() {
+                return;
+            }
             refill(addresses, self.paths.own_paths(now).map(Path::ip));
             refill(ports, self.paths.own_paths(now).map(|it| it.address.port()));
         }
@@ -188,7 +194,7 @@ impl Session {
             return;
         };
         self.media.classifier.learn(&party.streams);
-        whereabouts.vouched = party;
+        (whereabouts.vouched, whereabouts.only) = (party, None);
         timers.run_until(Period::Absence, now);
         self.review_doubt(now);
         let heard_at = self.heard_at(now);

@@ -377,6 +377,11 @@ impl Paths {
         }
     }
 
+    /// Its address, if it has just one.
+    pub fn only_address(&self) -> Option<SocketAddr> {
+        if let [only] = &self.all[..] { Some(only.address) } else { None }
+    }
+
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         self.all.iter().map(|path| path.address)
     }
