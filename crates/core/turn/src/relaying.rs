@@ -267,7 +267,7 @@ impl Server {
             return self.counters.unpermitted += 1;
         };
         let peer = self.peers.as_seen_from(allocation.grant, peer);
-        let route = allocation.routes.to_peer(now, peer, &self.peers);
+        let route = allocation.routes.of_peer(now, peer, &self.peers);
         if route.is_none() && !allocation.routes.grants().permits(now, peer) {
             return self.counters.unpermitted += 1;
         }

@@ -56,7 +56,7 @@ impl Routes {
 
     /// The route of the live channel to `peer`, if there is one.
     #[inline]
-    pub fn to_peer(&mut self, now: Instant, peer: SocketAddr, peers: &Peers) -> Option<Route> {
+    pub fn of_peer(&mut self, now: Instant, peer: SocketAddr, peers: &Peers) -> Option<Route> {
         let kept = self.last.filter(|it| it.peer == peer && now < it.until);
         kept.or_else(|| self.find(now, self.grants.channel_of(now, peer)?, peers))
     }
