@@ -10,7 +10,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 136 |
 | [Failover](failover/README.md) | 2 | 15 | 0 | 35 |
-| [Floating](floating/README.md) | 1 | 0 | 0 | 26 |
+| [Floating](floating/README.md) | 1 | 1 | 0 | 25 |
 | [Mailbox](mailbox/README.md) | 1 | 3 | 4 | 127 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 38 |
 | [Pages](pages/README.md) | 3 | 6 | 6 | 147 |
@@ -101,6 +101,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 ## Floating
 
 - [Changing one relay's lanes ends bare ICE calls that had moved safely](floating/bug-a-change-of-lanes-ended-bare-calls.md)
+- [With a hook that takes over a second, a cut between siblings loses allocations](floating/bug-a-cut-with-a-slow-hook-loses-allocations.md)
 
 ## Mailbox
 

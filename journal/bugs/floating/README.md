@@ -4,10 +4,13 @@
 
 - [Changing one relay's lanes ends bare ICE calls that had moved safely](bug-a-change-of-lanes-ended-bare-calls.md)
 
+## Partly mended
+
+- [With a hook that takes over a second, a cut between siblings loses allocations](bug-a-cut-with-a-slow-hook-loses-allocations.md)
+
 ## Mended
 
 - [A relay that dies as its address comes back loses every call, though a living sibling had them all](bug-a-crash-at-a-homecoming-lost-every-call.md)
-- [With a hook that takes over a second, a cut between siblings loses allocations](bug-a-cut-with-a-slow-hook-loses-allocations.md)
 - [With ufw, or a second network card, a floating address is dead and all says that it is well](bug-a-dead-address-was-reported-as-well.md)
 - [After `ifdown` and `ifup` of a VLAN, bond or bridge, a relay never floats again](bug-a-device-that-was-made-again-never-floated.md)
 - [While a site is drained, its addresses have no heir](bug-a-drained-site-had-no-heirs.md)

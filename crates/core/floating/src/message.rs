@@ -65,6 +65,9 @@ pub struct Report {
     /// That is given, to the report which this one echoes.
     #[serde(default)]
     pub promises: bool,
+    /// How long its last claim took, which is about what it needs to take the address back.
+    #[serde(default)]
+    pub claim_took: Span,
 }
 
 /// How well a relay is suited to an address, worst first. The heir is the fittest sibling, and a holder hands over to a fitter heir.

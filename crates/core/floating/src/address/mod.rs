@@ -392,8 +392,12 @@ impl Address {
 
     fn begin_or_end(&mut self, now: Instant, cx: &mut Context) {
         let (here_since, horizon) = (self.probes.here_since(now), self.lease().horizon());
-        // A holder that lives needs about as long as this relay did to get the address back.
-        let took = self.claims.took.max(now.min(self.claims.over) - self.claims.began);
+        // To get the address back, a holder that lives needs about as long as it last did, or as this relay did.
+        let may_hold = |relay| !matches!(&self.role, Role::Heir(heir) if heir.holder != relay);
+        let theirs =
+            self.siblings.all.iter().filter(|it| may_hold(*it.0)).filter_map(|it| it.1.heard.as_ref());
+        let own = self.claims.took.max(now.min(self.claims.over) - self.claims.began);
+        let took = theirs.map(|it| it.report.claim_took).fold(own, Span::max);
         let uncontested = UNCONTESTED + (took + took / 2).max(cx.slowest_claim());
         match &self.role {
             Role::Holder(holder) => {

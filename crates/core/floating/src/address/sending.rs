@@ -53,6 +53,7 @@ impl Address {
                 resigned: self.resigned,
                 asks_promise,
                 promises: echo.is_some() && self.siblings.all[&relay].promised == echo,
+                claim_took: self.claims.took,
                 is_claiming: self.is_claiming,
                 left: self.probes.until() - now,
                 held: self.held,

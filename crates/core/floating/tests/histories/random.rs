@@ -25,6 +25,7 @@ fn draw_plan(random: &mut ChaCha8Rng, without: Option<Without>) -> Plan {
         routers,
         has_ipv6: routers > 1 && random.random(),
         hook: hooks[random.random_range(0..hooks.len())],
+        first_hook_times: 1,
         without,
     }
 }

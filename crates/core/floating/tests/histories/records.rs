@@ -270,10 +270,33 @@ fn an_address_leaves_a_host_whose_firewall_drops_it_and_comes_back_when_that_is_
 /// that it knows until the holder has the address back. It must grant nothing meanwhile, and the holder's records must win.
 #[test]
 fn a_cut_with_a_hook_of_seconds_loses_nothing_that_was_granted() {
+    assert_eq!(cuts_that_lose_a_grant(800..4_000, 1), [0; 0]);
+}
+
+#[test]
+fn nor_does_one_where_the_holders_hook_is_much_slower_than_its_heirs() {
+    assert_eq!([2, 4].map(|times| cuts_that_lose_a_grant(800..1_500, times)), [[0; 0]; 2]);
+}
+
+/// An heir can't tell a holder whose hook is still running from one that is dead.
+#[test]
+#[should_panic(expected = "every grant is kept")]
+fn known_issue_a_hook_that_slows_just_as_the_cut_begins_loses_grants() {
+    let mut world = World::new(site(2, Some(1_200)), 1);
+    assert!(world.settle(SETTLES_IN));
+    world.run(ms(1_000));
+    world.judge.be_strict();
+    world.plan.first_hook_times = 3;
+    world.suffer(&[Fault::Filtered(0, 1), Fault::Filtered(1, 0)], ms(10_000));
+    world.run(ms(6_000));
+    assert!(!world.judge.broken.contains_key(&Broken::AnsweredWithoutAll), "every grant is kept");
+}
+
+fn cuts_that_lose_a_grant(hook_ms: std::ops::Range<u64>, first_hook_times: u64) -> Vec<u64> {
     let broken = seeds().filter(|&seed| {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let (relays, hook) = (random.random_range(2..=3), ms(random.random_range(800..4_000)));
-        let plan = Plan { relays, hook: Some((hook, hook + hook / 4)), ..Plan::default() };
+        let (relays, hook) = (random.random_range(2..=3), ms(random.random_range(hook_ms.clone())));
+        let plan = Plan { relays, hook: Some((hook, hook + hook / 4)), first_hook_times, ..Plan::default() };
         let cut =
             Trouble::Cut { relays: [0, 1], is_mutual: true, length: ms(random.random_range(500..15_000)) };
         let broken = play(seed, plan, Occasion::None, cut);
@@ -281,7 +304,7 @@ fn a_cut_with_a_hook_of_seconds_loses_nothing_that_was_granted() {
             .iter()
             .any(|it| !matches!(it, Broken::ConfirmedIsLost | Broken::DeniedIsBack | Broken::Silence))
     });
-    assert_eq!(Vec::from_iter(broken), [0; 0]);
+    broken.collect()
 }
 
 #[test]

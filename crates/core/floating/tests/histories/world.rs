@@ -34,12 +34,22 @@ pub struct Plan {
     pub has_ipv6: bool,
     /// The least and the most time that a hook takes to move an address, at each router by itself. Without one, ARP does.
     pub hook: Option<(Span, Span)>,
+    /// The first relay's hook takes so many times as long.
+    pub first_hook_times: u64,
     pub without: Option<Without>,
 }
 
 impl Default for Plan {
     fn default() -> Self {
-        Self { relays: 3, addresses_each: 1, routers: 1, has_ipv6: false, hook: None, without: None }
+        Self {
+            relays: 3,
+            addresses_each: 1,
+            routers: 1,
+            has_ipv6: false,
+            hook: None,
+            first_hook_times: 1,
+            without: None,
+        }
     }
 }
 
@@ -560,6 +570,7 @@ impl World {
                 .plan
                 .hook
                 .map_or(Span(40), |(least, most)| Span(self.random.random_range(least.0..=most.0)));
+            let delay = if relay == 0 { delay * self.plan.first_hook_times } else { delay };
             over = over.max(delay);
             if self.reaches(relay, router) && !self.is_lost(0) {
                 self.after(delay, Happening::Moved(router, address, relay));
