@@ -30,6 +30,7 @@ pub use liveness::{DOWN_AFTER, Stall, WIDEST_MARGIN};
 use liveness::{Liveness, Observed};
 use loss_detection::{AckRequest, Flight};
 pub use receive::Rejected;
+use store::Packing;
 pub use store::{Bundle, Store};
 use wire::prefetch::Pass;
 use wire::{Instant, MAX_DATAGRAM, Purpose, Span, TrafficClass};
@@ -310,9 +311,9 @@ impl Session {
     fn store_payload(&mut self, now: Instant, payload: &Payload) -> bool {
         // A bundle that was split would start MTU discovery, which a call without video does not need.
         let most = MAX_BUNDLE - if self.side.is_relay() { 0 } else { MAX_DATAGRAM - self.mtu.size() };
-        let outflow = self.open_outflow(now);
-        let apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
-        outflow.store.push(now, payload, apart, most)
+        let (fills_gaps, outflow) = (self.side.is_relay(), self.open_outflow(now));
+        let keeps_speech_apart = outflow.encoder.as_ref().is_some_and(|encoder| encoder.favours_speech(now));
+        outflow.store.push(now, payload, Packing { most, keeps_speech_apart, fills_gaps })
             | self.hurry(now, payload.deadline)
             | self.complete_bundle(now, payload.class)
     }

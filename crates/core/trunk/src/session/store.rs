@@ -6,10 +6,32 @@ use wire::prefetch::{Pass, USUAL_PACKET};
 use wire::{Instant, TrafficClass};
 
 use crate::format::{MAX_PAYLOAD_AGE, PAYLOAD_HEADER, unbundle};
-use crate::{Payload, Payloads};
+use crate::{Content, Payload, Payloads};
 
 /// A packet of audio with its headers is no longer than this, and few of video are as short.
 const LONGEST_SPEECH: usize = 256;
+
+/// Less room than this is not worth filling.
+const LEAST_GAP: usize = 64;
+
+/// How payloads are put into bundles.
+#[derive(Clone, Copy)]
+pub struct Packing {
+    /// A payload joins others only up to so many bytes.
+    pub most: usize,
+    /// Speech has bundles of its own.
+    pub keeps_speech_apart: bool,
+    /// Speech fills the room that earlier unsent bundles have left, though no stream is reordered. Mixed traffic then has
+    /// fewer bundles, and they are so alike that UDP GSO takes them as one run.
+    pub fills_gaps: bool,
+}
+
+impl Packing {
+    /// Each payload joins the last, up to `most` bytes.
+    pub fn in_order(most: usize) -> Self {
+        Self { most, keeps_speech_apart: false, fills_gaps: false }
+    }
+}
 
 /// The payloads of one datagram.
 pub struct Bundle {
@@ -17,6 +39,8 @@ pub struct Bundle {
     start: u32,
     begun: Instant,
     pub len: u16,
+    /// The bytes after those that are kept for it, once it is no longer the newest.
+    room: u16,
     /// The earliest and the latest deadline of its payloads.
     pub first_deadline: Instant,
     pub last_deadline: Instant,
@@ -47,50 +71,95 @@ pub struct Store {
     first: u32,
     /// How many of the newest bundles are unsent. The very last is open to more payloads.
     unsent: usize,
+    /// How many of the bundles just before the last may still be filled.
+    gaps: usize,
+    /// A Bloom filter of the flows that have payloads after the first of those.
+    overtaken: u128,
 }
 
 impl Store {
-    /// Adds a payload, and says whether it began a new bundle. Speech may be kept `apart` from the rest. A payload
-    /// joins others only up to `most` bytes.
-    pub fn push(&mut self, now: Instant, payload: &Payload, apart: bool, most: usize) -> bool {
-        let len = payload.head.len() + payload.body.len();
+    /// Adds a payload, and says whether it began a new bundle.
+    #[inline]
+    pub fn push(&mut self, now: Instant, payload: &Payload, packing: Packing) -> bool {
+        let size = payload.bundled_len();
         let deadline = payload.deadline.min(now + MAX_PAYLOAD_AGE);
-        let is_speech = len <= LONGEST_SPEECH;
-        let fits = |open: &Bundle| {
-            !open.settled
-                && usize::from(open.len) + PAYLOAD_HEADER + len <= most
-                && (!apart || open.only_speech == is_speech)
+        let is_speech = size <= PAYLOAD_HEADER + LONGEST_SPEECH;
+        let takes = |it: &Bundle| !it.settled && (!packing.keeps_speech_apart || it.only_speech == is_speech);
+        let (flow, mut begins) = (1 << (payload.flow % u128::BITS), false);
+        let may_fill = self.gaps > 0 && is_speech && payload.content == Content::Media;
+        let gap = may_fill.then(|| self.find_gap(flow, |it| takes(it) && size <= it.room.into())).flatten();
+        let bundle = if let Some(position) = gap {
+            self.bundles[position].room -= size as u16;
+            &mut self.bundles[position]
+        } else {
+            let fits = |open: &Bundle| takes(open) && usize::from(open.len) + size <= packing.most;
+            begins = self.unsent == 0 || !self.bundles.back().is_some_and(fits);
+            if begins {
+                self.begin(now, deadline, payload.class, packing);
+            }
+            self.overtaken |= flow;
+            self.make_room(size);
+            self.bundles.back_mut().expect("there is an open bundle")
         };
-        let begins = self.unsent == 0 || !self.bundles.back().is_some_and(fits);
-        if begins {
-            self.unsent += 1;
-            self.bundles.push_back(Bundle {
-                start: self.end() as u32,
-                begun: now,
-                len: 0,
-                first_deadline: deadline,
-                last_deadline: deadline,
-                number: 0,
-                covered_until: None,
-                class: payload.class,
-                only_link_state: true,
-                only_speech: true,
-                settled: false,
-            });
-        }
-        let end = self.make_room(PAYLOAD_HEADER + len);
-        payload.write_bundled(now, &mut self.bytes[end..][..PAYLOAD_HEADER + len]);
-
-        let open = self.bundles.back_mut().expect("there is an open bundle");
-        open.len += (PAYLOAD_HEADER + len) as u16;
-        (open.first_deadline, open.last_deadline) = (
-            open.first_deadline.min(deadline),
-            open.last_deadline.max(deadline).min(open.begun + MAX_PAYLOAD_AGE),
+        payload.write_bundled(now, &mut self.bytes[bundle.place().end..][..size]);
+        bundle.len += size as u16;
+        (bundle.first_deadline, bundle.last_deadline) = (
+            bundle.first_deadline.min(deadline),
+            bundle.last_deadline.max(deadline).min(bundle.begun + MAX_PAYLOAD_AGE),
         );
-        open.class = open.class.min(payload.class);
-        open.only_link_state &= payload.content == crate::Content::LinkState;
-        open.only_speech &= is_speech;
+        bundle.class = bundle.class.min(payload.class);
+        bundle.only_link_state &= payload.content == Content::LinkState;
+        bundle.only_speech &= is_speech;
         begins
+    }
+
+    /// The position of the first unsent bundle, before the open one, that `takes` a payload of this `flow`. One that
+    /// does not is given up, so the search costs each bundle one step.
+    fn find_gap(&mut self, flow: u128, takes: impl Fn(&Bundle) -> bool) -> Option<usize> {
+        if self.overtaken & flow != 0 {
+            if self.overtaken.count_ones() > u128::BITS / 2 {
+                self.gaps = 0;
+            }
+            return None;
+        }
+        while self.gaps > 0 {
+            let position = self.bundles.len() - 1 - self.gaps;
+            if takes(&self.bundles[position]) {
+                return Some(position);
+            }
+            self.gaps -= 1;
+        }
+        None
+    }
+
+    /// Begins a bundle. The one before it keeps its room, if that is to be filled.
+    fn begin(&mut self, now: Instant, deadline: Instant, class: TrafficClass, packing: Packing) {
+        let open = self.bundles.back().filter(|_| packing.fills_gaps && self.unsent > 0);
+        let room = open.map(|it| packing.most.saturating_sub(it.len.into())).filter(|&it| it >= LEAST_GAP);
+        let mut start = self.end();
+        if let Some(room) = room {
+            start = self.make_room(room) + room;
+            self.bundles.back_mut().expect("there is an open bundle").room = room as u16;
+        }
+        if self.gaps == 0 {
+            self.overtaken = 0;
+        }
+        self.gaps += usize::from(self.gaps > 0 || room.is_some());
+        self.unsent += 1;
+        self.bundles.push_back(Bundle {
+            start: start as u32,
+            begun: now,
+            len: 0,
+            room: 0,
+            first_deadline: deadline,
+            last_deadline: deadline,
+            number: 0,
+            covered_until: None,
+            class,
+            only_link_state: true,
+            only_speech: true,
+            settled: false,
+        });
     }
 
     /// Where the newest bundle ends.
@@ -124,7 +193,7 @@ impl Store {
             let bytes = &old[bundle.place()];
             bundle.start = end as u32;
             self.bytes[bundle.place()].copy_from_slice(bytes);
-            end += bytes.len();
+            end += bytes.len() + usize::from(bundle.room);
         }
         end
     }
@@ -150,6 +219,7 @@ impl Store {
     pub fn take_unsent(&mut self, number: u64) -> (u32, &mut Bundle) {
         let position = self.bundles.len() - self.unsent;
         self.unsent -= 1;
+        self.gaps = self.gaps.min(self.unsent.saturating_sub(1));
         let bundle = &mut self.bundles[position];
         bundle.number = number;
         (self.first.wrapping_add(position as u32), bundle)
@@ -187,6 +257,7 @@ impl Store {
     pub fn clear(&mut self) {
         (self.first, self.unsent) = (self.first.wrapping_add(self.bundles.len() as u32), 0);
         self.bundles.clear();
+        self.gaps = 0;
     }
 
     /// Gives back its memory, if it holds nothing.
@@ -212,6 +283,7 @@ impl Store {
             self.bundles.pop_front();
             self.first = self.first.wrapping_add(1);
             self.unsent -= usize::from(!is_sent);
+            self.gaps = self.gaps.min(self.unsent.saturating_sub(1));
         }
     }
 }
@@ -233,8 +305,8 @@ mod tests {
             };
             for (number, (len, action)) in (0..).zip(steps) {
                 let (class, body) = (TrafficClass::Audio, &vec![number as u8; len]);
-                let payload = Payload { sent_at: now.into(), deadline: now, class, flow: 0, content: crate::Content::Media, head: &[], body };
-                store.push(now, &payload, false, MAX_BUNDLE);
+                let payload = Payload { sent_at: now.into(), deadline: now, class, flow: 0, content: Content::Media, head: &[], body };
+                store.push(now, &payload, Packing::in_order(MAX_BUNDLE));
                 kept.push_back(body.clone());
                 while action > 0 && store.unsent() > 0 {
                     store.take_unsent(number);
@@ -247,5 +319,54 @@ mod tests {
                 prop_assert!(store.bundles.iter().flat_map(|it| payloads(&store, it)).eq(kept.iter().cloned()));
             }
         }
+
+        #[test]
+        fn filling_gaps_loses_nothing_and_reorders_no_stream(
+            steps in vec((prop_oneof![8..256_usize, 8..1_290_usize], 0..200_u32, 0..40_u8), 1..400),
+        ) {
+            let (mut store, mut pushed, mut sent) = (Store::default(), Vec::new(), Vec::new());
+            let mut take = |store: &mut Store, leave: usize| {
+                while store.unsent() > leave {
+                    let index = store.take_unsent(0).0;
+                    let bytes = store.bytes(store.get(index).unwrap());
+                    assert!(bytes.len() <= MAX_BUNDLE);
+                    sent.extend(unbundle(bytes, 0, NOW.into()).map(|(_, payload)| payload.to_vec()));
+                    store.settle(index.wrapping_sub(3));
+                }
+                store.prune(NOW);
+            };
+            for (number, (len, flow, action)) in (0_u32..).zip(steps) {
+                let mut body = [flow.to_be_bytes(), number.to_be_bytes()].concat();
+                body.resize(len, number as u8);
+                push_filling(&mut store, flow, &body);
+                pushed.push(body);
+                if action < 3 {
+                    take(&mut store, action.into());
+                }
+            }
+            take(&mut store, 0);
+            // The sort is stable, so each flow keeps its order.
+            [&mut pushed, &mut sent].into_iter().for_each(|all| all.sort_by_key(|it| it[..4].to_vec()));
+            prop_assert_eq!(pushed, sent);
+        }
+    }
+
+    const NOW: Instant = Instant(5_000_000);
+
+    fn push_filling(store: &mut Store, flow: u32, body: &[u8]) {
+        let (class, content) = (TrafficClass::Audio, Content::Media);
+        let payload = Payload { sent_at: NOW.into(), deadline: NOW, class, flow, content, head: &[], body };
+        store.push(NOW, &payload, Packing { fills_gaps: true, ..Packing::in_order(MAX_BUNDLE) });
+    }
+
+    #[test]
+    fn audio_between_frames_of_video_makes_no_short_bundles() {
+        let mut store = Store::default();
+        for frame in 0..8 {
+            (0..4).for_each(|nth| push_filling(&mut store, 20 + frame * 4 + nth, &[0; 140]));
+            [1_240, 1_240, 1_240].into_iter().for_each(|len| push_filling(&mut store, frame, &vec![0; len]));
+        }
+        let short = store.bundles.iter().filter(|it| it.len < 1_100).count();
+        assert_eq!((store.unsent(), short), (28, 1));
     }
 }

@@ -7,6 +7,7 @@ use super::{ACK_DELAY, FastPath, LONGEST_PAUSE, REFRESH, State};
 use crate::format::{DATAGRAM_OVERHEAD, Pressure, TAG};
 use crate::session::loss_detection::AckRequest;
 use crate::session::retransmit::LEAST_LOSS_MARGIN;
+use crate::session::store::Packing;
 use crate::session::{Outflow, Session};
 use crate::short_header::SHORT_HEADER;
 use crate::{AccessId, LinkId, Payload};
@@ -119,7 +120,7 @@ impl Session {
         (outflow.flushed, self.spoke) = (it.spoke, it.spoke);
         for (at, payloads, was_sent) in it.unacked.datagrams(&fast_path.bundles) {
             for payload in payloads {
-                outflow.store.push(at, &payload, false, unacked::BYTES);
+                outflow.store.push(at, &payload, Packing::in_order(unacked::BYTES));
                 self.spoke = at;
             }
             if outflow.store.unsent() == 0 {
