@@ -228,14 +228,9 @@ pub struct Meter {
     /// See [`Reception::possible_freeze_ms`].
     possible_freeze_ms: Option<NonZeroU32>,
     /// See [`Self::note_handshake`].
-    handshakes: Option<Box<Handshakes>>,
-}
-
-/// The loss and the gaps, of audio and of video, across a sender's handshakes; and when the latest packet of one came.
-#[derive(Debug, Default)]
-struct Handshakes {
-    tallies: [Tally; 2],
-    latest: Instant,
+    last_handshake: Instant,
+    /// The loss and the gaps across handshakes, of audio and of video. A usual packet does not read them.
+    handshakes: Option<Box<[Tally; 2]>>,
 }
 
 impl Meter {
@@ -263,7 +258,7 @@ impl Meter {
         let (lost, silence_ms) = (tally.lost, millis(now - series.arrived));
         let harmed = match &mut self.handshakes {
             _ if is_probe => &mut unweighed,
-            Some(handshakes) if series.arrived <= handshakes.latest => &mut handshakes.tallies[kind],
+            Some(handshakes) if series.arrived <= self.last_handshake => &mut handshakes[kind],
             _ => &mut *tally,
         };
         if is_followed && !series.note(now, &sample, harmed) {
@@ -329,7 +324,8 @@ impl Meter {
     /// Notes a packet of a DTLS handshake from the sender. A browser goes on numbering its packets, and sends none, while
     /// it makes a new one. So a gap around it says nothing of the way to this meter.
     pub fn note_handshake(&mut self, now: Instant) {
-        self.handshakes.get_or_insert_default().latest = now;
+        self.handshakes.get_or_insert_default();
+        self.last_handshake = now;
     }
 
     /// The totals without the loss and the gaps around handshakes, if there has been one.
@@ -374,7 +370,7 @@ impl Meter {
 
     /// The totals so far.
     pub fn reception(&self) -> Reception {
-        let around = self.handshakes.as_ref().map(|it| it.tallies).unwrap_or_default();
+        let around = self.handshakes.as_deref().copied().unwrap_or_default();
         let [audio, video] = [0, 1].map(|kind| self.tallies[kind].then(around[kind]));
         let possible_freeze_ms = self.possible_freeze_ms.filter(|_| video.worst_gap_ms < AUDIBLE_GAP_MS);
         let mut totals = Reception { audio, video, final_silence_ms: 0, possible_freeze_ms };
