@@ -27,17 +27,15 @@ impl WebRtc {
         counters: &mut Counters,
         out: &mut Outbox,
     ) {
-        for (_, to, datagram, expires) in self.agent.outbox().with_expiry() {
-            if now >= expires {
-                counters.late += 1;
-                continue;
-            }
-            // The scheduler has been charged for the bytes of each packet, and for nothing else.
-            let unpaid = if ice::is_stun(datagram) { datagram.len() } else { 0 };
-            endpoint.charge(now, unpaid + IP_UDP_OVERHEAD);
-            out.push_until(to, datagram, expires);
+        let outbox = self.agent.outbox();
+        if outbox.is_empty() {
+            return;
         }
-        self.agent.outbox().clear();
+        counters.late += outbox.expire(now) as u64;
+        // The scheduler has been charged for the bytes of each packet, and for nothing else.
+        let unpaid = |(_, it): (_, &[u8])| IP_UDP_OVERHEAD + if ice::is_stun(it) { it.len() } else { 0 };
+        endpoint.charge(now, outbox.iter().map(unpaid).sum());
+        out.append(outbox);
     }
 
     pub fn send(&mut self, now: Instant, party: ice::Handle, payload: Payload, counters: &mut Counters) {

@@ -56,6 +56,25 @@ impl Outbox {
         self.0.write((port, to, Instant::NEVER), append);
     }
 
+    /// Moves all of `other` to the end. Nothing is copied if this one is empty.
+    pub fn append(&mut self, other: &mut Self) {
+        if self.is_empty() {
+            return std::mem::swap(self, other);
+        }
+        other.0.iter().for_each(|(tag, datagram)| self.0.push(tag, datagram));
+        other.clear();
+    }
+
+    /// Drops those that have expired, and returns their number.
+    pub fn expire(&mut self, now: Instant) -> usize {
+        let count = self.len();
+        if self.0.iter().any(|((.., expires), _)| now >= expires) {
+            let all = std::mem::take(&mut self.0);
+            all.iter().filter(|((.., expires), _)| now < *expires).for_each(|(tag, it)| self.0.push(tag, it));
+        }
+        count - self.len()
+    }
+
     /// All of them, in the order added.
     pub fn iter(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
         self.since(0)
