@@ -128,6 +128,7 @@ impl Location {
 }
 
 /// Hashes two numbers into one (the finaliser of SplitMix64). It is not cryptographic.
+#[inline]
 pub fn mix(a: u64, b: u64) -> u64 {
     let mut x = a ^ b.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -6,17 +6,18 @@
 //! - `plan`: the headers of a party's packets, and the choice of their class
 //! - `uplink`: applies the plan to each packet, and counts them
 //! - `policer`: rate limits on what a party may send
+//! - `receivers`: the index by leg
 //! - `duplicates`: filtering second copies on the way down
 
 mod duplicates;
 mod plan;
 mod policer;
+mod receivers;
 mod uplink;
 
 use std::mem::offset_of;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
 use trunk::AccessId;
 use wire::prefetch::Pass;
 use wire::reception::{Meter, Sample};
@@ -25,6 +26,7 @@ use wire::{Deadline, Instant, Kind, Leg, TrafficClass};
 pub use self::duplicates::Repeats;
 pub use self::plan::{Copies, Entitlement, Grade, MediaPlan, Plan, StartupCopies};
 pub use self::policer::Policer;
+use self::receivers::Receivers;
 pub(crate) use self::uplink::Marked;
 pub use self::uplink::{AudioCost, FromParty, Uplink};
 use crate::switch::Packet;
@@ -136,7 +138,7 @@ pub struct Flows {
     /// Indexed by the session's [slot](AccessId::slot).
     slots: Vec<Option<Box<Flow>>>,
     /// The slot of the session that gets each leg's packets.
-    receivers: FxHashMap<Leg, u32>,
+    receivers: Receivers,
     /// From when the relay had caught up with its last stall, until its next tick would be so late as to show another.
     /// At other times a packet may have waited for the relay, and says nothing of its last mile.
     pub on_time: Range<Instant>,
@@ -145,6 +147,7 @@ pub struct Flows {
 impl Flows {
     /// Adds the flow of a new session. It gets no packets until it is [opened](Self::open).
     pub fn insert(&mut self, id: AccessId, leg: Leg, access: Access, deadline: Deadline) {
+        self.in_slot(id.slot()).map(|earlier| earlier.id).into_iter().for_each(|it| self.close(it));
         *id.place_in(&mut self.slots) = Some(Box::new(Flow {
             id,
             leg,
@@ -172,14 +175,15 @@ impl Flows {
         (flow.last_packet, flow.packets, flow.meter) = (now, 0, meter.flatten());
         (flow.is_thinned, flow.is_surplus) = (false, false);
         flow.repeats = crosses_link.then(|| Repeats::until(Instant::NEVER));
-        self.receivers.insert(leg, id.slot() as u32);
+        earlier.into_iter().for_each(|it| self.close(it));
+        self.receivers.insert(leg, id.slot());
         earlier
     }
 
     /// Stops directing packets to a session.
     pub fn close(&mut self, id: AccessId) {
-        if let Some(&Flow { leg, .. }) = self.at(id).filter(|flow| self.session_of(flow.leg) == Some(id)) {
-            self.receivers.remove(&leg);
+        if let Some(&Flow { leg, .. }) = self.at(id) {
+            self.receivers.remove(leg, id.slot());
         }
     }
 
@@ -225,9 +229,16 @@ impl Flows {
         self.get(&leg).map(|flow| flow.id)
     }
 
-    /// Its slot, found without reading the flow.
+    /// Its slot.
+    #[inline]
     pub fn slot_of(&self, leg: &Leg) -> Option<usize> {
-        self.receivers.get(leg).map(|&slot| slot as usize)
+        self.receivers.find(*leg, |slot| self.in_slot(slot).is_some_and(|flow| flow.leg == *leg))
+    }
+
+    /// The same without reading the flow, for prefetching. It is very seldom wrong.
+    #[inline]
+    pub fn likely_slot_of(&self, leg: &Leg) -> Option<usize> {
+        self.receivers.find(*leg, |_| true)
     }
 
     /// Whether no party here can be sent packets.
