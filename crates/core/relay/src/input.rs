@@ -14,7 +14,7 @@ use forward::parts::Parts;
 use ice::{Media, Source};
 use trunk::{Endpoint, Payloads, Peer};
 use wire::prefetch::{Pipeline, Way};
-use wire::{Header, Instant};
+use wire::{Header, Instant, Timestamp};
 
 use crate::{ISOLATED_AFTER, Relay};
 
@@ -39,14 +39,51 @@ enum Sender {
 
 /// The payloads that have been read, and not yet switched.
 #[derive(Default)]
-pub(crate) struct Input {
-    payloads: Payloads,
-    /// How many of them have been switched after all, because a trunk's event came after them.
-    switched: usize,
-    /// The sender of each of the others, and whether it is the last of its datagram.
-    senders: Vec<(Peer, bool)>,
+pub(crate) struct Input<'a> {
+    waiting: Vec<Waiting<'a>>,
+    /// Those that could not be left in their datagrams.
+    copies: Payloads,
     /// The slot of the local party that each is for.
     receivers: Vec<Option<usize>>,
+}
+
+struct Waiting<'a> {
+    sender: Peer,
+    place: Place<'a>,
+    /// It is the last of its datagram.
+    is_last: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Place<'a> {
+    Datagram(Timestamp, &'a [u8]),
+    Copies(usize),
+}
+
+impl<'a> Input<'a> {
+    /// Lets go of the datagrams, and keeps the memory for others.
+    fn recycle<'b>(mut self) -> Input<'b> {
+        self.waiting.clear();
+        self.copies.clear();
+        // Collecting in place reuses the allocation.
+        let waiting = self.waiting.into_iter().filter_map(|_| None).collect();
+        Input { waiting, copies: self.copies, receivers: self.receivers }
+    }
+
+    fn add(&mut self, sender: Peer, places: impl Iterator<Item = Place<'a>>) {
+        self.waiting.extend(places.map(|place| Waiting { sender, place, is_last: false }));
+        self.waiting.last_mut().into_iter().for_each(|it| it.is_last = true);
+    }
+}
+
+impl<'a> Place<'a> {
+    #[inline]
+    fn payload(self, copies: &'a Payloads) -> (Timestamp, &'a [u8]) {
+        match self {
+            Self::Datagram(sent_at, payload) => (sent_at, payload),
+            Self::Copies(index) => copies.get(index).expect("a copy is kept while it waits"),
+        }
+    }
 }
 
 impl Relay {
@@ -58,9 +95,11 @@ impl Relay {
     /// Takes one that may have waited since it `arrived`. A trunk's datagrams carry their time of sending, but SRTP
     /// does not, and a packet that waited through a pause must not be taken for fresh.
     pub fn handle_waited(&mut self, now: Instant, arrived: Instant, from: SocketAddr, datagram: &mut [u8]) {
-        let media = self.read(now, arrived, self.parts.webrtc.agent.source(from), datagram);
-        self.switch_media(now, media.map(|it| (it, &*datagram)).as_slice());
-        self.switch_all(now);
+        let mut input = std::mem::take(&mut self.input);
+        let passed = self.read(now, arrived, self.parts.webrtc.agent.source(from), datagram, &mut input);
+        self.switch_media(now, passed.as_slice());
+        self.switch_payloads(now, &mut input);
+        self.input = input.recycle();
     }
 
     /// Takes many such datagrams, which at a busy edge is much quicker than one by one.
@@ -86,17 +125,17 @@ impl Relay {
         if !self.parts.flows.is_empty() {
             senders.extend(first_of_runs(batch.iter().map(|(_, from, it)| self.sender_of(*from, it))));
         }
-        let mut passed = ArrayVec::<_, BATCH>::new();
+        let (mut passed, mut input) = (ArrayVec::<_, BATCH>::new(), std::mem::take(&mut self.input));
         for (index, (arrived, from, datagram)) in batch.iter_mut().enumerate() {
             READING.step(&senders, index, |pass, sender| match sender {
                 Sender::Caller(slot) => self.parts.prefetch(pass, slot as usize),
                 Sender::Stock(party) => self.parts.webrtc.agent.prefetch_sender(pass, party),
             });
-            let media = self.read(now, *arrived, *from, datagram);
-            passed.extend(media.map(|it| (it, &**datagram)));
+            passed.extend(self.read(now, *arrived, *from, datagram, &mut input));
         }
         self.switch_media(now, &passed);
-        self.switch_all(now);
+        self.switch_payloads(now, &mut input);
+        self.input = input.recycle();
     }
 
     /// The party that a datagram claims to be from, unless it will be dropped unread.
@@ -122,7 +161,7 @@ impl Relay {
         if passed.len() > 1 {
             senders.extend(first_of_runs(passed.iter().map(|(it, _)| Some(it.flow as usize))));
             receivers.extend(first_of_runs(
-                passed.iter().map(|(it, _)| self.parts.flows.slot_of(&it.leg.other())),
+                passed.iter().map(|(it, _)| self.parts.flows.likely_slot_of(&it.leg.other())),
             ));
         }
         for (index, &(media, packet)) in passed.iter().enumerate() {
@@ -142,12 +181,19 @@ impl Relay {
             Peer::Relay(_) => Header::peek_caller(payload)?,
             Peer::Access(id) => flows.at(id).filter(|flow| flow.far_edge() == Some(me))?.leg.other(),
         };
-        flows.slot_of(&leg).filter(|_| !self.parts.load.cpu_overload.suspension.has_call(leg.call))
+        flows.likely_slot_of(&leg).filter(|_| !self.parts.load.cpu_overload.suspension.has_call(leg.call))
     }
 
-    /// Reads a datagram, and says if it is a WebRTC party's packet that is to be switched.
+    /// Reads a datagram, and returns it if it is a WebRTC party's packet that is to be switched.
     #[inline]
-    fn read(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &mut [u8]) -> Option<Media> {
+    fn read<'a>(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        from: Source,
+        datagram: &'a mut [u8],
+        input: &mut Input<'a>,
+    ) -> Option<(Media, &'a [u8])> {
         for _ in 0..GUESTS_FOR_EACH {
             let Some((arrived, from, mut held)) = self.parts.load.cpu_overload.guest_queue.pop(now - arrived)
             else {
@@ -155,8 +201,12 @@ impl Relay {
             };
             let from = self.parts.webrtc.agent.source(from);
             if !self.parts.turns_away(now, arrived, from, &held) {
-                let media = self.take_in(now, arrived, from, &mut held);
-                self.switch_media(now, media.map(|it| (it, &held[..])).as_slice());
+                self.switch_payloads(now, input);
+                let mut own = std::mem::take(input).recycle();
+                let passed = self.take_in(now, arrived, from, &mut held, &mut own);
+                self.switch_media(now, passed.as_slice());
+                self.switch_payloads(now, &mut own);
+                *input = own.recycle();
             }
         }
         if self.parts.puts_off(now, arrived, from, datagram)
@@ -164,19 +214,20 @@ impl Relay {
         {
             return None;
         }
-        self.take_in(now, arrived, from, datagram)
+        self.take_in(now, arrived, from, datagram, input)
     }
 
     #[inline]
-    fn take_in(
+    fn take_in<'a>(
         &mut self,
         now: Instant,
         arrived: Instant,
         from: Source,
-        datagram: &mut [u8],
-    ) -> Option<Media> {
+        datagram: &'a mut [u8],
+        input: &mut Input<'a>,
+    ) -> Option<(Media, &'a [u8])> {
         if !self.parts.webrtc.agent.accepts(from, datagram) {
-            self.take_in_by_trunk(now, arrived, from, datagram);
+            self.take_in_by_trunk(now, arrived, from, datagram, input);
             return None;
         } else if self.parts.view.is_catching_up {
             return None;
@@ -185,64 +236,61 @@ impl Relay {
         if media.is_none() || self.parts.webrtc.agent.has_actions() {
             self.handle_signals(now);
         }
-        media
+        Some((media?, datagram))
     }
 
-    fn take_in_by_trunk(&mut self, now: Instant, arrived: Instant, from: Source, datagram: &mut [u8]) {
-        let (endpoint, before) = (&mut self.parts.neighbours.endpoint, self.input.payloads.len());
+    fn take_in_by_trunk<'a>(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        from: Source,
+        datagram: &'a mut [u8],
+        input: &mut Input<'a>,
+    ) {
+        let (endpoint, before) = (&mut self.parts.neighbours.endpoint, input.copies.len());
         let was_isolated = now >= endpoint.last_heard() + ISOLATED_AFTER;
-        let peer = endpoint.handle_waited(now, arrived, from.address, datagram, &mut self.input.payloads);
-        let (is_back, count) =
-            (was_isolated && endpoint.last_heard() >= now, self.input.payloads.len() - before);
-        let is_usual = peer.is_some() && !is_back && !endpoint.has_events();
+        let received = endpoint.handle_in_place(now, arrived, from.address, datagram, &mut input.copies);
+        let is_back = was_isolated && endpoint.last_heard() >= now;
+        let is_usual = received.is_some() && !is_back && !endpoint.has_events();
         if !is_usual {
             // What this datagram has changed must not affect the payloads before it.
-            self.switch_payloads(now);
+            self.switch_payloads(now, input);
             if is_back {
                 self.leader.start_over(now, &self.parts.control());
             }
             self.handle_trunk_events(now);
         }
-        match peer {
-            Some(peer) => self.input.senders.extend((0..count).map(|nth| (peer, nth + 1 == count))),
+        match received {
+            Some((peer, Some(bundle))) => {
+                input.add(peer, bundle.payloads(datagram).map(|(sent_at, it)| Place::Datagram(sent_at, it)))
+            }
+            Some((peer, None)) => input.add(peer, (before..input.copies.len()).map(Place::Copies)),
             None => self.parts.webrtc.agent.handle_stray(now, arrived, from.address, datagram),
         }
         if !is_usual {
-            self.switch_all(now);
+            self.switch_payloads(now, input);
             self.handle_signals(now);
         }
     }
 
-    fn switch_all(&mut self, now: Instant) {
-        if !self.input.payloads.is_empty() {
-            self.switch_payloads(now);
-            self.input.payloads.clear();
-            self.input.switched = 0;
-        }
-    }
-
-    /// Switches the payloads whose senders are known.
-    fn switch_payloads(&mut self, now: Instant) {
-        let mut input = std::mem::take(&mut self.input);
-        let Input { payloads, switched, senders, receivers } = &mut input;
-        let waiting = || senders.iter().zip(payloads.since(*switched));
+    fn switch_payloads(&mut self, now: Instant, Input { waiting, copies, receivers }: &mut Input) {
         receivers.clear();
-        if !self.parts.flows.is_empty() {
-            receivers
-                .extend(first_of_runs(waiting().map(|(&(peer, _), (_, it))| self.receiver_of(peer, it))));
+        if !self.parts.flows.is_empty() && waiting.len() > 1 {
+            let receiver = |it: &Waiting| self.receiver_of(it.sender, it.place.payload(copies).1);
+            receivers.extend(first_of_runs(waiting.iter().map(receiver)));
         }
-        for (index, (&(peer, is_last), (sent_at, payload))) in waiting().enumerate() {
+        for (index, &Waiting { sender, place, is_last }) in waiting.iter().enumerate() {
             SWITCHING.step(receivers, index, |pass, slot| self.parts.prefetch(pass, slot));
-            match peer {
+            let (sent_at, payload) = place.payload(copies);
+            match sender {
                 Peer::Relay(via) => self.parts.switch().receive(now, via, sent_at, payload),
                 Peer::Access(id) => self.edge.on_payload(now, &mut self.parts, id, sent_at, payload),
             }
-            if is_last && !self.parts.out.inbox.is_empty() || index + 1 == senders.len() {
+            if is_last && !self.parts.out.inbox.is_empty() || index + 1 == waiting.len() {
                 self.handle_signals(now);
             }
         }
-        *switched += senders.drain(..).len();
-        self.input = input;
+        waiting.clear();
     }
 }
 

@@ -37,7 +37,7 @@ pub use estimator::{Estimator, Feedback, Load, SharedEstimate};
 pub use format::{busy_pong, is_ping, ping_and_pong, session_of};
 pub use measure::Overflow;
 pub use measure::{ClockFilter, Meter};
-pub use payloads::{Content, Payload, Payloads};
+pub use payloads::{Content, InPlace, Payload, Payloads};
 pub use scheduler::{LinkBytes, LinkId, LinkLoad, Queued};
 pub use short_header::is_lone_audio;
 pub use short_header::may_hold_media;

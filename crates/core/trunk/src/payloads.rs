@@ -2,7 +2,7 @@
 
 use wire::{Batch, Instant, Kind, Timestamp, TrafficClass};
 
-use crate::format::{PAYLOAD_HEADER, payload_header};
+use crate::format::{PAYLOAD_HEADER, TAG, payload_header, unbundle};
 
 /// What a payload is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,3 +62,21 @@ impl Payload<'_> {
 
 /// Payloads that were received or reclaimed, each with its send time.
 pub type Payloads = Batch<Timestamp>;
+
+/// A bundle that is left in the datagram that brought it, which spares its payloads a copy.
+#[derive(Clone, Copy, Debug)]
+pub struct InPlace {
+    pub(crate) len: usize,
+    /// When the datagram was sent, by its sender's clock and by ours.
+    pub(crate) stamp: u32,
+    pub(crate) sent: Timestamp,
+}
+
+impl InPlace {
+    /// Its payloads, each with its send time, given that `datagram` as it was left.
+    #[inline]
+    pub fn payloads(self, datagram: &[u8]) -> impl Iterator<Item = (Timestamp, &[u8])> {
+        let end = datagram.len() - TAG;
+        unbundle(&datagram[end - self.len..end], self.stamp, self.sent)
+    }
+}

@@ -25,6 +25,11 @@ impl<Tag: Copy> Batch<Tag> {
         self.ends.push((tag, self.bytes.len()));
     }
 
+    /// The one that was added when there were `count`.
+    pub fn get(&self, count: usize) -> Option<(Tag, &[u8])> {
+        self.since(count).next()
+    }
+
     /// All of them, in the order added.
     pub fn iter(&self) -> impl Iterator<Item = (Tag, &[u8])> {
         self.since(0)

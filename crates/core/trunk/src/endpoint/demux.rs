@@ -8,7 +8,7 @@ use super::Endpoint;
 use crate::format::{DATAGRAM_OVERHEAD, Unsealed, session_of};
 use crate::session::{Rejected, Session, Side};
 use crate::short_header::alias_of;
-use crate::{Counters, Event, Payloads, Peer};
+use crate::{Counters, Event, InPlace, Payloads, Peer};
 
 impl Endpoint {
     /// Handles a datagram, and appends its payloads to `into`, each at most once. Returns the sender, if the datagram
@@ -32,20 +32,36 @@ impl Endpoint {
         datagram: &mut [u8],
         into: &mut Payloads,
     ) -> Option<Peer> {
+        let (peer, bundle) = self.handle_in_place(now, arrived, from, datagram, into)?;
+        if let Some(bundle) = bundle {
+            bundle.payloads(datagram).for_each(|(sent_at, payload)| into.push(sent_at, payload));
+        }
+        Some(peer)
+    }
+
+    /// The same, but a usual bundle is left in its datagram. Only other payloads are appended to `into`.
+    pub fn handle_in_place(
+        &mut self,
+        now: Instant,
+        arrived: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        into: &mut Payloads,
+    ) -> Option<(Peer, Option<InPlace>)> {
         self.tick(now);
         if let Some(alias) = alias_of(datagram).filter(|_| datagram.len() <= MAX_DATAGRAM) {
             let slot = self.slot_of_alias(alias);
             if let Some(outcome) = slot.and_then(|slot| self.receive_fast(now, from, slot, datagram, into)) {
-                return outcome;
+                return Some((outcome?, None));
             }
             let trunk = slot.map(|slot| &self.trunks[slot]);
             let id = trunk.filter(|it| !it.closing).and_then(|it| Some(it.session.as_ref()?.id));
             self.shared.counters.strangers += u64::from(id.is_none());
-            let peer = self.handle_sealed(now, arrived, from, (id?, slot), datagram, into)?;
+            let received = self.handle_sealed(now, arrived, from, (id?, slot), datagram, into)?;
             if let Some(fast_path) = self.trunks.try_fast_path(now, slot?) {
                 self.timers.set(slot?, fast_path.deadline());
             }
-            return Some(peer);
+            return Some(received);
         }
         let is_opening = Purpose::of(datagram) == Purpose::Handshake;
         let shortest = if is_opening { 0 } else { DATAGRAM_OVERHEAD };
@@ -56,7 +72,7 @@ impl Endpoint {
                 if let Some(outcome) =
                     slot.and_then(|slot| self.receive_fast(now, from, slot, datagram, into))
                 {
-                    return outcome;
+                    return Some((outcome?, None));
                 }
                 return self.handle_sealed(now, arrived, from, (id, slot), datagram, into);
             }
@@ -115,7 +131,7 @@ impl Endpoint {
         (id, slot): (u32, Option<u32>),
         datagram: &mut [u8],
         into: &mut Payloads,
-    ) -> Option<Peer> {
+    ) -> Option<(Peer, Option<InPlace>)> {
         let session = match slot {
             Some(slot) => self.trunks[slot].session.as_mut().filter(|session| session.id == id),
             None if self.offer_stands(id) => {
@@ -164,7 +180,7 @@ impl Endpoint {
         if has_roamed {
             self.probe_all_but(now, slot);
         }
-        Some(peer)
+        Some((peer, arrival.bundle))
     }
 
     fn probe_all_but(&mut self, now: Instant, slot: u32) {

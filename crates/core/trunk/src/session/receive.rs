@@ -11,7 +11,7 @@ use crate::format::{
 };
 use crate::repair::Decoder;
 use crate::short_header::alias_of;
-use crate::{Feedback, LinkId, Payloads};
+use crate::{Feedback, InPlace, LinkId, Payloads};
 
 /// Below this loss rate a path is taken to have no bursty loss.
 const CLEAN: f32 = 0.005;
@@ -57,6 +57,8 @@ pub struct Arrival {
     pub feedback: Option<Feedback>,
     /// It has shown that a queue overflows.
     pub shows_overflow: bool,
+    /// Its bundle, if that is new and came whole. Any other's payloads have been copied out.
+    pub bundle: Option<InPlace>,
 }
 
 impl Session {
@@ -148,11 +150,13 @@ impl Session {
             }
         }
         let sent = self.clock.local(now, stamp);
-        let deliver = |bytes: &[u8]| match lone {
-            Some(lone) => lone.deliver(header.stamp, sent, bytes, into),
-            None => {
-                unbundle(bytes, header.stamp, sent).for_each(|(sent_at, payload)| into.push(sent_at, payload))
+        let mut bundle = None;
+        let deliver = |bytes: &[u8]| match (lone, header.body_kind) {
+            (Some(lone), _) => lone.deliver(header.stamp, sent, bytes, into),
+            (_, BodyKind::Bundle { .. }) => {
+                bundle = Some(InPlace { len: bytes.len(), stamp: header.stamp, sent })
             }
+            _ => unbundle(bytes, header.stamp, sent).for_each(|(sent_at, it)| into.push(sent_at, it)),
         };
         if let BodyKind::Fragment(fragment) = header.body_kind {
             self.take_fragment(number, fragment, body, deliver, shared)?;
@@ -165,6 +169,7 @@ impl Session {
             is_newest: number >= newest,
             feedback,
             shows_overflow,
+            bundle,
         })
     }
 
