@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use wire::{Instant, LaneId, MAX_DATAGRAM, Purpose};
 
-use super::Endpoint;
+use super::{Endpoint, Trunk};
 use crate::format::{DATAGRAM_OVERHEAD, Unsealed, session_of};
 use crate::session::{Rejected, Session, Side};
 use crate::short_header::alias_of;
@@ -58,6 +58,7 @@ impl Endpoint {
             let id = trunk.filter(|it| !it.closing).and_then(|it| Some(it.session.as_ref()?.id));
             self.shared.counters.strangers += u64::from(id.is_none());
             let received = self.handle_sealed(now, arrived, from, (id?, slot), datagram, into)?;
+            self.schedule_last_heard();
             if let Some(fast_path) = self.trunks.try_fast_path(now, slot?) {
                 self.timers.set(slot?, fast_path.deadline());
             }
@@ -68,7 +69,7 @@ impl Endpoint {
         match session_of(datagram).filter(|_| (shortest..=MAX_DATAGRAM).contains(&datagram.len())) {
             Some(id) if !is_opening => {
                 let is_last = self.trunks.fast_path(self.last_slot).is_some_and(|it| it.session() == id);
-                let slot = if is_last { Some(self.last_slot) } else { self.sessions.get(&id).copied() };
+                let slot = if is_last { Some(self.last_slot) } else { self.slot_of_session(id) };
                 if let Some(outcome) =
                     slot.and_then(|slot| self.receive_fast(now, from, slot, datagram, into))
                 {
@@ -95,6 +96,14 @@ impl Endpoint {
             None => self.shared.counters.malformed += 1,
         }
         None
+    }
+
+    /// The datagrams of a run need only one lookup.
+    #[inline]
+    fn slot_of_session(&self, id: u32) -> Option<u32> {
+        let has_it = |trunk: &Trunk| !trunk.closing && trunk.session.as_ref().is_some_and(|it| it.id == id);
+        let last = self.unscheduled.map(|(_, slot)| slot).filter(|&slot| has_it(&self.trunks[slot]));
+        last.or_else(|| self.sessions.get(&id).copied())
     }
 
     /// A caller hears nearly everything from one edge, and is spared the lookup.
@@ -172,10 +181,14 @@ impl Endpoint {
             }
         });
         trunk.report_health(now, &mut self.events);
-        self.events.extend(news);
-        self.events.extend(arrival.shows_overflow.then_some(Event::Overflow(peer)));
+        if let Some(news) = news {
+            self.events.push_back(news);
+        }
+        if arrival.shows_overflow {
+            self.events.push_back(Event::Overflow(peer));
+        }
         let has_roamed = arrival.is_challenge && trunk.side == Side::Caller;
-        self.schedule(now, slot);
+        self.schedule_heard(now, slot);
         // The caller has a new address. Its standby would not learn that until the next idle probe.
         if has_roamed {
             self.probe_all_but(now, slot);

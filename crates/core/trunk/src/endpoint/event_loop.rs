@@ -20,6 +20,7 @@ impl Endpoint {
 
     /// Runs expired timers, and writes the datagrams that are ready to `out`.
     pub fn advance(&mut self, now: Instant, out: &mut Outbox) {
+        self.schedule_last_heard();
         if self.relay.is_some() {
             self.answer_hellos(now);
             self.responder.send_replies(out);
@@ -38,7 +39,9 @@ impl Endpoint {
     /// When [`Self::advance`] is next needed.
     pub fn deadline(&self) -> Instant {
         if self.ready.is_empty() {
-            self.timers.deadline().min(self.handshake_deadline()).min(self.scheduler_deadline())
+            let heard = self.unscheduled.map(|(at, slot)| self.trunks[slot].deadline(at).max(at));
+            let timers = self.timers.deadline().min(heard.unwrap_or(Instant::NEVER));
+            timers.min(self.handshake_deadline()).min(self.scheduler_deadline())
         } else {
             self.now
         }
@@ -60,6 +63,9 @@ impl Endpoint {
     }
 
     pub(super) fn tick(&mut self, now: Instant) {
+        if self.unscheduled.is_some_and(|(at, _)| at != now) {
+            self.schedule_last_heard();
+        }
         self.now = now;
         let deadline = self.timers.deadline();
         self.shared.counters.stalls += u64::from(self.shared.stall.note(now, deadline));
@@ -135,6 +141,22 @@ impl Endpoint {
         }
     }
 
+    /// The same for a trunk that has just been heard. It is put off, since the next datagram may be that trunk's too.
+    #[inline]
+    pub(super) fn schedule_heard(&mut self, now: Instant, slot: u32) {
+        if self.unscheduled != Some((now, slot)) {
+            self.schedule_last_heard();
+            self.unscheduled = Some((now, slot));
+        }
+    }
+
+    #[inline]
+    pub(super) fn schedule_last_heard(&mut self) {
+        if let Some((at, slot)) = self.unscheduled.take() {
+            self.schedule(at, slot);
+        }
+    }
+
     pub(super) fn make_ready(&mut self, slot: u32) {
         if !std::mem::replace(&mut self.trunks[slot].ready, true) {
             self.ready.push(slot);
@@ -146,6 +168,7 @@ impl Endpoint {
     }
 
     pub(super) fn remove(&mut self, slot: u32) {
+        self.unscheduled.take_if(|&mut (_, heard)| heard == slot);
         self.end_dial(slot);
         self.timers.set(slot, Instant::NEVER);
         let trunk = self.trunks.remove(slot);

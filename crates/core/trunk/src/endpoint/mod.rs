@@ -51,6 +51,8 @@ pub struct Endpoint {
     aliases: BySession<u32>,
     /// The slot that the last alias stood for.
     last_slot: u32,
+    /// The trunk that was heard last, and when, if its timer has yet to be set. That is done once for a run of datagrams.
+    unscheduled: Option<(Instant, u32)>,
     /// Only a relay's has any work, so it is kept out of the memory that a caller's packets need.
     responder: Box<Responder>,
     dial_budget: dial_budget::DialBudget,
@@ -98,6 +100,7 @@ impl Endpoint {
             sessions: HashMap::with_hasher(hasher.clone()),
             aliases: HashMap::with_hasher(hasher.clone()),
             last_slot: 0,
+            unscheduled: None,
             responder: Box::new(Responder::new(
                 HashMap::with_hasher(hasher),
                 Secret(seed).derive(b"cookies"),
