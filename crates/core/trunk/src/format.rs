@@ -258,21 +258,30 @@ impl<'a> SessionHeader<'a> {
         }
     }
 
+    /// Whether it has a bundle that is sent for the first time, and neither asks nor tells anything.
+    pub fn is_of_bundle_alone(&self) -> bool {
+        let is_new = matches!(self.body_kind, BodyKind::Bundle { resend_offset: 0, .. });
+        is_new && !self.ack_now && self.token.is_none() && self.ack.is_none()
+    }
+
+    #[inline(always)]
     pub fn write(&self, session: u32, number: u64, out: &mut Vec<u8>) {
         let flag = |set: bool, bit: u8| if set { bit } else { 0 };
         let flags = flag(self.ack_now, ACK_NOW)
             | flag(self.ack.is_some(), HAS_ACK)
             | flag(self.token.is_some(), HAS_TOKEN);
-        out.push(self.purpose as u8 | flags | self.body_kind.code() << BODY_KIND_SHIFT);
-        for field in [session, number as u32, self.stamp] {
-            out.extend_from_slice(&field.to_le_bytes());
+        let mut fixed = [self.purpose as u8 | flags | self.body_kind.code() << BODY_KIND_SHIFT; 13];
+        for (place, field) in fixed[1..].chunks_exact_mut(4).zip([session, number as u32, self.stamp]) {
+            place.copy_from_slice(&field.to_le_bytes());
         }
+        out.extend_from_slice(&fixed);
         self.token.inspect(|token| out.extend_from_slice(token));
         self.ack.inspect(|ack| ack.write(out));
         self.body_kind.write_fields(out);
     }
 
     /// The length of a datagram with this header and no body.
+    #[inline(always)]
     pub fn datagram_len(&self) -> usize {
         let resend_offset = match self.body_kind {
             BodyKind::Bundle { resend_offset: resend_offset @ 1.., .. } => varint_len(resend_offset),
@@ -285,6 +294,7 @@ impl<'a> SessionHeader<'a> {
     }
 
     /// Parses a decrypted datagram into its header and its body.
+    #[inline(always)]
     pub fn read(first: u8, plain: &'a [u8]) -> Result<(Self, &'a [u8]), Malformed> {
         let mut reader = Reader(plain);
         let stamp = u32::from_le_bytes(reader.array()?);

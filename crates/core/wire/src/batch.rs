@@ -20,6 +20,7 @@ impl<Tag: Copy> Batch<Tag> {
     }
 
     /// Adds whatever `append` puts at the end of the buffer, as one item.
+    #[inline(always)]
     pub fn write(&mut self, tag: Tag, append: impl FnOnce(&mut Vec<u8>)) {
         append(&mut self.bytes);
         self.ends.push((tag, self.bytes.len()));

@@ -52,6 +52,7 @@ impl Outbox {
     }
 
     /// The same, to leave from `port`.
+    #[inline(always)]
     pub fn write_from(&mut self, port: SourcePort, to: SocketAddr, append: impl FnOnce(&mut Vec<u8>)) {
         self.0.write((port, to, Instant::NEVER), append);
     }

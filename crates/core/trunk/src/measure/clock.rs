@@ -151,6 +151,13 @@ impl Clock {
         (stamp, Span((newest - stamp).max(0) as u64))
     }
 
+    /// Records one more datagram with the `stamp` of the last, heard at the same time. Refuses if it could end the window.
+    #[inline]
+    pub fn heard_again(&mut self, now: Instant, stamp: i64) -> bool {
+        let window = self.window.as_mut().filter(|it| it.is_young(now));
+        window.map(|it| it.note_arrival(now, now.0 as i64 - stamp)).is_some()
+    }
+
     /// Records the step of our `own` wall clock, and of the peer's if datagram `number` has told it.
     pub fn heard_wall_steps(&mut self, now: Instant, own: u32, peers: Option<u32>, number: u64) {
         let before = self.steps();

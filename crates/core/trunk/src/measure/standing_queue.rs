@@ -60,11 +60,16 @@ impl Window {
         }
     }
 
+    /// Whether it is too short to show anything, however many arrive.
+    pub fn is_young(&self, now: Instant) -> bool {
+        now - self.began < WINDOW
+    }
+
     /// What it shows, once it is long enough. The datagram with number `next` is the first after it.
     ///
     /// Only the inbound direction is judged, since only a queue there can make packets seem younger than they are.
     pub fn outcome(&self, now: Instant, next: u64) -> Option<Outcome> {
-        if now - self.began < WINDOW || self.arrived < WINDOW_DATAGRAMS {
+        if self.is_young(now) || self.arrived < WINDOW_DATAGRAMS {
             return None;
         }
         let (shortest, least) = (self.offset.width(now)?, self.offset.upper(now)?);

@@ -33,7 +33,33 @@ impl<'a> Draft<'a> {
 
 impl Session {
     /// Sends `load`. The `header` is what the datagram would have without it, and without a token.
+    #[inline(never)]
     pub(super) fn seal(
+        &mut self,
+        now: Instant,
+        load: Load,
+        header: SessionHeader,
+        out: &mut Outbox,
+        shared: &mut Shared,
+    ) {
+        self.seal_inline(now, load, header, out, shared);
+    }
+
+    /// Sends a bundle and nothing else, as in all but the last datagram of a run. The compiler leaves out the other cases.
+    pub(super) fn seal_alone(
+        &mut self,
+        now: Instant,
+        index: u32,
+        pad_to: (usize, usize),
+        out: &mut Outbox,
+        shared: &mut Shared,
+    ) {
+        let header = SessionHeader::of_bundle(now.0 as u32, None);
+        self.seal_inline(now, Load::Bundle { index, pad_to }, header, out, shared);
+    }
+
+    #[inline(always)]
+    fn seal_inline(
         &mut self,
         now: Instant,
         load: Load,
@@ -56,6 +82,7 @@ impl Session {
     }
 
     /// Writes `load` whole or in halves, and says whether it was split.
+    #[inline(always)]
     fn write_to_fit(
         &mut self,
         now: Instant,
@@ -73,9 +100,22 @@ impl Session {
         let most = if is_resend { self.mtu.size_for_resend() } else { self.mtu.size() };
         if len <= most {
             draft.padding = draft.padding.min(most - len);
-            self.write(now, draft, out, counters);
-            return false;
+            self.write_inline(now, draft, out, counters);
+        } else {
+            self.write_halves(now, draft, halves, out, counters);
         }
+        len > most
+    }
+
+    #[cold]
+    fn write_halves(
+        &mut self,
+        now: Instant,
+        draft: Draft,
+        halves: &mut Vec<u8>,
+        out: &mut Outbox,
+        counters: &mut Counters,
+    ) {
         let [(first, head), (second, tail)] =
             split(draft.header.body_kind, draft.body(self.outflow.as_deref()), halves);
         let header = SessionHeader { body_kind: BodyKind::Fragment(first), ack_now: false, ..draft.header };
@@ -83,10 +123,10 @@ impl Session {
         let header =
             SessionHeader { body_kind: BodyKind::Fragment(second), token: None, ack: None, ..draft.header };
         self.write(now, Draft { header, bundle: None, bytes: Some(tail), padding: 0 }, out, counters);
-        true
     }
 
     /// Charges the scheduler for datagram `number`, except for new payloads, which were charged when scheduled.
+    #[inline(always)]
     fn charge(&self, now: Instant, load: Load, number: u64, size: usize, shared: &mut Shared) {
         let (scheduler, link) = (&mut shared.scheduler, self.link);
         if self.side == Side::Edge && link != LinkId::LOCAL {
@@ -106,6 +146,7 @@ impl Session {
     }
 
     /// Drafts the datagram for `load`, and also returns the length of its body.
+    #[inline(always)]
     fn draft<'a>(&self, load: Load, header: SessionHeader<'a>, parity: &'a [u8]) -> (Draft<'a>, usize) {
         let bare = Draft { header, bundle: None, bytes: None, padding: 0 };
         match load {
@@ -183,27 +224,40 @@ impl Session {
         shared.scheduler.charge_overhead(now, self.link, len + padding + IP_UDP_OVERHEAD);
     }
 
+    #[inline(never)]
     fn write(&mut self, now: Instant, draft: Draft, out: &mut Outbox, counters: &mut Counters) {
+        self.write_inline(now, draft, out, counters);
+    }
+
+    #[inline(always)]
+    fn write_inline(&mut self, now: Instant, draft: Draft, out: &mut Outbox, counters: &mut Counters) {
         let number = self.flight.next_number();
         // Only relays search ports. A caller's NAT admits only the edge's own port, and a caller has other edges.
         let port = self.ports.choose(number, self.side.is_relay() && self.liveness.silent_since.is_some());
         let mut size = 0;
-        out.write_from(port, self.address, |bytes| {
-            let start = bytes.len();
-            let body = draft.body(self.outflow.as_deref());
-            let short = (draft.padding == 0).then(|| self.write_short(now, &draft.header, body, bytes));
-            let framing = short.flatten().unwrap_or_else(|| {
-                draft.header.write(self.id, number, bytes);
-                bytes.extend_from_slice(body);
-                bytes.resize(bytes.len() + draft.padding, 0);
-                Framing::full(number)
-            });
-            self.sealer.seal(framing, bytes, start);
-            size = bytes.len() - start;
-        });
+        out.write_from(
+            port,
+            self.address,
+            #[inline(always)]
+            |bytes| {
+                let start = bytes.len();
+                let body = draft.body(self.outflow.as_deref());
+                let may_be_short = draft.padding == 0 && self.compression.alias.is_some();
+                let short = may_be_short.then(|| self.write_short(now, &draft.header, body, bytes));
+                let framing = short.flatten().unwrap_or_else(|| {
+                    draft.header.write(self.id, number, bytes);
+                    bytes.extend_from_slice(body);
+                    bytes.resize(bytes.len() + draft.padding, 0);
+                    Framing::full(number)
+                });
+                self.sealer.seal(framing, bytes, start);
+                size = bytes.len() - start;
+            },
+        );
         self.record(now, &draft, size, counters);
     }
 
+    #[inline(always)]
     fn record(&mut self, now: Instant, draft: &Draft, size: usize, counters: &mut Counters) {
         let SessionHeader { purpose, ack_now, body_kind, .. } = draft.header;
         let answer = match body_kind {

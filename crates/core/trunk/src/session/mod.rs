@@ -185,6 +185,8 @@ pub struct Session {
     opener: Cipher,
     pub compression: Compression,
     receipts: Receipts,
+    /// That of the newest datagram, if it had a bundle alone and the session has not run since.
+    run: Option<receive::Timing>,
     /// A datagram has arrived out of sequence since the last acknowledgement, so others may have been lost.
     has_missed: bool,
     flight: Flight,
@@ -264,6 +266,7 @@ impl Session {
             opener: Cipher::new(keys.receiving),
             compression: Compression::default(),
             receipts: Receipts::new(side.capacity()),
+            run: None,
             has_missed: false,
             flight: Flight::new(side.ack_delay()),
             // Tunnels are common on a last mile, and rare between data centres.
@@ -493,6 +496,7 @@ impl Session {
     }
 
     /// Frees what only a working session needs.
+    #[inline]
     fn rest_if_idle(&mut self, now: Instant) {
         if self.worked.take_if(|worked| now - *worked >= REST_AFTER).is_some() {
             (self.outflow, self.decoder, self.reassembly) = (None, None, Reassembly::default());

@@ -1,6 +1,6 @@
 //! A session's receive path: decrypts a datagram, processes its acknowledgement, and delivers its payloads.
 
-use wire::{Instant, Malformed, Span};
+use wire::{Instant, Malformed, Span, Timestamp};
 
 use super::compression::Lone;
 use super::overload::LONGEST_BUNDLE;
@@ -61,6 +61,15 @@ pub struct Arrival {
     pub bundle: Option<InPlace>,
 }
 
+/// What a datagram has shown of its path. One that left and arrived together with it shows nothing more.
+#[derive(Clone, Copy)]
+pub(super) struct Timing {
+    /// Its stamp, and that time by our clock.
+    stamp: i64,
+    sent: Timestamp,
+    held_up: Span,
+}
+
 impl Session {
     /// Handles a datagram that has `waited` in this host for so long.
     pub fn receive(
@@ -73,10 +82,11 @@ impl Session {
     ) -> Result<Arrival, Rejected> {
         let size = datagram.len();
         let opened =
-            if alias_of(datagram).is_some() { self.open_short(datagram) } else { self.open_full(datagram) };
-        self.receive_opened(now, waited, &opened?, size, into, shared)
+            if alias_of(datagram).is_some() { self.open_short(datagram)? } else { self.open_full(datagram)? };
+        self.receive_opened(now, waited, &opened, size, into, shared)
     }
 
+    #[inline]
     fn open_full<'a>(&mut self, datagram: &'a mut [u8]) -> Result<Opened<'a>, Rejected> {
         let [first, _, _, _, _, low @ ..] = Reader(datagram).array::<CLEARTEXT_HEADER>()?;
         let number = widen(u32::from_le_bytes(low), self.receipts.newest());
@@ -90,21 +100,69 @@ impl Session {
         &mut self,
         now: Instant,
         waited: Span,
-        &Opened { number, ref header, body, lone }: &Opened,
+        opened: &Opened,
         size: usize,
         into: &mut Payloads,
         shared: &mut Shared,
     ) -> Result<Arrival, Rejected> {
-        let newest = self.receipts.newest();
+        let (&Opened { number, ref header, body, lone }, newest) = (opened, self.receipts.newest());
         if !self.receipts.see(now, number) {
             return Err(Rejected::Replayed);
         }
+        self.has_heard_long |= size > wire::BASE_DATAGRAM;
+        self.credit(size);
+        let mut arrival = Arrival {
+            is_challenge: false,
+            is_newest: number >= newest,
+            feedback: None,
+            shows_overflow: false,
+            bundle: None,
+        };
+        let is_plain = number == newest + 1 && header.is_of_bundle_alone();
+        let is_together = is_plain && (now, waited) == (self.heard, self.receipts.waited);
+        let timing = match self.run.filter(|it| is_together && it.stamp as u32 == header.stamp) {
+            Some(timing) if self.clock.heard_again(now, timing.stamp) => {
+                self.note_requests(now, header, true, timing.held_up);
+                self.note_arrival(now, number, newest, shared);
+                timing
+            }
+            _ => self.measure(now, waited, opened, newest, &mut arrival, shared),
+        };
+        self.run = is_plain.then_some(timing);
+
+        let sent = timing.sent;
+        let deliver = |bytes: &[u8]| match (lone, header.body_kind) {
+            (Some(lone), _) => lone.deliver(header.stamp, sent, bytes, into),
+            (_, BodyKind::Bundle { .. }) => {
+                arrival.bundle = Some(InPlace { len: bytes.len(), stamp: header.stamp, sent })
+            }
+            _ => unbundle(bytes, header.stamp, sent).for_each(|(sent_at, it)| into.push(sent_at, it)),
+        };
+        if let BodyKind::Fragment(fragment) = header.body_kind {
+            self.take_fragment(number, fragment, body, deliver, shared)?;
+        } else {
+            self.unload(number, header.body_kind, body, deliver, shared)?;
+        }
+        self.rest_if_idle(now);
+        arrival.is_challenge = self.echo.is_some();
+        Ok(arrival)
+    }
+
+    /// Learns what a datagram's header shows of the peer and the path, given the `newest` before it.
+    #[inline(never)]
+    fn measure(
+        &mut self,
+        now: Instant,
+        waited: Span,
+        &Opened { number, ref header, body, .. }: &Opened,
+        newest: u64,
+        arrival: &mut Arrival,
+        shared: &mut Shared,
+    ) -> Timing {
         if number >= newest {
             self.receipts.waited = waited;
         }
         let pause = now - std::mem::replace(&mut self.heard, now);
-        self.has_heard_long |= size > wire::BASE_DATAGRAM;
-        self.credit(size);
         let (stamp, overtaken) = self.clock.heard(now, header.stamp, number);
         let peers_step = match (header.body_kind, body) {
             (BodyKind::Nothing, &[WALL_STEP, a, b, c, d]) => Some(u32::from_le_bytes([a, b, c, d])),
@@ -118,11 +176,9 @@ impl Session {
         // Process the acknowledgement first, since it may give the clock offset that these payloads need.
         let (ack, answered) = (header.ack, self.flight.unanswered().start);
         self.has_missed |= number != newest + 1;
-        if self.side.is_relay() {
-            // A gap after a long pause is more likely an outage, and is not counted.
-            self.note_arrival(now, number, if pause < wire::STALL { newest } else { number }, shared);
-        }
-        let feedback = ack.as_ref().and_then(|ack| self.take_ack(now, waited, ack, stamp, shared));
+        // A gap after a long pause is more likely an outage, and is not counted.
+        self.note_arrival(now, number, if pause < wire::STALL { newest } else { number }, shared);
+        arrival.feedback = ack.as_ref().and_then(|ack| self.take_ack(now, waited, ack, stamp, shared));
         if self.flight.unanswered().start > answered
             && (header.ack_now || header.body_kind != BodyKind::Nothing)
         {
@@ -134,43 +190,21 @@ impl Session {
         self.heard_promptly = self.heard_promptly.max(now - on_the_way);
         self.is_unsteady |= held_up >= NOTABLE_QUEUE;
         self.liveness.note_held_up(now, held_up, &observed);
-        let mut shows_overflow = false;
         if self.side.is_relay()
             && self.link != LinkId::LOCAL
             && !self.is_new()
             && !shared.stall.is_recent(now)
         {
             let (queue, rtt) = (self.deep_queue.get_or_insert_default(), self.rtt.floor());
-            shows_overflow = number > newest && queue.note_inbound(now, held_up, rtt);
+            arrival.shows_overflow = number > newest && queue.note_inbound(now, held_up, rtt);
             if self.flight.unanswered().start > answered
                 && ack.is_some_and(|ack| ack.pressure == Pressure::None)
             {
                 let delay = self.rtt.latest - rtt - held_up;
-                shows_overflow |= queue.note_outbound(now, self.flight.confirmed, delay, rtt);
+                arrival.shows_overflow |= queue.note_outbound(now, self.flight.confirmed, delay, rtt);
             }
         }
-        let sent = self.clock.local(now, stamp);
-        let mut bundle = None;
-        let deliver = |bytes: &[u8]| match (lone, header.body_kind) {
-            (Some(lone), _) => lone.deliver(header.stamp, sent, bytes, into),
-            (_, BodyKind::Bundle { .. }) => {
-                bundle = Some(InPlace { len: bytes.len(), stamp: header.stamp, sent })
-            }
-            _ => unbundle(bytes, header.stamp, sent).for_each(|(sent_at, it)| into.push(sent_at, it)),
-        };
-        if let BodyKind::Fragment(fragment) = header.body_kind {
-            self.take_fragment(number, fragment, body, deliver, shared)?;
-        } else {
-            self.unload(number, header.body_kind, body, deliver, shared)?;
-        }
-        self.rest_if_idle(now);
-        Ok(Arrival {
-            is_challenge: self.echo.is_some(),
-            is_newest: number >= newest,
-            feedback,
-            shows_overflow,
-            bundle,
-        })
+        Timing { stamp, sent: self.clock.local(now, stamp), held_up }
     }
 
     /// Whether it joins two relays of one site. A far relay that is no gateway for this one has no link either.
@@ -179,8 +213,11 @@ impl Session {
         self.side.is_relay() && self.link == LinkId::LOCAL && self.rtt.path < LONGEST_RTT
     }
 
-    /// Counts a datagram from a relay. A gap before it, or many on any trunks, may mean that either relay is lossy.
+    /// Counts a datagram, if it is from a relay. A gap before it, or many on any trunks, may mean that either relay is lossy.
     fn note_arrival(&mut self, now: Instant, number: u64, newest: u64, shared: &mut Shared) {
+        if !self.side.is_relay() {
+            return;
+        }
         self.arrivals.note(now, number, newest);
         shared.arrivals.note(now, number, newest);
         let is_gap = number > newest + 1;

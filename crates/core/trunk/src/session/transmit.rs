@@ -47,9 +47,20 @@ pub(super) enum Load {
     Padding(usize),
 }
 
+/// What decides whether a bundle needs parity, besides its deadline.
+#[derive(Clone, Copy)]
+struct Risk {
+    loss: f32,
+    in_bursts: bool,
+    arrival: Instant,
+    /// How long a retransmission takes.
+    round: Span,
+}
+
 impl Session {
     /// Runs the session's timers and sends what is ready. When `closing`, the open bundle is sent at once.
     pub fn advance(&mut self, now: Instant, closing: bool, out: &mut Outbox, shared: &mut Shared) {
+        self.run = None;
         self.probe_spacing = shared.scheduler.probe_spacing(self.link);
         (self.liveness.patience, self.overload) = Default::default();
         if self.is_idle_link(now) && now >= self.needed + DOWN_AFTER {
@@ -200,27 +211,41 @@ impl Session {
         if flush && count > 0 {
             outflow.flushed = now;
         }
+        if count == 0 || !self.may_send() {
+            return;
+        }
+        let risk = self.risk(now);
         for left in (0..count).rev() {
-            let Some(index) = self.take_bundle(now) else { break };
+            let Some(index) = self.take_bundle(now, risk) else { break };
             // The acknowledgement goes in the last one, where a different size does not break the GSO batch.
-            self.emit(now, Load::Bundle { index, pad_to }, left == 0, out, shared);
+            match left == 0 || self.is_new() {
+                true => self.emit(now, Load::Bundle { index, pad_to }, left == 0, out, shared),
+                false => self.seal_alone(now, index, pad_to, out, shared),
+            }
         }
     }
 
+    /// What the bundles that leave now are exposed to, if parity can be sent for them.
+    fn risk(&self, now: Instant) -> Option<Risk> {
+        let may_cover = !self.is_strained && self.liveness.silent_since.is_none();
+        (may_cover && self.has_capacity_for_parity(now)).then(|| Risk {
+            loss: self.loss_to_cover(),
+            in_bursts: self.flight.bursts.is_so(now),
+            arrival: now + self.one_way(),
+            round: self.loss_timeout() + self.flight.reordering,
+        })
+    }
+
     /// Takes the next unsent bundle, and has parity cover it if it needs that.
-    fn take_bundle(&mut self, now: Instant) -> Option<u32> {
-        let (number, loss, arrival) = (self.flight.next_number(), self.loss_to_cover(), now + self.one_way());
-        let round = self.loss_timeout() + self.flight.reordering;
-        let (may_send, bursts) = (self.may_send(), self.flight.bursts.is_so(now));
-        let has_capacity = self.has_capacity_for_parity(now) && !self.is_strained;
-        let outflow = self.outflow.as_mut().filter(|_| may_send)?;
+    fn take_bundle(&mut self, now: Instant, risk: Option<Risk>) -> Option<u32> {
+        let (number, outflow) = (self.flight.next_number(), self.outflow.as_mut()?);
         let (index, bundle) = outflow.store.take_unsent(number);
         let (fresh, mut in_bursts) = (usize::from(bundle.len) + DATAGRAM_OVERHEAD, false);
-        if has_capacity
+        if let Some(risk) = risk
             && !bundle.only_link_state
             && bundle.class != TrafficClass::BestEffort
-            && self.liveness.silent_since.is_none()
-            && let Some(need) = ParityNeed::of(loss, bursts, bundle.first_deadline - arrival, round)
+            && let Some(need) =
+                ParityNeed::of(risk.loss, risk.in_bursts, bundle.first_deadline - risk.arrival, risk.round)
         {
             bundle.covered_until = Some(now + Encoder::REACH);
             outflow.encoder.get_or_insert_default().add(now, number, index, bundle, need);
