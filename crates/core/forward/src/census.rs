@@ -5,12 +5,14 @@ use wire::{Address, CallId, Header, SiteId, UserId};
 
 use crate::Sighting;
 
+type Seen = (CallId, bool, Option<SiteId>);
+
 /// The calls that a relay has seen: for each, whether it has a caller here, and the site that it was sent to.
 ///
 /// A busy relay fills it at every packet, so all sorting is left to whoever reads it, on another thread.
 #[derive(Default)]
 pub struct Census {
-    seen: Option<FxHashSet<(CallId, bool, Option<SiteId>)>>,
+    seen: Option<FxHashSet<Seen>>,
     /// For each call by TURN that has a party here, that party's user.
     pub users: FxHashMap<CallId, UserId>,
 }
@@ -21,21 +23,27 @@ impl Census {
     }
 
     /// Records a packet of admitted media. Other classes are copies or best effort, which a call does not depend on.
+    #[inline]
     pub fn saw(&mut self, header: &Header, own_caller: bool, link: Option<SiteId>) {
         if let Some(seen) = &mut self.seen
             && let Address::Caller(leg, _) = header.to
             && header.kind.is_media()
             && header.class.is_admitted()
         {
-            seen.insert((leg.call, own_caller, link));
+            Self::insert(seen, (leg.call, own_caller, link));
         }
+    }
+
+    #[cold]
+    fn insert(seen: &mut FxHashSet<Seen>, it: Seen) {
+        seen.insert(it);
     }
 
     /// One sighting for each call, sorted by call.
     pub fn sightings(self) -> Vec<Sighting> {
         let mut seen = Vec::from_iter(self.seen.unwrap_or_default());
         seen.sort_unstable_by_key(|&(call, _, link)| (call, link));
-        let sighting = |seen: &[(CallId, bool, Option<SiteId>)]| {
+        let sighting = |seen: &[Seen]| {
             let mut links: Vec<_> = seen.iter().filter_map(|&(.., link)| link).collect();
             links.dedup();
             let (call, own_caller) = (seen[0].0, seen.iter().any(|&(_, is_own, _)| is_own));

@@ -72,18 +72,24 @@ impl Parts {
     }
 
     /// Sends the messages that the roles have queued.
+    #[inline]
     pub fn send_messages(&mut self, now: Instant) {
         while let Some(message) = self.out.messages.pop_front() {
-            match message {
-                Message::Signal(to, signal) => self.switch().send_signal(now, to, signal),
-                Message::ToCaller(id, message) => self.switch().send_to_caller(now, id, &message),
-                Message::ShareLink(id, home) => {
-                    if self.links.get_mut(home).and_then(Link::bandwidth).is_some() {
-                        self.neighbours.endpoint.set_link(Peer::Access(id), LinkId::to_site(home));
-                    }
+            self.send_message(now, message);
+        }
+    }
+
+    #[inline(never)]
+    fn send_message(&mut self, now: Instant, message: Message) {
+        match message {
+            Message::Signal(to, signal) => self.switch().send_signal(now, to, signal),
+            Message::ToCaller(id, message) => self.switch().send_to_caller(now, id, &message),
+            Message::ShareLink(id, home) => {
+                if self.links.get_mut(home).and_then(Link::bandwidth).is_some() {
+                    self.neighbours.endpoint.set_link(Peer::Access(id), LinkId::to_site(home));
                 }
-                Message::Close(id) => self.neighbours.endpoint.close(id),
             }
+            Message::Close(id) => self.neighbours.endpoint.close(id),
         }
     }
 

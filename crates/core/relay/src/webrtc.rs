@@ -68,6 +68,7 @@ impl Relay {
     }
 
     /// Carries out the agent's next action, and says whether there was one.
+    #[inline(never)]
     pub(super) fn act_for_agent(&mut self, now: Instant) -> bool {
         let Self { edge, parts, .. } = self;
         match parts.webrtc.agent.poll_action() {

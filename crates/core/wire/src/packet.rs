@@ -107,14 +107,16 @@ impl Header {
     /// Writes the header at the start of `buffer`, and returns that part of it.
     #[inline]
     pub fn encode<'a>(&self, buffer: &'a mut [u8; MAX_HEADER]) -> &'a [u8] {
-        let backup = self.backup.unwrap_or_default();
-        let (path, backup) = (self.path.sites(), backup.sites());
-        let mut len = 2;
+        let (path, backup) = (self.path.to_bytes(), self.backup.unwrap_or_default().to_bytes());
+        let [path_len, backup_len] = [path[0] & 7, backup[0] & 7];
+        // Each path is written at its full size, which is quicker, and what follows overwrites the excess.
+        buffer[1..9].copy_from_slice(&path);
+        buffer[2 + usize::from(path_len)..][..Path::MAX_SITES].copy_from_slice(&backup[1..]);
+        let mut len = 2 + usize::from(path_len + backup_len);
         let mut put = |bytes: &[u8]| {
             buffer[len..len + bytes.len()].copy_from_slice(bytes);
             len += bytes.len();
         };
-        path.iter().chain(backup).for_each(|site| put(&[site.0]));
         let form = match self.to {
             Address::Caller(leg, Location { edge, standby }) => {
                 let standby = standby.unwrap_or(edge);
@@ -133,7 +135,7 @@ impl Header {
         };
         let (class, mark) = (self.class as u8, if self.link_state || self.is_pinned { MARK } else { 0 });
         buffer[0] = self.kind as u8 | form << 2 | self.detours.min(Self::MAX_DETOURS) << 4 | (class & 3) << 6;
-        buffer[1] = path.len() as u8 | mark | (backup.len() as u8) << 4 | (class >> 2) << 7;
+        buffer[1] = path_len | mark | backup_len << 4 | (class >> 2) << 7;
         &buffer[..len]
     }
 
@@ -148,7 +150,7 @@ impl Header {
     }
 
     /// Splits a packet into its header and its body.
-    #[inline]
+    #[inline(always)]
     pub fn decode(packet: &[u8]) -> Result<(Self, &[u8]), Malformed> {
         let mut rest = packet;
         let [flags, lengths] = take(&mut rest)?;
@@ -188,8 +190,8 @@ fn take_relay(rest: &mut &[u8]) -> Result<RelayId, Malformed> {
 
 #[inline]
 fn take_path(rest: &mut &[u8], len: u8) -> Result<Option<Path>, Malformed> {
-    let sites = rest.split_off(..usize::from(len)).ok_or(Malformed)?;
-    let path = Path::from_bytes(sites).ok_or(Malformed)?;
+    let path = Path::from_bytes(rest, len).ok_or(Malformed)?;
+    *rest = &rest[usize::from(len)..];
     Ok((len > 0).then_some(path))
 }
 

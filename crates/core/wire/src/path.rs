@@ -28,13 +28,24 @@ impl Path {
         Some(path)
     }
 
-    /// The same from their numbers. It is put together in a register, since a load that follows narrower stores stalls.
+    /// The same from the first `len` of these `bytes`. It is put together in a register, since a load that follows narrower
+    /// stores stalls.
     #[inline]
-    pub(crate) fn from_bytes(sites: &[u8]) -> Option<Self> {
-        let packed =
-            sites.iter().rfold(0, |packed, &site| (packed | u64::from(site)) << 8) | sites.len() as u64;
-        let [len, numbers @ ..] = packed.to_le_bytes();
-        (sites.len() <= Self::MAX_SITES).then_some(Self { len, sites: numbers.map(SiteId) })
+    pub(crate) fn from_bytes(bytes: &[u8], len: u8) -> Option<Self> {
+        let sites = bytes.get(..len.into()).filter(|it| it.len() <= Self::MAX_SITES)?;
+        let packed = match bytes.first_chunk() {
+            Some(&word) => u64::from_le_bytes(word) & ((1 << (8 * len)) - 1),
+            None => sites.iter().rfold(0, |packed, &site| packed << 8 | u64::from(site)),
+        };
+        let [len, numbers @ ..] = (packed << 8 | u64::from(len)).to_le_bytes();
+        Some(Self { len, sites: numbers.map(SiteId) })
+    }
+
+    /// Its length, its sites' numbers, and zeros.
+    #[inline]
+    pub(crate) fn to_bytes(self) -> [u8; 1 + Self::MAX_SITES] {
+        let [a, b, c, d, e, f, g] = self.sites.map(|site| site.0);
+        [self.len, a, b, c, d, e, f, g]
     }
 
     /// The path that starts and ends at `site`.

@@ -250,6 +250,7 @@ impl Switch<'_> {
         self.pass(now, far, packet, deadline)
     }
 
+    #[inline(never)]
     fn pass_to_gateway(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         let gateway = self.links[next].near_gateway(now, &packet, self.view.me, self.neighbours);
         if gateway.is_some_and(|gateway| self.pass_round(now, gateway, packet).is_sent()) {

@@ -25,7 +25,8 @@ use wire::{Instant, Rate, Span};
 /// A rate meter over a sliding window of `MILLIS` milliseconds.
 #[derive(Clone, Copy, Default)]
 pub struct Meter<const MILLIS: u64> {
-    window: u64,
+    /// When the current window ends.
+    ends: Instant,
     current: u32,
     previous: u32,
 }
@@ -34,9 +35,12 @@ impl<const MILLIS: u64> Meter<MILLIS> {
     const WINDOW: Span = Span::from_millis(MILLIS);
 
     /// Counts bytes.
+    #[inline]
     pub fn add(&mut self, now: Instant, bytes: usize) {
-        (self.previous, self.current) = self.windows(now);
-        self.window = now.0 / Self::WINDOW.0;
+        if now >= self.ends {
+            (self.previous, self.current) = self.windows(now);
+            self.ends = Instant(now.0 - now.0 % Self::WINDOW.0) + Self::WINDOW;
+        }
         self.current = self.current.saturating_add(bytes as u32);
     }
 
@@ -51,9 +55,9 @@ impl<const MILLIS: u64> Meter<MILLIS> {
     }
 
     fn windows(&self, now: Instant) -> (u32, u32) {
-        match (now.0 / Self::WINDOW.0).saturating_sub(self.window) {
-            0 => (self.previous, self.current),
-            1 => (self.current, 0),
+        match now {
+            _ if now < self.ends => (self.previous, self.current),
+            _ if now < self.ends + Self::WINDOW => (self.current, 0),
             _ => (0, 0),
         }
     }
