@@ -7,7 +7,6 @@
 //! are replayed first, which ends each stream's gap, and the rest if the silence goes on.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
 
 use trunk::{Health, Payloads, Peer};
 use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span, Timestamp};
@@ -51,7 +50,9 @@ const LEAST_PER_TURN: usize = 64;
 /// Packets waiting to be replayed.
 #[derive(Default)]
 pub struct Reroute {
-    packets: VecDeque<Unanswered>,
+    /// The next to go is last.
+    packets: Vec<Unanswered>,
+    reclaimed: Vec<Reclaimed>,
     /// Silent neighbours for which no copies are being sent yet, and when they will be.
     suspects: Vec<(Instant, RelayId)>,
     /// Silent neighbours, and when the rest of what each was sent is to be replayed.
@@ -60,11 +61,21 @@ pub struct Reroute {
     next_turn: Instant,
 }
 
-struct Unanswered {
-    sent_at: Timestamp,
-    bytes: Vec<u8>,
-    /// The congested link that it must not be put on again.
+/// The packets that were taken back from a trunk at one time. They are freed together.
+struct Reclaimed {
+    payloads: Payloads,
+    /// How many of them have had their turn.
+    sent: usize,
+    /// The congested link that they must not be put on again.
     avoids: Option<SiteId>,
+}
+
+#[derive(Clone, Copy)]
+struct Unanswered {
+    sent_at: Instant,
+    /// Its place in `Reroute::reclaimed`.
+    batch: u32,
+    index: u32,
 }
 
 impl Reroute {
@@ -138,27 +149,47 @@ impl Reroute {
         let avoids = avoids.or(Some(relay.site).filter(|&far| is_queued && far != switch.view.me.site));
         let mut unanswered = Payloads::default();
         switch.neighbours.endpoint.reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);
-        let (Self { packets, per_turn, next_turn, .. }, View { table, me, .. }) = (self, &*switch.view);
-        *next_turn = now.max(*next_turn);
-        packets.extend(unanswered.iter().map(|(sent_at, bytes)| Unanswered {
-            sent_at,
-            bytes: bytes.to_vec(),
-            avoids,
-        }));
-        // Newest first: they end every call's gap, and are the surest to be lost. Of the
-        // oldest, often only the acknowledgement is.
-        packets.make_contiguous().sort_by_key(|packet| Reverse(packet.sent_at.at));
-        let patience =
-            packets.iter().rev().take(SAMPLE).filter_map(|Unanswered { sent_at, bytes, .. }| {
-                let (header, body) = Header::decode(bytes).ok()?;
-                Some(
-                    Packet { header, sent_at: *sent_at, body, via: *me }.deadline(now, table, 0)
-                        - COMFORT
-                        - now,
-                )
-            });
+        self.next_turn = now.max(self.next_turn);
+        self.add(unanswered, avoids);
+        let View { table, me, .. } = &*switch.view;
+        let patience = self
+            .packets
+            .iter()
+            .take(SAMPLE)
+            .filter_map(|&it| Some(self.packet(it, *me)?.deadline(now, table, 0) - COMFORT - now));
         let turns = (patience.min().unwrap_or_default().0 / TURN.0) as usize;
-        *per_turn = packets.len().max(LEAST_PER_TURN * TURNS) / turns.clamp(TURNS, MOST_TURNS);
+        self.per_turn = self.packets.len().max(LEAST_PER_TURN * TURNS) / turns.clamp(TURNS, MOST_TURNS);
+    }
+
+    fn add(&mut self, unanswered: Payloads, avoids: Option<SiteId>) {
+        if unanswered.is_empty() {
+            return;
+        }
+        let batch = self.reclaimed.len() as u32;
+        let place =
+            |(index, (sent_at, _)): (_, (Timestamp, _))| Unanswered { sent_at: sent_at.at, batch, index };
+        self.packets.extend((0..).zip(unanswered.iter()).map(place));
+        self.reclaimed.push(Reclaimed { payloads: unanswered, sent: 0, avoids });
+        // Newest first: they end every call's gap, and are the surest to be lost. Of the oldest, often only the
+        // acknowledgement is. The packets of a frame keep their order.
+        self.packets.sort_by_key(|it| (it.sent_at, Reverse((it.batch, it.index))));
+    }
+
+    fn packet(&self, Unanswered { batch, index, .. }: Unanswered, me: RelayId) -> Option<Packet<'_>> {
+        let (sent_at, bytes) = self.reclaimed[batch as usize].payloads.get(index as usize)?;
+        let (header, body) = Header::decode(bytes).ok()?;
+        Some(Packet { header, sent_at, body, via: me })
+    }
+
+    fn send(&self, now: Instant, switch: &mut Switch, unanswered: Unanswered) {
+        let Some(packet) = self.packet(unanswered, switch.view.me) else { return };
+        let is_media = packet.header.kind.is_media();
+        let lifetime = if is_media { LIFETIME } else { SIGNAL_PATIENCE * 2 };
+        if now - packet.sent_at.at < lifetime && !packet.is_one_hop() {
+            switch.replay(now, packet, self.reclaimed[unanswered.batch as usize].avoids);
+        } else {
+            switch.out.counters.late += u64::from(is_media);
+        }
     }
 
     /// Takes the replay's next turn, if it is due.
@@ -175,8 +206,13 @@ impl Reroute {
         let turns = 1 + MOST_MADE_UP.min((now - self.next_turn).0 / TURN.0) as usize;
         self.next_turn = now + TURN;
         for _ in 0..self.per_turn * turns {
-            let Some(packet) = self.packets.pop_front() else { break };
-            packet.send(now, switch);
+            let Some(packet) = self.packets.pop() else { break };
+            self.send(now, switch, packet);
+            let batch = &mut self.reclaimed[packet.batch as usize];
+            batch.sent += 1;
+            if batch.sent == batch.payloads.len() {
+                batch.payloads = Payloads::default();
+            }
         }
         if self.deadline() == Instant::NEVER {
             *self = Self::default();
@@ -199,19 +235,6 @@ fn redirect_queued(now: Instant, switch: &mut Switch, relay: RelayId) {
         let packet = Packet { header, sent_at, body, via: switch.view.me };
         if !packet.is_one_hop() {
             switch.forward(now, packet);
-        }
-    }
-}
-
-impl Unanswered {
-    fn send(&self, now: Instant, switch: &mut Switch) {
-        let Ok((header, body)) = Header::decode(&self.bytes) else { return };
-        let packet = Packet { header, sent_at: self.sent_at, body, via: switch.view.me };
-        let lifetime = if header.kind.is_media() { LIFETIME } else { SIGNAL_PATIENCE * 2 };
-        if now - self.sent_at.at < lifetime && !packet.is_one_hop() {
-            switch.replay(now, packet, self.avoids);
-        } else {
-            switch.out.counters.late += u64::from(header.kind.is_media());
         }
     }
 }

@@ -14,6 +14,11 @@ impl<Tag> Default for Batch<Tag> {
 }
 
 impl<Tag: Copy> Batch<Tag> {
+    /// Makes room for so many more `bytes`.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.bytes.reserve(bytes);
+    }
+
     /// Adds one.
     pub fn push(&mut self, tag: Tag, item: &[u8]) {
         self.write(tag, |bytes| bytes.extend_from_slice(item));

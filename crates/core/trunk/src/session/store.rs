@@ -242,11 +242,11 @@ impl Store {
     /// Returns the payloads of every unsettled, unexpired bundle that was begun at or after `since`. Unsent bundles are
     /// still sent: the peer may only have stalled, and the owner may have no capacity for a second copy.
     pub fn reclaim(&mut self, now: Instant, since: Instant, into: &mut Payloads) {
-        for bundle in self
-            .bundles
-            .iter()
-            .filter(|bundle| bundle.begun >= since && !bundle.settled && now <= bundle.last_deadline)
-        {
+        let wanted =
+            self.bundles.iter().filter(|it| it.begun >= since && !it.settled && now <= it.last_deadline);
+        // A busy trunk's are many megabytes, and fresh memory is dear.
+        into.reserve(wanted.clone().map(|it| usize::from(it.len)).sum());
+        for bundle in wanted {
             unbundle(self.bytes(bundle), now.0 as u32, now.into())
                 .for_each(|(sent_at, payload)| into.push(sent_at, payload));
         }
