@@ -18,6 +18,8 @@ mod receive;
 mod retransmit;
 mod stopped;
 mod store;
+#[cfg(test)]
+mod tests;
 mod transmit;
 
 use std::collections::VecDeque;
