@@ -251,8 +251,26 @@ impl Meter {
         if now - sample.sent_at > LIFETIME {
             return false;
         }
-        let (kind, is_followed) = (usize::from(sample.is_video()), self.turn_to_series_of(now, &sample));
-        let is_probe = self.is_probe(kind, &sample);
+        let latest = &mut self.latest[usize::from(sample.is_video())];
+        if latest.is_followed_by(&sample) && !latest.may_be_probes(&sample) {
+            self.count(now, &sample, Some(1), false)
+        } else {
+            self.search_and_count(now, &sample)
+        }
+    }
+
+    #[inline(never)]
+    fn search_and_count(&mut self, now: Instant, sample: &Sample) -> bool {
+        let (kind, is_followed) = (usize::from(sample.is_video()), self.turn_to_series_of(now, sample));
+        let is_probe = self.is_probe(kind, sample);
+        self.count(now, sample, is_followed.then(|| self.latest[kind].step_to(sample)), is_probe)
+    }
+
+    /// Counts a packet whose number is a `step` from the latest series' highest, unless it has begun that series. This is
+    /// inlined so that the usual packet, whose step is 1, pays for no other case.
+    #[inline(always)]
+    fn count(&mut self, now: Instant, sample: &Sample, step: Option<i32>, is_probe: bool) -> bool {
+        let kind = usize::from(sample.is_video());
         let (tally, mut unweighed) = (&mut self.tallies[kind], Tally::default());
         let series = &mut self.latest[kind];
         let (lost, silence_ms) = (tally.lost, millis(now - series.arrived));
@@ -261,7 +279,7 @@ impl Meter {
             Some(handshakes) if series.arrived <= self.last_handshake => &mut handshakes[kind],
             _ => &mut *tally,
         };
-        if is_followed && !series.note(now, &sample, harmed) {
+        if step.is_some_and(|step| !series.note(now, sample, step, harmed)) {
             return false;
         }
         if tally.lost > lost && sample.is_video() && silence_ms >= AUDIBLE_GAP_MS && series.has_flowed() {
@@ -276,7 +294,8 @@ impl Meter {
         }
         let released = self.first_audio.filter(|_| self.was_held);
         let slow = u32::from(now - sample.sent_at.max(released.unwrap_or_default()) >= SLOW);
-        *tally = tally.then(Tally { bytes: sample.bytes as u64, received: 1, slow, ..Tally::default() });
+        tally.bytes = tally.bytes.saturating_add(sample.bytes as u64);
+        (tally.received, tally.slow) = (tally.received.saturating_add(1), tally.slow.saturating_add(slow));
         self.last_arrival = Some(now);
         true
     }

@@ -73,11 +73,22 @@ impl Series {
         self.window == 0
     }
 
-    /// How far a packet is beyond this series' window, if it can be of this series.
-    pub fn distance_to(&self, now: Instant, sample: &Sample) -> Option<u32> {
+    /// Whether a packet is its very next.
+    #[inline]
+    pub fn is_followed_by(&self, sample: &Sample) -> bool {
+        self.is_stream_of(sample) && self.step_to(sample) == 1
+    }
+
+    #[inline]
+    fn is_stream_of(&self, sample: &Sample) -> bool {
         // The kind of RTP is a guess, and its source alone names its stream. The library numbers each kind apart.
         let is_of_kind = sample.clock.is_some() || self.is_video == sample.is_video();
-        if self.is_empty() || self.source != sample.source || !is_of_kind {
+        !self.is_empty() && self.source == sample.source && is_of_kind
+    }
+
+    /// How far a packet is beyond this series' window, if it can be of this series.
+    pub fn distance_to(&self, now: Instant, sample: &Sample) -> Option<u32> {
+        if !self.is_stream_of(sample) {
             return None;
         }
         let step = self.step_to(sample);
@@ -99,9 +110,9 @@ impl Series {
     }
 
     /// Adds the loss and the gap that a packet of this series shows to `tally`. Returns false for a repeat.
-    pub fn note(&mut self, now: Instant, sample: &Sample, tally: &mut Tally) -> bool {
-        let (step, idle_ms) = (self.step_to(sample), millis(now - self.arrived));
-        let distance = step.unsigned_abs();
+    #[inline(always)]
+    pub fn note(&mut self, now: Instant, sample: &Sample, step: i32, tally: &mut Tally) -> bool {
+        let (distance, idle_ms) = (step.unsigned_abs(), millis(now - self.arrived));
         let pause_ms = if step > 0 {
             // Either can understate a pause: a sender's clock may stand still in one, and a packet may be taken for older than it is.
             let by_clock = sample
@@ -153,7 +164,8 @@ impl Series {
         }
     }
 
-    fn step_to(&self, sample: &Sample) -> i32 {
+    /// How far a packet's number is ahead of the highest.
+    pub fn step_to(&self, sample: &Sample) -> i32 {
         let unknown = u32::BITS - u32::from(self.bits.min(sample.bits));
         (sample.sequence.wrapping_sub(self.highest) << unknown).cast_signed() >> unknown
     }
