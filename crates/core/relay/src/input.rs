@@ -185,7 +185,7 @@ impl Relay {
     }
 
     /// Reads a datagram, and returns it if it is a WebRTC party's packet that is to be switched.
-    #[inline]
+    #[inline(always)]
     fn read<'a>(
         &mut self,
         now: Instant,
@@ -195,19 +195,8 @@ impl Relay {
         input: &mut Input<'a>,
     ) -> Option<(Media, &'a [u8])> {
         for _ in 0..GUESTS_FOR_EACH {
-            let Some((arrived, from, mut held)) = self.parts.load.cpu_overload.guest_queue.pop(now - arrived)
-            else {
-                break;
-            };
-            let from = self.parts.webrtc.agent.source(from);
-            if !self.parts.turns_away(now, arrived, from, &held) {
-                self.switch_payloads(now, input);
-                let mut own = std::mem::take(input).recycle();
-                let passed = self.take_in(now, arrived, from, &mut held, &mut own);
-                self.switch_media(now, passed.as_slice());
-                self.switch_payloads(now, &mut own);
-                *input = own.recycle();
-            }
+            let Some(held) = self.parts.load.cpu_overload.guest_queue.pop(now - arrived) else { break };
+            self.read_held(now, held, input);
         }
         if self.parts.puts_off(now, arrived, from, datagram)
             || self.parts.turns_away(now, arrived, from, datagram)
@@ -217,7 +206,26 @@ impl Relay {
         self.take_in(now, arrived, from, datagram, input)
     }
 
-    #[inline]
+    /// Reads and switches a guest's datagram that was put off.
+    #[inline(never)]
+    fn read_held(
+        &mut self,
+        now: Instant,
+        (arrived, from, mut held): (Instant, SocketAddr, Vec<u8>),
+        input: &mut Input,
+    ) {
+        let from = self.parts.webrtc.agent.source(from);
+        if !self.parts.turns_away(now, arrived, from, &held) {
+            self.switch_payloads(now, input);
+            let mut own = std::mem::take(input).recycle();
+            let passed = self.take_in(now, arrived, from, &mut held, &mut own);
+            self.switch_media(now, passed.as_slice());
+            self.switch_payloads(now, &mut own);
+            *input = own.recycle();
+        }
+    }
+
+    #[inline(always)]
     fn take_in<'a>(
         &mut self,
         now: Instant,
@@ -239,6 +247,7 @@ impl Relay {
         Some((media?, datagram))
     }
 
+    #[inline(never)]
     fn take_in_by_trunk<'a>(
         &mut self,
         now: Instant,

@@ -2,7 +2,7 @@
 
 use rtp::Protocol;
 use wire::reception::{Meter, has_more_pieces};
-use wire::{Address, Header, Instant, Kind, Path, Timestamp, TrafficClass};
+use wire::{Address, Header, Instant, Kind, Path, Timestamp, TrafficClass, VideoRate};
 
 use super::policer::PACKET_OVERHEAD;
 use super::{Access, Copies, Flow, Grade, MediaPlan, Plan, Policer};
@@ -85,6 +85,7 @@ impl Flow {
     }
 
     /// Meters and polices a packet that is not a signal. Returns `None` if it is dropped.
+    #[inline(always)]
     pub(crate) fn admit_up(
         &mut self,
         now: Instant,
@@ -122,6 +123,7 @@ impl Flow {
         marked
     }
 
+    #[inline(always)]
     fn mark(
         &mut self,
         now: Instant,
@@ -130,24 +132,28 @@ impl Flow {
         counters: &mut Counters,
     ) -> Option<Marked> {
         let (&FromParty { kind, body, grade, .. }, uplink) = (packet, self.uplink.as_mut()?);
-        let Some(plan) = uplink.plan.filter(|plan| plan.media.is_some() || !kind.is_media()) else {
+        let Some(plan) = uplink.plan.as_ref().filter(|plan| plan.media.is_some() || !kind.is_media()) else {
             counters.unadmitted += u64::from(kind.is_media());
             return None;
         };
         let is_assured = grade == Grade::Usual
             && plan.is_assured
             && (kind.is_media() || self.policer.prioritises_control(now, body.len()));
-        let path = plan.media.map_or_else(|| view.path_to(plan.peer.edge.site), |media| media.route.primary);
+        let (to, route) =
+            (Address::Caller(self.leg.other(), plan.peer), plan.media.as_ref().map(|it| &it.route));
         let header = Header {
             class: if is_assured { kind.class() } else { TrafficClass::BestEffort },
-            backup: plan.media.and_then(|media| media.route.backup),
+            backup: route.and_then(|it| it.backup),
             is_pinned: self.access == Access::Ice,
-            ..Header::new(kind, Address::Caller(self.leg.other(), plan.peer), path)
+            ..Header::new(kind, to, route.map_or_else(|| view.path_to(plan.peer.edge.site), |it| it.primary))
         };
-        let Some(media) = plan.media.as_ref().filter(|_| kind.is_media()) else {
+        let Some(&MediaPlan { video, is_minimal, .. }) = plan.media.as_ref().filter(|_| kind.is_media())
+        else {
             return Some(Marked { header, backup: None, hedge: None });
         };
-        let earned = uplink.police(now, &mut self.policer, (media, self.access), packet, counters)?;
+        let limits = (video, is_minimal, self.access);
+        let earned = uplink.police(now, &mut self.policer, limits, packet, counters)?;
+        let media = uplink.plan.as_ref()?.media.as_ref()?;
         let header = if is_assured { media.entitlement.mark(header, earned) } else { header };
 
         uplink.is_odd_audio ^= kind == Kind::Audio;
@@ -169,7 +175,7 @@ impl Uplink {
         &mut self,
         now: Instant,
         policer: &mut Policer,
-        (media, access): (&MediaPlan, Access),
+        (video, is_minimal, access): (VideoRate, bool, Access),
         &FromParty { kind, body, grade, .. }: &FromParty,
         counters: &mut Counters,
     ) -> Option<TrafficClass> {
@@ -177,17 +183,14 @@ impl Uplink {
         if grade == Grade::Excess {
             return policer.tolerates(now, kind, body.len()).then_some(TrafficClass::BestEffort);
         }
-        policer
-            .classify(now, media.video, (media.is_minimal, access != Access::Trunk), kind, body.len())
-            .or_else(|| {
-                self.policed += 1;
-                let was_counted =
-                    std::mem::replace(&mut self.is_counted[usize::from(kind == Kind::Video)], true);
-                self.over_rate = self.over_rate.wrapping_add((!was_counted).into());
-                counters.policed += 1;
-                let is_tolerated = policer.tolerates(now, kind, body.len());
-                counters.over_limit += u64::from(!is_tolerated);
-                is_tolerated.then_some(TrafficClass::BestEffort)
-            })
+        policer.classify(now, video, (is_minimal, access != Access::Trunk), kind, body.len()).or_else(|| {
+            self.policed += 1;
+            let was_counted = std::mem::replace(&mut self.is_counted[usize::from(kind == Kind::Video)], true);
+            self.over_rate = self.over_rate.wrapping_add((!was_counted).into());
+            counters.policed += 1;
+            let is_tolerated = policer.tolerates(now, kind, body.len());
+            counters.over_limit += u64::from(!is_tolerated);
+            is_tolerated.then_some(TrafficClass::BestEffort)
+        })
     }
 }

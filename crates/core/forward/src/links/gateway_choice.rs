@@ -25,10 +25,14 @@ impl Link {
         self.choice.until = Instant(0);
     }
 
+    #[inline]
     pub fn refresh(&mut self, now: Instant, me: RelayId, neighbours: &Neighbours) {
-        if now < self.choice.until {
-            return;
+        if now >= self.choice.until {
+            self.choose(now, me, neighbours);
         }
+    }
+
+    fn choose(&mut self, now: Instant, me: RelayId, neighbours: &Neighbours) {
         let choice = &mut self.choice;
         choice.until = now + CHOICE_LIFETIME;
         best_of(&self.near, now, neighbours, &mut choice.near);
@@ -89,13 +93,15 @@ impl Link {
     /// The far gateway for a packet. In a small site it is the packet's destination relay, which saves a hop. If that
     /// is a caller's edge and is unhealthy, the packet goes to the standby, and is readdressed unless it is pinned.
     /// In a large site it is the caller's edge too, if that is a healthy gateway which this relay faces.
-    pub fn far_gateway(&mut self, packet: &mut Packet, braid: bool) -> RelayId {
+    /// Returns the new address too, if there is one.
+    #[inline]
+    pub fn far_gateway(&mut self, packet: &Packet, braid: bool) -> (RelayId, Option<Address>) {
         let Choice { far, sound, partner, is_braided, round_robin, .. } = &mut self.choice;
-        let place = partner.unwrap_or(packet.flow() as usize);
-        let is_media = packet.header.kind.is_media();
+        let place = || partner.unwrap_or_else(|| packet.flow() as usize);
+        let (is_media, mut turned) = (packet.header.kind.is_media(), None);
         let addressee = match packet.header.to {
             _ if packet.header.path.sites().len() != 2 => None,
-            _ if self.far.whole_site => addressee(&mut packet.header, sound),
+            _ if self.far.whole_site => addressee(&packet.header, sound, &mut turned),
             Address::Caller(_, location) => {
                 Some(location.edge).filter(|it| far.contains(it) && sound.contains(it))
             }
@@ -106,11 +112,11 @@ impl Link {
             && (addressee.is_none() || second_strand)
             && let Some(assigned) = round_robin.pick(packet.body.len(), addressee)
         {
-            return assigned;
+            return (assigned, turned);
         }
-        let first = addressee.unwrap_or(far[place % far.len()]);
-        let mut others = (1..=far.len()).map(|step| far[(place + step) % far.len()]);
-        if second_strand { others.find(|&other| other != first).unwrap_or(first) } else { first }
+        let first = addressee.unwrap_or_else(|| far[place() % far.len()]);
+        let mut others = (1..=far.len()).map(|step| far[(place() + step) % far.len()]);
+        (if second_strand { others.find(|&other| other != first).unwrap_or(first) } else { first }, turned)
     }
 }
 
@@ -142,19 +148,17 @@ fn best_of(gateways: &Gateways, now: Instant, neighbours: &Neighbours, chosen: &
     best
 }
 
-fn addressee(header: &mut Header, sound: &[RelayId]) -> Option<RelayId> {
-    match &mut header.to {
-        Address::Relay(index) => sound.iter().copied().find(|relay| relay.index == *index),
+/// The `sound` relay that a packet is for. If that is a caller's standby, the address that is `turned` to it may be set.
+#[inline]
+fn addressee(header: &Header, sound: &[RelayId], turned: &mut Option<Address>) -> Option<RelayId> {
+    match header.to {
+        Address::Relay(index) => sound.iter().copied().find(|relay| relay.index == index),
         Address::Role(_) => None,
-        Address::Caller(_, location) => {
-            let choice = [Some(*location), location.turned()]
-                .into_iter()
-                .flatten()
-                .find(|it| sound.contains(&it.edge))?;
-            if !header.is_pinned {
-                *location = choice;
-            }
-            Some(choice.edge)
+        Address::Caller(_, location) if sound.contains(&location.edge) => Some(location.edge),
+        Address::Caller(leg, location) => {
+            let location = location.turned().filter(|it| sound.contains(&it.edge))?;
+            *turned = (!header.is_pinned).then_some(Address::Caller(leg, location));
+            Some(location.edge)
         }
     }
 }

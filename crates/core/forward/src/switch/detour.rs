@@ -19,6 +19,7 @@ impl Switch<'_> {
     /// Sends a packet round the link to `next`: on its own backup, where bandwidth is reserved for it, or else in a
     /// protection class on one of the quickest other paths.
     #[cold]
+    #[inline(never)]
     pub(super) fn detour(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         if packet.header.kind.is_media() && !self.view.policy.makes_detours() {
             return Fate::Stranded;
@@ -64,11 +65,12 @@ impl Switch<'_> {
         };
         let to = Address::Caller(leg, elsewhere);
         (packet.header, packet.via) = (Header { to, path, backup: None, ..packet.header }, self.view.me);
-        self.step(now, packet)
+        self.step(now, &packet)
     }
 
     /// Sends a packet round a link that is only congested, if that is sure to be better than crossing it.
     #[cold]
+    #[inline(never)]
     pub(super) fn relieve(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         // Video that stays gets only the bandwidth that others leave. Audio keeps its priority, which is no help if all
         // calls are being shed, or if there is too much audio.
@@ -90,6 +92,7 @@ impl Switch<'_> {
 
     /// Sends a copy of a packet on its own backup, if that starts here.
     #[cold]
+    #[inline(never)]
     pub(super) fn copy_to_backup(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
         let packet = self.with_shortcut(now, packet, next);
         let backup = packet.header.backup.filter(|backup| self.is_open(&packet.header, backup));
@@ -169,6 +172,7 @@ impl Switch<'_> {
         }
     }
 
+    #[inline(never)]
     fn is_backlogged(&self, next: SiteId) -> bool {
         let even_share =
             |link: &Link| link.capacity / ((link.active_siblings() as u64 + 1) * self.view.lanes());
@@ -185,13 +189,14 @@ impl Switch<'_> {
             return Fate::Late;
         }
         (packet.header.path, packet.header.backup, packet.via) = (path, None, self.view.me);
-        let fate = self.step(now, packet);
+        let fate = self.step(now, &packet);
         self.out.counters.detoured += u64::from(fate.is_sent());
         fate
     }
 
     /// Sends a packet to its caller's standby instead of its edge. A pinned one only goes that way to its edge.
     #[cold]
+    #[inline(never)]
     pub(super) fn turn(&mut self, now: Instant, packet: Packet) -> Fate {
         let (Address::Caller(leg, location), Some(packet)) = (packet.header.to, packet.diverted()) else {
             return Fate::Stranded;
@@ -207,12 +212,13 @@ impl Switch<'_> {
             if standby.site != me.site || standby == me || is_stuck {
                 return Fate::Stranded;
             }
-            return self.pass(now, standby, packet, packet.deadline(now, &self.view.table, 0));
+            return self.pass(now, standby, &packet, packet.deadline(now, &self.view.table, 0));
         }
         self.redirect(now, packet, leg, location)
     }
 
     /// Sends a packet to another `location` than the one that it names.
+    #[inline(never)]
     pub(super) fn redirect(
         &mut self,
         now: Instant,
@@ -227,7 +233,7 @@ impl Switch<'_> {
         };
         packet.header = Header { to: Address::Caller(leg, location), path, backup: None, ..packet.header };
         packet.via = self.view.me;
-        self.step(now, packet)
+        self.step(now, &packet)
     }
 
     /// Whether `backup` starts here, and would carry this packet as it is.

@@ -51,7 +51,11 @@ impl Switch<'_> {
         }
     }
 
+    #[inline]
     pub(super) fn count(&mut self, fate: Fate) {
+        if fate.is_sent() {
+            return;
+        }
         match fate {
             Fate::Stranded => self.out.counters.stranded += 1,
             Fate::Late => self.out.counters.late += 1,

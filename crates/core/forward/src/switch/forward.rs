@@ -20,6 +20,9 @@ const ACCESS_DELAY: Span = Span::from_millis(15);
 /// receiver makes the final check.
 const SURELY_LATE: Span = Span(LIFETIME.0 + Span::from_millis(100).0);
 
+/// The multiplier of Fibonacci hashing.
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
+
 impl Packet<'_> {
     /// The flow hash that picks gateways. It is the same for all packets of a call, so that they keep to the same ones.
     pub fn flow(&self) -> u64 {
@@ -37,7 +40,8 @@ impl Packet<'_> {
             Address::Relay(index) => (0, index.into()),
             Address::Role(key) => (0, key),
         };
-        u32::from(lane_key) << 16 | u32::from(wire::mix(sender, self.header.kind as u64) as u16)
+        u32::from(lane_key) << 16
+            | (sender.wrapping_add((self.header.kind as u64) << 8).wrapping_mul(GOLDEN) >> 48) as u32
     }
 
     /// This packet in its protection class, for a second copy or a path where nothing is reserved for it.
@@ -96,8 +100,9 @@ impl Switch<'_> {
     }
 
     /// Sends a packet, whose path starts at this site, one step on.
+    #[inline]
     pub fn forward(&mut self, now: Instant, packet: Packet) {
-        let fate = self.step(now, packet);
+        let fate = self.step(now, &packet);
         self.count(fate);
     }
 
@@ -105,38 +110,41 @@ impl Switch<'_> {
     pub fn replay(&mut self, now: Instant, packet: Packet, avoids: Option<SiteId>) {
         let fate = match avoids {
             Some(far) => self.detour(now, packet.demoted(), far),
-            None => self.step(now, packet.demoted()),
+            None => self.step(now, &packet.demoted()),
         };
         self.out.counters.replayed += u64::from(fate.is_sent());
         self.count(fate);
     }
 
-    pub(super) fn step(&mut self, now: Instant, packet: Packet) -> Fate {
+    #[inline]
+    pub(super) fn step(&mut self, now: Instant, packet: &Packet) -> Fate {
         if packet.header.kind.is_media() {
             self.out.last_media = now;
             if now - packet.sent_at.at >= SURELY_LATE {
                 return Fate::Late;
             }
-            if self.cpu_overload.drops(&packet, self.view.me) {
-                self.note_shed(&packet);
+            if self.cpu_overload.is_on() && self.cpu_overload.drops(packet, self.view.me) {
+                self.note_shed(packet);
                 return Fate::Overloaded;
             }
         }
         match (packet.header.path.sites().get(1), packet.header.to) {
             (Some(&next), _) => self.cross(now, packet, next),
             (None, Address::Caller(leg, location)) => self.reach_caller(now, packet, leg, location),
-            (None, Address::Relay(index)) => self.reach_relay(now, packet, RelayId { index, ..self.view.me }),
+            (None, Address::Relay(index)) => {
+                self.reach_relay(now, *packet, RelayId { index, ..self.view.me })
+            }
             (None, Address::Role(key)) => match packet.diverted() {
                 Some(packet) => self.reach_relay(now, packet, self.neighbours.holder(now, key)),
-                None => self.reach_relay(now, packet, self.view.me),
+                None => self.reach_relay(now, *packet, self.view.me),
             },
         }
     }
 
-    #[inline(always)]
-    fn cross(&mut self, now: Instant, mut packet: Packet, next: SiteId) -> Fate {
+    #[inline(never)]
+    fn cross(&mut self, now: Instant, packet: &Packet, next: SiteId) -> Fate {
         let Some(link) = self.links.get_mut(next).filter(|link| !link.far.ranked.is_empty()) else {
-            return self.detour(now, packet, next);
+            return self.detour(now, *packet, next);
         };
         if let (true, Address::Caller(leg, _)) = (packet.header.is_spare_video(), packet.header.to)
             && !link.spare.admits(leg.call)
@@ -145,11 +153,11 @@ impl Switch<'_> {
         }
         link.refresh(now, self.view.me, self.neighbours);
         if !link.is_served {
-            return self.pass_to_gateway(now, packet, next).or_else(|| self.detour(now, packet, next));
+            return self.pass_to_gateway(now, *packet, next).or_else(|| self.detour(now, *packet, next));
         }
         if (link.is_unconnected() || link.is_long_cut(now))
             && self.view.table.said(self.view.me.site, next).works()
-            && self.leave_to_another_gateway(now, packet, next).is_sent()
+            && self.leave_to_another_gateway(now, *packet, next).is_sent()
         {
             return Fate::Sent;
         }
@@ -172,19 +180,25 @@ impl Switch<'_> {
             && class == TrafficClass::Video
             && self.links[next].onset.wants_copies(now)
             && self.links[next].trust(now, self.neighbours) == Trust::Clear
-            && self.copy_to_backup(now, packet, next).is_sent()
+            && self.copy_to_backup(now, *packet, next).is_sent()
         {
             // With a copy on its way, this one is not worth retransmitting or replaying.
             return self.send_across_until(now, packet, next, now).max(Fate::Sent);
         }
-        if is_shed && self.relieve(now, packet, next).is_sent() {
+        if is_shed { self.shed(now, *packet, next) } else { self.across_or_round(now, packet, next) }
+    }
+
+    /// Sends a packet whose call must leave the congested link to `next`.
+    #[inline(never)]
+    fn shed(&mut self, now: Instant, mut packet: Packet, next: SiteId) -> Fate {
+        if self.relieve(now, packet, next).is_sent() {
             return Fate::Sent;
-        } else if is_shed && class == TrafficClass::Video {
+        } else if packet.header.class == TrafficClass::Video {
             packet = packet.demoted();
-        } else if is_shed {
-            self.links[next].bandwidth.iter_mut().for_each(|it| it.note_stuck(now, bytes));
+        } else {
+            self.links[next].bandwidth.iter_mut().for_each(|it| it.note_stuck(now, packet.body.len()));
         }
-        self.across_or_round(now, packet, next)
+        self.across_or_round(now, &packet, next)
     }
 
     /// Passes on a packet for a link that this gateway has lost, and that link state says still works.
@@ -211,14 +225,14 @@ impl Switch<'_> {
 
     /// A gateway's choice between its link and a detour, or both.
     #[inline(always)]
-    fn across_or_round(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
+    fn across_or_round(&mut self, now: Instant, packet: &Packet, next: SiteId) -> Fate {
         match self.links[next].trust(now, self.neighbours) {
             Trust::Clear => self.send_across(now, packet, next),
             // Either another far gateway or the detour will deliver it, and waiting to learn which costs an RTT.
-            Trust::Doubted => self.across_and_round(now, packet, next),
+            Trust::Doubted => self.across_and_round(now, *packet, next),
             // If it is the far site that has died, its callers need the link to reach this one.
             Trust::Cut => {
-                self.detour(now, packet, next).or_else(|| self.send_across(now, packet.demoted(), next))
+                self.detour(now, *packet, next).or_else(|| self.send_across(now, &packet.demoted(), next))
             }
         }
     }
@@ -228,26 +242,24 @@ impl Switch<'_> {
         match self.detour(now, packet, next) {
             Fate::Sent if packet.header.class > TrafficClass::Video => Fate::Sent,
             // With a copy on the detour, this one is not worth retransmitting or replaying.
-            Fate::Sent => self.send_across_until(now, packet, next, now).max(Fate::Sent),
-            fate => fate.max(self.send_across(now, packet, next)),
+            Fate::Sent => self.send_across_until(now, &packet, next, now).max(Fate::Sent),
+            fate => fate.max(self.send_across(now, &packet, next)),
         }
     }
 
     #[inline(always)]
-    fn send_across(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
+    fn send_across(&mut self, now: Instant, packet: &Packet, next: SiteId) -> Fate {
         self.send_across_until(now, packet, next, packet.deadline(now, &self.view.table, 1))
     }
 
     #[inline(always)]
-    fn send_across_until(
-        &mut self,
-        now: Instant,
-        mut packet: Packet,
-        next: SiteId,
-        deadline: Instant,
-    ) -> Fate {
-        let far = self.links[next].far_gateway(&mut packet, self.view.policy.braid);
-        self.pass(now, far, packet, deadline)
+    fn send_across_until(&mut self, now: Instant, packet: &Packet, next: SiteId, deadline: Instant) -> Fate {
+        match self.links[next].far_gateway(packet, self.view.policy.braid) {
+            (far, None) => self.pass(now, far, packet, deadline),
+            (far, Some(to)) => {
+                self.pass(now, far, &Packet { header: Header { to, ..packet.header }, ..*packet }, deadline)
+            }
+        }
     }
 
     #[inline(never)]
@@ -260,7 +272,7 @@ impl Switch<'_> {
         let packet = if packet.is_second_hand(self.view.me) { packet.diverted() } else { Some(packet) };
         match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), packet) {
             (Some(gateway), Some(packet)) => {
-                self.pass(now, gateway, packet, packet.deadline(now, &self.view.table, 0))
+                self.pass(now, gateway, &packet, packet.deadline(now, &self.view.table, 0))
             }
             _ => Fate::Stranded,
         }
@@ -268,6 +280,7 @@ impl Switch<'_> {
 
     /// Hands a packet to a third relay of the site, if the `sibling` that it is for has been given up. Only the way
     /// between the two may have failed. That is tried once.
+    #[inline(never)]
     fn pass_round(&mut self, now: Instant, sibling: RelayId, packet: Packet) -> Fate {
         let neighbours = &*self.neighbours;
         if neighbours.health(sibling) < Health::Silent
@@ -283,15 +296,17 @@ impl Switch<'_> {
             .iter()
             .filter(|&&it| it != packet.via && neighbours.health(it) < Health::Silent);
         match third.max_by_key(|it| it.weight(packet.flow())).copied().zip(packet.diverted()) {
-            Some((third, packet)) => self.pass(now, third, packet, packet.deadline(now, &self.view.table, 0)),
+            Some((third, packet)) => {
+                self.pass(now, third, &packet, packet.deadline(now, &self.view.table, 0))
+            }
             None => Fate::Stranded,
         }
     }
 
     /// Puts a packet on the trunk to a neighbour.
-    pub(super) fn pass(&mut self, now: Instant, to: RelayId, packet: Packet, deadline: Instant) -> Fate {
-        let Packet { header, sent_at, body, .. } = packet;
-        let (mut buffer, class) = ([0; MAX_HEADER], self.class_on_link(&header, to.site));
+    pub(super) fn pass(&mut self, now: Instant, to: RelayId, packet: &Packet, deadline: Instant) -> Fate {
+        let &Packet { ref header, sent_at, body, .. } = packet;
+        let (mut buffer, class) = ([0; MAX_HEADER], self.class_on_link(header, to.site));
         let payload = Payload {
             sent_at,
             deadline,
@@ -305,16 +320,21 @@ impl Switch<'_> {
             return Fate::Stranded;
         }
         self.out.counters.forwarded += 1;
-        self.out.census.saw(&header, false, Some(to.site).filter(|&site| site != self.view.me.site));
+        self.out.census.saw(header, false, Some(to.site).filter(|&site| site != self.view.me.site));
         Fate::Sent
     }
 
-    #[inline(always)]
-    fn reach_caller(&mut self, now: Instant, packet: Packet, leg: Leg, location: Location) -> Fate {
-        let Location { edge, standby } = location;
-        if edge == self.view.me {
-            return self.deliver(now, packet, leg).or_else(|| self.turn(now, packet));
+    #[inline(never)]
+    fn reach_caller(&mut self, now: Instant, packet: &Packet, leg: Leg, location: Location) -> Fate {
+        if location.edge == self.view.me {
+            return self.deliver(now, packet, leg).or_else(|| self.turn(now, *packet));
         }
+        self.reach_other_edge(now, packet, leg, location)
+    }
+
+    #[inline(never)]
+    fn reach_other_edge(&mut self, now: Instant, packet: &Packet, leg: Leg, location: Location) -> Fate {
+        let Location { edge, standby } = location;
         let is_takeable =
             packet.header.is_pinned && packet.header.kind.is_media() && standby == Some(self.view.me);
         if is_takeable && self.webrtc.agent.may_take(now, leg, edge, packet.sent_at) {
@@ -328,26 +348,26 @@ impl Switch<'_> {
             let elsewhere = standby.site != self.view.me.site;
             if elsewhere { health(edge) >= Health::Silent } else { health(standby) < health(edge) }
         });
-        if standby_is_fitter && self.turn(now, packet).is_sent() {
+        if standby_is_fitter && self.turn(now, *packet).is_sent() {
             return Fate::Sent;
         }
         self.pass_to_sibling(now, edge, packet)
     }
 
-    fn pass_to_sibling(&mut self, now: Instant, sibling: RelayId, packet: Packet) -> Fate {
-        let round = self.pass_round(now, sibling, packet);
+    fn pass_to_sibling(&mut self, now: Instant, sibling: RelayId, packet: &Packet) -> Fate {
+        let round = self.pass_round(now, sibling, *packet);
         round.or_else(|| self.pass(now, sibling, packet, packet.deadline(now, &self.view.table, 0)))
     }
 
     #[inline(always)]
-    fn deliver(&mut self, now: Instant, packet: Packet, leg: Leg) -> Fate {
-        let Packet { header, sent_at, body, .. } = packet;
+    fn deliver(&mut self, now: Instant, packet: &Packet, leg: Leg) -> Fate {
+        let &Packet { ref header, sent_at, body, .. } = packet;
         let Some(flow) = self.flows.get_mut(&leg).filter(|_| header.kind != Kind::Signal) else {
             return Fate::Stranded;
         };
         self.out.callers_packets += 1;
         // A duplicate counts as sent, so that it is not redirected to the standby.
-        let Some(class) = flow.admit_down(now, &packet) else {
+        let Some(class) = flow.admit_down(now, packet) else {
             self.out.counters.repeats += 1;
             return Fate::Sent;
         };
@@ -377,7 +397,7 @@ impl Switch<'_> {
                 true
             }
         };
-        self.out.census.saw(&header, true, None);
+        self.out.census.saw(header, true, None);
         self.out.counters.delivered += u64::from(is_sent);
         Fate::of(is_sent)
     }
@@ -385,7 +405,7 @@ impl Switch<'_> {
     #[cold]
     fn reach_relay(&mut self, now: Instant, packet: Packet, relay: RelayId) -> Fate {
         if relay != self.view.me {
-            return self.pass_to_sibling(now, relay, packet);
+            return self.pass_to_sibling(now, relay, &packet);
         }
         match wire::decode(packet.body) {
             Ok(envelope) if packet.header.kind == Kind::Signal => self.out.inbox.push_back(envelope),

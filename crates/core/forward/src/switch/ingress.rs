@@ -1,7 +1,7 @@
 //! Where a party's packets enter the overlay, whatever its access.
 
 use trunk::AccessId;
-use wire::{Header, Instant, Kind, MAX_SEALED, TrafficClass};
+use wire::{Header, Instant, Kind, MAX_SEALED, Path, TrafficClass};
 
 use super::{Packet, Switch};
 use crate::flow::{FromParty, Marked};
@@ -38,17 +38,22 @@ impl Switch<'_> {
         let sent_at = flow.deadline.at_ingress(now, sent_at);
         self.out.callers_packets += 1;
         self.out.census.saw(&header, true, None);
-        let mut send = |header| self.forward(now, Packet { header, sent_at, body, via: self.view.me });
-        let copy =
-            |path, detours| Header { path, backup: None, class: TrafficClass::BestEffort, detours, ..header };
-        send(header);
+        let packet = Packet { header, sent_at, body, via: self.view.me };
+        let fate = self.step(now, &packet);
+        self.count(fate);
         if let Some(path) = backup {
-            send(copy(path, 0));
+            self.send_copy(now, &packet, path, 0);
         }
         // Forbid detours, so that gateways try even a broken link. A detour would only take the primary again.
         if let Some(path) = hedge {
-            send(copy(path, Header::MAX_DETOURS));
+            self.send_copy(now, &packet, path, Header::MAX_DETOURS);
         }
         None
+    }
+
+    #[inline(never)]
+    fn send_copy(&mut self, now: Instant, packet: &Packet, path: Path, detours: u8) {
+        let header = Header { path, backup: None, class: TrafficClass::BestEffort, detours, ..packet.header };
+        self.forward(now, Packet { header, ..*packet });
     }
 }

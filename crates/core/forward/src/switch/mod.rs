@@ -60,8 +60,8 @@ impl Switch<'_> {
         let body = wire::encode(&Envelope { from: me, signal, lane: self.view.lane });
         let packet = Packet { header, sent_at: now.into(), body: &body, via: me };
         let fate = match to {
-            To::Neighbour(neighbour) => self.pass(now, neighbour, packet, deadline),
-            To::Routed(..) | To::Unassured(..) | To::Direct(..) | To::Round(..) => self.step(now, packet),
+            To::Neighbour(neighbour) => self.pass(now, neighbour, &packet, deadline),
+            To::Routed(..) | To::Unassured(..) | To::Direct(..) | To::Round(..) => self.step(now, &packet),
         };
         self.count(fate);
     }

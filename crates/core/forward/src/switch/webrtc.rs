@@ -29,10 +29,11 @@ impl Switch<'_> {
     }
 
     /// The `payload` is what a party with a trunk would be sent.
+    #[inline(always)]
     pub(super) fn deliver_to_webrtc(
         &mut self,
         now: Instant,
-        packet: Packet,
+        packet: &Packet,
         (id, party): (AccessId, ice::Handle),
         payload: Payload,
     ) -> Fate {
@@ -57,7 +58,7 @@ impl Switch<'_> {
             Delivery::Through(edge) => {
                 // A detour could take a copy to a third relay.
                 let header = Header { is_pinned: false, detours: Header::MAX_DETOURS, ..packet.header };
-                self.redirect(now, Packet { header, ..packet }, party.leg, Location { edge, standby: None })
+                self.redirect(now, Packet { header, ..*packet }, party.leg, Location { edge, standby: None })
             }
             Delivery::Later => {
                 self.webrtc.waiting[0].push((packet.header, packet.sent_at, arrived), packet.body);

@@ -36,6 +36,9 @@ impl Group {
 
     /// The member for a [flow](crate::Payload::flow). A key outside this lane's range takes the nearest.
     pub fn pick(&self, flow: u32) -> u32 {
+        if !self.has_several() {
+            return self.first;
+        }
         let lane = Lane::of((flow >> 16) as u16, self.first_lane.count());
         let place = usize::from(lane.index().saturating_sub(self.first_lane.index())).min(self.others.len());
         place.checked_sub(1).map_or(self.first, |place| self.others[place])

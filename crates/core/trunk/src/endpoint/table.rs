@@ -41,6 +41,7 @@ impl Table {
     }
 
     /// The slot of the trunk to `peer` that carries this `flow`.
+    #[inline]
     pub fn pick(&self, peer: Peer, flow: u32) -> Option<u32> {
         match peer {
             Peer::Relay(id) => self.relays.get(&id).map(|group| group.pick(flow)),
