@@ -19,23 +19,25 @@ impl WebRtc {
         Self { agent, waiting: Default::default(), waited_since: None }
     }
 
-    /// Writes out the agent's datagrams, except those that have expired because the relay was paused in this turn.
+    /// Writes out what the `endpoint` has to write `first`, and then the agent's datagrams, except those that have expired
+    /// because the relay was paused in this turn.
     pub fn transmit(
         &mut self,
         now: Instant,
         endpoint: &mut Endpoint,
         counters: &mut Counters,
         out: &mut Outbox,
+        first: impl FnOnce(&mut Endpoint, &mut Outbox),
     ) {
         let outbox = self.agent.outbox();
-        if outbox.is_empty() {
-            return;
-        }
         counters.late += outbox.expire(now) as u64;
         // The scheduler has been charged for the bytes of each packet, and for nothing else.
         let unpaid = |(_, it): (_, &[u8])| IP_UDP_OVERHEAD + if ice::is_stun(it) { it.len() } else { 0 };
-        endpoint.charge(now, outbox.iter().map(unpaid).sum());
-        out.append(outbox);
+        let unpaid = outbox.iter().map(unpaid).sum();
+        out.write_before(outbox, |out| first(endpoint, out));
+        if unpaid > 0 {
+            endpoint.charge(now, unpaid);
+        }
     }
 
     pub fn send(&mut self, now: Instant, party: ice::Handle, payload: Payload, counters: &mut Counters) {

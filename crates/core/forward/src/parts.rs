@@ -96,9 +96,7 @@ impl Parts {
     /// Writes out the trunks' datagrams, and passes on the packets for parties without a trunk whose turn has come.
     pub fn transmit(&mut self, now: Instant, out: &mut Outbox) {
         let endpoint = &mut self.neighbours.endpoint;
-        // The agent's datagrams go first, since an empty outbox takes them without a copy.
-        self.webrtc.transmit(now, endpoint, &mut self.out.counters, out);
-        endpoint.advance(now, out);
+        self.webrtc.transmit(now, endpoint, &mut self.out.counters, out, |it, out| it.advance(now, out));
         while let Some(packet) = endpoint.poll_plain() {
             let Peer::Access(id) = packet.to else { continue };
             match self.flows.at(id) {
@@ -111,7 +109,7 @@ impl Parts {
                 _ => {}
             }
         }
-        self.webrtc.transmit(now, endpoint, &mut self.out.counters, out);
+        self.webrtc.transmit(now, endpoint, &mut self.out.counters, out, |_, _| {});
     }
 
     /// Prefetches what a packet needs of the party in `slot`.

@@ -4,12 +4,13 @@
 #[derive(Clone, Debug)]
 pub struct Batch<Tag> {
     bytes: Vec<u8>,
-    ends: Vec<(Tag, usize)>,
+    /// Each one's tag, start and end.
+    places: Vec<(Tag, u32, u32)>,
 }
 
 impl<Tag> Default for Batch<Tag> {
     fn default() -> Self {
-        Self { bytes: Vec::new(), ends: Vec::new() }
+        Self { bytes: Vec::new(), places: Vec::new() }
     }
 }
 
@@ -27,8 +28,9 @@ impl<Tag: Copy> Batch<Tag> {
     /// Adds whatever `append` puts at the end of the buffer, as one item.
     #[inline(always)]
     pub fn write(&mut self, tag: Tag, append: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len() as u32;
         append(&mut self.bytes);
-        self.ends.push((tag, self.bytes.len()));
+        self.places.push((tag, start, self.bytes.len().try_into().expect("a batch is under 4 GiB")));
     }
 
     /// The one that was added when there were `count`.
@@ -43,24 +45,27 @@ impl<Tag: Copy> Batch<Tag> {
 
     /// Those added since there were `count`.
     pub fn since(&self, count: usize) -> impl Iterator<Item = (Tag, &[u8])> {
-        let (earlier, later) = self.ends.split_at(count);
-        let mut start = earlier.last().map_or(0, |&(_, end)| end);
-        later.iter().map(move |&(tag, end)| (tag, &self.bytes[std::mem::replace(&mut start, end)..end]))
+        self.places[count..].iter().map(|&(tag, start, end)| (tag, &self.bytes[start as usize..end as usize]))
+    }
+
+    /// Makes the first `count` of them the last.
+    pub fn rotate(&mut self, count: usize) {
+        self.places.rotate_left(count);
     }
 
     /// How many there are.
     pub fn len(&self) -> usize {
-        self.ends.len()
+        self.places.len()
     }
 
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.ends.is_empty()
+        self.places.is_empty()
     }
 
     /// Forgets them, and keeps the memory.
     pub fn clear(&mut self) {
         self.bytes.clear();
-        self.ends.clear();
+        self.places.clear();
     }
 }

@@ -57,13 +57,18 @@ impl Outbox {
         self.0.write((port, to, Instant::NEVER), append);
     }
 
-    /// Moves all of `other` to the end. Nothing is copied if this one is empty.
-    pub fn append(&mut self, other: &mut Self) {
-        if self.is_empty() {
-            return std::mem::swap(self, other);
+    /// Adds what `write` writes, and then all of `last`. Those are not copied if this one is empty.
+    pub fn write_before(&mut self, last: &mut Self, write: impl FnOnce(&mut Self)) {
+        if self.is_empty() && !last.is_empty() {
+            std::mem::swap(self, last);
+            let count = self.len();
+            write(self);
+            self.0.rotate(count);
+        } else {
+            write(self);
+            last.0.iter().for_each(|(tag, datagram)| self.0.push(tag, datagram));
+            last.clear();
         }
-        other.0.iter().for_each(|(tag, datagram)| self.0.push(tag, datagram));
-        other.clear();
     }
 
     /// Drops those that have expired, and returns their number.
