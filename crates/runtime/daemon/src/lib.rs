@@ -32,7 +32,7 @@ pub use addresses::own_addresses;
 pub use config::{ADMIN_PORT, AdminConfig, Config, Listing, LogFormat, Problem, Proxy, secrets};
 use config::{document, listing, problem};
 pub use document::read_text;
-pub use lanes::{LastMiles, Rig, Spent, set_allocator_switch};
+pub use lanes::{Busy, LastMiles, Rig, Spent, set_allocator_switch, thread_time};
 pub use log::{Log, start as start_log};
 pub use panics::exit_on_panic;
 pub use proxy::{CellEpoch, tenant};

@@ -50,9 +50,16 @@ fn now() -> Instant {
     at(net::since_boot())
 }
 
-/// Its reading at a time that is counted from boot. It starts well above zero, as trunks need.
+/// Its reading at a time that is counted from boot. As a relay's does, it begins with the wall clock's timestamp, by which
+/// trunks see how long each way of a link takes. It starts well above zero, as they need.
 fn at(since_boot: std::time::Duration) -> Instant {
-    Instant(0) + Span::from_secs(60) + since_boot.into()
+    static AT_BOOT: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(|| {
+        // A pause between two readings can only make this earlier.
+        let read = |_| std::time::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(net::since_boot());
+        let (wall, wrap) = (Span::from((0..3).map(read).max().unwrap_or_default()), 1 << 32);
+        Instant(wrap + wall.0 % wrap)
+    });
+    *AT_BOOT + since_boot.into()
 }
 
 fn seed() -> u64 {

@@ -12,8 +12,9 @@ use nix::time::{ClockId, clock_gettime};
 use relay::BUSY_EVERY;
 use wire::{Instant, Span};
 
+/// The measure of one thread.
 #[derive(Default)]
-pub(crate) struct Busy {
+pub struct Busy {
     since: Instant,
     used_before: Span,
     slept: Span,
@@ -48,7 +49,7 @@ impl Busy {
 }
 
 /// The CPU time that this thread has used so far.
-pub(crate) fn thread_time() -> Span {
+pub fn thread_time() -> Span {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID)
         .map_or(Span::ZERO, |time| std::time::Duration::from(time).into())
 }

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::thread;
 
 pub(crate) use beat::{Beat, Intake};
-pub(crate) use busy::{Busy, thread_time};
+pub use busy::{Busy, thread_time};
 use futures_util::future::{join_all, select_all};
 use io::Io;
 pub use io::{LastMiles, Rig, Spent};

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use wire::{CallId, Instant, LIFETIME, Lane, Span};
 
 use super::herd::Legs;
+use super::machine::{LATE_TURN, Turns};
 use super::party::Party;
 use super::phases::Recovery;
 use super::{Progress, Setting};
@@ -14,9 +15,6 @@ use crate::talk::{Delays, Fate, Talk, Tracks};
 use crate::{Tally, now, seed, sleep_until};
 
 const TURN: Span = Span::from_millis(1);
-
-/// A turn that begins so long after the last is late, as in the lab.
-pub const LATE_TURN: Span = Span::from_millis(20);
 
 /// The time spent placing calls in each turn, so that the calls that are up go on meanwhile.
 const PLACING: Span = Span::from_micros(500);
@@ -70,13 +68,10 @@ pub trait Ground {
     /// When the `fault` was first noticed for a party of this `call`, and which of the siblings' lanes has it now.
     fn failover(&self, party: &Party, call: CallId, fault: Instant) -> (Option<Instant>, Option<usize>);
 
-    /// The ways that the calls take between sites.
-    fn legs(&self) -> Legs {
-        Legs::default()
-    }
-
     /// How many datagrams the rig itself has lost.
-    fn losses(&self) -> u64;
+    fn losses(&self) -> u64 {
+        0
+    }
 }
 
 /// What became of one call that was admitted.
@@ -88,7 +83,7 @@ pub struct Outcome {
     pub fate: Fate,
 }
 
-/// What some crowds have found.
+/// What some of the rig's threads have found.
 #[derive(Default)]
 pub struct Harvest {
     pub calls: Vec<Outcome>,
@@ -101,9 +96,9 @@ pub struct Harvest {
     /// The control messages that were sent, and the parties that were not handed exactly those, in order.
     pub messages: usize,
     pub misinformed: usize,
-    /// How many turns the rig took, and how many of those were late.
-    pub turns: u64,
-    pub late_turns: u64,
+    /// The turns of the parties' threads, and of the links'.
+    pub party_turns: Turns,
+    pub link_turns: Turns,
     pub own_losses: u64,
 }
 
@@ -122,8 +117,8 @@ impl Harvest {
             tally: self.tally.merge(other.tally),
             messages: self.messages + other.messages,
             misinformed: self.misinformed + other.misinformed,
-            turns: self.turns + other.turns,
-            late_turns: self.late_turns + other.late_turns,
+            party_turns: self.party_turns.merge(other.party_turns),
+            link_turns: self.link_turns.merge(other.link_turns),
             own_losses: self.own_losses + other.own_losses,
         }
     }
@@ -176,8 +171,7 @@ impl<'a> Crowd<'a> {
             let [closing, fault, last] = self.progress.times.get().copied().unwrap_or([Instant::NEVER; 3]);
             (self.talk.window, self.talk.fault, end) = (start..last, fault, last);
             if self.talk.window.contains(&began) {
-                self.harvest.turns += 1;
-                self.harvest.late_turns += u64::from(began - last_turn > LATE_TURN);
+                self.harvest.party_turns.note(began - last_turn);
                 self.write_messages(began);
             }
             if (start..closing).contains(&began) {
@@ -194,7 +188,6 @@ impl<'a> Crowd<'a> {
             sleep_until(began + TURN);
         }
         self.harvest.own_losses = ground.losses();
-        self.harvest.legs = ground.legs();
         self.harvest.recoveries = self.recoveries(&ground, end);
         self.reap(end)
     }

@@ -5,9 +5,9 @@ use std::fmt;
 
 use wire::Span;
 
-use super::crowd::{CallKind, Harvest, LATE_TURN, Outcome};
+use super::crowd::{CallKind, Harvest, Outcome};
 use super::herd::Herd;
-use super::machine::Interference;
+use super::machine::{Interference, LATE_TURN};
 use super::phases::Phases;
 use super::{Fault, Measures, Setting, Victim};
 use crate::talk::AUDIBLE_GAP;
@@ -18,17 +18,11 @@ const AIM: f64 = 0.99;
 /// A gap of this length breaks the promise of recovery.
 const RECOVERY: Span = Span::from_secs(1);
 
-/// The share of its cores that the machine must have left idle, in every step of the burst.
-const LEAST_IDLE: f64 = 0.1;
-
 /// The rig may be late with this share of its turns, and with none by more than this. These are the lab's limits.
 const MOST_LATE: (f64, Span) = (0.01, Span::from_millis(150));
 
-/// The longest that the host may stop a core. Any longer, and a gap that a call could bear would become an audible one.
+/// The longest that the rig may hold a link up. Any longer, and a gap that a call could bear would become an audible one.
 const LONGEST_STALL: Span = Span::from_millis(100);
-
-/// The share of the cores that the host may give to others in any second.
-const MOST_STOLEN: f64 = 0.05;
 
 /// The share of the calls that the victim must have carried.
 const LEAST_HIT: f64 = 0.95;
@@ -124,31 +118,23 @@ impl Findings {
         self.harvest.calls.iter().filter(|it| it.is_hit)
     }
 
-    fn least_idle(&self) -> f64 {
-        self.measures.burst.iter().map(|it| it.idle).fold(f64::MAX, f64::min)
-    }
-
-    fn late_share(&self) -> f64 {
-        self.harvest.late_turns as f64 / self.harvest.turns.max(1) as f64
-    }
-
+    /// Only the rig's own failings count. A relay that its host slows, or that lacks a core, has a fault to survive.
     fn flaws(&self) -> Vec<String> {
         let share_hit = match self.setting.victim {
             Victim::Edge(_) => self.hit().count() as f64 / self.harvest.calls.len().max(1) as f64,
             Victim::Transit => self.measures.victims_share,
         };
+        let Harvest { party_turns, link_turns, tally, own_losses, .. } = &self.harvest;
         reasons([
             (
-                self.least_idle() < LEAST_IDLE * self.cores as f64,
-                "too few cores were idle in the burst".into(),
+                party_turns.late_share() > MOST_LATE.0 || tally.lag > MOST_LATE.1,
+                "the parties fell behind".into(),
             ),
             (
-                self.late_share() > MOST_LATE.0 || self.harvest.tally.lag > MOST_LATE.1,
-                "the rig fell behind".into(),
+                link_turns.late_share() > MOST_LATE.0 || link_turns.longest > LONGEST_STALL,
+                "the links fell behind".into(),
             ),
-            (self.harvest.own_losses > 0, "the rig lost datagrams".into()),
-            (self.host.longest_stall > LONGEST_STALL, "the host stopped a core".into()),
-            (self.host.most_stolen > MOST_STOLEN * self.cores as f64, "the host took too many cores".into()),
+            (*own_losses > 0, "the rig lost datagrams".into()),
             (
                 share_hit < LEAST_HIT,
                 format!("the victim carried only {:.0}% of the calls", share_hit * 100.0),
@@ -189,9 +175,12 @@ impl Findings {
                 "cores {when}: rig {rig:.1}, victim {victim:.1}, siblings {siblings:.1}, idle {idle:.1} of {all}"
             )?;
         }
-        let [late, lag, stall] = [LATE_TURN, self.harvest.tally.lag, self.host.longest_stall].map(millis);
-        let share = self.late_share() * 100.0;
-        writeln!(f, "the rig: {share:.2}% of turns {late} ms late, the latest {lag}")?;
+        let [late, stall] = [LATE_TURN, self.host.longest_stall].map(millis);
+        let threads = [("parties", self.harvest.party_turns), ("links", self.harvest.link_turns)];
+        for (name, turns) in threads.into_iter().filter(|it| it.1.all > 0) {
+            let (share, longest) = (turns.late_share() * 100.0, millis(turns.longest));
+            writeln!(f, "the {name}: {share:.2}% of turns {late} ms late, the latest {longest}")?;
+        }
         let stolen = self.host.most_stolen;
         writeln!(f, "the host: stopped a core for {stall} ms, and took {stolen:.1} cores, at most")?;
         self.logged_stalls.iter().try_for_each(|it| writeln!(f, "longest hold-up of {it}"))
@@ -265,6 +254,7 @@ impl fmt::Display for Findings {
                 parties: &self.harvest.recoveries,
                 delays: &self.harvest.delays,
                 lanes: &self.measures.lanes,
+                edge_lanes: &self.measures.edge_lanes,
                 name: &|kind| self.name(kind),
             };
             write!(f, "{phases}")?;
@@ -280,7 +270,7 @@ impl fmt::Display for Findings {
 
 #[cfg(test)]
 mod tests {
-    use super::super::machine::Usage;
+    use super::super::machine::{Turns, Usage};
     use super::*;
     use crate::talk::Fate;
 
@@ -302,7 +292,9 @@ mod tests {
         };
         let kind = CallKind { is_library: false, has_video: false };
         let call = Outcome { kind, is_hit: true, is_dropped: false, fate: Fate::default() };
-        let harvest = Harvest { calls: vec![call; 200], turns: 1_000, ..Harvest::default() };
+        let turns = Turns { all: 1_000, ..Turns::default() };
+        let harvest =
+            Harvest { calls: vec![call; 200], party_turns: turns, link_turns: turns, ..Harvest::default() };
         let idle = Usage { idle: 4.0, ..Usage::default() };
         let measures = Measures {
             before: idle,
@@ -310,6 +302,7 @@ mod tests {
             victims_share: 0.0,
             fault: wire::Instant(0),
             lanes: Vec::new(),
+            edge_lanes: Vec::new(),
             link_load: Vec::new(),
         };
         let mut findings = Findings {
@@ -321,14 +314,23 @@ mod tests {
     }
 
     #[test]
-    fn a_run_is_invalid_unless_the_machine_and_the_rig_kept_up_and_the_victim_had_the_calls() {
-        let changes: [fn(&mut Findings); 8] = [
-            |it| it.measures.burst[3].idle = 3.0,
-            |it| it.harvest.late_turns = 11,
+    fn a_slow_host_or_a_full_machine_excuses_no_relay() {
+        let missed = verdict(|it| {
+            it.measures.burst[3].idle = 0.0;
+            it.host = Interference { longest_stall: Span::from_millis(101), most_stolen: 9.0 };
+            it.harvest.calls[..3].iter_mut().for_each(|call| call.fate.gap = AUDIBLE_GAP);
+        });
+        assert_eq!(missed, "valid, MISSED: under 99% stayed usable");
+    }
+
+    #[test]
+    fn a_run_is_invalid_unless_the_rig_kept_up_and_the_victim_had_the_calls() {
+        let changes: [fn(&mut Findings); 7] = [
+            |it| it.harvest.party_turns.late = 11,
             |it| it.harvest.tally.lag = Span::from_millis(151),
-            |it| it.host.most_stolen = 1.7,
+            |it| it.harvest.link_turns.late = 11,
+            |it| it.harvest.link_turns.longest = Span::from_millis(101),
             |it| it.harvest.own_losses = 1,
-            |it| it.host.longest_stall = Span::from_millis(101),
             |it| it.harvest.calls[..11].iter_mut().for_each(|call| call.is_hit = false),
             |it| it.setting.victim = Victim::Transit,
         ];

@@ -1,7 +1,6 @@
-//! Whether the machine kept up: its idle cores, and what its host took of them.
+//! Whether the rig's threads kept up, how many cores were idle, and what the host took of them.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -19,6 +18,35 @@ const WATCH_EVERY: Span = Span::from_millis(10);
 /// The columns of `/proc/stat` for a core that is idle or waits for a disk, and for one that the host gives to others.
 const IDLE: Range<usize> = 3..5;
 const STOLEN: Range<usize> = 7..8;
+
+/// A turn that begins so long after the last is late, as in the lab.
+pub const LATE_TURN: Span = Span::from_millis(20);
+
+/// How many turns some threads took, how many of those were late, and the longest time between two.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Turns {
+    pub all: u64,
+    pub late: u64,
+    pub longest: Span,
+}
+
+impl Turns {
+    pub fn note(&mut self, since_last: Span) {
+        *self = self.merge(Self { all: 1, late: (since_last > LATE_TURN).into(), longest: since_last });
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            all: self.all + other.all,
+            late: self.late + other.late,
+            longest: self.longest.max(other.longest),
+        }
+    }
+
+    pub fn late_share(self) -> f64 {
+        self.late as f64 / self.all.max(1) as f64
+    }
+}
 
 /// What the host did to a run.
 #[derive(Clone, Copy, Debug, Default)]
@@ -93,7 +121,7 @@ pub fn watch(cores: &[usize], progress: &Progress) -> Result<Interference> {
         let watch = |&core| spawn(scope, "watch", move || longest_stall(core, progress));
         let watches = cores.iter().map(watch).collect::<Result<Vec<_>>>()?;
         let (mut most_stolen, mut last) = (0.0_f64, (now(), total(cores, STOLEN)?));
-        while is_talking(progress) {
+        while progress.is_talking() {
             sleep_until(last.0 + Span::from_secs(1));
             let before = std::mem::replace(&mut last, (now(), total(cores, STOLEN)?));
             let stolen = last.1.saturating_sub(before.1).div_duration_f64((last.0 - before.0).into());
@@ -109,16 +137,12 @@ pub fn watch(cores: &[usize], progress: &Progress) -> Result<Interference> {
 fn longest_stall(core: usize, progress: &Progress) -> Result<Span> {
     lab::confine(&[core])?;
     let mut longest = Span::ZERO;
-    while is_talking(progress) {
+    while progress.is_talking() {
         let due = now() + WATCH_EVERY;
         sleep_until(due);
         longest = longest.max(now() - due);
     }
     Ok(longest)
-}
-
-fn is_talking(progress: &Progress) -> bool {
-    !progress.is_over.load(Relaxed) && progress.times.get().is_none_or(|&[.., end]| now() < end)
 }
 
 #[cfg(test)]

@@ -12,9 +12,11 @@
 //! - `world`: the directory and the processes
 //! - `crowd`: the calls of one thread, which stand on the `edge` or the `transit` kind of ground
 //! - `rings`: last miles in shared memory
-//! - `hosted`: a relay inside this process, and `far_sites`, which runs most of those
+//! - `hosted`: a relay inside this process, and its `links`. It is one of the two `ends` of the calls in transit, or one
+//!   of the `far_sites`
+//! - `delay`: the lines between those threads
 //! - `herd`: a link that is halved under calls in transit
-//! - `machine`: whether the machine kept up
+//! - `machine`: whether the rig kept up
 //! - `findings`: the figures and the verdict, and `phases`: where the time went, from the lanes' `timesheet`s
 //!
 //! `docs/test/performance.md` says what it leaves out.
@@ -22,10 +24,12 @@
 mod crowd;
 mod delay;
 mod edge;
+mod ends;
 mod far_sites;
 mod findings;
 mod herd;
 mod hosted;
+mod links;
 mod machine;
 mod party;
 mod phases;
@@ -50,8 +54,11 @@ pub use self::rings::run_relay;
 use self::world::World;
 use crate::{now, sleep_until};
 
-/// The time after the fault in which the machine must have idle cores, and the steps in which they are counted.
+/// The time after the fault in which the machine's idle cores are counted, and the steps of that.
 const BURST: (u64, Span) = (10, Span::from_millis(100));
+
+/// One thread runs the links of so many lanes of an edge.
+const LINKS_ON_A_THREAD: usize = 4;
 
 /// The sites that every run needs: the victim's, the mailbox's, and two for edges.
 pub const FEWEST_SITES: u8 = 4;
@@ -119,7 +126,7 @@ pub struct Setting {
     pub refuses_calls: bool,
     /// How many sites share link state: at least [`FEWEST_SITES`].
     pub sites: u8,
-    /// The threads that run the parties.
+    /// The threads that run the parties. In transit each edge has as many lanes.
     pub threads: u8,
     /// The time over which the calls join, and for which they then talk before the fault, and after it.
     pub spans: [Span; 3],
@@ -155,6 +162,12 @@ struct Progress {
     is_over: AtomicBool,
 }
 
+impl Progress {
+    fn is_talking(&self) -> bool {
+        !self.is_over.load(Relaxed) && self.times.get().is_none_or(|&[.., end]| now() < end)
+    }
+}
+
 /// Ends the run's threads when it is dropped, whether or not the run has failed.
 struct Ending<'a>(&'a Progress);
 
@@ -171,9 +184,10 @@ struct Measures {
     burst: Vec<Usage>,
     /// The victim's share of the packets that its site forwarded in those two seconds.
     victims_share: f64,
-    /// When the fault came, and what each lane of the siblings did from then on.
+    /// When the fault came, and what each lane of the siblings and of the edges did from then on.
     fault: Instant,
     lanes: Vec<Vec<timesheet::Entry>>,
+    edge_lanes: Vec<Vec<timesheet::Entry>>,
     /// See [`herd::Herd::load`].
     link_load: Vec<[f64; 2]>,
 }
@@ -187,38 +201,58 @@ pub fn run(setting: &Setting) -> Result<Findings> {
         "a herd takes calls in transit, and five sites"
     );
     let (world, progress) = (&World::new(setting)?, &Progress::default());
-    let post = transit::Post::new(setting.threads);
     std::thread::scope(|scope| {
-        let _ending = Ending(progress);
+        let ending = Ending(progress);
         for sites in far_sites::host(world)? {
             spawn(scope, "far-sites", move || sites.run(progress))?;
         }
-        let mut crowds = Vec::new();
-        for (thread, post) in Lane::all(setting.threads).zip(post) {
-            let crowd = Crowd::new(setting, thread, progress);
-            crowds.push(match setting.victim {
-                Victim::Edge(_) => {
-                    let ground = edge::AtEdge::new(world, thread);
-                    spawn(scope, "crowd", move || crowd.run(ground))?
-                }
-                Victim::Transit => {
-                    let ground = transit::BehindEdges::new(world, thread, post)?;
-                    spawn(scope, "crowd", move || crowd.run(ground))?
-                }
-            });
+        let crowd = |thread| Crowd::new(setting, thread, progress);
+        let (mut crowds, mut others) = (Vec::new(), Vec::new());
+        if setting.victim == Victim::Transit {
+            let mut start = |side| start_edge(scope, world, side, progress, &mut others);
+            let both = start(0)?.into_iter().zip(start(1)?);
+            for (thread, (west, east)) in Lane::all(setting.threads).zip(both) {
+                let (crowd, ground) = (crowd(thread), transit::BehindEdges::new(world, thread, [west, east]));
+                crowds.push(spawn(scope, "crowd", move || crowd.run(ground))?);
+            }
+        } else {
+            for thread in Lane::all(setting.threads) {
+                let (crowd, ground) = (crowd(thread), edge::AtEdge::new(world, thread));
+                crowds.push(spawn(scope, "crowd", move || crowd.run(ground))?);
+            }
         }
         let mut relays = world.start()?;
         let watch = spawn(scope, "watch", || machine::watch(&world.cores, progress))?;
         let mut measures = direct(world, &mut relays, progress)?;
-        let harvest = crowds
-            .into_iter()
-            .map(join)
-            .try_fold(Harvest::default(), |all, it| it.map(|it| all.merge(it)))?;
+        let gather = |all: Harvest, it| join(it).map(|it| all.merge(it));
+        let harvest = crowds.into_iter().try_fold(Harvest::default(), gather)?;
+        drop(ending);
+        let harvest = others.into_iter().try_fold(harvest, gather)?;
         let host = join(watch)??;
         relays.check_survivors()?;
-        measures.lanes = world.timesheets(measures.fault)?;
+        measures.lanes = timesheet::read_all(&world.sibling_sheets, measures.fault)?;
+        measures.edge_lanes = timesheet::read_all(&world.edge_sheets, measures.fault)?;
         Ok(Findings::new(setting, harvest, measures, host, world.longest_stalls()))
     })
+}
+
+/// Starts the lanes and the links of the edge at one `side`, and adds them to the `threads`. Returns the way to each lane.
+fn start_edge<'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    world: &'scope World,
+    side: usize,
+    progress: &'scope Progress,
+    threads: &mut Vec<ScopedJoinHandle<'scope, Harvest>>,
+) -> Result<Vec<(ends::Access, ends::Uplink)>> {
+    let (lanes, mut links, ways): (Vec<_>, Vec<_>, _) = ends::host(world, side)?.into_iter().collect();
+    for lane in lanes {
+        threads.push(spawn(scope, "edge", move || lane.run(progress))?);
+    }
+    while !links.is_empty() {
+        let own = links.split_off(links.len().saturating_sub(LINKS_ON_A_THREAD));
+        threads.push(spawn(scope, "links", move || links::run(own, progress))?);
+    }
+    Ok(ways)
 }
 
 /// Lets the calls join, and brings the fault about.
@@ -274,6 +308,7 @@ fn direct(world: &World, relays: &mut world::Relays, progress: &Progress) -> Res
         victims_share,
         fault,
         lanes: Vec::new(),
+        edge_lanes: Vec::new(),
         link_load,
     })
 }

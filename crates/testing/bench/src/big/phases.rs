@@ -48,6 +48,8 @@ pub struct Phases<'a> {
     pub delays: &'a BTreeMap<CallKind, Delays>,
     /// Each surviving lane's entries, from the fault on. An earlier program writes none.
     pub lanes: &'a [Vec<Entry>],
+    /// The same for the edges of calls in transit.
+    pub edge_lanes: &'a [Vec<Entry>],
     pub name: &'a dyn Fn(CallKind) -> String,
 }
 
@@ -127,8 +129,13 @@ impl Phases<'_> {
         Some([first?, last?])
     }
 
-    fn write_time(&self, f: &mut fmt::Formatter, during: [Span; 2]) -> fmt::Result {
-        let ends = || self.lanes.iter().filter_map(|lane| self.ends(lane, during));
+    fn write_time(
+        &self,
+        f: &mut fmt::Formatter,
+        (name, lanes): (&str, &[Vec<Entry>]),
+        during: [Span; 2],
+    ) -> fmt::Result {
+        let ends = || lanes.iter().filter_map(|lane| self.ends(lane, during));
         let sum = |of: fn(&Entry) -> u64| ends().map(|[first, last]| of(last) - of(first)).sum::<u64>();
         let (all, running, queued) = (sum(|it| it.at), sum(|it| it.running), sum(|it| it.queued));
         let (receiving, sending, rings) = (sum(|it| it.receiving), sum(|it| it.sending), sum(|it| it.rings));
@@ -142,7 +149,7 @@ impl Phases<'_> {
         let (faults, disk) = (sum(|it| it.page_faults), sum(|it| it.disk));
         writeln!(
             f,
-            "lanes' % {} ms: compute {computing}, kernel in {receiving} out {sending}, rings {rings}, wait for input {input} core {queued} other {other}; {faults} page faults, {disk} disk",
+            "{name}' % {} ms: compute {computing}, kernel in {receiving} out {sending}, rings {rings}, wait for input {input} core {queued} other {other}; {faults} page faults, {disk} disk",
             millis(during).replace('/', "-")
         )
     }
@@ -206,14 +213,21 @@ impl fmt::Display for Phases<'_> {
                 write_row(f, " delay p50/99", self.delays_of(kind, phases))?;
             }
         }
-        if self.lanes.iter().any(|it| !it.is_empty()) {
-            // The lanes have nothing to do until the first parties come, which is a wait of its own.
-            let first = self.parties.iter().filter_map(|it| it.detected).min().unwrap_or_default();
-            self.write_time(f, [Span::ZERO, first.min(heard.0[1])])?;
-            self.write_time(f, [first.min(heard.0[1]), heard.0[1]])?;
+        // The lanes have nothing more to do until the first parties come, which is a wait of its own.
+        let first = self.parties.iter().filter_map(|it| it.detected).min().unwrap_or_default();
+        for group in [("lanes", self.lanes), ("edges", self.edge_lanes)] {
+            if group.1.iter().any(|it| !it.is_empty()) {
+                self.write_time(f, group, [Span::ZERO, first.min(heard.0[1])])?;
+                self.write_time(f, group, [first.min(heard.0[1]), heard.0[1]])?;
+            }
+        }
+        let backlog = |lane: &Vec<Entry>| lane.iter().map(|it| Span(it.backlog)).max();
+        if let Some(backlogs) = Spread::of(self.edge_lanes.iter().filter_map(backlog)) {
+            writeln!(f, "edges' longest backlogs: {} ms", millis(backlogs.0))?;
         }
         let again = self.parties.iter().filter(|it| it.moves > 1).count();
-        let suspending = self.lanes.iter().filter(|lane| lane.iter().any(|it| it.suspended > 0.0)).count();
+        let all = self.lanes.iter().chain(self.edge_lanes);
+        let suspending = all.filter(|lane| lane.iter().any(|it| it.suspended > 0.0)).count();
         if again + suspending > 0 {
             writeln!(f, "{again} parties moved again, and {suspending} lanes suspended calls")?;
         }
@@ -258,6 +272,7 @@ mod tests {
             parties: &(0..100).map(party).collect::<Vec<_>>(),
             delays: &[(kind, delays)].into(),
             lanes: &[lane(50, 0, 80), lane(50, 0, 80), lane(20, 60, 280)],
+            edge_lanes: &[],
             name: &|_| "library".into(),
         };
         let table = table.to_string().split_whitespace().collect::<Vec<_>>().join(" ");

@@ -1,4 +1,4 @@
-//! What each lane of the victim's siblings did with its time.
+//! What each lane of the victim's siblings did with its time, and each lane of the edges of calls in transit.
 //!
 //! A lane writes its running totals, a line of JSON every few milliseconds, to a file in memory that the rig reads after
 //! the run. The lane itself times its input, its output and its sleep. The kernel counts the rest.
@@ -64,8 +64,13 @@ impl Timesheets {
         Ok(std::env::join_paths(self.0.iter().map(path_of))?)
     }
 
+    /// The end of a lane inside the rig.
+    pub fn clerk(&self, lane: u8) -> Result<Clerk> {
+        Ok(Clerk { sheet: self.0[usize::from(lane)].try_clone()?, schedstat: None, next: Instant(0) })
+    }
+
     /// Each lane's entries from this time on.
-    pub fn read(&self, from: Instant) -> Result<Vec<Vec<Entry>>> {
+    fn read(&self, from: Instant) -> Result<Vec<Vec<Entry>>> {
         let read = |file| {
             let text = std::fs::read_to_string(path_of(file))?;
             // The last line may be only half written.
@@ -74,6 +79,11 @@ impl Timesheets {
         };
         self.0.iter().map(read).collect()
     }
+}
+
+/// The entries of each lane of `all` these relays, from this time on.
+pub fn read_all(all: &[Timesheets], from: Instant) -> Result<Vec<Vec<Entry>>> {
+    Ok(all.iter().map(|it| it.read(from)).collect::<Result<Vec<_>>>()?.concat())
 }
 
 /// A lane's end of its timesheet.

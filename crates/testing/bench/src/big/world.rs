@@ -6,11 +6,11 @@ use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use wire::{CallId, Cell, CellId, Credential, Directory, Instant, Lane, Rate, RelayId, SiteId};
+use wire::{CallId, Cell, CellId, Credential, Directory, Lane, Rate, RelayId, SiteId};
 
 use super::herd::{self, Bottleneck};
 use super::rings::Rings;
-use super::timesheet::{self, Entry, Timesheets};
+use super::timesheet::{self, Timesheets};
 use super::{Fault, Setting, Victim};
 use crate::fleet::{CAPACITY, Fleet};
 use crate::network::{Host, Network, Wiring};
@@ -34,8 +34,9 @@ pub struct World<'a> {
     pub rings: Vec<Rings>,
     /// The two directions of the link that a herd leaves.
     pub bottlenecks: [Arc<Bottleneck>; 2],
-    /// Of each sibling.
-    timesheets: Vec<Timesheets>,
+    /// Of each sibling, and of each edge of the calls in transit.
+    pub sibling_sheets: Vec<Timesheets>,
+    pub edge_sheets: Vec<Timesheets>,
 }
 
 /// They are killed when this is dropped.
@@ -75,9 +76,18 @@ impl<'a> World<'a> {
         let mut fleet = Fleet::amended(&lanes, |number| network.server_ip(number), amend, Some(POST_OFFICE))?;
         fleet.refuses_calls = setting.refuses_calls;
         let rings = lanes[0].iter().map(|&it| Rings::create(it, setting.threads)).collect::<Result<_>>()?;
-        let timesheets = lanes[0][1..].iter().map(|&it| Timesheets::create(it)).collect::<Result<_>>()?;
+        let edge_sheets = ends.iter().map(|_| Timesheets::create(setting.threads)).collect::<Result<_>>()?;
+        let sibling_sheets = lanes[0][1..].iter().map(|&it| Timesheets::create(it)).collect::<Result<_>>()?;
         setting.logs.iter().try_for_each(std::fs::create_dir_all)?;
-        Ok(Self { setting, fleet, cores, rings, bottlenecks: Default::default(), timesheets })
+        Ok(Self {
+            setting,
+            fleet,
+            cores,
+            rings,
+            bottlenecks: Default::default(),
+            sibling_sheets,
+            edge_sheets,
+        })
     }
 
     /// Starts the relays that run from the beginning, and waits until calls can be placed.
@@ -147,11 +157,6 @@ impl<'a> World<'a> {
         self.site().filter_map(longest).collect()
     }
 
-    /// What each lane of the siblings has done since this time.
-    pub fn timesheets(&self, from: Instant) -> Result<Vec<Vec<Entry>>> {
-        Ok(self.timesheets.iter().map(|it| it.read(from)).collect::<Result<Vec<_>>>()?.concat())
-    }
-
     /// The place among those of a `sibling`'s lane for a `call`.
     pub fn lane_of(&self, sibling: RelayId, call: CallId) -> Option<usize> {
         let (lanes, nth) = (self.setting.sibling_lanes(), sibling.index.checked_sub(1)?);
@@ -161,7 +166,7 @@ impl<'a> World<'a> {
 
     fn start_relay(&self, id: RelayId) -> Result<Process> {
         let mut command = Command::new(&self.setting.program);
-        let sheets = id.index.checked_sub(1).and_then(|nth| self.timesheets.get(usize::from(nth)));
+        let sheets = id.index.checked_sub(1).and_then(|nth| self.sibling_sheets.get(usize::from(nth)));
         command.envs(sheets.map(Timesheets::paths).transpose()?.map(|it| (timesheet::VARIABLE, it)));
         // In transit a rig is only for the timesheets, and another program may be too old to have one.
         let is_timed = sheets.is_some() && self.setting.program == std::env::current_exe()?;
