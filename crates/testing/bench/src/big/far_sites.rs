@@ -12,8 +12,8 @@ use super::world::{ENDS, VICTIM, World};
 use super::{Progress, Victim};
 use crate::{now, sleep_until};
 
-/// How often each one's socket is read.
-const TURN: Span = Span::from_millis(2);
+/// How often each one's socket is read. A busy lane reads its own as often.
+const TURN: Span = Span::from_millis(4);
 
 /// So many take under half of a core.
 const SITES_ON_A_THREAD: usize = 48;

@@ -3,7 +3,7 @@
 //! | phase | it has ended for a party when |
 //! |---|---|
 //! | detected | it turns to another edge; in transit, when its edge takes the victim for silent |
-//! | taken over | a sibling has resumed its leg. In transit a lane has finished when it forwards its first packet |
+//! | taken over | a sibling has resumed its leg. In transit a lane has finished when it begins to forward media |
 //! | heard | its longest gap ends |
 //! | backlog gone | it hears its last packet that waited |
 //!
@@ -20,6 +20,7 @@ use crate::talk::Delays;
 
 const PHASES: [&str; 4] = ["detected", "taken over", "heard", "backlog gone"];
 const HEARD: usize = 2;
+const FEW_PACKETS: u64 = 50;
 
 /// When each phase ended for one party, counted from the fault. Only its lane knows when it was taken over.
 #[derive(Clone, Copy, Debug)]
@@ -94,8 +95,11 @@ impl Phases<'_> {
             }
             Spread::of(last.into_values())
         });
+        // An idle lane forwards a few signals.
+        let is_media = |it: &&[Entry]| it[1].forwarded > it[0].forwarded + FEW_PACKETS;
         all[1] = Spread::of(self.lanes.iter().filter_map(|lane| {
-            self.rises(lane, |it| it.resumed).last().or_else(|| self.rises(lane, |it| it.forwarded).next())
+            let rerouted = || Some(self.since_fault(&lane.windows(2).find(is_media)?[1]));
+            self.rises(lane, |it| it.resumed).last().or_else(rerouted)
         }));
         all
     }
