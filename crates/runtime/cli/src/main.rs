@@ -177,9 +177,10 @@ fn main() -> ExitCode {
     if !is_simulation {
         nix::sys::prctl::set_thp_disable(true).ok();
     }
-    // The heap that a lab has warmed must stay warm. Only the first switch counts.
+    // The heap that a lab has warmed must stay warm, and giving memory back stops all of a big rig's threads. Only the
+    // first switch counts.
     #[cfg(feature = "test-rigs")]
-    if matches!(command, Command::Lab(_)) {
+    if matches!(command, Command::Lab(_) | Command::Bench(bench::Args::Big(_))) {
         keep_freed_memory(true);
         daemon::set_allocator_switch(|_| {});
     }

@@ -31,7 +31,7 @@ pub struct Args {
     /// [default: 32 at an edge in a site of two, 23 in a larger one, and 10 in transit]
     #[arg(long, value_parser = value_parser!(u8).range(1..=64))]
     lanes: Option<u8>,
-    /// The threads that run the parties, and in transit the lanes of each edge [default: 8, and 10 in transit]
+    /// The threads that run the parties, and in transit the lanes of each edge [default: 12]
     #[arg(long, value_parser = value_parser!(u8).range(1..=64))]
     threads: Option<u8>,
     /// The sites that share link state
@@ -89,10 +89,10 @@ const MOST_CALLS_ON_A_THREAD: usize = 20_000;
 
 impl Args {
     pub fn run(self) -> Outcome {
-        // These lanes and threads are about the most that leave a tenth of 32 cores idle in the burst.
+        // These lanes and threads about fill 32 cores in the burst.
         let (victim, calls, video, lanes, threads) = match self.role {
-            Role::Edge => (Victim::Edge(self.site), 22_222, 2.5, if self.site == 2 { 32 } else { 23 }, 8),
-            Role::Transit | Role::Herd => (Victim::Transit, 40_000, 1.0, 10, 10),
+            Role::Edge => (Victim::Edge(self.site), 22_222, 2.5, if self.site == 2 { 32 } else { 23 }, 12),
+            Role::Transit | Role::Herd => (Victim::Transit, 40_000, 1.0, 10, 12),
         };
         let is_herd = matches!(self.role, Role::Herd);
         if is_herd && (self.no_kill || self.stall) {

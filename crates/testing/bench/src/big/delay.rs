@@ -99,7 +99,7 @@ mod tests {
 
     #[test]
     fn batches_come_whole_in_order_and_not_before_their_time_in_memory_that_is_used_again() {
-        let ((mut inlet, mut outlet), mut next) = (line::<Datagrams<u64>>(), 0);
+        let ((mut inlet, mut outlet), mut next) = (line::<Datagrams<u64>>(), 0_u64);
         for now in 0..100 {
             (now * 3..now * 3 + 3).for_each(|nth| inlet.at(Instant(now + 10)).push(nth, &nth.to_le_bytes()));
             inlet.flush();

@@ -40,6 +40,8 @@ pub struct Access {
     pub silences: Receiver<Instant>,
 }
 
+pub type Ways = (Access, Uplink);
+
 pub struct EdgeLane<'a> {
     world: &'a World<'a>,
     lane: Lane,
@@ -56,7 +58,7 @@ pub struct EdgeLane<'a> {
 }
 
 /// The lanes of the edge at one `side`.
-pub fn host<'a>(world: &'a World, side: usize) -> Result<Vec<(EdgeLane<'a>, Links, (Access, Uplink))>> {
+pub fn host<'a>(world: &'a World, side: usize) -> Result<Vec<(EdgeLane<'a>, Links, Ways)>> {
     let (to_lanes, from_lanes): (Vec<_>, Vec<_>) = (0..world.setting.threads).map(|_| channel()).unzip();
     let host = |(lane, from_lanes): (Lane, _)| {
         let id = RelayId { site: ENDS[side], index: 0 };

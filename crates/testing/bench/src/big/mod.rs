@@ -201,6 +201,19 @@ pub fn run(setting: &Setting) -> Result<Findings> {
         "a herd takes calls in transit, and five sites"
     );
     let (world, progress) = (&World::new(setting)?, &Progress::default());
+    // Threads inherit their cores, and the caller keeps its own.
+    std::thread::scope(|scope| {
+        let run = || {
+            lab::confine(world.rig_cores())?;
+            run_in(world, progress)
+        };
+        join(spawn(scope, "director", run)?)?
+    })
+    .map(|(harvest, measures, host)| Findings::new(setting, harvest, measures, host, world.longest_stalls()))
+}
+
+fn run_in(world: &World, progress: &Progress) -> Result<(Harvest, Measures, machine::Interference)> {
+    let setting = world.setting;
     std::thread::scope(|scope| {
         let ending = Ending(progress);
         for sites in far_sites::host(world)? {
@@ -232,7 +245,7 @@ pub fn run(setting: &Setting) -> Result<Findings> {
         relays.check_survivors()?;
         measures.lanes = timesheet::read_all(&world.sibling_sheets, measures.fault)?;
         measures.edge_lanes = timesheet::read_all(&world.edge_sheets, measures.fault)?;
-        Ok(Findings::new(setting, harvest, measures, host, world.longest_stalls()))
+        Ok((harvest, measures, host))
     })
 }
 
@@ -243,7 +256,7 @@ fn start_edge<'scope>(
     side: usize,
     progress: &'scope Progress,
     threads: &mut Vec<ScopedJoinHandle<'scope, Harvest>>,
-) -> Result<Vec<(ends::Access, ends::Uplink)>> {
+) -> Result<Vec<ends::Ways>> {
     let (lanes, mut links, ways): (Vec<_>, Vec<_>, _) = ends::host(world, side)?.into_iter().collect();
     for lane in lanes {
         threads.push(spawn(scope, "edge", move || lane.run(progress))?);
@@ -270,6 +283,7 @@ fn direct(world: &World, relays: &mut world::Relays, progress: &Progress) -> Res
         world.start_siblings(relays)?;
     }
     sleep_until(fault - Span::from_millis(2_200));
+    world.pin_siblings(relays)?;
     let (forwarded, first) = (world.forwarded()?, machine::read(world, relays)?);
     let on_link = || world.bottlenecks.each_ref().map(|it| it.totals());
     let (counted_from, offered) = (now(), on_link());

@@ -1,5 +1,6 @@
 //! The kinds of party that a crowd has.
 
+use std::cell::RefCell;
 use std::net::SocketAddr;
 
 use wire::prefetch::Pass;
@@ -9,6 +10,11 @@ use crate::browser::Browser;
 use crate::callers::Library;
 use crate::parties::{Moves, Phone, State};
 use crate::talk::Said;
+
+thread_local! {
+/// The working memory that a thread lends to each of the library's callers, so that it stays in the cache.
+static BUFFERS: RefCell<caller::Buffers> = RefCell::default();
+}
 
 pub enum Party {
     Library(Box<Library>),
@@ -62,7 +68,11 @@ impl Phone for Party {
 
     fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8], hear: impl FnMut(&[u8])) {
         match self {
-            Self::Library(it) => it.receive(now, from, datagram, hear),
+            Self::Library(it) => BUFFERS.with_borrow_mut(|buffers| {
+                it.caller.swap_buffers(buffers);
+                it.receive(now, from, datagram, hear);
+                it.caller.swap_buffers(buffers);
+            }),
             Self::Browser(it) => it.receive(now, from, datagram, hear),
             Self::Embedded(_) | Self::Gone => {}
         }

@@ -57,7 +57,7 @@ impl Uplink for Uplinks {
 }
 
 impl<'a> BehindEdges<'a> {
-    pub fn new(world: &'a World, lane: Lane, [west, east]: [(Access, ends::Uplink); 2]) -> Self {
+    pub fn new(world: &'a World, lane: Lane, [west, east]: [ends::Ways; 2]) -> Self {
         let up = Uplinks { due: now(), sides: [west.1, east.1] };
         Self { world, lane, edges: [west.0, east.0], up, silences: Default::default(), listeners: Vec::new() }
     }

@@ -28,8 +28,10 @@ pub const ENDS: [SiteId; 2] = [SiteId(2), SiteId(3)];
 pub struct World<'a> {
     pub setting: &'a Setting,
     pub fleet: Fleet,
-    /// Every thread and process may run on any of them.
+    /// The machine's. The victim may run on any of them.
     pub cores: Vec<usize>,
+    /// How many of the last are for the siblings' lanes, one each, as on hosts of their own. A small machine keeps none.
+    kept_cores: usize,
     /// The last miles of each relay at the victim's site. In transit they stay empty.
     pub rings: Vec<Rings>,
     /// The two directions of the link that a herd leaves.
@@ -72,6 +74,9 @@ impl<'a> World<'a> {
             }
         };
         let cores = lab::usable_cores()?;
+        let kept_cores = usize::from(setting.sibling_lanes()) * usize::from(setting.relays() - 1);
+        let may_keep = setting.fault != Fault::HalvedLink && kept_cores * 8 <= cores.len() * 5;
+        let kept_cores = if may_keep { kept_cores } else { 0 };
         let network = Network::new(Wiring::Loopback, &cores, 0, 1)?;
         let mut fleet = Fleet::amended(&lanes, |number| network.server_ip(number), amend, Some(POST_OFFICE))?;
         fleet.refuses_calls = setting.refuses_calls;
@@ -83,6 +88,7 @@ impl<'a> World<'a> {
             setting,
             fleet,
             cores,
+            kept_cores,
             rings,
             bottlenecks: Default::default(),
             sibling_sheets,
@@ -108,6 +114,24 @@ impl<'a> World<'a> {
 
     pub fn start_siblings(&self, relays: &mut Relays) -> Result<()> {
         self.site().skip(1).try_for_each(|id| self.start_relay(id).map(|it| relays.site.push(it)))
+    }
+
+    /// The cores of the rig's threads, and of the relays at other sites.
+    pub fn rig_cores(&self) -> &[usize] {
+        &self.cores[..self.cores.len() - self.kept_cores]
+    }
+
+    fn cores_of(&self, relay: RelayId) -> &[usize] {
+        if relay.site != VICTIM.site {
+            return self.rig_cores();
+        }
+        let mut kept = self.cores[self.rig_cores().len()..].chunks(self.setting.sibling_lanes().into());
+        relay.index.checked_sub(1).and_then(|nth| kept.nth(nth.into())).unwrap_or(&self.cores)
+    }
+
+    /// Gives each lane of the siblings its core. The kernel leaves two on one core for tens of milliseconds.
+    pub fn pin_siblings(&self, relays: &Relays) -> Result<()> {
+        relays.site[1..].iter().filter(|_| self.kept_cores > 0).try_for_each(Process::pin_lanes)
     }
 
     /// The relays at other sites that are processes.
@@ -179,7 +203,7 @@ impl<'a> World<'a> {
         };
         command.arg("--config").arg(self.fleet.configure(id, None)?);
         command.env("MESHLINE_LOG", "warn").stderr(File::create(self.log(id))?);
-        Process::start(Host::on(self.cores.clone()), &mut command)
+        Process::start(Host::on(self.cores_of(id).to_vec()), &mut command)
     }
 
     fn log(&self, id: RelayId) -> PathBuf {
