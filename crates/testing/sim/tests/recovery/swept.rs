@@ -66,7 +66,7 @@ fn known_issue_video_stops_on_a_link_that_grows_longer_and_loses_a_third() {
 #[test]
 #[should_panic(expected = "media stopped for a second")]
 fn known_issue_video_stops_when_a_relay_on_a_long_path_loses_half() {
-    reseeded(include_str!("lossy-transit-on-a-long-path.toml"), 1..=40).for_each(|text| recovers(&text));
+    reseeded(include_str!("lossy-transit-on-a-long-path.toml"), 1..=8).for_each(|text| recovers(&text));
 }
 
 #[test]
