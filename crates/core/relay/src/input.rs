@@ -66,7 +66,7 @@ impl<'a> Input<'a> {
         self.waiting.clear();
         self.copies.clear();
         // Collecting in place reuses the allocation.
-        let waiting = self.waiting.into_iter().filter_map(|_| None).collect();
+        let waiting = self.waiting.into_iter().map(|_| unreachable!("it is empty")).collect();
         Input { waiting, copies: self.copies, receivers: self.receivers }
     }
 
