@@ -30,7 +30,8 @@ The tests that these changes touched are as strict as before. `tabs.test.mjs` an
 
 ## Leads
 
-- **A second run of seed 4 lacked one of 127 acknowledged messages,** an early one from the phone to a page, after a wait of 150 s. The load was over 200, and there was no time to repeat it. The script may be at fault: a tab's note of a message leaves it asynchronously, and can be lost as the tab closes. Write those notes to the tab's `localStorage` first, and run with `TRACE=1`.
+- **A second run of seed 4 lacked one of 127 acknowledged messages,** an early one from the phone to a page, after a wait of 150 s. The load was over 200, and there was no time to repeat it. The script may be at fault: a tab's note of a message leaves it asynchronously, and can be lost as the tab closes.
+  The script now keeps such notes in `localStorage` too. Six later runs, of seeds 4 to 8 at a load of about 100, had 1,479 acknowledged messages and lost none. No note was lost either, so the cause is still unknown.
 - In the first run of seed 4 a page did not hear the phone within 20 s at the end. The machine's load was near 280, and it was not traced.
 - After the histories, 7 rooms of 9 ended with `isSettled: false`, though all mail had come. A new tab can't close an old call whose other party never hung up, and tries it every minute for two days.
 - A device that collects and is not the heir still calls `sayHungUp`, which may end the record of a call that goes on elsewhere. By reading.
