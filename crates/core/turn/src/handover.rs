@@ -110,10 +110,15 @@ impl Server {
         self.adopt_some(now);
     }
 
+    /// Once the lease lets calls be served, those without any are adopted only as fast as their ports are opened.
     fn adopt_some(&mut self, now: Instant) {
-        let order = &mut self.handover.order;
-        for address in order.split_off(order.len().saturating_sub(ADOPTED_AT_ONCE)).into_iter().rev() {
-            self.adopt_client(now, address);
+        let is_leased = self.overlay.holding().is_some_and(|it| it.is_leased(now));
+        let mut without_calls = 0;
+        for _ in 0..ADOPTED_AT_ONCE {
+            let Some(address) = self.handover.order.pop_if(|_| without_calls < OPENED_AT_ONCE) else {
+                return;
+            };
+            without_calls += usize::from(self.adopt_record(now, address) == Some(false) && is_leased);
         }
     }
 
@@ -125,11 +130,11 @@ impl Server {
         }
     }
 
-    fn adopt_record(&mut self, now: Instant, address: SocketAddr) {
-        let Some(record @ Record { key: Key::Allocation(port), .. }) =
-            self.handover.unadopted.remove(&address)
+    /// The same. If there was one, says whether it has a call.
+    fn adopt_record(&mut self, now: Instant, address: SocketAddr) -> Option<bool> {
+        let record @ Record { key: Key::Allocation(port), .. } = self.handover.unadopted.remove(&address)?
         else {
-            return;
+            return None;
         };
         let state = wire::decode::<State>(&record.bytes).ok();
         // An allocation with no call may have a peer outside the fleet, which needs its port.
@@ -139,6 +144,7 @@ impl Server {
             Some(()) => self.handover.unopened.push_back(port),
             None => self.rest_port(now, port),
         }
+        Some(has_call)
     }
 
     /// How many allocations it has yet to adopt.
@@ -329,8 +335,8 @@ impl Server {
             self.reply(client, &message, sockets);
         }
         self.forget_rested(now);
-        let unopened = &mut self.handover.unopened;
-        for port in unopened.split_off(unopened.len().saturating_sub(OPENED_AT_ONCE)) {
+        for _ in 0..OPENED_AT_ONCE {
+            let Some(port) = self.handover.unopened.pop_back() else { break };
             let is_second = self.allocations.at(port).is_some_and(|it| it.grant.is_second);
             let is_open = sockets.open(port) && (!is_second || sockets.open_second(port));
             self.counters.ports_lost += u64::from(!is_open);

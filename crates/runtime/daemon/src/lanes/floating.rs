@@ -41,9 +41,17 @@ impl Lane {
         Ok(())
     }
 
+    /// About how many more bytes it would need at once, if a sibling failed.
+    pub(super) fn memory_for_takeover(&self, now: Instant) -> usize {
+        self.relay.memory_for_takeover(now) + self.turn.as_ref().map_or(0, |it| it.memory_for_takeover())
+    }
+
     pub(super) fn read_feed(&mut self) {
         let Some(Floated { feed, listed, terms, .. }) = &mut self.floated else { return };
         while let Some(news) = feed.poll() {
+            if matches!(&news, News::Began(term, _) if !term.records.is_empty()) {
+                self.services.reserve.release();
+            }
             self.turn.iter_mut().for_each(|it| it.handle_news(&news));
             match news {
                 News::Listed(all) => {

@@ -86,6 +86,7 @@ pub(crate) struct Services {
     pub news: mpsc::Sender<(u8, relay::Event)>,
     /// The queue of neighbours' messages about the directory.
     pub directory: mpsc::Sender<(RelayId, wire::Channel, Vec<u8>)>,
+    pub reserve: Arc<reserve::Reserve>,
 }
 
 /// The settings that a lane needs, copied off the packet path.
@@ -157,7 +158,6 @@ impl Lanes {
         let ios = open_io(&settings.config, settings.member())?;
         let threads = cores(settings).min(ios.len());
         let tcp_threads = tcp::Threads::new(threads);
-        let reserve = Arc::<reserve::Reserve>::default();
         let worker = |_| {
             let (lanes, sources, turns, receiving) = Default::default();
             Ok(Worker {
@@ -167,7 +167,7 @@ impl Lanes {
                 turns,
                 receiving,
                 tcp_threads: tcp_threads.clone(),
-                reserve: reserve.clone(),
+                reserve: services.reserve.clone(),
                 clock: services.clock,
             })
         };

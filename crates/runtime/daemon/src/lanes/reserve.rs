@@ -36,7 +36,7 @@ pub fn set_allocator_switch(switch: fn(bool)) {
 
 /// One process's reserve.
 #[derive(Default)]
-pub(super) struct Reserve {
+pub(crate) struct Reserve {
     /// The bytes that all lanes together want.
     wanted: AtomicUsize,
     is_needed: AtomicBool,

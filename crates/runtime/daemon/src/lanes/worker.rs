@@ -99,7 +99,7 @@ impl Worker {
             if let Some(share) = busy.note(woke, slept, thread_time) {
                 self.lanes.iter_mut().for_each(|(lane, _)| lane.relay.note_busy(share));
                 beat.fullness = self.lanes.iter().map(|(it, _)| it.relay.cpu_fullness()).fold(0.0, f64::max);
-                let wanted = self.lanes.iter().map(|(lane, _)| lane.relay.memory_for_takeover(woke)).sum();
+                let wanted = self.lanes.iter().map(|(lane, _)| lane.memory_for_takeover(woke)).sum();
                 self.reserve.want(std::mem::replace(&mut spare_memory, wanted), wanted);
             }
         }

@@ -36,6 +36,9 @@ const GRACE: Span = Span::from_secs(15);
 /// can't use up the descriptors. That is a whole relay's clients, as when a sibling has died, or a quarter of the descriptors.
 const MOST_NEWCOMERS: u64 = 16_384;
 
+/// What an heir allocates for an allocation with four pairs, and about as much again for a call and its leg at the edge.
+const MEMORY_FOR_EACH: usize = 8 << 10;
+
 pub(crate) struct Worker {
     pub(super) server: Server,
     pub(super) sockets: Sockets,
@@ -158,6 +161,12 @@ impl Worker {
         }
         self.sweep();
         received
+    }
+
+    /// About how many more bytes it would need at once, if it inherited as much at floating addresses as it has there.
+    pub fn memory_for_takeover(&self) -> usize {
+        let each = self.floating.iter().map(|it| it.server.population());
+        each.map(|it| (it.allocations + it.calls) as usize * MEMORY_FOR_EACH).sum()
     }
 
     pub fn listener(&self) -> &Socket {
