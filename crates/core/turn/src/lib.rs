@@ -205,14 +205,24 @@ impl Server {
         gate: Option<&impl Fn(CallId, Span) -> bool>,
         sockets: &mut dyn Sockets,
     ) {
-        let client = |address| Client { address, connection: None };
-        let find = |server: &Self, &(_, from, _): &(_, _, _)| server.allocations.port_of(client(from));
+        let messages =
+            datagrams.map(|(arrived, address, it)| (arrived, Client { address, connection: None }, &*it));
+        self.handle_messages(now, messages, gate, sockets);
+    }
+
+    /// The same for messages from any clients.
+    pub fn handle_messages<'a>(
+        &mut self,
+        now: Instant,
+        messages: impl Iterator<Item = (Instant, Client, &'a [u8])>,
+        gate: Option<&impl Fn(CallId, Span) -> bool>,
+        sockets: &mut dyn Sockets,
+    ) {
+        let find = |server: &Self, &(_, client, _): &(_, _, _)| server.allocations.port_of(client);
         self.overlay.set_overloaded(gate.is_some());
-        FROM_CLIENTS.run(self, datagrams, find, Self::prefetch, |server, (arrived, from, bytes)| {
-            if !gate
-                .is_some_and(|gate| server.sheds(now, client(from), bytes, |call| gate(call, now - arrived)))
-            {
-                server.handle_client(now, arrived, client(from), bytes, sockets)
+        FROM_CLIENTS.run(self, messages, find, Self::prefetch, |server, (arrived, client, bytes)| {
+            if !gate.is_some_and(|gate| server.sheds(now, client, bytes, |call| gate(call, now - arrived))) {
+                server.handle_client(now, arrived, client, bytes, sockets)
             }
         });
         self.overlay.set_overloaded(false);

@@ -122,18 +122,14 @@ impl Lane {
     fn receive(&mut self, inbox: &mut Inbox) -> (Instant, usize) {
         let clock = self.services.clock;
         let began = clock.now();
-        let mut received = 0;
         // Input can't overflow any sooner than this after it was read.
         if began >= self.overflows_read + MAX_READ_TIME {
             self.overflows_read = began;
             self.relay.note_overflows(began, self.io.overflows());
         }
-        self.tunnel.receive(|arrived, from, datagram| {
-            received += 1;
-            self.traffic.received_over_tcp += 1;
-            self.traffic.received_bytes += datagram.len() as u64;
-            self.relay.handle_waited(clock.now(), arrived, from, datagram);
-        });
+        let (mut received, bytes) = self.tunnel.receive(clock, &mut self.relay);
+        self.traffic.received_over_tcp += received as u64;
+        self.traffic.received_bytes += bytes as u64;
         let limit = self.turn.as_ref().map(|it| it.read_until() + MOST_AHEAD).filter(|&it| it < began);
         if limit.is_some() {
             self.spool_input(inbox);
@@ -189,7 +185,7 @@ impl Lane {
 
     /// Whether input waits that the socket no longer shows.
     pub(super) fn has_spooled(&self) -> bool {
-        !self.spool.is_empty() || self.turn.as_ref().is_some_and(|it| it.has_more())
+        !self.spool.is_empty() || self.tunnel.has_more || self.turn.as_ref().is_some_and(|it| it.has_more())
     }
 
     /// Whether output waits for room on the device.

@@ -20,6 +20,7 @@ use tokio_rustls::server::TlsStream;
 
 use super::arrival::{Arrival, Dating, Heartbeat};
 use super::rate_limit::RateLimit;
+use super::rewound::Rewound;
 use super::socket::{Expiry, Socket};
 use super::{BoundedTasks, accept, proxy_protocol};
 use crate::Problem;
@@ -219,14 +220,14 @@ impl Ready {
         let expiry = Expiry::new(matches!(self.transport, Transport::Tls(_)));
         let stream: Box<dyn Stream> = match self.transport {
             Transport::Plain(mut socket) => {
-                socket.move_here(unsent_bytes, dating, expiry.clone()).map(|()| Box::new(socket))?
+                socket.move_here(unsent_bytes, dating, expiry.clone())?;
+                Box::new(Rewound::new(&self.head, socket))
             }
             Transport::Tls(mut stream) => {
-                stream.get_mut().0.move_here(unsent_bytes, dating, expiry.clone()).map(|()| stream)?
+                stream.get_mut().0.move_here(unsent_bytes, dating, expiry.clone())?;
+                Box::new(Rewound::new(&self.head, *stream))
             }
         };
-        let (reader, writer) = tokio::io::split(stream);
-        let stream = Box::new(tokio::io::join(io::Cursor::new(self.head).chain(reader), writer));
         Ok(Accepted { from: self.from, stream, arrival, expiry })
     }
 }

@@ -2,8 +2,10 @@
 //!
 //! - `acceptor` accepts connections, does their TLS handshakes, and tells their protocols apart
 //! - `arrival` dates what is read from a connection
+//! - `inlet` queues that for a lane
 //! - `proxy_protocol` reads the client's address from a proxy
 //! - `rate_limit` bounds how often one address may connect
+//! - `rewound` puts back the bytes that showed a protocol
 //! - `socket` bounds what the kernel holds unsent
 //! - `tasks` bounds how many connections are held for unauthenticated clients
 //! - `threads` serve the connections with media, and count their time
@@ -11,8 +13,10 @@
 
 mod acceptor;
 mod arrival;
+mod inlet;
 mod proxy_protocol;
 mod rate_limit;
+mod rewound;
 mod socket;
 mod tasks;
 mod threads;
@@ -26,6 +30,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 pub(crate) use self::acceptor::{Accepted, Acceptor, Protocol, Service, Stream, Tls, listen};
 pub(crate) use self::arrival::Arrival;
+pub(crate) use self::inlet::Inlet;
 pub(crate) use self::socket::Expiry;
 pub(crate) use self::tasks::BoundedTasks;
 pub(crate) use self::threads::{Frame, Threads, count};

@@ -71,8 +71,9 @@ impl Connection {
     async fn run(&self, stream: Box<dyn Stream>) -> io::Result<()> {
         let (stream, writer) = tokio::io::split(stream);
         let (mut reader, mut queue) =
-            (Reader { stream, deframer: Deframer::default() }, SendQueue::default());
-        let first = reader.next().await?;
+            (Reader { stream, deframer: Deframer::default(), bytes: [0; _] }, SendQueue::default());
+        let mut first = Vec::new();
+        reader.next(&mut first).await?;
         let preface = read_preface(&first);
         let call = preface.or_else(|| ice::call_of_check(&first)).ok_or(io::ErrorKind::InvalidData)?;
         self.call.get_or_init(|| call);
@@ -80,23 +81,24 @@ impl Connection {
         let (output, is_dismissed) = lane.open(self.address, (call, self.is_proven.clone())).await;
         match preface {
             Some(_) => queue.push(self.shared.clock.now(), &first),
-            None => lane.deliver(self.shared.clock.now(), self.address, first).await,
+            None => lane.deliver(self.shared.clock.now(), self.address, &first, false).await,
         }
         tokio::select! {
-            ended = self.read(reader, lane) => ended,
+            ended = self.read(&mut reader, lane) => ended,
             ended = self.write(writer, output, queue, lane) => ended,
             _ = is_dismissed => Ok(()),
             () = self.fall_idle() => Ok(()),
         }
     }
 
-    async fn read(&self, mut reader: Reader<impl AsyncRead + Unpin>, lane: &Entrance) -> io::Result<()> {
-        let mut proof = self.is_proven.subscribe();
+    async fn read(&self, reader: &mut Reader<impl AsyncRead + Unpin>, lane: &Entrance) -> io::Result<()> {
+        let (mut proof, mut is_proven, mut datagram) = (self.is_proven.subscribe(), false, Vec::new());
         loop {
-            let datagram = reader.next().await?;
+            reader.next(&mut datagram).await?;
             tcp::count(Frame::Other);
-            lane.deliver(self.shared.clock.at(self.arrival.get()), self.address, datagram).await;
-            if !*proof.borrow_and_update() {
+            lane.deliver(self.shared.clock.at(self.arrival.get()), self.address, &datagram, is_proven).await;
+            is_proven = is_proven || *proof.borrow_and_update();
+            if !is_proven {
                 timeout(NEWCOMER_PACE, proof.changed()).await.ok();
             }
         }
@@ -109,6 +111,7 @@ impl Connection {
         mut queue: SendQueue,
         lane: &Entrance,
     ) -> io::Result<()> {
+        let mut is_proven = false;
         loop {
             while let Ok(next) = output.try_recv() {
                 self.enqueue(&mut queue, next);
@@ -118,7 +121,8 @@ impl Connection {
             if let Some((frame, expires)) = next {
                 let expires = (expires != Instant::NEVER).then(|| self.shared.clock.since_boot_at(expires));
                 self.expiry.write(&mut stream, &frame, expires).await?;
-                tcp::count(if *self.is_proven.borrow() { Frame::ToParty } else { Frame::Other });
+                is_proven = is_proven || *self.is_proven.borrow();
+                tcp::count(if is_proven { Frame::ToParty } else { Frame::Other });
             } else {
                 self.enqueue(&mut queue, output.recv().await.ok_or(io::ErrorKind::BrokenPipe)?);
             }
@@ -144,19 +148,20 @@ impl Connection {
 struct Reader<S> {
     stream: S,
     deframer: Deframer,
+    bytes: [u8; 2_048],
 }
 
 impl<S: AsyncRead + Unpin> Reader<S> {
-    /// The next datagram. This is cancel-safe.
-    async fn next(&mut self) -> io::Result<Vec<u8>> {
+    /// Replaces what is in `into` with the next datagram. This is cancel-safe.
+    async fn next(&mut self, into: &mut Vec<u8>) -> io::Result<()> {
         loop {
             if let Some(datagram) = self.deframer.pop().map_err(io::Error::other)? {
-                return Ok(datagram.to_vec());
+                (*datagram).clone_into(into);
+                return Ok(());
             }
-            let mut bytes = [0; 2_048];
-            match self.stream.read(&mut bytes).await? {
+            match self.stream.read(&mut self.bytes).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                length => self.deframer.push(&bytes[..length]),
+                length => self.deframer.push(&self.bytes[..length]),
             }
         }
     }

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use net::Bell;
+use relay::{MAX_READ_TIME, Relay};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use wire::{CallId, Instant};
 
-use net::Bell;
-
-/// Length of a lane's input queue. When it is full, connections wait, and TCP flow control slows their clients.
-const WAITING_INPUT: usize = 1_024;
+use crate::clock::Clock;
+use crate::tcp;
 
 /// Length of the queue from a lane to one connection's task: about one key frame.
 const WAITING_OUTPUT: usize = 128;
@@ -43,24 +43,22 @@ struct Open {
     _hold: oneshot::Sender<()>,
 }
 
-enum Input {
-    Opened(Open, Claim),
-    /// With the earliest that it can have arrived.
-    Datagram(Instant, Vec<u8>),
-}
+/// A lane's datagrams from connections, each with the earliest that it can have arrived.
+type Inlet = tcp::Inlet<(Instant, SocketAddr), (SocketAddr, Open, Claim)>;
 
 /// The queue through which connections send input to one lane.
 #[derive(Clone)]
 pub(crate) struct Entrance {
-    input: mpsc::Sender<(SocketAddr, Input)>,
-    bell: Arc<Bell>,
+    inlet: Arc<Inlet>,
     dropped: Arc<AtomicU64>,
 }
 
 impl Entrance {
     /// Counts datagrams of this lane's that a connection could not write in time.
     pub(super) fn note_dropped(&self, count: u64) {
-        self.dropped.fetch_add(count, Relaxed);
+        if count > 0 {
+            self.dropped.fetch_add(count, Relaxed);
+        }
     }
 
     /// Registers a connection, and returns the queue of what the lane sends to its `address`, and word of its end.
@@ -71,22 +69,20 @@ impl Entrance {
     ) -> (mpsc::Receiver<Output>, oneshot::Receiver<()>) {
         let (output, to_write) = mpsc::channel(WAITING_OUTPUT);
         let (_hold, is_dismissed) = oneshot::channel();
-        self.enter(address, Input::Opened(Open { output, _hold }, claim)).await;
+        self.inlet.open((address, Open { output, _hold }, claim)).await;
         (to_write, is_dismissed)
     }
 
-    pub(super) async fn deliver(&self, arrived: Instant, from: SocketAddr, datagram: Vec<u8>) {
-        self.enter(from, Input::Datagram(arrived, datagram)).await;
-    }
-
-    async fn enter(&self, from: SocketAddr, input: Input) {
-        self.input.send((from, input)).await.ok();
-        self.bell.ring();
+    /// A datagram counts as media if its connection `is_proven`.
+    pub(super) async fn deliver(&self, arrived: Instant, from: SocketAddr, datagram: &[u8], is_proven: bool) {
+        self.inlet.deliver((arrived, from), datagram, is_proven).await;
     }
 }
 
 pub(crate) struct Port {
-    input: mpsc::Receiver<(SocketAddr, Input)>,
+    inlet: Arc<Inlet>,
+    /// The lane's last turn has left input unread.
+    pub has_more: bool,
     connections: FxHashMap<SocketAddr, Open>,
     claims: FxHashMap<SocketAddr, Claim>,
     /// The connections with a claim that have been heard since the last review.
@@ -98,10 +94,10 @@ pub(crate) struct Port {
 impl Port {
     /// The port of a lane whose thread is woken by `bell`.
     pub fn new(bell: Arc<Bell>) -> (Self, Entrance) {
-        let (entrance, input) = mpsc::channel(WAITING_INPUT);
         let (connections, claims, heard, proven) = Default::default();
-        let entrance = Entrance { input: entrance, bell, dropped: Arc::default() };
-        (Self { input, connections, claims, heard, proven, dropped: entrance.dropped.clone() }, entrance)
+        let entrance = Entrance { inlet: Inlet::new(bell), dropped: Arc::default() };
+        let Entrance { inlet, dropped } = entrance.clone();
+        (Self { inlet, has_more: false, connections, claims, heard, proven, dropped }, entrance)
     }
 
     /// How many datagrams its connections have dropped since this was last asked.
@@ -109,18 +105,29 @@ impl Port {
         self.dropped.swap(0, Relaxed)
     }
 
-    /// Gives `take` each datagram that is waiting, with when it arrived.
-    pub fn receive(&mut self, mut take: impl FnMut(Instant, SocketAddr, &mut [u8])) {
-        for _ in 0..WAITING_INPUT {
-            match self.input.try_recv() {
-                Ok((from, Input::Datagram(arrived, mut datagram))) => {
+    /// Gives the lane's `relay` the datagrams that wait, for as long as a lane may read. What is left is its backlog. Returns
+    /// how many there were, and their bytes.
+    pub fn receive(&mut self, clock: Clock, relay: &mut Relay) -> (usize, usize) {
+        let (inlet, until, mut count, mut bytes) = (self.inlet.clone(), clock.now() + MAX_READ_TIME, 0, 0);
+        self.has_more = loop {
+            let taken = inlet.take(|chunk| {
+                chunk.opened.drain(..).for_each(|(address, open, claim)| self.add(address, open, claim));
+                let datagrams = chunk.frames().map(|((arrived, from), datagram)| {
                     self.heard.extend(self.claims.contains_key(&from).then_some(from));
-                    take(arrived, from, &mut datagram)
-                }
-                Ok((from, Input::Opened(open, claim))) => self.add(from, open, claim),
-                Err(_) => return,
+                    (count, bytes) = (count + 1, bytes + datagram.len());
+                    (arrived, from, datagram)
+                });
+                relay.handle_datagrams(clock.now(), datagrams);
+            });
+            let has_more = taken.is_some_and(|((), has_more)| has_more);
+            if !has_more || clock.now() >= until {
+                break has_more;
             }
+        };
+        if self.has_more {
+            relay.note_backlog(clock.now());
         }
+        (count, bytes)
     }
 
     /// Queues a datagram for a connection. Returns false if the connection is gone or its queue is full.

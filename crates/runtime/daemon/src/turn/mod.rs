@@ -35,7 +35,7 @@ use crate::tcp::{Service, Tls};
 use crate::{Problem, Settings, secrets};
 pub use config::{TurnConfig, TurnKeys as Keys};
 
-/// Length of a worker's order queue. Most orders are messages from connections, which stop reading when it is full.
+/// Length of a worker's order queue.
 const WAITING_ORDERS: usize = 1_024;
 
 /// How often a draining server is polled for completion.
@@ -47,6 +47,7 @@ type Order = Box<dyn FnOnce(&mut Worker, Instant) + Send>;
 #[derive(Clone)]
 struct WorkerHandle {
     orders: mpsc::Sender<Order>,
+    inlet: Arc<streams::Inlet>,
     /// Its lane's.
     bell: Arc<Bell>,
     /// When the lease on the directory ends. It is no order, since clients can keep that queue full.
@@ -54,6 +55,12 @@ struct WorkerHandle {
 }
 
 impl WorkerHandle {
+    /// One for the lane that this `bell` wakes, and the other end of its orders.
+    fn new(bell: Arc<Bell>) -> (Self, mpsc::Receiver<Order>) {
+        let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
+        (Self { orders, inlet: streams::Inlet::new(bell.clone()), bell, lease: Arc::default() }, waiting)
+    }
+
     async fn tell(&self, order: impl FnOnce(&mut Worker, Instant) + Send + 'static) {
         self.orders.send(Box::new(order)).await.ok();
         self.bell.ring();
@@ -110,10 +117,7 @@ impl Turn {
                 "the limit on open files is too low for TURN's allocations: raise it (`LimitNOFILE`)"
             );
         }
-        let open = |lane: &LaneHandle| {
-            let (orders, waiting) = mpsc::channel(WAITING_ORDERS);
-            (WorkerHandle { orders, bell: lane.bell.clone(), lease: Arc::default() }, waiting)
-        };
+        let open = |lane: &LaneHandle| WorkerHandle::new(lane.bell.clone());
         let (workers, to_obey): (Vec<_>, Vec<_>) = lanes.iter().map(open).unzip();
         let workers: Arc<[_]> = workers.into();
         // TCP first: a second relay on this address must fail there, before it takes a share of the first one's UDP.
@@ -230,8 +234,7 @@ mod tests {
 
     #[test]
     fn a_lease_begins_expired_and_is_renewed_though_clients_keep_the_queue_full() {
-        let ((orders, _waiting), bell) = (mpsc::channel(WAITING_ORDERS), Bell::new().unwrap().into());
-        let handle = WorkerHandle { orders, bell, lease: Arc::default() };
+        let (handle, _waiting) = WorkerHandle::new(Bell::new().unwrap().into());
         assert_eq!(handle.current_until(), Instant(0));
         (0..WAITING_ORDERS).for_each(|_| handle.offer(|_, _| ()));
         handle.renew(Instant(7));

@@ -1,11 +1,11 @@
 //! One worker's I/O: its listener, its connections, and a socket for each of its relayed ports.
 
-use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 
 use net::Socket;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use rustc_hash::FxHashMap;
 use socket2::{Domain, Type};
 use turn::Client;
 use wire::{Floating, Instant, Outbox};
@@ -31,10 +31,10 @@ pub(super) struct Sockets {
     pub listener: Arc<Socket>,
     /// Datagrams to send from the listener.
     pub to_clients: Outbox,
-    pub connections: HashMap<Client, Connection>,
+    pub connections: FxHashMap<Client, Connection>,
     /// Packets that were dropped before the server had read them, or after it had passed them.
     pub drops: Drops,
-    relayed: HashMap<Place, Relayed>,
+    relayed: FxHashMap<Place, Relayed>,
     /// Says which relayed ports have input.
     pub epoll: Arc<Epoll>,
     /// All the workers, and the number of this one.
@@ -79,9 +79,9 @@ impl Sockets {
         Ok(Self {
             listener: Arc::new(listener),
             to_clients: Outbox::default(),
-            connections: HashMap::new(),
+            connections: FxHashMap::default(),
             drops: Drops::default(),
-            relayed: HashMap::new(),
+            relayed: FxHashMap::default(),
             epoll: Arc::new(epoll),
             workers,
             number,
@@ -212,9 +212,8 @@ pub(super) mod tests {
 
     /// Those of one worker, on loopback.
     pub fn on_loopback() -> Sockets {
-        let (orders, bell) = (tokio::sync::mpsc::channel(1).0, net::Bell::new().unwrap().into());
         let (workers, ip) =
-            ([WorkerHandle { orders, bell, lease: Arc::default() }], Ipv4Addr::LOCALHOST.into());
+            ([WorkerHandle::new(net::Bell::new().unwrap().into()).0], Ipv4Addr::LOCALHOST.into());
         Sockets::bind((ip, 0).into(), (ip, None), workers.into(), 0, Clock::start()).unwrap()
     }
 

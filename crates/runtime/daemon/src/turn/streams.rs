@@ -20,6 +20,9 @@ const WAITING_PACKETS: usize = 1_024;
 /// The most answers. They have their own places, since a client does not repeat a request over TCP (RFC 8489, section 6.2.2).
 const WAITING_ANSWERS: usize = 64;
 
+/// A worker's messages from connections, each with the earliest that it can have arrived. An empty one ends its connection.
+pub(super) type Inlet = tcp::Inlet<(Instant, Client), (Client, Connection)>;
+
 /// A message, and when it expires.
 type Expiring = (Vec<u8>, Instant);
 
@@ -122,14 +125,14 @@ async fn serve(
         let Some(Accepted { from, stream, arrival, expiry }) = acceptor.next().await else { return };
         let client = Client { address: from, connection: Some(number) };
         let (connection, to_write, let_go) = Connection::new();
-        worker_handle.tell(move |worker, _| worker.connect(client, connection)).await;
+        worker_handle.inlet.open((client, connection)).await;
         let worker_handle = worker_handle.clone();
         tokio::spawn(crate::panics::expendable(async move {
             tokio::select! {
                 _ = converse(stream, (clock, arrival, expiry), client, &worker_handle, to_write) => {}
                 _ = let_go => {}
             }
-            worker_handle.tell(move |worker, now| worker.disconnect(now, client)).await;
+            worker_handle.inlet.deliver((clock.now(), client), &[], false).await;
         }));
     }
 }
@@ -178,19 +181,17 @@ async fn read(
     client: Client,
     worker_handle: &WorkerHandle,
 ) -> io::Result<()> {
+    let mut message = Vec::new();
     loop {
         let mut head = [0; 4];
         reader.read_exact(&mut head).await?;
-        let mut message = head.to_vec();
+        message.clear();
+        message.extend_from_slice(&head);
         message.resize(turn::framed_length(head).ok_or(io::ErrorKind::InvalidData)?, 0);
         reader.read_exact(&mut message[head.len()..]).await?;
         tcp::count(Frame::Other);
-        let arrived = arrived();
-        worker_handle
-            .tell(move |worker, now| {
-                worker.server.handle_client(now, arrived, client, &message, &mut worker.sockets)
-            })
-            .await;
+        let is_channel_data = head[0] >> 6 == 1;
+        worker_handle.inlet.deliver((arrived(), client), &message, is_channel_data).await;
     }
 }
 

@@ -122,7 +122,10 @@ impl Worker {
         let now = self.clock.now();
         self.server.follow_lane(now, self.sockets.number, || relay.spare(now));
         self.has_more = false;
-        let received = self.obey(busy) + self.read_clients(relay, inbox, busy) + self.read_peers(busy);
+        let received = self.obey(busy)
+            + self.read_connections(relay, busy)
+            + self.read_clients(relay, inbox, busy)
+            + self.read_peers(busy);
         self.serve_allocates(busy);
         let now = self.clock.now();
         self.server.advance(now, &mut self.sockets);
@@ -201,16 +204,49 @@ impl Worker {
 
     /// Like each of the readers below, it returns how many inputs it took, and excuses the time of those that are not of a call.
     fn obey(&mut self, busy: &mut Busy) -> usize {
-        let (began, before, mut obeyed) = (self.clock.now(), self.total(of_calls), 0);
+        let (began, mut obeyed) = (self.clock.now(), 0);
         while self.clock.now() < began + MAX_READ_TIME
             && let Ok(order) = self.orders.try_recv()
         {
             order(self, self.clock.now());
             obeyed += 1;
         }
-        let others = (obeyed as u64).saturating_sub(self.total(of_calls) - before);
-        busy.excuse((self.clock.now() - began) * others / (obeyed as u64).max(1));
+        busy.excuse(if obeyed > 0 { self.clock.now() - began } else { Span::ZERO });
         obeyed
+    }
+
+    /// Calls' packets that are left unread are the lane's backlog, as on UDP. Only their wait in the inlet counts for that,
+    /// since one connection may have a backlog of its own.
+    fn read_connections(&mut self, relay: &mut Relay, busy: &mut Busy) -> usize {
+        let (clock, inlet) = (self.clock, self.handle.inlet.clone());
+        let (began, before, mut received) = (clock.now(), self.total(of_calls), 0);
+        let unread = loop {
+            let taken = inlet.take(|chunk| {
+                chunk.opened.drain(..).for_each(|(client, connection)| self.connect(client, connection));
+                let now = clock.now();
+                let wait = now - clock.at(chunk.queued);
+                let gate = relay.embedded_gate(now).map(|gate| move |call, _| gate(call, wait));
+                let messages = chunk.frames().filter(|it| !it.1.is_empty());
+                let messages = messages.map(|((arrived, client), it)| (arrived, client, &*it));
+                self.server.handle_messages(now, messages, gate.as_ref(), &mut self.sockets);
+                chunk.frames().filter(|it| it.1.is_empty()).for_each(|((_, it), _)| self.disconnect(now, it));
+                received += chunk.len() as u64;
+                wait
+            });
+            match taken {
+                Some((_, true)) if clock.now() < began + MAX_READ_TIME => {}
+                Some((wait, true)) => break Some(wait),
+                _ => break None,
+            }
+        };
+        let others = received.saturating_sub(self.total(of_calls) - before);
+        busy.excuse((clock.now() - began) * others / received.max(1));
+        self.has_more |= unread.is_some();
+        unread
+            .filter(|_| others < received / 2)
+            .into_iter()
+            .for_each(|wait| relay.note_embedded_backlog(wait));
+        received as usize
     }
 
     /// The time that a datagram has waited counts against its lifetime. Calls' packets that are left unread are the lane's
@@ -387,7 +423,7 @@ impl Worker {
         self.floating.plan = plan;
     }
 
-    pub(super) fn connect(&mut self, client: Client, connection: Connection) {
+    fn connect(&mut self, client: Client, connection: Connection) {
         self.sockets.connections.insert(client, connection);
         self.newcomers.push_back(client);
         let most = MOST_NEWCOMERS.min(net::files_for_clients() / 4) as usize;
@@ -398,7 +434,7 @@ impl Worker {
         }
     }
 
-    pub(super) fn disconnect(&mut self, now: Instant, client: Client) {
+    fn disconnect(&mut self, now: Instant, client: Client) {
         self.sockets.connections.remove(&client);
         self.server.handle_closed(now, client, &mut self.sockets);
     }
