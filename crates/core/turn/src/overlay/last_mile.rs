@@ -106,14 +106,15 @@ struct Summary {
     /// The same without what is known to be a wait on the uplink.
     way_down: Span,
     has_answered: bool,
+    echoes: bool,
     lacks_samples: bool,
     /// The latest answer met a queue, or all have. Packets may be dropped for it until one shows that it has drained.
     has_queue: bool,
 }
 
 impl Summary {
-    /// Until there are enough samples of the `delays`, the RTT `by_nonce` counts too.
-    fn of(delays: &party::LastMile, by_nonce: Span) -> Self {
+    /// Until there are enough samples of the delays, the RTT `by_nonce` counts too.
+    fn of(&Measured { ref delays, echoes, .. }: &Measured, by_nonce: Span) -> Self {
         let (least, lacks_samples) = (delays.least().unwrap_or(by_nonce), delays.lacks_samples());
         let once_sampled = |delay| if lacks_samples { least.min(by_nonce) } else { delay };
         Self {
@@ -122,6 +123,7 @@ impl Summary {
             // The time matters only to a path that crosses a link.
             way_down: once_sampled(delays.downlink_delay(Instant(0), None)),
             has_answered: delays.latest().is_some(),
+            echoes,
             lacks_samples,
             has_queue: delays.last_queue() >= NOTABLE || least >= by_nonce + PAUSE,
         }
@@ -139,13 +141,13 @@ struct Unheard {
 impl LastMile {
     /// A usual packet in each direction needs only so many of its first bytes.
     pub const BYTES_TO_CLIENT: usize = offset_of!(Self, by_nonce);
-    pub const BYTES_FROM_CLIENT: usize = offset_of!(Self, measured.delays);
+    pub const BYTES_FROM_CLIENT: usize = offset_of!(Self, measured.uplink) + Uplink::USUAL_BYTES;
 
     pub fn new(now: Instant, by_nonce: Span, max_age: Span, prefix: [u8; 8]) -> Self {
         Self {
             by_nonce,
             max_age,
-            summary: Summary::of(&party::LastMile::default(), by_nonce),
+            summary: Summary::of(&Measured::default(), by_nonce),
             prefix,
             is_ice: false,
             has_answered_check: false,
@@ -187,13 +189,13 @@ impl LastMile {
 
     #[inline]
     fn summary(&self) -> Summary {
-        debug_assert_eq!(self.summary, Summary::of(&self.measured.delays, self.by_nonce));
+        debug_assert_eq!(self.summary, Summary::of(&self.measured, self.by_nonce));
         self.summary
     }
 
     /// Must follow any change of the RTTs.
     fn summarise(&mut self) {
-        self.summary = Summary::of(&self.measured.delays, self.by_nonce);
+        self.summary = Summary::of(&self.measured, self.by_nonce);
     }
 
     /// Takes any `packet` from the client. Says whether it answers this server, and so goes no further.
@@ -394,8 +396,8 @@ impl LastMile {
         (sent, far): (Instant, Span),
         packet: &[u8],
     ) -> Option<Instant> {
-        let (Summary { least, way_down, .. }, is_needed_check) =
-            (self.summary(), is_check(packet) && !self.measured.echoes);
+        let Summary { least, way_down, echoes, .. } = self.summary();
+        let is_needed_check = !echoes && is_check(packet);
         // A queue on the uplink does not delay it. And only the answer to a check can show such a client's queue to be gone.
         let spare = (least + far) / 2 + (LIFETIME - MAX_AGE);
         let way_down = match is_needed_check {

@@ -95,7 +95,8 @@ impl Call {
             pass.fetch_part(self, offset_of!(Self, usage)..offset_of!(Self, video) + Video::BYTES_FOR_AUDIO);
             return None;
         }
-        pass.fetch_part(self, 0..offset_of!(Self, usage) + Usage::USUAL_BYTES);
+        pass.fetch_part(&self.handed, 0..RecentPackets::USUAL_BYTES);
+        pass.fetch_part(self, offset_of!(Self, succession)..offset_of!(Self, usage) + Usage::USUAL_BYTES);
         let pass = pass.deeper()?;
         self.handed.prefetch(pass);
         self.succession.as_ref().map(|it| pass.fetch(&it.floor))
@@ -185,6 +186,9 @@ impl Pair {
 
     /// Wants the call for the local user. Returns false if that would exceed the quota.
     pub(super) fn acquire(&mut self, cx: &mut Context, quotas: CallQuotas) -> bool {
+        if self.permit.is_some() && self.call.is_some() {
+            return true;
+        }
         // During a pause no call opens, so nothing is charged.
         let is_paused = self.call.is_none() && cx.now < self.not_before;
         let take = || if is_paused { quotas.audio.take() } else { quotas.open(cx.now) };

@@ -53,7 +53,6 @@ struct Waiting {
 #[repr(C)]
 pub struct Pair {
     // For packets from the client.
-    classifier: Classifier,
     waiting: VecDeque<Waiting>,
     /// Its unit of the local user's quota, held from that user's first use until the call ends.
     permit: Option<Permit>,
@@ -76,8 +75,9 @@ pub struct Pair {
     handshake: Handshake,
     pub last_mile: LastMile,
 
-    // For packets to the client.
+    // Only the start of each is needed: by packets to the client, and by those from it.
     deframer: Deframer,
+    classifier: Classifier,
 
     pub near: Near,
     /// The sites of all its allocation's peers.
@@ -400,6 +400,7 @@ impl Pair {
         let last_mile = offset_of!(Self, last_mile);
         if pass.receives() {
             pass.fetch_part(self, 0..last_mile + LastMile::BYTES_FROM_CLIENT);
+            pass.fetch_part(&self.classifier, 0..Classifier::USUAL_BYTES);
         } else {
             pass.fetch_part(self, offset_of!(Self, alarm)..last_mile + LastMile::BYTES_TO_CLIENT);
             pass.fetch_part(&self.deframer, 0..Deframer::USUAL_BYTES);
