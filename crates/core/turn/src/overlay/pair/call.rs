@@ -180,7 +180,7 @@ impl Pair {
                 deadline: terms.deadline,
             },
         );
-        self.alarm = cx.now;
+        self.review_by(cx.now);
         self.call.insert(call)
     }
 
@@ -311,7 +311,8 @@ impl Pair {
             }
         };
         self.call.iter_mut().for_each(|call| call.next_note = next);
-        self.alarm = next.min(held).min(self.last_mile.deadline()).min(self.end());
+        self.own_alarm = next.min(held).min(self.end());
+        self.alarm = self.own_alarm.min(self.last_mile.deadline());
     }
 
     /// Invites the far server again if that is due, and says when it next is. A call that inherits another pair's place is admitted

@@ -206,7 +206,7 @@ impl Pair {
         cx.counters.calls_yielded += u64::from(was_holder);
         // Only the edge knows whether the reservation has come back meanwhile.
         self.tell_edge(cx, ToEdge::Yield { heir: claim.heir, edge: relay });
-        self.alarm = self.alarm.min(self.end());
+        self.review_by(self.end());
         was_holder
     }
 }

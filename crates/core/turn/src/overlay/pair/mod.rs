@@ -40,6 +40,9 @@ const MOST_WAITING_IN_CALL: (usize, usize) = (256, 300_000);
 /// A held packet is dated by the next of its stream after the client's answer. That is overdue this long after an RTT.
 const NEXT_PACKET: Span = Span::from_millis(50);
 
+/// A little more than the time between two packets of audio.
+const ABOUT_TO_RING: Span = Span::from_millis(30);
+
 /// A packet from the client that waits for admission, for its video's reservation, or to be dated.
 struct Waiting {
     /// The earliest that it was sent. Until it `is_dated`, that takes no account of a queue.
@@ -57,6 +60,8 @@ pub struct Pair {
     /// Its unit of the local user's quota, held from that user's first use until the call ends.
     permit: Option<Permit>,
     framer: Framer,
+    /// When it is due for all but its last mile.
+    own_alarm: Instant,
 
     // For both directions.
     /// When [`Self::review`] is next due.
@@ -107,6 +112,7 @@ impl Pair {
             far_sites: Sites::default(),
             leg: Leg { call, party: if own < peer { Party::A } else { Party::B } },
             alarm: Instant::NEVER,
+            own_alarm: Instant::NEVER,
             call: None,
             meant: Meant::MadeBy(now),
             far_end: None,
@@ -171,8 +177,17 @@ impl Pair {
         if self.call.is_none() {
             self.last_mile.end_call();
         }
-        self.alarm = self.alarm.min(self.last_mile.deadline());
+        // Each packet puts off the question that would follow a stop. The alarm follows only when it is about to ring.
+        let due = self.own_alarm.min(self.last_mile.deadline());
+        if due < self.alarm || self.alarm < cx.now + ABOUT_TO_RING {
+            self.alarm = due;
+        }
         request
+    }
+
+    /// Has it reviewed by this `time`.
+    fn review_by(&mut self, time: Instant) {
+        (self.alarm, self.own_alarm) = (self.alarm.min(time), self.own_alarm.min(time));
     }
 
     /// Notes a `packet` from the client that there is no time for. Returns false if that must be read, since it opens a call.
@@ -305,7 +320,10 @@ impl Pair {
                 Media { leg: self.leg, flow: 0, kind, sent: sent_at, is_excess: false, is_unreserved: false };
             match shaper.offer(cx.now, media, payload, false) {
                 Shaped::Pass => {}
-                Shaped::Held => return self.alarm = self.alarm.min(shaper.deadline()),
+                Shaped::Held => {
+                    let due = shaper.deadline();
+                    return self.review_by(due);
+                }
                 Shaped::Excess | Shaped::Dropped => return cx.counters.policed += 1,
             }
         }
@@ -325,9 +343,9 @@ impl Pair {
     }
 
     fn wait(&mut self, cx: &mut Context, packet: Waiting) {
-        self.alarm = self.alarm.min(packet.sent_at + self.max_age());
+        self.review_by(packet.sent_at + self.max_age());
         self.waiting.push_back(packet);
-        self.alarm = self.alarm.min(self.dating_overdue(cx.now));
+        self.review_by(self.dating_overdue(cx.now));
         let (packets, bytes) = match self.near.terms.video.filter(|it| it.is_some()) {
             _ if self.is_admitted() => MOST_WAITING_IN_CALL,
             Some(video) => (
