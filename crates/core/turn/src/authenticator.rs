@@ -16,6 +16,7 @@ use wire::access::Reason;
 use wire::{Bucket, Directory, Instant, PublicKey, Rate, Secret, Span, UserId, mix};
 
 use crate::message::{Answer, Code, Question, required};
+use crate::users::User;
 use crate::{Settings, Terms, terms};
 
 /// A nonce is valid for between one and two of these periods. RFC 8656 asks for a new one at least every hour.
@@ -137,8 +138,18 @@ impl Authenticator {
         self.directory = settings.directory.clone();
     }
 
-    /// The issuer that has signed the name of `login`. This is slow.
-    pub fn signer(&self, login: &Login) -> Option<PublicKey> {
+    /// The issuer that has signed the name of a `login` of this `user`. That is slow to check, and a browser allocates at each
+    /// of its URLs with one name. So the last is remembered.
+    pub fn signer(&self, login: &Login, user: &User) -> Option<PublicKey> {
+        let is_known =
+            |(name, key): &(String, _)| *name == login.username && self.directory.issuers.contains(key);
+        let known = user.signed.lock().as_ref().filter(|it| is_known(it)).map(|it| it.1);
+        known.or_else(|| {
+            self.find_signer(login).inspect(|&key| *user.signed.lock() = Some((login.username.clone(), key)))
+        })
+    }
+
+    fn find_signer(&self, login: &Login) -> Option<PublicKey> {
         let (head, name) = login.username.split_at(login.username.find(':').unwrap_or(login.username.len()));
         let mut parts = head.split('.');
         let (expiry, signature) = (parts.next()?, parts.next()?);

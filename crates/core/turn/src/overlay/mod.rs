@@ -299,9 +299,8 @@ impl Overlay {
         };
         let pairs = self.pairs.get_mut(port)?;
         pairs[index].last_mile.set_by_nonce(allocation.round_trip);
-        if pairs.len() > 1
-            && Check::of(packet.payload).is_some_and(|it| choice::is_deferred(now, pairs, far, it.session))
-        {
+        let check = Check::of(packet.payload);
+        if pairs.len() > 1 && check.is_some_and(|it| choice::is_deferred(now, pairs, far, it.session)) {
             counters.deferred += 1;
             return None;
         }
@@ -315,7 +314,7 @@ impl Overlay {
             pairs.swap(std::mem::replace(&mut index, last), last);
         }
         self.with_place(now, (port, index), counters, |pair, cx| {
-            let request = pair.send(cx, packet, allocation.user.calls(rules));
+            let request = pair.send(cx, (packet, check), allocation.user.calls(rules));
             if pair.last_mile.is_silenced() {
                 cx.shared.news.push_back((port, News::Silenced));
             }
@@ -566,9 +565,9 @@ impl Overlay {
         if let Some(idle) = pairs.iter().position(Pair::is_idle).filter(|_| pairs.len() == MOST_PAIRS) {
             pairs.remove(idle);
         }
-        // Many allocations have one pair, and a pair is large.
+        // A pair is large. An allocation without ICE has one, and one of a browser mostly four.
         if pairs.len() == pairs.capacity() {
-            pairs.reserve_exact(pairs.len().clamp(1, 4));
+            pairs.reserve_exact(if pairs.is_empty() { 1 } else { 3 });
         }
         pairs.push(Pair::new(now, &mut self.shared, near, far));
         let mut sites = Sites::default();

@@ -64,6 +64,27 @@ fn a_signed_name_that_a_relay_has_renewed_allocates_until_then_and_for_a_day_at_
 }
 
 #[test]
+fn a_signature_that_was_found_good_vouches_for_no_other_name_and_goes_with_its_issuer() {
+    let (mut world, issuer) = (World::lone(Rules::default()), Identity::new(&Secret([1; 32])));
+    let expiry = UNIX_START + 600;
+    let signature =
+        BASE64_URL_SAFE_NO_PAD.encode(issuer.sign(format!("meshline turn {expiry}:ada").as_bytes()));
+    let steps = [(1, expiry, true), (2, expiry, true), (3, expiry + 1, true), (4, expiry, false)];
+    let outcomes = steps.map(|(number, expiry, is_listed)| {
+        let host = world.host(LONDON);
+        let issuers = is_listed.then(|| issuer.signing_key()).into_iter().collect();
+        std::sync::Arc::make_mut(&mut host.settings.directory).issuers = issuers;
+        host.settings.rules.signed_names = true;
+        host.server.follow(host.settings.clone());
+        User::new(LONDON, number)
+            .named(format!("{expiry}.{signature}:ada"))
+            .allocate(&mut world, &[])
+            .map(drop)
+    });
+    assert_eq!(outcomes, [Ok(()), Ok(()), Err(401), Err(401)]);
+}
+
+#[test]
 fn a_request_that_was_overheard_is_no_good_from_another_address() {
     let mut world = World::lone(Rules::default());
     let mut thief = User::allocated(&mut world, LONDON, 1);

@@ -170,10 +170,15 @@ impl Pair {
         self.last_mile.max_age
     }
 
-    /// Takes a packet from the client. Returns a request for it, if one is due.
-    pub fn send(&mut self, cx: &mut Context, packet: Packet, quotas: CallQuotas) -> Option<Vec<u8>> {
+    /// Takes a packet from the client, with what it says if it is a check. Returns a request for the client, if one is due.
+    pub fn send(
+        &mut self,
+        cx: &mut Context,
+        (packet, check): (Packet, Option<Check>),
+        quotas: CallQuotas,
+    ) -> Option<Vec<u8>> {
         let is_echo = self.last_mile.on_echo(cx.now, packet.payload);
-        let request = if is_echo { None } else { self.date_and_pass_on(cx, packet, quotas) };
+        let request = if is_echo { None } else { self.date_and_pass_on(cx, (packet, check), quotas) };
         if self.call.is_none() {
             self.last_mile.end_call();
         }
@@ -202,7 +207,7 @@ impl Pair {
     fn date_and_pass_on(
         &mut self,
         cx: &mut Context,
-        Packet { sent_at, payload }: Packet,
+        (Packet { sent_at, payload }, check): (Packet, Option<Check>),
         quotas: CallQuotas,
     ) -> Option<Vec<u8>> {
         let Some(arrived) = self.last_mile.arrival(cx.now, sent_at, payload) else {
@@ -229,6 +234,9 @@ impl Pair {
         } else if cx.now - sent_at >= self.max_age() {
             cx.counters.late_dropped += 1;
         } else {
+            if let Some(check) = check {
+                (self.session, self.priority) = (Some(check.session), check.priority);
+            }
             self.pass_on(cx, (sent_at, is_dated), kind, payload, quotas);
         }
         self.note_use(cx.now, Side::Near, payload);
@@ -247,9 +255,6 @@ impl Pair {
         payload: &[u8],
         quotas: CallQuotas,
     ) {
-        if let Some(check) = Check::of(payload) {
-            (self.session, self.priority) = (Some(check.session), check.priority);
-        }
         // What comes faster than speech counts as video, whatever it looks like.
         let may_post = kind == Kind::Audio && !self.is_refused && !self.is_far_end_without_posts();
         let is_stun = rtp::is_stun(payload);
