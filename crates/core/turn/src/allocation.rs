@@ -246,6 +246,12 @@ impl Allocations {
         self.at(self.port_of(client)?)
     }
 
+    /// Reads one word of the allocation at each of these `ports`.
+    pub fn find_pages(&self, ports: &[Option<u16>]) {
+        let all = ports.iter().filter_map(|&port| self.by_port.get(port?)?.as_deref());
+        all.for_each(|it| _ = std::hint::black_box(it.max_age));
+    }
+
     /// Prefetches what a packet to or from the client at `port` will need.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass, port: u16) -> Option<()> {

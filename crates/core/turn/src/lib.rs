@@ -220,11 +220,19 @@ impl Server {
     ) {
         let find = |server: &Self, &(_, client, _): &(_, _, _)| server.allocations.port_of(client);
         self.overlay.set_overloaded(gate.is_some());
-        FROM_CLIENTS.run(self, messages, find, Self::prefetch, |server, (arrived, client, bytes)| {
-            if !gate.is_some_and(|gate| server.sheds(now, client, bytes, |call| gate(call, now - arrived))) {
-                server.handle_client(now, arrived, client, bytes, sockets)
-            }
-        });
+        FROM_CLIENTS.run_after(
+            self,
+            messages,
+            (find, Self::find_pages),
+            Self::prefetch,
+            |server, (arrived, client, bytes)| {
+                if !gate
+                    .is_some_and(|gate| server.sheds(now, client, bytes, |call| gate(call, now - arrived)))
+                {
+                    server.handle_client(now, arrived, client, bytes, sockets)
+                }
+            },
+        );
         self.overlay.set_overloaded(false);
     }
 
@@ -276,13 +284,22 @@ impl Server {
         self.release_unleased(now, sockets);
         let find = |server: &Self, item: &Item<_>| server.overlay.port_of(item.leg());
         batch.drain_with(|items| {
-            TO_CLIENTS.run(self, items, find, Self::prefetch, |server, item| match item {
-                Item::Message(it) => {
-                    server.overlay.handle_signal(now, it.leg, it.message, &mut server.counters)
+            TO_CLIENTS.run_after(self, items, (find, Self::find_pages), Self::prefetch, |server, item| {
+                match item {
+                    Item::Message(it) => {
+                        server.overlay.handle_signal(now, it.leg, it.message, &mut server.counters)
+                    }
+                    Item::Packet(packet, body) => server.handle_overlay(now, (now, packet), body, sockets),
                 }
-                Item::Packet(packet, body) => server.handle_overlay(now, (now, packet), body, sockets),
             })
         });
+    }
+
+    /// Reads one word of each large record that the packets of these `ports` will need. In a virtual machine a hint stalls
+    /// until its page is found, but a short loop of reads finds several pages at once.
+    fn find_pages(&self, ports: &[Option<u16>]) {
+        self.allocations.find_pages(ports);
+        self.overlay.find_pages(ports);
     }
 
     #[inline(always)]

@@ -151,13 +151,32 @@ impl Pipeline {
         items: impl Iterator<Item = I>,
         find: impl Fn(&O, &I) -> Option<T>,
         fetch: impl Fn(&O, Pass, T),
+        work: impl FnMut(&mut O, I),
+    ) {
+        self.run_after(owner, items, (find, |_, _| ()), fetch, work);
+    }
+
+    /// The same, and the `owner` may first `glance` at the state of a whole run of items.
+    pub fn run_after<O: ?Sized, I, T: Copy>(
+        self,
+        owner: &mut O,
+        items: impl Iterator<Item = I>,
+        (find, glance): (impl Fn(&O, &I) -> Option<T>, impl Fn(&O, &[Option<T>])),
+        fetch: impl Fn(&O, Pass, T),
         mut work: impl FnMut(&mut O, I),
     ) {
-        let mut items = items.peekable();
-        while items.peek().is_some() {
-            let run: ArrayVec<_, RUN> = items.by_ref().take(RUN).collect();
-            let places: ArrayVec<_, RUN> = run.iter().map(|item| find(owner, item)).collect();
-            for (index, item) in run.into_iter().enumerate() {
+        // The lists are filled and emptied where they lie, since a move would copy all of their room.
+        let (mut items, mut run, mut places) =
+            (items.fuse(), ArrayVec::<_, RUN>::new(), ArrayVec::<_, RUN>::new());
+        loop {
+            run.extend(items.by_ref().take(RUN));
+            if run.is_empty() {
+                return;
+            }
+            places.clear();
+            places.extend(run.iter().map(|item| find(owner, item)));
+            glance(owner, &places);
+            for (index, item) in run.drain(..).enumerate() {
                 self.step::<T>(&places, index, |pass, place| fetch(owner, pass, place));
                 work(owner, item);
             }

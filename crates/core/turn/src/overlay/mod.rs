@@ -446,6 +446,13 @@ impl Overlay {
         self.shared.calls.get(&leg).copied()
     }
 
+    /// Reads one word of the pair that the client at each of these `ports` uses, and then one of each call.
+    pub fn find_pages(&self, ports: &[Option<u16>]) {
+        let pairs = || ports.iter().filter_map(|&port| self.pairs.get(port?)?.last());
+        pairs().for_each(|it| _ = std::hint::black_box(it.alarm));
+        pairs().for_each(|it| _ = std::hint::black_box(it.is_admitted()));
+    }
+
     /// Prefetches the pair that the client at `port` uses.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass, port: u16) -> Option<()> {

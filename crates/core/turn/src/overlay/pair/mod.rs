@@ -162,7 +162,7 @@ impl Pair {
         self.call.is_some() || self.last_mile.has_passed_check()
     }
 
-    fn is_admitted(&self) -> bool {
+    pub fn is_admitted(&self) -> bool {
         self.call.as_ref().is_some_and(|call| call.is_admitted)
     }
 
