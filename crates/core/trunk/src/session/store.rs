@@ -14,6 +14,13 @@ const LONGEST_SPEECH: usize = 256;
 /// Less room than this is not worth filling.
 const LEAST_GAP: usize = 64;
 
+/// A store's ring doubles up to this size, and beyond it another block is begun. Doubling would copy megabytes onto
+/// unmapped pages just when a lane inherits a sibling's traffic. See `journal/decisions/speed/a-store-of-blocks.md`.
+const BLOCK: usize = 32 << 10;
+
+/// So many are kept for use again, which is about what one acknowledgement frees on a busy trunk.
+const SPARE_BLOCKS: usize = 8;
+
 /// How payloads are put into bundles.
 #[derive(Clone, Copy)]
 pub struct Packing {
@@ -35,7 +42,8 @@ impl Packing {
 
 /// The payloads of one datagram.
 pub struct Bundle {
-    /// Where its bytes are in the store.
+    /// Which of the store's blocks has its bytes, and where.
+    block: u16,
     start: u32,
     begun: Instant,
     pub len: u16,
@@ -62,11 +70,46 @@ impl Bundle {
     }
 }
 
-/// The bundles of one session, in a ring buffer. Each is identified by a running index, which wraps.
+/// The memory of a store. Each bundle is in one piece.
+#[derive(Default)]
+struct Blocks {
+    /// It is a ring while there is no other.
+    newest: Box<[u8]>,
+    /// Its running number, which wraps.
+    number: u16,
+    /// The full ones before it, each of which goes with its last bundle.
+    older: VecDeque<Box<[u8]>>,
+    spare: Vec<Box<[u8]>>,
+}
+
+impl Blocks {
+    /// The place among the older ones of the block that has this `bundle`. That of the newest is beyond their end.
+    fn position(&self, bundle: &Bundle) -> usize {
+        self.older.len() - usize::from(self.number.wrapping_sub(bundle.block))
+    }
+
+    fn of(&self, bundle: &Bundle) -> &[u8] {
+        self.older.get(self.position(bundle)).unwrap_or(&self.newest)
+    }
+
+    fn of_mut(&mut self, bundle: &Bundle) -> &mut [u8] {
+        let position = self.position(bundle);
+        self.older.get_mut(position).unwrap_or(&mut self.newest)
+    }
+
+    /// Frees those before that of the `oldest` bundle.
+    fn keep_from(&mut self, oldest: Option<&Bundle>) {
+        if !self.older.is_empty() {
+            let done = oldest.map_or(self.older.len(), |it| self.position(it));
+            self.spare.extend(self.older.drain(..done).take(SPARE_BLOCKS - self.spare.len()));
+        }
+    }
+}
+
+/// The bundles of one session. Each is identified by a running index, which wraps.
 #[derive(Default)]
 pub struct Store {
-    /// A ring in which each bundle is in one piece.
-    bytes: Box<[u8]>,
+    blocks: Blocks,
     bundles: VecDeque<Bundle>,
     first: u32,
     /// How many of the newest bundles are unsent. The very last is open to more payloads.
@@ -101,7 +144,7 @@ impl Store {
             self.make_room(size);
             self.bundles.back_mut().expect("there is an open bundle")
         };
-        payload.write_bundled(now, &mut self.bytes[bundle.place().end..][..size]);
+        payload.write_bundled(now, &mut self.blocks.of_mut(bundle)[bundle.place().end..][..size]);
         bundle.len += size as u16;
         (bundle.first_deadline, bundle.last_deadline) = (
             bundle.first_deadline.min(deadline),
@@ -147,6 +190,7 @@ impl Store {
         self.gaps += usize::from(self.gaps > 0 || room.is_some());
         self.unsent += 1;
         self.bundles.push_back(Bundle {
+            block: self.blocks.number,
             start: start as u32,
             begun: now,
             len: 0,
@@ -169,30 +213,47 @@ impl Store {
 
     /// Makes room for `more` bytes at the end of the open bundle, which may move. Returns where that end is.
     fn make_room(&mut self, more: usize) -> usize {
-        let (oldest, is_alone) = (self.bundles[0].start as usize, self.bundles.len() == 1);
+        let oldest = if self.blocks.older.is_empty() { self.bundles[0].start as usize } else { 0 };
+        let is_alone = self.bundles.len() == 1;
         let open = self.bundles.back_mut().expect("there is an open bundle");
-        let (place, size) = (open.place(), self.bytes.len());
+        let (place, size) = (open.place(), self.blocks.newest.len());
         let has_wrapped = place.start < oldest;
         // The newest bundle never quite reaches the oldest, or the next would not seem to have wrapped.
         if place.end + more < if has_wrapped { oldest } else { size } {
             place.end
         } else if !has_wrapped && place.len() + more < if is_alone { size } else { oldest } {
             open.start = 0;
-            self.bytes.copy_within(place.clone(), 0);
+            self.blocks.newest.copy_within(place.clone(), 0);
             place.len()
-        } else {
+        } else if size < BLOCK {
             self.grow(more)
+        } else {
+            self.begin_block()
         }
+    }
+
+    /// Moves the open bundle to a new block, and returns its end there.
+    #[cold]
+    fn begin_block(&mut self) -> usize {
+        let Blocks { newest, number, older, spare } = &mut self.blocks;
+        let open = self.bundles.back_mut().expect("there is an open bundle");
+        let full = std::mem::replace(newest, spare.pop().unwrap_or_else(|| vec![0; BLOCK].into()));
+        newest[..open.len.into()].copy_from_slice(&full[open.place()]);
+        older.push_back(full);
+        *number = number.wrapping_add(1);
+        (open.block, open.start) = (*number, 0);
+        open.len.into()
     }
 
     #[cold]
     fn grow(&mut self, more: usize) -> usize {
-        let size = (self.bytes.len() + more + 1).next_power_of_two();
-        let (old, mut end) = (std::mem::replace(&mut self.bytes, vec![0; size].into()), 0);
+        let ring = &mut self.blocks.newest;
+        let size = (ring.len() + more + 1).next_power_of_two();
+        let (old, mut end) = (std::mem::replace(ring, vec![0; size].into()), 0);
         for bundle in &mut self.bundles {
             let bytes = &old[bundle.place()];
             bundle.start = end as u32;
-            self.bytes[bundle.place()].copy_from_slice(bytes);
+            ring[bundle.place()].copy_from_slice(bytes);
             end += bytes.len() + usize::from(bundle.room);
         }
         end
@@ -202,7 +263,7 @@ impl Store {
     pub fn prefetch(&self, pass: Pass) {
         pass.fetch_ends(&self.bundles, 1);
         if pass.sends() {
-            pass.fetch_end(&self.bytes[..self.end()], USUAL_PACKET);
+            pass.fetch_end(&self.blocks.newest[..self.end()], USUAL_PACKET);
         }
     }
 
@@ -236,7 +297,7 @@ impl Store {
     }
 
     pub fn bytes(&self, bundle: &Bundle) -> &[u8] {
-        &self.bytes[bundle.place()]
+        &self.blocks.of(bundle)[bundle.place()]
     }
 
     /// Returns the payloads of every unsettled, unexpired bundle that was begun at or after `since`. Unsent bundles are
@@ -257,13 +318,14 @@ impl Store {
     pub fn clear(&mut self) {
         (self.first, self.unsent) = (self.first.wrapping_add(self.bundles.len() as u32), 0);
         self.bundles.clear();
+        self.blocks.keep_from(None);
         self.gaps = 0;
     }
 
     /// Gives back its memory, if it holds nothing.
     pub fn shrink(&mut self) {
         if self.bundles.is_empty() {
-            (self.bytes, self.bundles) = Default::default();
+            (self.blocks, self.bundles) = Default::default();
         }
     }
 
@@ -285,6 +347,7 @@ impl Store {
             self.unsent -= usize::from(!is_sent);
             self.gaps = self.gaps.min(self.unsent.saturating_sub(1));
         }
+        self.blocks.keep_from(self.bundles.front());
     }
 }
 
@@ -357,6 +420,35 @@ mod tests {
         let (class, content) = (TrafficClass::Audio, Content::Media);
         let payload = Payload { sent_at: NOW.into(), deadline: NOW, class, flow, content, head: &[], body };
         store.push(NOW, &payload, Packing { fills_gaps: true, ..Packing::in_order(MAX_BUNDLE) });
+    }
+
+    #[test]
+    fn a_long_flight_takes_little_more_memory_than_its_bytes_and_gives_it_back() {
+        let (mut store, mut heard) = (Store::default(), 0_u32);
+        // Its number wraps on the way.
+        store.blocks.number = u16::MAX - 9;
+        let body = |number: u32| number.to_le_bytes().repeat(10 + number as usize % 250);
+        let mut acknowledge = |store: &mut Store, leave: usize| {
+            while store.bundles.len() > leave {
+                for (_, payload) in unbundle(store.bytes(&store.bundles[0]), 0, NOW.into()) {
+                    assert_eq!(payload, body(heard));
+                    heard += 1;
+                }
+                store.settle(store.first);
+                store.prune(NOW);
+            }
+        };
+        for (number, flight) in (0..30_000).map(|it| (it, [15, 3_000, 3][it as usize / 10_000])) {
+            push_filling(&mut store, 0, &body(number));
+            while store.unsent() > 1 {
+                store.take_unsent(0);
+            }
+            acknowledge(&mut store, flight);
+            assert!(store.blocks.older.len() * BLOCK <= store.bundles.len() * MAX_BUNDLE * 11 / 10 + BLOCK);
+        }
+        store.take_unsent(0);
+        acknowledge(&mut store, 0);
+        assert_eq!((heard, store.blocks.older.len(), store.blocks.newest.len()), (30_000, 0, BLOCK));
     }
 
     #[test]
