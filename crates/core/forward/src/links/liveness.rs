@@ -48,8 +48,9 @@ impl Link {
         if self.is_cut() && self.doubted_since.is_some() {
             return Trust::Doubted;
         }
-        let mut trunks = trunks(&self.far, neighbours);
-        self.doubted_since.take_if(|since| trunks.any(|trunk| trunk.confirmed >= *since));
+        // Every packet asks this for a round trip after a failure.
+        let mut confirmed = self.far.ranked.iter().filter_map(|&it| neighbours.endpoint.confirmed(it));
+        self.doubted_since.take_if(|since| confirmed.any(|at| at >= *since));
         if self.doubted_since.is_some() { Trust::Doubted } else { Trust::Clear }
     }
 

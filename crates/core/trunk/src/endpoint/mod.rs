@@ -205,6 +205,11 @@ impl Endpoint {
         self.sessions_of(relay).map(|it| Some(it?.silent_since())).reduce(|a, b| Some(a?.min(b?)))?
     }
 
+    /// The same for [`Quality::confirmed`].
+    pub fn confirmed(&self, relay: wire::RelayId) -> Option<Instant> {
+        self.sessions_of(relay).map(|it| Some(it?.confirmed())).reduce(|a, b| Some(a?.max(b?)))?
+    }
+
     fn sessions_of(&self, relay: wire::RelayId) -> impl Iterator<Item = Option<&crate::session::Session>> {
         self.trunks.members(Peer::Relay(relay)).map(|slot| self.trunks[slot].session.as_ref())
     }

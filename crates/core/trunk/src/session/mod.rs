@@ -455,6 +455,10 @@ impl Session {
             && now < self.flight.oldest_awaited() + self.rtt.path + self.flight.ack_delay
     }
 
+    pub fn confirmed(&self) -> Instant {
+        self.flight.confirmed
+    }
+
     pub fn quality(&self, now: Instant, health: Health, since: Instant) -> Quality {
         Quality {
             health,
@@ -478,7 +482,7 @@ impl Session {
             is_suspended: self.is_suspended(),
             heard: self.heard,
             heard_promptly: self.heard_promptly,
-            confirmed: self.flight.confirmed,
+            confirmed: self.confirmed(),
             awaited: self.flight.oldest_awaited(),
         }
     }
