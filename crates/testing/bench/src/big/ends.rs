@@ -45,6 +45,7 @@ pub type Ways = (Access, Uplink);
 pub struct EdgeLane<'a> {
     world: &'a World<'a>,
     lane: Lane,
+    cores: &'a [usize],
     hosted: Hosted,
     embedded_up: Outlet<Batch<ToEdge>>,
     embedded_down: Inlet<Batch<Down>>,
@@ -74,6 +75,7 @@ pub fn host<'a>(world: &'a World, side: usize) -> Result<Vec<(EdgeLane<'a>, Link
         let edge = EdgeLane {
             world,
             lane,
+            cores: world.edge_cores(side, lane),
             hosted,
             embedded_up,
             embedded_down,
@@ -101,6 +103,8 @@ fn distances(world: &World, side: usize) -> Distances {
 impl EdgeLane<'_> {
     /// Runs until the run is over.
     pub fn run(mut self, progress: &Progress) -> Harvest {
+        // Otherwise it only waits longer for a core.
+        lab::confine(self.cores).ok();
         let (mut outbox, mut busy, mut spent) = (Outbox::default(), Busy::default(), Spent::default());
         let victim = self.world.fleet.directory.relay_name(VICTIM);
         while !progress.is_over.load(Relaxed) {

@@ -121,6 +121,16 @@ impl<'a> World<'a> {
         &self.cores[..self.cores.len() - self.kept_cores]
     }
 
+    /// Those of one `lane` of the edge at this `side`. It has one that no other lane has, if there are enough.
+    pub fn edge_cores(&self, side: usize, lane: Lane) -> &[usize] {
+        let (all, lanes) = (self.rig_cores(), usize::from(lane.count()));
+        if self.kept_cores > 0 && lanes * 2 < all.len() {
+            &all[side * lanes + usize::from(lane.index())..][..1]
+        } else {
+            all
+        }
+    }
+
     fn cores_of(&self, relay: RelayId) -> &[usize] {
         if relay.site != VICTIM.site {
             return self.rig_cores();
