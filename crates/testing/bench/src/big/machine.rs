@@ -75,12 +75,6 @@ pub struct Usage {
     pub siblings: f64,
 }
 
-/// Has the allocator map so many more `bytes`. It finds the pages of small blocks again soonest.
-pub fn warm_heap(bytes: usize) {
-    const BLOCK: usize = 8 << 10;
-    std::hint::black_box((0..bytes / BLOCK).map(|_| vec![1_u8; BLOCK]).collect::<Vec<_>>());
-}
-
 pub fn read(world: &World, relays: &Relays) -> Result<Reading> {
     Ok(Reading {
         at: now(),

@@ -57,10 +57,6 @@ use crate::{now, sleep_until};
 /// The time after the fault in which the machine's idle cores are counted, and the steps of that.
 const BURST: (u64, Span) = (10, Span::from_millis(100));
 
-/// What the delay lines and both edges need on top when a call is rerouted, measured by page faults. A real link needs none, and
-/// a real edge keeps a reserve for its siblings' parties.
-const WARM_BYTES_FOR_A_CALL: usize = 12 << 10;
-
 /// One thread runs the links of so many lanes of an edge.
 const LINKS_ON_A_THREAD: usize = 4;
 
@@ -281,9 +277,6 @@ fn direct(world: &World, relays: &mut world::Relays, progress: &Progress) -> Res
         sleep_until(now() + BURST.1);
     }
     let [_, fault, _] = *progress.times.get_or_init(|| [now(), now() + before, now() + before + after]);
-    if setting.victim == Victim::Transit {
-        machine::warm_heap(setting.all_calls() * WARM_BYTES_FOR_A_CALL);
-    }
     if setting.victim == Victim::Transit && setting.fault != Fault::HalvedLink {
         // A relay that has just started is a last resort for five seconds. So the victim keeps all the calls.
         sleep_until(fault - Span::from_millis(3_500));
