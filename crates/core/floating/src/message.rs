@@ -17,6 +17,10 @@ pub struct Message {
 }
 
 #[derive(Serialize, Deserialize)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "each is on the stack for a moment, and a box would cost an allocation"
+)]
 pub enum Body {
     /// To the floating address. It comes back only if the router sends that address to this relay.
     Probe { router: IpAddr },
