@@ -160,8 +160,10 @@ impl Header {
             2 => Address::Relay(u8::from_be_bytes(take(&mut rest)?)),
             3 => Address::Role(u64::from_be_bytes(take(&mut rest)?)),
             party => {
-                let call = CallId(u64::from_be_bytes(take(&mut rest)?));
-                let (edge, standby) = (take_relay(&mut rest)?, take_relay(&mut rest)?);
+                let [call @ .., a, b, c, d] = take::<12>(&mut rest)?;
+                let call = CallId(u64::from_be_bytes(call));
+                let [edge, standby] =
+                    [(a, b), (c, d)].map(|(site, index)| RelayId { site: SiteId(site), index });
                 let party = if party == 0 { Party::A } else { Party::B };
                 let standby = (standby != edge).then_some(standby);
                 Address::Caller(Leg { call, party }, Location { edge, standby })
@@ -184,10 +186,6 @@ fn take<const N: usize>(rest: &mut &[u8]) -> Result<[u8; N], Malformed> {
     Ok(*first)
 }
 
-fn take_relay(rest: &mut &[u8]) -> Result<RelayId, Malformed> {
-    take(rest).map(|[site, index]| RelayId { site: SiteId(site), index })
-}
-
 #[inline]
 fn take_path(rest: &mut &[u8], len: u8) -> Result<Option<Path>, Malformed> {
     let path = Path::from_bytes(rest, len).ok_or(Malformed)?;
@@ -202,6 +200,25 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn a_header_of_any_length_is_read_back_and_no_part_of_it_is(
+            path in proptest::collection::vec(any::<u8>(), 1..8),
+            backup in proptest::collection::vec(any::<u8>(), 0..8),
+            (key, form, body) in (any::<u64>(), 0..3_usize, 0..9_usize),
+        ) {
+            let [path, backup] = [path, backup].map(|it| Path::new(it.into_iter().map(SiteId)).unwrap());
+            let [edge, standby] = [1, 2].map(|index| RelayId { site: SiteId(key as u8), index });
+            let leg = Leg { call: CallId(key), party: Party::B };
+            let caller = Address::Caller(leg, Location { edge, standby: Some(standby) });
+            let to = [caller, Address::Relay(key as u8), Address::Role(key)][form];
+            let backup = Some(backup).filter(|it| !it.sites().is_empty());
+            let (header, body) = (Header { backup, ..Header::new(Kind::Video, to, path) }, &[0xff; 8][..body]);
+            let head = header.encode(&mut [0; MAX_HEADER]).to_vec();
+            let packet = [&head, body].concat();
+            prop_assert_eq!(Header::decode(&packet), Ok((header, body)));
+            prop_assert!((0..head.len()).all(|len| Header::decode(&head[..len]).is_err()));
+        }
+
         #[test]
         fn whatever_decodes_encodes_to_the_same_bytes(bytes in proptest::collection::vec(any::<u8>(), 0..40)) {
             if let Ok((header, body)) = Header::decode(&bytes) {
