@@ -6,7 +6,7 @@
 use trunk::Peer;
 use wire::{Instant, RelayId, STALL, Span};
 
-use super::link::{Link, trunks};
+use super::link::Link;
 use crate::neighbours::{Neighbours, Tier};
 
 /// The least time that a trunk takes to suspect its peer, beyond an RTT. So a packet sent within an RTT plus this of
@@ -56,9 +56,8 @@ impl Link {
 
     /// Whether none of the far gateways has been heard lately, so that their whole site may be dark.
     pub fn is_unheard(&self, now: Instant, neighbours: &Neighbours) -> bool {
-        self.is_cut()
-            || self.is_served
-                && trunks(&self.far, neighbours).all(|it| now >= it.heard + AFTER_THE_TROUBLE * 2)
+        let mut heard = self.far.ranked.iter().filter_map(|&far| neighbours.endpoint.heard(far));
+        self.is_cut() || self.is_served && heard.all(|it| now >= it + AFTER_THE_TROUBLE * 2)
     }
 
     pub fn is_cut(&self) -> bool {

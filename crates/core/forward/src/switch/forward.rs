@@ -153,7 +153,7 @@ impl Switch<'_> {
         }
         link.refresh(now, self.view.me, self.neighbours);
         if !link.is_served {
-            return self.pass_to_gateway(now, *packet, next).or_else(|| self.detour(now, *packet, next));
+            return self.pass_to_gateway(now, packet, next).or_else(|| self.detour(now, *packet, next));
         }
         if (link.is_unconnected() || link.is_long_cut(now))
             && self.view.table.said(self.view.me.site, next).works()
@@ -220,7 +220,7 @@ impl Switch<'_> {
             true => Some(packet),
             false => packet.diverted().filter(|_| packet.header.detours == 0),
         };
-        passed.map_or(Fate::Stranded, |packet| self.pass_to_gateway(now, packet, next))
+        passed.map_or(Fate::Stranded, |packet| self.pass_to_gateway(now, &packet, next))
     }
 
     /// A gateway's choice between its link and a detour, or both.
@@ -263,18 +263,21 @@ impl Switch<'_> {
     }
 
     #[inline(never)]
-    fn pass_to_gateway(&mut self, now: Instant, packet: Packet, next: SiteId) -> Fate {
-        let gateway = self.links[next].near_gateway(now, &packet, self.view.me, self.neighbours);
-        if gateway.is_some_and(|gateway| self.pass_round(now, gateway, packet).is_sent()) {
+    fn pass_to_gateway(&mut self, now: Instant, packet: &Packet, next: SiteId) -> Fate {
+        let Some(gateway) = self.links[next].near_gateway(now, packet, self.view.me, self.neighbours) else {
+            return Fate::Stranded;
+        };
+        let health = self.neighbours.health(gateway);
+        if health >= Health::Silent && self.pass_round(now, gateway, *packet).is_sent() {
             return Fate::Sent;
+        } else if health == Health::Down {
+            return Fate::Stranded;
         }
+        let deadline = packet.deadline(now, &self.view.table, 0);
         // Relays can disagree on who the gateways are while a new directory spreads.
-        let packet = if packet.is_second_hand(self.view.me) { packet.diverted() } else { Some(packet) };
-        match (gateway.filter(|&gateway| self.neighbours.health(gateway) < Health::Down), packet) {
-            (Some(gateway), Some(packet)) => {
-                self.pass(now, gateway, &packet, packet.deadline(now, &self.view.table, 0))
-            }
-            _ => Fate::Stranded,
+        match packet.is_second_hand(self.view.me) {
+            true => packet.diverted().map_or(Fate::Stranded, |it| self.pass(now, gateway, &it, deadline)),
+            false => self.pass(now, gateway, packet, deadline),
         }
     }
 
@@ -341,6 +344,9 @@ impl Switch<'_> {
             return self.deliver(now, packet, leg);
         }
         let health = |relay: RelayId| self.neighbours.health(relay);
+        if health(edge) == Health::Good {
+            return self.pass(now, edge, packet, packet.deadline(now, &self.view.table, 0));
+        }
         // A standby that has been given up too is no better, whichever has been silent for longer.
         let is_lost = |it: RelayId| health(it) >= Health::Silent && now >= self.neighbours.given_up_at(it);
         let standby = standby.filter(|&it| it.site != self.view.me.site || !is_lost(it));

@@ -176,8 +176,14 @@ impl Endpoint {
     }
 
     /// The health of the trunk to `peer`; [`Health::Down`] if there is none.
+    #[inline]
     pub fn health(&self, peer: Peer) -> Health {
-        self.trunks.members(peer).map(|slot| self.trunks[slot].health).max().unwrap_or(Health::Down)
+        let health = |slot| self.trunks[slot].health;
+        match peer {
+            Peer::Relay(relay) => self.trunks.group(relay).and_then(|it| it.slots().map(health).max()),
+            Peer::Access(_) => self.trunks.find(peer).map(health),
+        }
+        .unwrap_or(Health::Down)
     }
 
     /// Whether `peer` is silent and has reported that it does not know the session, as after a restart.

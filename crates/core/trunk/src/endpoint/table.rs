@@ -63,6 +63,11 @@ impl Table {
         self.members(Peer::Relay(relay)).find(|&slot| self[slot].lane == lane)
     }
 
+    #[inline]
+    pub fn group(&self, relay: RelayId) -> Option<&Group> {
+        self.relays.get(&relay)
+    }
+
     pub fn group_mut(&mut self, relay: RelayId) -> Option<&mut Group> {
         self.relays.get_mut(&relay)
     }
