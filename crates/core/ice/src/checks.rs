@@ -3,11 +3,14 @@
 use std::net::SocketAddr;
 
 use wire::access::Reason;
-use wire::{Directory, Instant, Trouble};
+use wire::{Directory, Instant, Span, Trouble};
 
 use crate::session::{self, Session};
 use crate::stun::{self, Check, Echo};
 use crate::{Action, Agent};
+
+/// A party's first check is left unanswered if it has waited this long. At 60 ms the set-ups that had begun still cost video.
+const MOST_WAIT_FOR_A_SETUP: Span = Span::from_millis(20);
 
 impl Agent {
     pub(crate) fn handle_check(
@@ -17,7 +20,7 @@ impl Agent {
         check: &Check,
         bytes: usize,
     ) {
-        if self.is_for_former_term(now, from) {
+        if self.is_for_former_term(now, from) || self.has_no_time_for(now, now - arrived, check) {
             return;
         }
         let Some(key) = self.verify(check) else {
@@ -91,6 +94,13 @@ impl Agent {
             session.on_check((now, arrived), shared, from, check, bytes)
         });
         evicted.flatten().into_iter().for_each(|address| self.sessions.unbind(slot, address));
+    }
+
+    /// Whether a `check` that has had this `wait` would begin a set-up, which costs as much as fifty packets. Calls that
+    /// are up come first, and the party repeats its check. See journal/bugs/admission/bug-a-rush-of-browsers-silenced-calls.md.
+    fn has_no_time_for(&self, now: Instant, wait: Span, check: &Check) -> bool {
+        let leg = check.claims.leg;
+        wait >= MOST_WAIT_FOR_A_SETUP && self.sessions.of(leg).is_none() && !self.is_waiting(now, leg)
     }
 
     /// A party gives up each candidate that refuses it, so an earlier dial's refusal would cost this one its standbys.

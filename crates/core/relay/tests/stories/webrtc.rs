@@ -781,6 +781,23 @@ fn a_late_check_of_a_standby_that_was_paused_does_not_hold_up_a_failover() {
     assert!(gap(&mut world, parties) < Span::from_secs(1));
 }
 
+#[test]
+fn a_lane_that_is_behind_answers_the_checks_of_its_parties_and_begins_no_set_up() {
+    let mut world = World::new(directory(&[1, 1], 100.0));
+    let (known, parties) = call(&mut world, VideoRate::NONE);
+    let (edge, new) = (edge_of(&mut world, parties[0]), world.mint_ice(VideoRate::NONE, [1, 0]));
+    let cases = [(&known[0], 100), (&new[0], 100), (&new[0], 20), (&new[0], 19)];
+    let mut from = STRANGER;
+    let answered = cases.map(|(credential, waited)| {
+        let (now, mut check) = (world.now, Signer::new(&ice(credential), 1).check(1, false).to_vec());
+        from.set_port(from.port() + 1);
+        let read =
+            |world: &mut World| world.relay(edge).handle_waited(now, now - ms(waited), from, &mut check);
+        !sent_to(&mut world, from, read).is_empty()
+    });
+    assert_eq!(answered, [true, false, false, true]);
+}
+
 /// What is sent to a paused relay waits in its socket. It is the edge of some of the parties, and the standby of the rest.
 #[test]
 fn what_waited_through_a_long_pause_does_not_hold_up_a_failover() {
