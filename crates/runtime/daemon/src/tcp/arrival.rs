@@ -46,6 +46,7 @@ async fn beat(polled: Weak<Shared>) {
         // The runtime polls the sockets before it fires a timer, and runs its tasks in the order that they woke.
         let before = since_boot();
         tokio::time::sleep(HEARTBEAT).await;
+        super::threads::note_heartbeat(since_boot().saturating_sub(before + HEARTBEAT).into());
         let Some(polled) = polled.upgrade() else { return };
         *polled.lock().expect("one thread uses it") = before;
     }

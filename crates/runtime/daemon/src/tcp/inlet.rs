@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use net::Bell;
 use tokio::sync::Semaphore;
+use wire::{Instant, Span};
 
 use crate::clock::since_boot;
 
@@ -25,6 +26,9 @@ const DEAR: usize = 16;
 /// A chunk is full once it holds so much.
 const CHUNK: usize = 64;
 
+/// A thread's timers and its beat explain a shorter lag.
+const LEAST_LAG: Span = Span::from_millis(10);
+
 /// So many emptied chunks are kept.
 const MOST_SPARE: usize = 8;
 
@@ -32,6 +36,8 @@ const MOST_SPARE: usize = 8;
 pub(crate) struct Chunk<Tag, Opened> {
     /// When the first of them was queued, counted from boot.
     pub queued: Duration,
+    /// How far its connection's thread was behind then.
+    pub lag: Span,
     pub opened: Vec<Opened>,
     bytes: Vec<u8>,
     frames: Vec<(Tag, usize)>,
@@ -42,6 +48,11 @@ impl<Tag: Copy, Opened> Chunk<Tag, Opened> {
     pub fn frames(&mut self) -> impl Iterator<Item = (Tag, &mut [u8])> {
         let mut rest = &mut self.bytes[..];
         self.frames.iter().filter_map(move |&(tag, length)| Some((tag, rest.split_off_mut(..length)?)))
+    }
+
+    /// Whether about half of its frames or more are media.
+    pub fn is_mostly_media(&self) -> bool {
+        self.units < self.frames.len() * DEAR / 2
     }
 
     /// How many frames it has.
@@ -90,7 +101,7 @@ impl<Tag: Copy, Opened> Inlet<Tag, Opened> {
         let mut chunk = waiting.pop_back_if(|it| it.units < CHUNK).unwrap_or_else(|| {
             let (opened, bytes, frames) =
                 spare.pop().map(|it| (it.opened, it.bytes, it.frames)).unwrap_or_default();
-            Chunk { queued: since_boot(), opened, bytes, frames, units: 0 }
+            Chunk { queued: since_boot(), lag: super::threads::lag(), opened, bytes, frames, units: 0 }
         });
         write(&mut chunk);
         chunk.units += units;
@@ -116,6 +127,29 @@ impl<Tag: Copy, Opened> Inlet<Tag, Opened> {
 
     fn lock(&self) -> MutexGuard<'_, Chunks<Tag, Opened>> {
         self.chunks.lock().expect("no thread panics while it holds this")
+    }
+}
+
+/// What a lane has lately heard of how far the threads of its connections are behind.
+///
+/// They need twice its own time for a call, so they are the first to lack it. Their lag counts as its backlog, or it would take
+/// that for its clients' queues, and challenge them all.
+#[derive(Default)]
+pub(crate) struct Lag {
+    lag: Span,
+    until: Instant,
+}
+
+impl Lag {
+    /// Takes the `lag` of a chunk. It holds for as long again, since such a thread's chunks come in bursts.
+    pub fn note(&mut self, now: Instant, lag: Span) {
+        if lag >= self.lag || now >= self.until {
+            *self = Self { lag, until: now + lag };
+        }
+    }
+
+    pub fn standing(&self, now: Instant) -> Option<Span> {
+        (self.lag >= LEAST_LAG && now < self.until).then_some(self.lag)
     }
 }
 
@@ -152,6 +186,17 @@ mod tests {
         }
         while inlet.take(&mut read).is_some() {}
         assert_eq!((opened, heard), (200, 2_000));
+    }
+
+    #[test]
+    fn a_lag_stands_between_a_threads_bursts_and_ends_with_them() {
+        let (mut lag, ms) = (Lag::default(), Span::from_millis);
+        let turns = [(0, Some(3)), (4, Some(40)), (8, None), (20, Some(0)), (44, None), (48, Some(15))];
+        let standing = turns.map(|(at, noted)| {
+            noted.into_iter().for_each(|it| lag.note(Instant(0) + ms(at), ms(it)));
+            lag.standing(Instant(0) + ms(at))
+        });
+        assert_eq!(standing, [None, Some(40), Some(40), Some(40), None, Some(15)].map(|it| it.map(ms)));
     }
 
     #[test]

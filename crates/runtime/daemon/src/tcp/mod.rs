@@ -30,9 +30,11 @@ use tokio::net::{TcpListener, TcpStream};
 
 pub(crate) use self::acceptor::{Accepted, Acceptor, Protocol, Service, Stream, Tls, listen};
 pub(crate) use self::arrival::Arrival;
-pub(crate) use self::inlet::Inlet;
+pub(crate) use self::inlet::{Inlet, Lag};
 pub(crate) use self::socket::Expiry;
 pub(crate) use self::tasks::BoundedTasks;
+#[cfg(test)]
+pub(crate) use self::threads::fall_behind;
 pub(crate) use self::threads::{Frame, Threads, count};
 use crate::Problem;
 pub use config::{Certificate, TcpConfig, self_signed};

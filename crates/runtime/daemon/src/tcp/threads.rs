@@ -19,6 +19,9 @@ use crate::lanes::{Beat, Intake, thread_time};
 /// A thread reads its CPU time once in so many frames, since that takes a system call.
 const FRAMES_IN_A_READING: u64 = 128;
 
+/// No frame takes a thread longer, though its core is shared.
+const SLOWEST_FRAME: Span = Span::from_micros(50);
+
 /// A frame that a connection has carried.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Frame {
@@ -73,6 +76,9 @@ struct Thread {
     turn_began: Instant,
     turn: Intake,
     meter: Meter,
+    /// The frames that it has carried since its last heartbeat, and what that showed.
+    frames_since_beat: u64,
+    lag: Span,
     spent_micros: Arc<AtomicU64>,
 }
 
@@ -84,10 +90,28 @@ thread_local! {
 pub(crate) fn count(frame: Frame) {
     THIS.with_borrow_mut(|this| {
         this.turn.datagrams += 1;
+        this.frames_since_beat += 1;
         if let Some(spent) = this.meter.count(frame, thread_time) {
             this.spent_micros.fetch_add(spent.0, Relaxed);
         }
     });
+}
+
+/// Notes that this thread's heartbeat was so `late`, which is how long its tasks wait for their turn. It counts only as far as
+/// the thread's frames explain it, since shedding calls would not help one that has few.
+pub(super) fn note_heartbeat(late: Span) {
+    THIS.with_borrow_mut(|it| it.lag = late.min(SLOWEST_FRAME * std::mem::take(&mut it.frames_since_beat)));
+}
+
+/// How far this thread is behind.
+pub(super) fn lag() -> Span {
+    THIS.with_borrow(|it| it.lag)
+}
+
+/// Has this thread be so far behind.
+#[cfg(test)]
+pub(crate) fn fall_behind(lag: Span) {
+    THIS.with_borrow_mut(|it| it.lag = lag);
 }
 
 /// Runs when no task has anything to do, just before the thread would wait for input.
@@ -142,6 +166,16 @@ mod tests {
         threads.spawn("test", work).unwrap();
         let used = finished.recv().await.unwrap() + finished.recv().await.unwrap();
         assert!((each..=used / 2).contains(&threads.spent_for_each()));
+    }
+
+    #[test]
+    fn a_late_heartbeat_is_a_lag_only_as_far_as_the_threads_frames_explain_it() {
+        let lags = [2_000, 100, 0].map(|frames| {
+            (0..frames).for_each(|_| count(Frame::Other));
+            note_heartbeat(Span::from_millis(40));
+            lag()
+        });
+        assert_eq!(lags, [40, 5, 0].map(Span::from_millis));
     }
 
     #[test]

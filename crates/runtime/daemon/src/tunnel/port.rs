@@ -83,6 +83,7 @@ pub(crate) struct Port {
     inlet: Arc<Inlet>,
     /// The lane's last turn has left input unread.
     pub has_more: bool,
+    lag: tcp::Lag,
     connections: FxHashMap<SocketAddr, Open>,
     claims: FxHashMap<SocketAddr, Claim>,
     /// The connections with a claim that have been heard since the last review.
@@ -94,10 +95,10 @@ pub(crate) struct Port {
 impl Port {
     /// The port of a lane whose thread is woken by `bell`.
     pub fn new(bell: Arc<Bell>) -> (Self, Entrance) {
-        let (connections, claims, heard, proven) = Default::default();
+        let (lag, connections, claims, heard, proven) = Default::default();
         let entrance = Entrance { inlet: Inlet::new(bell), dropped: Arc::default() };
         let Entrance { inlet, dropped } = entrance.clone();
-        (Self { inlet, has_more: false, connections, claims, heard, proven, dropped }, entrance)
+        (Self { inlet, has_more: false, lag, connections, claims, heard, proven, dropped }, entrance)
     }
 
     /// How many datagrams its connections have dropped since this was last asked.
@@ -112,6 +113,9 @@ impl Port {
         self.has_more = loop {
             let taken = inlet.take(|chunk| {
                 chunk.opened.drain(..).for_each(|(address, open, claim)| self.add(address, open, claim));
+                if chunk.is_mostly_media() {
+                    self.lag.note(clock.now(), chunk.lag);
+                }
                 let datagrams = chunk.frames().map(|((arrived, from), datagram)| {
                     self.heard.extend(self.claims.contains_key(&from).then_some(from));
                     (count, bytes) = (count + 1, bytes + datagram.len());
@@ -127,6 +131,7 @@ impl Port {
         if self.has_more {
             relay.note_backlog(clock.now());
         }
+        self.lag.standing(clock.now()).into_iter().for_each(|lag| relay.note_embedded_backlog(lag));
         (count, bytes)
     }
 
@@ -166,5 +171,42 @@ impl Port {
         }
         self.connections.insert(address, open);
         self.claims.insert(address, claim);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use relay::Setup;
+    use wire::{Directory, Identity, Member, Outbox, Rate, RelayId, Secret, Site, SiteId, Span};
+
+    use super::*;
+
+    fn lone_relay(now: Instant) -> Relay {
+        let (id, secret, rate) =
+            (RelayId { site: SiteId(0), index: 0 }, Secret([1; 32]), Rate::from_mbps(1.0));
+        let identity = Identity::new(&secret);
+        let member = Member::new(([127, 0, 0, 1], 7_400).into(), &identity, rate);
+        let sites = [(id.site, Site::new("london", [(0, member)].into()))].into_iter().collect();
+        let (directory, fleet_secrets) = (Directory::new(sites, rate).into(), vec![secret]);
+        let (lane, policy, unix_time, seed) = Default::default();
+        Relay::new(now, Setup { id, lane, identity, directory, fleet_secrets, policy, unix_time, seed })
+    }
+
+    #[tokio::test]
+    async fn a_lane_is_overloaded_while_its_connections_thread_is_behind_with_calls_and_not_with_strangers() {
+        let (clock, from) = (Clock::start(), address_of(([192, 0, 2, 1], 5_000).into(), 1));
+        for (lag, is_proven, is_overloaded) in [(0, true, false), (60, false, false), (60, true, true)] {
+            let ((mut port, entrance), mut relay) =
+                (Port::new(Bell::new().unwrap().into()), lone_relay(clock.now()));
+            tcp::fall_behind(Span::from_secs(lag));
+            let arrived = clock.now();
+            entrance.deliver(arrived, from, &[0x80; 100], is_proven).await;
+            port.receive(clock, &mut relay);
+            relay.advance(clock.now(), &mut Outbox::default());
+            port.receive(clock, &mut relay);
+            let now = clock.now();
+            relay.advance(now, &mut Outbox::default());
+            assert_eq!(relay.pulse(now).load.overloaded, is_overloaded);
+        }
     }
 }

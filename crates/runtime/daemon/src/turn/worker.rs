@@ -21,6 +21,7 @@ use super::{Order, WorkerHandle};
 use crate::clock::Clock;
 use crate::floating::News;
 use crate::lanes::{Busy, Spool, arrivals, thread_time};
+use crate::tcp;
 
 /// How much of each kind of input is taken in one turn, so that a flood of one leaves time for the others.
 const PORTS_IN_A_TURN: usize = 64;
@@ -50,6 +51,7 @@ pub(crate) struct Worker {
     /// When it last looked for its clients' datagrams.
     last_read: Instant,
     allocates: Allocates,
+    lag: tcp::Lag,
     /// One byte more than the largest payload, so that an oversized datagram can be detected.
     datagram: Vec<u8>,
     /// This turn has left input unread.
@@ -82,6 +84,7 @@ impl Worker {
             spool,
             last_read: next_sweep,
             allocates,
+            lag: Default::default(),
             datagram,
             has_more,
             received_bytes: 0,
@@ -220,6 +223,7 @@ impl Worker {
     fn read_connections(&mut self, relay: &mut Relay, busy: &mut Busy) -> usize {
         let (clock, inlet) = (self.clock, self.handle.inlet.clone());
         let (began, before, mut received) = (clock.now(), self.total(of_calls), 0);
+        let mut lag = Span::ZERO;
         let unread = loop {
             let taken = inlet.take(|chunk| {
                 chunk.opened.drain(..).for_each(|(client, connection)| self.connect(client, connection));
@@ -230,7 +234,7 @@ impl Worker {
                 let messages = messages.map(|((arrived, client), it)| (arrived, client, &*it));
                 self.server.handle_messages(now, messages, gate.as_ref(), &mut self.sockets);
                 chunk.frames().filter(|it| it.1.is_empty()).for_each(|((_, it), _)| self.disconnect(now, it));
-                received += chunk.len() as u64;
+                (received, lag) = (received + chunk.len() as u64, lag.max(chunk.lag));
                 wait
             });
             match taken {
@@ -242,10 +246,12 @@ impl Worker {
         let others = received.saturating_sub(self.total(of_calls) - before);
         busy.excuse((clock.now() - began) * others / received.max(1));
         self.has_more |= unread.is_some();
-        unread
-            .filter(|_| others < received / 2)
-            .into_iter()
-            .for_each(|wait| relay.note_embedded_backlog(wait));
+        let is_of_calls = others < received / 2;
+        if is_of_calls {
+            self.lag.note(began, lag);
+        }
+        let backlog = unread.filter(|_| is_of_calls).max(self.lag.standing(began));
+        backlog.into_iter().for_each(|wait| relay.note_embedded_backlog(wait));
         received as usize
     }
 
