@@ -69,7 +69,7 @@ pub struct LastMile {
     data_since: Option<Instant>,
     /// Until then it is asked with its peer's checks though no packet comes, since its frames seem to have waited.
     polled_until: Instant,
-    /// When it is asked with those, if its RTP has stopped.
+    /// When it is asked once, since its RTP has stopped, or since it has moved here with no clock.
     stop_query: Option<Instant>,
     /// The earliest arrival that the shell gave for the last packet, and when it first gave that.
     stamp: (Instant, Instant),
@@ -508,6 +508,9 @@ impl LastMile {
         (self.first_packets, self.has_succeeded) = (FirstPackets::Awaited(Instant(0)), self.has_sent_data);
         // No challenge can leave before the lease begins.
         self.challenges.1 = now + floating::LEASE + floating::INTERVAL / 2 - INTERVALS.0;
+        // Nor does any timer run before then. So a client whose packets will be held is asked just as it begins.
+        self.stop_query =
+            (self.measured.echoes && self.has_sent_data && pairing.clock.is_none()).then_some(now);
     }
 
     /// When a request is next due though no packet comes.
