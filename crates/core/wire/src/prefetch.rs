@@ -36,17 +36,8 @@ pub enum Way {
 pub struct Pass {
     way: Way,
     pointers: u8,
-    means: Means,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Means {
-    /// It reads the memory, and so waits for it.
-    Read,
-    /// It gives the CPU a hint for each cache line.
-    Hint,
-    /// It gives one for each object's first line only, which has its page's address translated.
-    Scout,
+    /// It reads the memory, and so waits for it. Otherwise it only gives the CPU a hint.
+    waits: bool,
 }
 
 impl Pass {
@@ -54,12 +45,12 @@ impl Pass {
     ///
     /// They are for a whole batch at once. AMD's CPUs drop most of the hints in so long a burst, so these passes read.
     pub fn all(way: Way, pointers: u8) -> impl Iterator<Item = Self> {
-        (0..pointers).map(move |pointers| Self { way, pointers, means: Means::Read })
+        (0..pointers).map(move |pointers| Self { way, pointers, waits: true })
     }
 
     /// The one pass that gives hints for what lies so many `pointers` away.
     pub fn hint(way: Way, pointers: u8) -> Self {
-        Self { way, pointers, means: Means::Hint }
+        Self { way, pointers, waits: false }
     }
 
     /// Whether it is for a packet that will be received.
@@ -105,7 +96,7 @@ impl Pass {
     /// Prefetches only these `bytes` of it.
     #[inline(always)]
     pub fn fetch_part<T: ?Sized>(self, value: &T, bytes: Range<usize>) {
-        if self.means != Means::Read {
+        if !self.waits {
             self.lines(std::ptr::from_ref(value).addr() + bytes.start, bytes.len());
         } else if self.is_here() && !bytes.is_empty() {
             touch_all(value, bytes);
@@ -133,9 +124,7 @@ impl Pass {
 
     #[inline(always)]
     fn lines(self, start: usize, bytes: usize) {
-        if self.is_here() && self.means == Means::Scout {
-            hint(start);
-        } else if self.is_here() {
+        if self.is_here() {
             // The count depends only on the size, so that the loop is unrolled or at least predicted.
             (0..bytes.div_ceil(CACHE_LINE)).for_each(|line| hint(start + line * CACHE_LINE));
             hint((start + bytes).wrapping_sub(1));
@@ -194,20 +183,9 @@ impl Pipeline {
         }
     }
 
-    #[inline(never)]
-    fn scout<T>(self, items: &[impl Copy + Into<Option<T>>], fetch: impl Fn(Pass, T)) {
-        for pointers in 0..self.depth {
-            let pass = Pass { way: self.way, pointers, means: Means::Scout };
-            items.iter().filter_map(|&item| item.into()).for_each(|item| fetch(pass, item));
-        }
-    }
-
     /// Makes the passes that are due before the work on `items[index]`.
     #[inline(always)]
     pub fn step<T>(self, items: &[impl Copy + Into<Option<T>>], index: usize, fetch: impl Fn(Pass, T)) {
-        if index.is_multiple_of(32) && items.len() > index + 2 {
-            self.scout(&items[index..items.len().min(index + 32)], &fetch);
-        }
         for pass in (0..self.depth).map(|pointers| Pass::hint(self.way, pointers)) {
             let ahead = index + usize::from(self.depth - pass.pointers) * self.stride;
             if index == 0 {
