@@ -64,7 +64,7 @@ Sorting whole bundles by length would do as well, but reorders a stream. Cutting
 
 ## Why a flow keeps no next hop or encoded header
 
-Choosing the link and the gateway, and writing the header, are now about 520 instructions of the way up, and so 260 of the 7,500 that a packet has at an edge. A cache would save at most 1.5% of a lane.
+Choosing the link and the gateway, and writing the header, are now about 440 instructions of the way up, and so 220 of the 7,500 that a packet has at an edge. A cache would save at most 1.5% of a lane.
 It would have to be voided by health, link state, shedding, braids and the gateways' round robin, of which the last two change with each packet. It was not built.
 Nor was a way round the scheduler's queues, since a packet that meets none is already not queued. What is left of that is 150 instructions for the shapers and meters.
 
