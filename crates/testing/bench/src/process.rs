@@ -83,12 +83,18 @@ impl Process {
         &self.host.cores
     }
 
-    /// Moves all its threads to `core`, and the kernel's threads that receive for it.
-    pub fn move_to(&self, core: usize) -> Result<()> {
+    /// Keeps all its threads on these `cores`.
+    pub fn confine(&self, cores: &[usize]) -> Result<()> {
         for thread in threads_named(&format!("/proc/{}/task", self.child.id()), "")? {
             // It fails only if the thread has just ended.
-            lab::confine_thread(thread, &[core]).ok();
+            lab::confine_thread(thread, cores).ok();
         }
+        Ok(())
+    }
+
+    /// Moves all its threads to `core`, and the kernel's threads that receive for it.
+    pub fn move_to(&self, core: usize) -> Result<()> {
+        self.confine(&[core])?;
         Ok(self.host.receivers.iter().try_for_each(|&thread| lab::confine_thread(thread, &[core]))?)
     }
 

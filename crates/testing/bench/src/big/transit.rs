@@ -28,7 +28,7 @@ pub const LINK: Span = Span::from_millis(35);
 /// Stands for what a caller's seal adds to a packet.
 const SEAL: [u8; 24] = [0; _];
 
-/// So many listeners are prefetched together.
+/// So many parties are prefetched together.
 const BATCH: usize = 32;
 
 /// Party A of each call is at side 0, and party B at side 1.
@@ -37,6 +37,8 @@ pub struct BehindEdges<'a> {
     lane: Lane,
     edges: [Access; 2],
     up: Uplinks,
+    /// Whether each call is the library's. An embedded party has no state that is worth fetching.
+    is_library: Vec<bool>,
     /// When each edge has found the victim silent.
     silences: [Vec<Instant>; 2],
     /// The parties that a batch is for.
@@ -59,7 +61,15 @@ impl Uplink for Uplinks {
 impl<'a> BehindEdges<'a> {
     pub fn new(world: &'a World, lane: Lane, [west, east]: [ends::Ways; 2]) -> Self {
         let up = Uplinks { due: now(), sides: [west.1, east.1] };
-        Self { world, lane, edges: [west.0, east.0], up, silences: Default::default(), listeners: Vec::new() }
+        Self {
+            world,
+            lane,
+            edges: [west.0, east.0],
+            up,
+            is_library: Vec::new(),
+            silences: Default::default(),
+            listeners: Vec::new(),
+        }
     }
 
     fn embed(&mut self, party: usize, has_video: bool) {
@@ -123,6 +133,7 @@ impl<'a> BehindEdges<'a> {
 
 impl Ground for BehindEdges<'_> {
     fn place(&mut self, parties: &mut Parties<Party>, kind: CallKind) -> (usize, CallId) {
+        self.is_library.push(kind.is_library);
         if kind.is_library {
             let (id, credentials) = self.world.mint(self.lane, ENDS, kind.has_video);
             let callers = credentials.map(|it| Party::Library(Library::join(&it).into()));
@@ -137,14 +148,23 @@ impl Ground for BehindEdges<'_> {
         let (began, lane) = (now(), self.lane);
         self.up.due = began + LAST_MILE.into();
         if are_talking {
-            parties.speak(began, talk, |parties, party, said| match parties.get_mut(party) {
-                Party::Embedded(_) => {
-                    let kind = if said.track == Track::Video { Kind::Video } else { Kind::Audio };
-                    let packet =
-                        Packet { leg: leg_of(lane, party), kind, sent_at: began, error: Default::default() };
-                    self.edges[party % 2].embedded_up.at(began).send(packet, &SEAL, said.bytes);
+            let is_library = |party: usize| self.is_library[party / 2];
+            let prefetch = |parties: &Parties<Party>, batch: &[u32]| {
+                let (mut own, mut count) = ([0; BATCH], 0);
+                for (place, &party) in own.iter_mut().zip(batch.iter().filter(|&&it| is_library(it as usize)))
+                {
+                    (*place, count) = (party, count + 1);
                 }
-                _ => parties.say(began, party, said, &mut self.up),
+                parties.prefetch(Way::Out, &own[..count]);
+            };
+            talk.speak_to(began, parties, prefetch, |parties, party, said| {
+                if is_library(party) {
+                    return parties.say(began, party, said, &mut self.up);
+                }
+                let kind = if said.track == Track::Video { Kind::Video } else { Kind::Audio };
+                let packet =
+                    Packet { leg: leg_of(lane, party), kind, sent_at: began, error: Default::default() };
+                self.edges[party % 2].embedded_up.at(began).send(packet, &SEAL, said.bytes);
             });
         }
         self.edges.iter_mut().for_each(|it| it.embedded_up.flush());

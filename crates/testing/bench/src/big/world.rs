@@ -28,7 +28,7 @@ pub const ENDS: [SiteId; 2] = [SiteId(2), SiteId(3)];
 pub struct World<'a> {
     pub setting: &'a Setting,
     pub fleet: Fleet,
-    /// The machine's. The victim may run on any of them.
+    /// The machine's.
     pub cores: Vec<usize>,
     /// How many of the last are for the siblings' lanes, one each, as on hosts of their own. A small machine keeps none.
     kept_cores: usize,
@@ -109,6 +109,10 @@ impl<'a> World<'a> {
             let said = || std::fs::read_to_string(self.log(id)).unwrap_or_default();
             self.fleet.await_ready(id, process).with_context(|| format!("{id:?} said: {}", said()))?;
         }
+        // Its sibling is idle for as long as it lives. It began on all cores, so that each lane has a thread.
+        if self.setting.victim == Victim::Transit && self.kept_cores > 1 {
+            relays.site[0].confine(&self.cores[self.rig_cores().len()..])?;
+        }
         Ok(relays)
     }
 
@@ -135,7 +139,8 @@ impl<'a> World<'a> {
         if relay.site != VICTIM.site {
             return self.rig_cores();
         }
-        let mut kept = self.cores[self.rig_cores().len()..].chunks(self.setting.sibling_lanes().into());
+        let kept = &self.cores[self.rig_cores().len()..];
+        let mut kept = kept.chunks(self.setting.sibling_lanes().into());
         relay.index.checked_sub(1).and_then(|nth| kept.nth(nth.into())).unwrap_or(&self.cores)
     }
 
