@@ -121,6 +121,15 @@ impl Parts {
         }
     }
 
+    /// [Finds the pages](wire::prefetch::find_page) of the parties in these `slots`, which are about to be sent packets.
+    #[inline]
+    pub fn find_pages(&self, slots: &[Option<usize>]) {
+        for &slot in slots.iter().flatten() {
+            self.flows.in_slot(slot).map(wire::prefetch::find_page);
+            self.webrtc.agent.find_page(slot);
+        }
+    }
+
     pub fn control(&mut self) -> Control<'_> {
         let Self { view, neighbours, links, load, out, .. } = self;
         Control { view, neighbours, links, load, out }

@@ -5,6 +5,7 @@
 use std::net::SocketAddr;
 
 use party::{Dated, Media, MediaRecord, News, Sending, Terms, Verdict};
+use stun_types::message::TransactionId;
 use wire::{Instant, RelayId, Timestamp, Trouble};
 
 use crate::custody::{Right, fitting_floor, sent_by};
@@ -50,6 +51,22 @@ impl Carrier<'_> {
             shared.challenge(now, self.slot, path);
         }
         Some(dated)
+    }
+
+    /// Takes an echo, and says whether it validates its address.
+    pub fn take_echo(&mut self, now: Instant, shared: &Shared, from: SocketAddr, id: TransactionId) -> bool {
+        let least = self.paths.source(from).map(|path| path.last_mile.least().unwrap_or_default());
+        let is_counted = self.terms.is_edge && shared.backlog.is_none();
+        let best = self.paths.best(now).filter(|path| is_counted && path.address == from);
+        let echoes = best.and_then(|path| path.last_mile.echoes_with(now, id.into()));
+        if !self.paths.on_echo(now, from, id) {
+            return false;
+        }
+        self.paths.echoes = self.paths.echoes.then(echoes.unwrap_or_default());
+        if let Some((path, least)) = self.paths.source(from).zip(least) {
+            self.media.on_echo(now, &mut path.last_mile, least);
+        }
+        true
     }
 
     /// Gives a `packet` of an admitted party if it goes on now, and any news for control.

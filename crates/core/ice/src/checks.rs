@@ -122,10 +122,11 @@ impl Agent {
     pub(crate) fn handle_echo(&mut self, (now, arrived): (Instant, Instant), from: SocketAddr, echo: &Echo) {
         let id = echo.id();
         let slot = session::slot_of_challenge(id);
-        let path = self.sessions.get_mut(slot).and_then(|it| it.paths.at_mut(from));
-        let signer = path.as_ref().and_then(|it| it.signer_of(id));
+        let path = self.sessions.get(slot).and_then(|it| it.paths.at(from));
+        let signer = path.and_then(|it| it.signer_of(id));
         let is_signed = signer.is_some();
         if !echo.is_from_party(signer) {
+            let path = self.sessions.get_mut(slot).and_then(|it| it.paths.at_mut(from));
             path.into_iter().for_each(|it| it.note_stranger(now, id));
             return self.shared.counters.malformed += 1;
         }
@@ -134,8 +135,13 @@ impl Agent {
         if is_unproved && self.sessions.is_anothers(slot, from) {
             return;
         }
-        if self.with(Some(slot), |session, shared| session.on_echo((now, arrived), shared, from, id))
-            == Some(true)
+        // Control has no use for the echo of a settled party that nothing is withheld from.
+        let usual = self.sessions.carry(slot, |carrier| {
+            (!carrier.media.withholds()).then(|| carrier.take_echo(now, &self.shared, from, id))
+        });
+        if usual.or_else(|| {
+            self.with(Some(slot), |session, shared| session.on_echo((now, arrived), shared, from, id))
+        }) == Some(true)
         {
             self.sessions.bind(slot, from);
             if is_signed {

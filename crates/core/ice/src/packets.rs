@@ -41,6 +41,18 @@ impl Agent {
         self.sessions.of_flow(flow).inspect(|&slot| _ = self.sessions.prefetch(pass, slot)).is_some()
     }
 
+    /// [Finds the page](wire::prefetch::find_page) of that party, if it is one of the agent's.
+    #[inline(always)]
+    pub fn find_page(&self, flow: usize) -> Option<()> {
+        self.sessions.find_page(self.sessions.of_flow(flow)?)
+    }
+
+    /// The same for the `sender` of a datagram.
+    #[inline(always)]
+    pub fn find_page_of(&self, sender: Sender) {
+        self.sessions.find_page(sender.slot as usize);
+    }
+
     /// The party that a `datagram` seems to be from.
     #[inline]
     pub fn sender_of(&self, from: Source, datagram: &[u8]) -> Option<Sender> {

@@ -3,6 +3,7 @@
 //! To borrow a session for a change voids its record's terms, so no packet is carried on terms that are out of date.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::offset_of;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::{Index, IndexMut, Range};
 
@@ -15,9 +16,9 @@ use crate::Handle;
 use crate::addresses::Addresses;
 use crate::alarms::Alarms;
 use crate::carrier::Carrier;
-use crate::election::QUIET;
+use crate::election::{Election, QUIET};
 use crate::floating::Afloat;
-use crate::session::Session;
+use crate::session::{Session, Shared};
 
 /// The most streams that are indexed for one session: twice as many as a message names.
 const MOST_NAMES: usize = 20;
@@ -100,6 +101,12 @@ impl Table {
         self.by_flow.get(flow).copied().flatten().map(|slot| slot as usize)
     }
 
+    /// See [`wire::prefetch::find_page`].
+    #[inline(always)]
+    pub fn find_page(&self, slot: usize) -> Option<()> {
+        self.get(slot).map(wire::prefetch::find_page)
+    }
+
     /// Prefetches what a usual packet needs of the party in `slot`.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
@@ -108,13 +115,19 @@ impl Table {
         session.media.prefetch(pass)
     }
 
-    /// Prefetches what control needs.
+    /// Prefetches what a review needs, or else an echo.
     #[inline(always)]
     pub fn prefetch_control(&self, pass: Pass, slot: usize, is_echo: bool) -> Option<()> {
         let session = self.get(slot)?;
         session.paths.prefetch(pass, true);
         session.media.prefetch_control(pass, is_echo);
-        pass.fetch_part(session, std::mem::offset_of!(Session, afloat)..size_of::<Session>());
+        let usual = offset_of!(Session, election) + Election::USUAL_BYTES;
+        if !is_echo {
+            pass.fetch_part(session, offset_of!(Session, afloat)..usual);
+        }
+        let is_needed = || if is_echo { session.media.settled.is_none() } else { session.calm.is_none() };
+        let pass = pass.deeper()?.deeper().filter(|it| it.is_here() && is_needed())?;
+        pass.fetch_part(session, offset_of!(Session, afloat)..size_of::<Session>());
         Some(())
     }
 
@@ -172,7 +185,7 @@ impl Table {
 
     pub fn get_mut(&mut self, slot: usize) -> Option<&mut Session> {
         let session = self.slots.get_mut(slot)?.as_deref_mut()?;
-        session.media.settled = None;
+        (session.media.settled, session.calm) = (None, None);
         Some(session)
     }
 
@@ -197,7 +210,7 @@ impl Table {
 
     /// Takes the count of the echoes of the session in `slot`. Its terms stay too.
     pub fn take_echoes(&mut self, slot: usize) -> Echoes {
-        self.slots[slot].as_deref_mut().map(|it| std::mem::take(&mut it.echoes)).unwrap_or_default()
+        self.slots[slot].as_deref_mut().map(|it| std::mem::take(&mut it.paths.echoes)).unwrap_or_default()
     }
 
     /// Every slot that may be in use.
@@ -299,13 +312,25 @@ impl Table {
         self.alarms.first().map_or(Instant::NEVER, |(time, _)| time)
     }
 
-    /// Prefetches the sessions that will be due next. Unless this `is_first` in a turn, the very next already has been.
-    pub fn prefetch_due(&self, now: Instant, is_first: bool) {
-        let reviews =
-            [self.alarms.review_after(now, 0).filter(|_| is_first), self.alarms.review_after(now, 1)];
-        for slot in reviews.into_iter().chain([self.alarms.first_other(now)]).flatten() {
-            self.prefetch_control(Pass::hint(Way::In, 0), slot, false);
+    /// [Finds the pages](wire::prefetch::find_page) of so many sessions whose reviews are due, and prefetches the first two.
+    pub fn prefetch_reviews(&self, now: Instant, count: usize) {
+        let due = || (0..count).map_while(|it| self.alarms.review_after(now, it));
+        due().for_each(|slot| _ = self.find_page(slot));
+        due().take(2).for_each(|slot| _ = self.prefetch_control(Pass::hint(Way::In, 0), slot, false));
+    }
+
+    /// Prefetches the sessions that will be due next.
+    pub fn prefetch_due(&self, now: Instant) {
+        for (ahead, pointers) in [(0, 2), (1, 0)] {
+            let slot = self.alarms.review_after(now, ahead);
+            slot.and_then(|slot| self.prefetch_control(Pass::hint(Way::In, pointers), slot, false));
         }
+        self.alarms.first_other(now).and_then(|slot| self.find_page(slot));
+    }
+
+    /// See [`Session::review_calmly`]. Its terms stay.
+    pub fn review_calmly(&mut self, now: Instant, slot: usize, shared: &mut Shared) -> Option<Instant> {
+        self.slots[slot].as_deref_mut()?.review_calmly(now, shared)
     }
 
     /// The next session that is due. Its alarm is cleared.

@@ -198,6 +198,15 @@ impl Pipeline {
     }
 }
 
+/// Reads the first byte of `value`, so that the CPU finds its page.
+///
+/// A hint stalls until its page is found, which in a virtual machine takes longer than the fetch. But a short loop of
+/// these reads finds several pages at once. So each batch begins with one.
+#[inline]
+pub fn find_page<T>(value: &T) {
+    touch(value, 0);
+}
+
 fn touch_all<T: ?Sized>(value: &T, bytes: Range<usize>) {
     (0..bytes.len().div_ceil(CACHE_LINE)).for_each(|line| touch(value, bytes.start + line * CACHE_LINE));
     touch(value, bytes.end - 1);

@@ -26,6 +26,11 @@ impl Session {
         self.election.least_abroad = self.election.least_abroad.into_iter().chain(abroad).min();
     }
 
+    /// Whether any offer from another site may have an RTT that is clearly less than this edge's `own`.
+    pub(super) fn may_be_nearer_abroad(&self, own: Span) -> bool {
+        self.election.least_abroad.is_some_and(|it| it + WORTH_A_CHANGE < own)
+    }
+
     /// As the edge, makes another site the party's home if it is nearer.
     ///
     /// A candidate has few samples, and one may have met a queue. So an offer can show that its site is near, but never
@@ -33,7 +38,7 @@ impl Session {
     pub(super) fn review_home(&mut self, now: Instant, shared: &mut Shared) {
         let (here, home) = (shared.me.site, self.home());
         let Some(own) = self.own_round_trip(now).filter(|_| shared.backlog.is_none()) else { return };
-        if self.election.least_abroad.is_none_or(|it| it + WORTH_A_CHANGE >= own) {
+        if !self.may_be_nearer_abroad(own) {
             return;
         }
         let offers = self.election.offers.iter().filter(|it| it.from.site != here);
@@ -57,7 +62,7 @@ impl Session {
     }
 
     /// The least RTT to the party's present IP address, once its path has enough samples. An offer may be older than that path.
-    fn own_round_trip(&self, now: Instant) -> Option<Span> {
+    pub(super) fn own_round_trip(&self, now: Instant) -> Option<Span> {
         let path = self.paths.peek_best(now).filter(|it| !it.last_mile.lacks_samples())?;
         self.paths.least_round_trip(path.ip())
     }

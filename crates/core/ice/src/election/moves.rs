@@ -32,6 +32,12 @@ pub(super) struct Search {
     found: Option<RelayId>,
 }
 
+impl Search {
+    pub fn is_over(&self, now: Instant) -> bool {
+        now >= self.until
+    }
+}
+
 impl Session {
     /// Looks for another edge with room for the party. Says whether it can be moved so. One with an heir moves with its address.
     pub fn make_way(&mut self, now: Instant, shared: &mut Shared) -> bool {

@@ -68,6 +68,7 @@ pub(super) enum Period {
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct Timers {
     /// The earliest of `due`, which is asked for after every packet.
     next: Option<Instant>,
@@ -76,6 +77,15 @@ pub(super) struct Timers {
 }
 
 impl Timers {
+    /// Setting one needs only so many of its first bytes.
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, ends);
+
+    /// The earliest of all but one `timer`.
+    pub fn deadline_without(&self, timer: Timer) -> Instant {
+        let others = self.due.into_iter().enumerate().filter(|&(index, _)| index != timer as usize);
+        others.filter_map(|(_, due)| due).min().unwrap_or(Instant::NEVER)
+    }
+
     pub fn deadline(&self) -> Instant {
         self.next.unwrap_or(Instant::NEVER)
     }

@@ -56,6 +56,16 @@ pub(super) struct Whereabouts {
     named: Bucket,
 }
 
+impl Whereabouts {
+    /// Whether the edge has the party at this `address` alone, and has nothing left to announce.
+    pub fn rests_at(&self, address: SocketAddr) -> bool {
+        self.is_present
+            && self.only == Some(address)
+            && self.source == Some((address, 0))
+            && !self.has_unnamed_stream
+    }
+}
+
 /// Makes `set` these `items`, sorted and each once.
 fn refill<T: Ord>(set: &mut Vec<T>, items: impl Iterator<Item = T>) {
     set.clear();

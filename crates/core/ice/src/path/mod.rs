@@ -239,6 +239,11 @@ impl Path {
         self.disputed.is_none() && !self.is_in_doubt && !self.is_claimed() && self.has_consent(now)
     }
 
+    /// Whether that is so, and such a stream has come within this `time`.
+    pub fn has_sent_within(&self, now: Instant, time: Span) -> bool {
+        self.is_settled(now) && now < self.sent.min(self.proved) + time
+    }
+
     fn note_proof(&mut self, time: Instant) {
         (self.proved, self.is_in_doubt) = (time.max(self.proved), false);
     }

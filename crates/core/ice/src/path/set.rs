@@ -7,6 +7,7 @@ use party::LastMile;
 use smallvec::SmallVec;
 use stun_types::message::TransactionId;
 use wire::prefetch::Pass;
+use wire::reception::Echoes;
 use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
 
 use super::{CHECK_INTERVAL, KEPT_ALIVE, OWNED_AT_FIRST, Origin, PROOF, Path};
@@ -32,6 +33,8 @@ pub struct Paths {
     pub(super) drawn: Option<Instant>,
     /// When the party's last check came, from any address.
     checked: Instant,
+    /// How the party has answered its edge on its best path, since the call's record last took that.
+    pub echoes: Echoes,
 }
 
 impl Paths {
@@ -372,7 +375,9 @@ impl Paths {
     pub fn prefetch(&self, pass: Pass, all: bool) {
         let usual = offset_of!(Self, all) + 8 + offset_of!(Path, last_mile) + LastMile::USUAL_BYTES;
         pass.fetch_part(self, 0..if all { size_of::<Self>() } else { usual });
-        if let Some(pass) = pass.deeper().filter(|it| it.is_here() && self.all.spilled()) {
+        if let Some(pass) =
+            pass.deeper().and_then(Pass::deeper).filter(|it| it.is_here() && self.all.spilled())
+        {
             pass.fetch(&self.all[..]);
         }
     }

@@ -68,7 +68,7 @@ impl Session {
         if steps == 0 { Span::ZERO } else { PACE * steps as u64 + SLACK }
     }
 
-    pub(super) fn answer_deadline(&self) -> Instant {
+    pub fn answer_deadline(&self) -> Instant {
         let FirstAnswer::Held(held) = &self.first_answer else { return Instant::NEVER };
         held.due - self.paths.at(held.to).map_or(Span::ZERO, |path| path.round_trip())
     }

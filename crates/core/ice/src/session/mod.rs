@@ -18,7 +18,6 @@ use rand_chacha::ChaCha20Rng;
 use rtp::age::Stalls;
 use stun_types::message::TransactionId;
 use wire::access::Reason;
-use wire::reception::Echoes;
 use wire::{
     Address, Directory, IceClaims, Instant, Leg, PublicKey, RelayId, SiteId, Span, Trouble, VideoRate,
 };
@@ -28,7 +27,7 @@ use self::new_streams::NewStreams;
 use crate::custody::Custody;
 use crate::denials::Shown;
 use crate::dtls::RecordNumbers;
-use crate::election::{Election, Succession};
+use crate::election::{Calm, Election, Succession};
 use crate::floating::{Afloat, Floating, LOOK_EVERY, Outbox};
 use crate::liveness::Liveness;
 use crate::message::OwnPassword;
@@ -134,6 +133,7 @@ pub fn slot_of_challenge(id: TransactionId) -> usize {
     (u128::from(id) >> 64) as usize
 }
 
+/// What packets need comes first, and then what the review of a calm party does, up to the start of its election.
 #[repr(C)]
 pub struct Session {
     pub paths: Paths,
@@ -141,6 +141,12 @@ pub struct Session {
     /// There is one if its checks have come to a floating address.
     pub afloat: Option<Box<Afloat>>,
     pub slot: usize,
+    /// When its next timer is due.
+    pub alarm: Instant,
+    pub calm: Option<Calm>,
+    /// Which standby was last told its audio's clock, and what.
+    pub told_clock: Option<(RelayId, ClockReading)>,
+    pub election: Election,
     /// Its slot in the relay's flow table, once it is announced.
     pub flow: u32,
     pub claims: IceClaims,
@@ -157,9 +163,6 @@ pub struct Session {
     pub signer: Option<PublicKey>,
     /// The party's own password, if its page has given that.
     pub own_password: Option<Box<OwnPassword>>,
-    pub election: Election,
-    /// When its next timer is due.
-    pub alarm: Instant,
     /// See [`Check::follows_media`].
     pub follows_media: bool,
     /// The generation of its latest check. A party that dials again has another.
@@ -191,12 +194,8 @@ pub struct Session {
     first_answer: FirstAnswer,
     new_streams: Option<Box<NewStreams>>,
     records: RecordNumbers,
-    /// Which standby was last told its audio's clock, and what.
-    told_clock: Option<(RelayId, ClockReading)>,
     /// Until when its first stream is expected, after a handshake. That is dated by the last echo before it.
     pub expects_media_until: Instant,
-    /// How the party has answered this edge on its best path, since the call's record last took that.
-    pub echoes: Echoes,
 }
 
 impl Session {
@@ -237,7 +236,7 @@ impl Session {
             records: RecordNumbers::default(),
             told_clock: None,
             expects_media_until: Instant(0),
-            echoes: Echoes::default(),
+            calm: None,
         }
     }
 
@@ -352,16 +351,8 @@ impl Session {
         from: SocketAddr,
         id: TransactionId,
     ) -> bool {
-        let least = self.paths.source(from).map(|path| path.last_mile.least().unwrap_or_default());
-        let is_counted = self.election.is_edge() && shared.backlog.is_none();
-        let best = self.paths.best(now).filter(|path| is_counted && path.address == from);
-        let echoes = best.and_then(|path| path.last_mile.echoes_with(now, id.into()));
-        if self.election.is_refused() || !self.paths.on_echo(now, from, id) {
+        if self.election.is_refused() || !self.carrier(shared).take_echo(now, shared, from, id) {
             return false;
-        }
-        self.echoes = self.echoes.then(echoes.unwrap_or_default());
-        if let Some((path, least)) = self.paths.source(from).zip(least) {
-            self.media.on_echo(now, &mut path.last_mile, least);
         }
         if !std::mem::replace(&mut self.is_announced, true) {
             shared.actions.push_back(Action::Arrived(self.claims));

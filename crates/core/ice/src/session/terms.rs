@@ -29,6 +29,7 @@ impl Session {
     /// Writes the terms into the record, if control would do nothing about a usual packet.
     pub fn settle(&mut self, shared: &Shared) {
         let is_settled = self.election.is_settled()
+            && self.is_announced
             && self.rebinding.is_none()
             && self.newcomer.is_none()
             && self.new_streams.is_none()

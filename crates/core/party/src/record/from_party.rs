@@ -133,7 +133,8 @@ impl MediaRecord {
             return (Verdict::Repeat, None);
         }
         let limit = terms.video_limit.min(VideoRate::MOST);
-        let has_new_rate = self.follower.on_packet(now, video_bytes, self.shaper.is_outgrown(now), limit);
+        let has_outgrown = limit != VideoRate::NONE && self.shaper.is_outgrown(now);
+        let has_new_rate = self.follower.on_packet(now, video_bytes, has_outgrown, limit);
         let (leg, flow, is_unreserved) = (terms.leg, terms.flow, !terms.is_reserved);
         let media = Media { leg, flow, kind, sent, is_excess: false, is_unreserved };
         // Without video there is nothing to shape, and the packets of a high-rate audio codec may look like video.

@@ -55,6 +55,8 @@ pub struct MediaRecord {
 
     /// When the last packet came that this relay is to send it.
     pub last_delivery: Instant,
+    /// Its downlink may have packets that wait for the party to prove itself.
+    withholds: bool,
     /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
     pub took_over: Instant,
     /// The first and the last of the latest packets for the party, if all of those were too late to send.
@@ -86,6 +88,7 @@ impl MediaRecord {
             follower: Follower::new(now, video),
             shaper: Shaper::default(),
             last_delivery: now,
+            withholds: false,
             took_over: Instant(0),
             late: None,
             floor: Floor::default(),
@@ -164,24 +167,31 @@ impl MediaRecord {
     pub fn prefetch_control(&self, pass: Pass, is_echo: bool) {
         pass.fetch_part(&self.uplink, 0..Uplink::USUAL_BYTES);
         pass.fetch_part(self, offset_of!(Self, settled)..offset_of!(Self, floor));
-        pass.deeper().filter(|_| is_echo).into_iter().for_each(|pass| self.uplink.prefetch_streams(pass));
+        pass.deeper()
+            .and_then(Pass::deeper)
+            .filter(|it| is_echo && it.is_here())
+            .into_iter()
+            .for_each(|pass| self.uplink.prefetch_streams(pass));
     }
 
-    /// Prefetches what a usual packet needs.
+    /// Prefetches what a usual packet needs. What depends on the record waits for the third pass, by when that has come.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) -> Option<()> {
         if pass.receives() {
             pass.fetch_part(&self.uplink, 0..Uplink::USUAL_BYTES);
             pass.fetch_part(&self.passed_on, 0..RecentPackets::USUAL_BYTES);
             pass.fetch_part(&self.classifier, 0..Classifier::USUAL_BYTES);
-            pass.fetch_part(self, offset_of!(Self, shaper)..offset_of!(Self, last_delivery));
+            pass.fetch_part(self, offset_of!(Self, position)..offset_of!(Self, last_delivery));
         }
         if pass.sends() {
             pass.fetch_part(self, offset_of!(Self, settled)..offset_of!(Self, downlink));
             Downlink::prefetch_place(&self.downlink, pass);
         }
-        let pass = pass.deeper().filter(|it| it.is_here())?;
+        let pass = pass.deeper()?.deeper().filter(|it| it.is_here())?;
         if pass.receives() {
+            if self.settled.is_some_and(|it| it.video_limit != VideoRate::NONE) {
+                pass.fetch(&self.shaper);
+            }
             self.classifier.prefetch(pass);
             self.uplink.prefetch(pass);
             self.passed_on.prefetch(pass);

@@ -78,12 +78,19 @@ impl MediaRecord {
         let withheld = &mut downlink_in(&mut self.downlink, terms.deadline).withheld;
         let has_room = withheld.len() < MOST_HELD;
         withheld.extend(has_room.then(|| (sent, packet.to_vec())));
+        self.withholds = true;
         has_room
+    }
+
+    /// Whether it may keep any.
+    pub fn withholds(&self) -> bool {
+        self.withholds
     }
 
     /// Those packets, each with its send time.
     pub fn take_withheld(&mut self) -> Vec<(Instant, Vec<u8>)> {
-        self.downlink.as_mut().map(|it| std::mem::take(&mut it.withheld)).unwrap_or_default()
+        let downlink = self.downlink.as_mut().filter(|_| std::mem::take(&mut self.withholds));
+        downlink.map(|it| std::mem::take(&mut it.withheld)).unwrap_or_default()
     }
 
     /// Passes to `send` a whole `packet` that the other party `sent` then, with the time when it would be late on this `last_mile`.
@@ -115,7 +122,9 @@ impl MediaRecord {
             return Sending::Repeat;
         }
         downlink.push(now, packet, is_video, expires, send);
-        self.reordered_until = downlink.resequencer.deadline();
+        if is_video {
+            self.reordered_until = downlink.resequencer.deadline();
+        }
         Sending::Sent
     }
 
