@@ -125,8 +125,8 @@ impl Parts {
     #[inline]
     pub fn find_pages(&self, slots: &[Option<usize>]) {
         for &slot in slots.iter().flatten() {
-            self.flows.in_slot(slot).map(wire::prefetch::find_page);
-            self.webrtc.agent.find_page(slot);
+            self.flows.in_slot(slot).into_iter().for_each(wire::prefetch::find_page);
+            self.webrtc.agent.find_pages(slot);
         }
     }
 

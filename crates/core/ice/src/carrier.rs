@@ -109,13 +109,13 @@ impl Carrier<'_> {
                 Right::Send => {}
                 Right::Wait => return Delivery::Later,
                 Right::Lend => {
-                    self.media.note_lent(now, &self.terms, packet);
+                    self.media.note_lent(now, packet);
                     return Delivery::Through(standby);
                 }
             }
         }
         if let Some(Delivery::Through(_)) = elsewhere {
-            self.media.note_handed_on(now, &self.terms, packet);
+            self.media.note_handed_on(now, packet);
         }
         elsewhere.unwrap_or(Delivery::Here { home: self.terms.home })
     }
@@ -155,9 +155,7 @@ impl Carrier<'_> {
         if !rtp::pieces::is_piece(packet) {
             return self.send_whole(now, shared, sent, packet);
         }
-        self.media
-            .join(now, &self.terms, packet)
-            .is_none_or(|whole| self.send_whole(now, shared, sent, &whole))
+        self.media.join(now, packet).is_none_or(|whole| self.send_whole(now, shared, sent, &whole))
     }
 
     /// Sends what has waited for the party to prove itself.
@@ -185,7 +183,7 @@ impl Carrier<'_> {
             return false;
         }
         if path.is_claimed() {
-            return self.media.withhold(&self.terms, sent, packet);
+            return self.media.withhold(sent, packet);
         }
         let sender = shared.sender(now, path.address);
         let sending = self.media.send((now, sent), &self.terms, &path.last_mile, packet, sender);

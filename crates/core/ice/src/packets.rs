@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use wire::prefetch::Pass;
+use wire::prefetch::{Pass, Way};
 use wire::{Instant, Leg, RelayId, Timestamp, Trouble};
 
 use crate::stun::Incoming;
@@ -41,16 +41,16 @@ impl Agent {
         self.sessions.of_flow(flow).inspect(|&slot| _ = self.sessions.prefetch(pass, slot)).is_some()
     }
 
-    /// [Finds the page](wire::prefetch::find_page) of that party, if it is one of the agent's.
+    /// [Finds the pages](wire::prefetch::find_page) that a packet for that party needs, if it is one of the agent's.
     #[inline(always)]
-    pub fn find_page(&self, flow: usize) -> Option<()> {
-        self.sessions.find_page(self.sessions.of_flow(flow)?)
+    pub fn find_pages(&self, flow: usize) {
+        self.sessions.of_flow(flow).into_iter().for_each(|slot| self.sessions.find_pages(slot, Way::Out));
     }
 
-    /// The same for the `sender` of a datagram.
+    /// The same for a datagram from a `sender`.
     #[inline(always)]
-    pub fn find_page_of(&self, sender: Sender) {
-        self.sessions.find_page(sender.slot as usize);
+    pub fn find_pages_of(&self, sender: Sender) {
+        self.sessions.find_pages(sender.slot as usize, Way::In);
     }
 
     /// The party that a `datagram` seems to be from.

@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::{Index, IndexMut, Range};
 
 use rustc_hash::FxHashMap;
-use wire::prefetch::{Pass, Way};
+use wire::prefetch::{Pass, Way, find_page};
 use wire::reception::Echoes;
 use wire::{Instant, Leg, RelayId};
 
@@ -101,18 +101,22 @@ impl Table {
         self.by_flow.get(flow).copied().flatten().map(|slot| slot as usize)
     }
 
-    /// See [`wire::prefetch::find_page`].
+    /// [Finds the pages](find_page) of what a packet needs that goes this `way`. Most sessions lie across two.
     #[inline(always)]
-    pub fn find_page(&self, slot: usize) -> Option<()> {
-        self.get(slot).map(wire::prefetch::find_page)
+    pub fn find_pages(&self, slot: usize, way: Way) {
+        if let Some(session) = self.get(slot) {
+            find_page(session);
+            session.media.find_page(way);
+        }
     }
 
     /// Prefetches what a usual packet needs of the party in `slot`.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass, slot: usize) -> Option<()> {
-        let session = self.get(slot)?;
+        let session = self.get(slot).filter(|_| pass.is_here() || pass.third().is_some())?;
         session.paths.prefetch(pass, false);
-        session.media.prefetch(pass)
+        session.media.prefetch(pass);
+        Some(())
     }
 
     /// Prefetches what a review needs, or else an echo.
@@ -126,7 +130,7 @@ impl Table {
             pass.fetch_part(session, offset_of!(Session, afloat)..usual);
         }
         let is_needed = || if is_echo { session.media.settled.is_none() } else { session.calm.is_none() };
-        let pass = pass.deeper()?.deeper().filter(|it| it.is_here() && is_needed())?;
+        let pass = pass.third().filter(|_| is_needed())?;
         pass.fetch_part(session, offset_of!(Session, afloat)..size_of::<Session>());
         Some(())
     }
@@ -312,10 +316,13 @@ impl Table {
         self.alarms.first().map_or(Instant::NEVER, |(time, _)| time)
     }
 
-    /// [Finds the pages](wire::prefetch::find_page) of so many sessions whose reviews are due, and prefetches the first two.
+    /// [Finds the pages](find_page) of so many sessions whose reviews are due, and prefetches the first two.
     pub fn prefetch_reviews(&self, now: Instant, count: usize) {
         let due = || (0..count).map_while(|it| self.alarms.review_after(now, it));
-        due().for_each(|slot| _ = self.find_page(slot));
+        for session in due().filter_map(|slot| self.get(slot)) {
+            find_page(session);
+            find_page(&session.alarm);
+        }
         due().take(2).for_each(|slot| _ = self.prefetch_control(Pass::hint(Way::In, 0), slot, false));
     }
 
@@ -325,7 +332,9 @@ impl Table {
             let slot = self.alarms.review_after(now, ahead);
             slot.and_then(|slot| self.prefetch_control(Pass::hint(Way::In, pointers), slot, false));
         }
-        self.alarms.first_other(now).and_then(|slot| self.find_page(slot));
+        self.alarms
+            .first_other(now)
+            .and_then(|slot| self.prefetch_control(Pass::hint(Way::In, 0), slot, false));
     }
 
     /// See [`Session::review_calmly`]. Its terms stay.

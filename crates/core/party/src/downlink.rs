@@ -5,7 +5,7 @@ use std::mem::offset_of;
 use rtp::age::Overtaking;
 use rtp::{Classifier, RecentPackets};
 use wire::prefetch::Pass;
-use wire::{Deadline, Instant};
+use wire::{Deadline, Instant, Span};
 
 use crate::resequencer::{LONGEST_HOLD, Resequencer};
 
@@ -14,8 +14,11 @@ use crate::resequencer::{LONGEST_HOLD, Resequencer};
 pub struct Downlink {
     /// Those that were lent to the standby and have not come back. Most edges never lend any.
     pub lent: Option<Box<RecentPackets>>,
-    pub resequencer: Resequencer,
+    /// It has been used since it was last cleared.
+    pub is_used: bool,
+    has_had_video: bool,
     pub overtaking: Overtaking,
+    pub resequencer: Resequencer,
     /// Those that were sent or handed on.
     pub recent: RecentPackets,
     pub classifier: Classifier,
@@ -25,10 +28,21 @@ pub struct Downlink {
 }
 
 impl Downlink {
-    pub fn new(deadline: Deadline) -> Self {
+    /// One that has so long a `memory` for copies.
+    pub fn new(memory: Span) -> Self {
         let (resequencer, overtaking, joiner, withheld) = Default::default();
-        let (recent, lent) = (RecentPackets::of_webrtc(deadline.span()), None);
-        Self { recent, lent, resequencer, classifier: Classifier::of_webrtc(), overtaking, joiner, withheld }
+        let (recent, lent) = (RecentPackets::of_webrtc(memory), None);
+        Self {
+            is_used: false,
+            has_had_video: false,
+            recent,
+            lent,
+            resequencer,
+            classifier: Classifier::of_webrtc(),
+            overtaking,
+            joiner,
+            withheld,
+        }
     }
 
     /// Whether it holds no packet, and remembers none of which a copy could still be in time.
@@ -56,22 +70,20 @@ impl Downlink {
         self.lent.as_ref().is_some_and(|it| it.contains(packet))
     }
 
-    /// Prefetches the usual bytes of one that may be in this `place`, without reading it.
-    #[inline(always)]
-    pub fn prefetch_place(place: &Option<Self>, pass: Pass) {
-        const { assert!(size_of::<Option<Self>>() == size_of::<Self>()) };
-        let (recent, classifier) = (offset_of!(Self, recent), offset_of!(Self, classifier));
-        pass.fetch_part(place, 0..offset_of!(Self, overtaking) + Overtaking::USUAL_BYTES);
-        pass.fetch_part(place, recent..recent + RecentPackets::USUAL_BYTES);
-        pass.fetch_part(place, classifier..classifier + Classifier::USUAL_BYTES);
-    }
-
-    /// Prefetches what lies beyond those.
+    /// Prefetches what a usual packet needs.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
-        self.recent.prefetch(pass);
-        self.classifier.prefetch(pass);
-        self.overtaking.prefetch(pass);
+        pass.fetch_part(self, 0..offset_of!(Self, overtaking) + Overtaking::USUAL_BYTES);
+        pass.fetch_part(&self.recent, 0..RecentPackets::USUAL_BYTES);
+        pass.fetch_part(&self.classifier, 0..Classifier::USUAL_BYTES);
+        if let Some(pass) = pass.third() {
+            self.recent.prefetch(pass);
+            self.classifier.prefetch(pass);
+            self.overtaking.prefetch(pass);
+            if self.has_had_video {
+                pass.fetch(&self.resequencer);
+            }
+        }
     }
 
     /// Notes that `packet` is being sent, and says whether that is the first time.
@@ -97,6 +109,7 @@ impl Downlink {
         }
         // Audio packets are too far apart to be reordered, so a gap in audio is a loss.
         if is_video && now + LONGEST_HOLD < expires {
+            self.has_had_video = true;
             self.resequencer.push(now, packet, expires, send);
         } else {
             send(packet, expires);

@@ -10,6 +10,7 @@ const REPEAT: Span = Span::from_millis(200);
 
 /// The age that a packet for one party must reach by the end of the lease, for the edge to send it. It only ever falls.
 #[derive(Default)]
+#[repr(C)]
 pub struct Floor {
     /// As the edge: the latest that it has named, to which standby, and when it is due again.
     named: Option<(Span, RelayId, Instant)>,
@@ -23,6 +24,9 @@ pub struct Floor {
 }
 
 impl Floor {
+    /// A packet at the edge needs only so many of its first bytes.
+    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, known);
+
     /// Notes a packet with a `fitting` floor. Gives the floor that is in force, and a new one if the `standby` must be told it.
     pub fn on_packet(&mut self, now: Instant, standby: RelayId, fitting: Span) -> (Span, Option<Span>) {
         let in_force = self.confirmed.filter(|&(by, _)| by == standby).map(|(_, floor)| floor);

@@ -28,8 +28,8 @@ pub struct LastMile {
     latest: Span,
     present: Span,
     way_down: Span,
-    /// When the oldest of the open challenges was sent.
-    oldest: Option<Instant>,
+    /// When the oldest of the open challenges was sent, if there is any.
+    oldest: Oldest,
     /// The RTT of a slow way that an echo has overtaken, and until when packets may still come by that way.
     overtaken: (Span, Instant),
 
@@ -42,7 +42,17 @@ pub struct LastMile {
     /// How much of each is known to have been a wait on the uplink.
     uplink_waits: [Span; SAMPLES],
     /// The last challenge that went that way, and how long before the quick one.
-    last_slow: Option<(u128, Span)>,
+    last_slow: Option<Box<(u128, Span)>>,
+}
+
+/// A time that is never, unless it is set. An `Option` would take twice the room.
+#[derive(Clone, Copy)]
+struct Oldest(Instant);
+
+impl Default for Oldest {
+    fn default() -> Self {
+        Self(Instant::NEVER)
+    }
 }
 
 /// Challenges and their echoes.
@@ -56,12 +66,12 @@ impl LastMile {
             self.close_oldest(1);
         }
         self.challenges.push_back((id, now));
-        self.oldest.get_or_insert(now);
+        self.oldest = Oldest(self.challenges[0].1);
     }
 
     fn close_oldest(&mut self, count: usize) {
         self.challenges.drain(..count);
-        self.oldest = self.challenges.front().map(|&(_, sent)| sent);
+        self.oldest = self.challenges.front().map(|&(_, sent)| Oldest(sent)).unwrap_or_default();
     }
 
     /// Works out what each packet asks of the samples. It follows each change to them.
@@ -106,7 +116,7 @@ impl LastMile {
 
     /// Takes an echo, and says whether `id` was that of an open challenge. A connection of TCP `keeps_order` whatever the delay.
     pub fn on_echo(&mut self, now: Instant, id: u128, keeps_order: bool) -> bool {
-        if let Some((_, lead)) = self.last_slow.take_if(|&mut (slow, _)| slow == id) {
+        if let Some((_, lead)) = self.last_slow.take_if(|slow| slow.0 == id).map(|it| *it) {
             self.overtaken.1 = self.overtaken.1.min(now + lead + DRAINING);
         }
         let Some(index) = self.challenges.iter().position(|&(open, _)| open == id) else { return false };
@@ -116,7 +126,7 @@ impl LastMile {
         if let Some(slow) = self.round_trips[0].filter(|&last| may_overtake && last > round_trip + DRAINING) {
             self.overtaken = (slow, now + (slow - round_trip));
             let (last, sent) = self.challenges[index - 1];
-            self.last_slow = Some((last, self.challenges[index].1 - sent));
+            self.last_slow = Some((last, self.challenges[index].1 - sent).into());
         }
         self.close_oldest(index + 1);
         self.note_round_trip(now, round_trip);
@@ -182,7 +192,7 @@ impl LastMile {
         let behind_echo = self.echoed.filter(|_| self.queue(now) >= NOTABLE);
         // On a path that has not been challenged since, the time since that echo shows no queue.
         let since =
-            |echoed| if self.oldest.is_none() { AWAY_INTERVAL.min(now - echoed) } else { now - echoed };
+            |echoed| if self.challenges.is_empty() { AWAY_INTERVAL.min(now - echoed) } else { now - echoed };
         let queue = behind_echo.map_or(Span::ZERO, |echoed| self.last_queue() + since(echoed));
         self.delay(now, link, 1).max(self.uplink_delay_after(queue, link))
     }
@@ -275,13 +285,13 @@ impl LastMile {
     /// Whether an echo is later than jitter explains.
     #[inline]
     pub fn is_echo_overdue(&self, now: Instant) -> bool {
-        self.oldest.is_some_and(|sent| now >= sent + self.round_trip() + NOTABLE)
+        now >= self.oldest.0 + self.round_trip() + NOTABLE
     }
 
     /// How much the RTT has grown, by the latest echo or by the wait for one that is overdue.
     #[inline]
     pub fn queue(&self, now: Instant) -> Span {
-        let overdue = self.oldest.map_or(Span::ZERO, |sent| now - sent);
+        let overdue = now - self.oldest.0;
         self.latest.max(overdue) - self.shortest.unwrap_or_default()
     }
 }

@@ -4,8 +4,7 @@
 //! once. After three in a minute it adds an RTT to its video jitter buffer, and delays the audio to match. A packet
 //! that leaves a gap therefore waits briefly for the one before it.
 
-use smallvec::SmallVec;
-use wire::{Instant, Span};
+use wire::{Few, Instant, Span};
 
 /// How long a gap is waited for. A packet that was really lost delays those behind it by this much.
 pub const LONGEST_HOLD: Span = Span::from_millis(10);
@@ -18,7 +17,7 @@ const MOST_HELD: usize = 32;
 
 #[derive(Default)]
 pub struct Resequencer {
-    streams: SmallVec<[Stream; 2]>,
+    streams: Few<Stream, 2>,
 }
 
 struct Stream {

@@ -13,7 +13,7 @@ use arrayvec::ArrayVec;
 use forward::parts::Parts;
 use ice::{Media, Source};
 use trunk::{Endpoint, Payloads, Peer};
-use wire::prefetch::{Pipeline, Way};
+use wire::prefetch::{Pipeline, Way, find_page};
 use wire::{Header, Instant, Timestamp};
 
 use crate::{ISOLATED_AFTER, Relay};
@@ -125,6 +125,11 @@ impl Relay {
         if !self.parts.flows.is_empty() {
             senders.extend(first_of_runs(batch.iter().map(|(_, from, it)| self.sender_of(*from, it))));
         }
+        for sender in senders.iter().flatten() {
+            if let &Sender::Stock(party) = sender {
+                self.parts.webrtc.agent.find_pages_of(party);
+            }
+        }
         let (mut passed, mut input) = (ArrayVec::<_, BATCH>::new(), std::mem::take(&mut self.input));
         for (index, (arrived, from, datagram)) in batch.iter_mut().enumerate() {
             READING.step(&senders, index, |pass, sender| match sender {
@@ -164,6 +169,9 @@ impl Relay {
                 passed.iter().map(|(it, _)| self.parts.flows.likely_slot_of(&it.leg.other())),
             ));
         }
+
+        senders.iter().flatten().filter_map(|&slot| self.parts.flows.in_slot(slot)).for_each(find_page);
+        self.parts.find_pages(&receivers);
         for (index, &(media, packet)) in passed.iter().enumerate() {
             ORIGINATING.step(&senders, index, |pass, slot| _ = self.parts.flows.prefetch(pass, slot));
             PASSING.step(&receivers, index, |pass, slot| self.parts.prefetch(pass, slot));
@@ -288,6 +296,8 @@ impl Relay {
             let receiver = |it: &Waiting| self.receiver_of(it.sender, it.place.payload(copies).1);
             receivers.extend(first_of_runs(waiting.iter().map(receiver)));
         }
+
+        self.parts.find_pages(receivers);
         for (index, &Waiting { sender, place, is_last }) in waiting.iter().enumerate() {
             SWITCHING.step(receivers, index, |pass, slot| self.parts.prefetch(pass, slot));
             let (sent_at, payload) = place.payload(copies);

@@ -11,9 +11,8 @@
 
 use std::ops::RangeInclusive;
 
-use smallvec::SmallVec;
 use wire::prefetch::Pass;
-use wire::{Bucket, Instant, Kind, Rate, Span};
+use wire::{Bucket, Few, Instant, Kind, Rate, Span};
 
 use crate::resends::Resends;
 use crate::{Header, Protocol};
@@ -59,7 +58,7 @@ const VIDEO_SCORE: u8 = 2;
 
 /// Classifies one client's packets, and remembers its streams. What a usual packet needs comes first.
 #[derive(Default)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct Classifier {
     /// The client is known to send RTP. Other data may look like it, and have any marker or padding bit.
     sends_rtp: bool,
@@ -67,7 +66,7 @@ pub struct Classifier {
     upkeep: Pace,
     resends: Resends,
     /// Latest first.
-    streams: SmallVec<[Stream; USUAL_STREAMS]>,
+    streams: Few<Stream, USUAL_STREAMS>,
     /// All else. Until `sends_rtp`, also each SSRC's first packet, since other data may seem to have a new one each time.
     other: Pace,
 }
@@ -103,7 +102,8 @@ pub fn is_surely_video(packet: &[u8]) -> bool {
 
 impl Classifier {
     /// A client with one stream needs only so many of its first bytes.
-    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, streams) + 8 + size_of::<Stream>();
+    pub const USUAL_BYTES: usize =
+        std::mem::offset_of!(Self, streams) + Few::<Stream, 1>::HEAD + size_of::<Stream>();
 
     /// One for a client that is known to be of WebRTC. The default finds that out.
     pub fn of_webrtc() -> Self {
@@ -164,9 +164,7 @@ impl Classifier {
     /// Prefetches what [`Self::classify`] will need beyond the [usual bytes](Self::USUAL_BYTES).
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
-        if self.streams.len() > 1 {
-            pass.fetch(&self.streams[usize::from(!self.streams.spilled())..]);
-        }
+        self.streams.prefetch_rest(pass);
     }
 
     #[inline(always)]
@@ -200,12 +198,16 @@ impl Classifier {
         match self.streams.iter().position(|it| it.ssrc == ssrc) {
             Some(index) => (0..index).rev().for_each(|it| self.streams.swap(it, it + 1)),
             None => {
-                self.streams.truncate(MOST_STREAMS - 1);
+                if self.streams.len() == MOST_STREAMS {
+                    self.streams.remove(MOST_STREAMS - 1);
+                }
                 self.streams.insert(0, Stream { ssrc, ..Stream::default() });
             }
         }
     }
 }
+
+const _: () = assert!(Classifier::USUAL_BYTES <= 128, "two cache lines");
 
 impl Stream {
     /// Its header's flags count only if it `is_rtp` for sure.

@@ -29,7 +29,7 @@ const NUMBERED: u8 = 16;
 const MOST_COPIES: u8 = 64;
 
 /// The packets that have lately passed in one direction.
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct RecentPackets {
     /// Each is remembered for at least this long.
     memory: Span,
@@ -49,6 +49,8 @@ pub struct RecentPackets {
     copies_in_a_row: u8,
     /// The latest digests of the first period.
     latest: ArrayVec<u64, GATHERED>,
+    /// The others of each period.
+    lists: [List; 2],
     /// The digests of the latest that have come again.
     copies: VecDeque<u64>,
 }
@@ -56,13 +58,18 @@ pub struct RecentPackets {
 #[derive(Default)]
 struct Period {
     ranges: ArrayVec<Range, MOST_RANGES>,
-    digests: Vec<u64>,
-    /// Those for which the list had no more room.
-    #[expect(clippy::box_collection, reason = "it is rare, and each packet reads what lies beside it")]
-    earlier: Option<Box<BTreeSet<u64>>>,
     /// A Bloom filter of the packets that are not RTP, and so have no range. Most of them are reports.
     others: u64,
 }
+
+#[derive(Default)]
+struct List {
+    digests: Vec<u64>,
+    /// Those for which it had no more room.
+    earlier: BTreeSet<u64>,
+}
+
+const _: () = assert!(RecentPackets::USUAL_BYTES <= 128, "two cache lines");
 
 /// The sequence numbers that one stream has had in a period: from `first`, and `more` after it. They may wrap.
 struct Range {
@@ -103,6 +110,7 @@ impl RecentPackets {
             memory,
             turned: Instant(0),
             periods: Default::default(),
+            lists: Default::default(),
             is_srtp: false,
             latest: ArrayVec::new(),
             has_rtp: false,
@@ -177,23 +185,24 @@ impl RecentPackets {
     }
 
     fn has(&self, digest: u64) -> bool {
-        self.latest.contains(&digest) || self.periods.iter().any(|it| it.has(digest))
+        self.latest.contains(&digest)
+            || self.lists.iter().any(|it| it.digests.contains(&digest) || it.earlier.contains(&digest))
     }
 
     /// Begins a period, and forgets the one before the last.
     fn turn(&mut self, now: Instant) {
         self.file_latest();
-        self.periods.swap(0, 1);
-        self.periods[0].ranges.clear();
-        self.periods[0].digests.clear();
-        (self.periods[0].earlier, self.periods[0].others) = (None, 0);
+        self.periods = [Period::default(), std::mem::take(&mut self.periods[0])];
+        self.lists.swap(0, 1);
+        self.lists[0].digests.clear();
+        self.lists[0].earlier.clear();
         self.turned = now;
     }
 
     fn file_latest(&mut self) {
-        let current = &mut self.periods[0];
+        let current = &mut self.lists[0];
         if current.digests.len() + GATHERED > LONGEST_LIST {
-            current.earlier.get_or_insert_default().extend(current.digests.drain(..));
+            current.earlier.extend(current.digests.drain(..));
         }
         current.digests.extend_from_slice(&self.latest);
         self.latest.clear();
@@ -202,10 +211,12 @@ impl RecentPackets {
     /// Forgets `packet`.
     pub fn remove(&mut self, packet: &[u8]) {
         let digest = self.digest(packet);
-        self.latest.retain(|it| *it != digest);
-        for period in self.periods.iter_mut().filter(|it| it.may_have(Key::of(packet, || digest))) {
-            period.digests.retain(|&it| it != digest);
-            period.earlier.iter_mut().for_each(|it| _ = it.remove(&digest));
+        if self.may_have(Key::of(packet, || digest)) {
+            self.latest.retain(|it| *it != digest);
+            for list in &mut self.lists {
+                list.digests.retain(|&it| it != digest);
+                list.earlier.remove(&digest);
+            }
         }
     }
 
@@ -214,7 +225,7 @@ impl RecentPackets {
     #[inline]
     pub fn allow_retransmission(&mut self, sent: Instant, packet: &[u8]) {
         if matches!(packet, [20 | 22, ..]) && self.is_idle(sent) {
-            (self.periods, self.latest) = Default::default();
+            (self.periods, self.latest, self.lists) = Default::default();
         }
     }
 
@@ -269,18 +280,12 @@ impl RecentPackets {
     /// Prefetches what [`Self::insert`] will need.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
-        match self.latest.is_full() {
-            true => pass.fetch_end(&self.periods[0].digests, GATHERED),
-            false => pass.fetch_end(&self.latest[self.latest.len()..], 1),
-        }
+        // The lists follow the last of them.
+        pass.fetch_end(&self.latest[self.latest.len()..], 1);
     }
 }
 
 impl Period {
-    fn has(&self, digest: u64) -> bool {
-        self.digests.contains(&digest) || self.earlier.as_ref().is_some_and(|it| it.contains(&digest))
-    }
-
     #[inline]
     fn range(&self, ssrc: u32) -> Option<&Range> {
         self.ranges.iter().find(|it| it.ssrc == ssrc)

@@ -15,7 +15,8 @@ const MOST_PACKETS: usize = 32;
 #[derive(Default)]
 pub struct Handshake {
     /// Those of their latest packets, newest first.
-    digests: VecDeque<u64>,
+    #[expect(clippy::box_collection, reason = "it is rare, and each packet reads what lies beside it")]
+    digests: Option<Box<VecDeque<u64>>>,
     /// Since the newest, the client has sent media or data, and has been sent some.
     has_sent: bool,
     has_received: bool,
@@ -34,12 +35,12 @@ impl Handshake {
         if needs_keys(packet) {
             self.has_received = true;
         } else if matches!(packet, [20..=22, 0xfe, ..]) || crate::is_dtls_data(packet) {
-            let digest = digest(packet);
-            if self.digests.contains(&digest) {
+            let (digest, digests) = (digest(packet), self.digests.get_or_insert_default());
+            if digests.contains(&digest) {
                 return self.has_sent && self.has_received;
             }
-            self.digests.truncate(MOST_PACKETS - 1);
-            self.digests.push_front(digest);
+            digests.truncate(MOST_PACKETS - 1);
+            digests.push_front(digest);
             (self.has_sent, self.has_received) = (false, false);
         }
         false

@@ -87,6 +87,12 @@ impl Pass {
         Some(Self { pointers: self.pointers.checked_sub(1)?, ..self })
     }
 
+    /// If this is the third pass, one that ends here. By then what the first has asked for has surely come, and can be read.
+    #[inline(always)]
+    pub fn third(self) -> Option<Self> {
+        (self.pointers == 2).then_some(Self { pointers: 0, ..self })
+    }
+
     /// Prefetches a `value` whose pointers are not followed.
     #[inline(always)]
     pub fn fetch<T: ?Sized>(self, value: &T) {

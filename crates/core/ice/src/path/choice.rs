@@ -71,7 +71,7 @@ impl Paths {
         let usable = || self.all.iter().enumerate().filter(|(_, path)| path.has_consent(now));
         let newest = usable().next_back()?.1.origin.generation;
         let merit = |(_, path): &(usize, &Path)| {
-            let sent = self.source.filter(|&(source, _)| source == path.address).map(|(_, at)| at);
+            let sent = (self.source == Some(path.address)).then(|| self.last_media());
             let is_recent = |at: Instant| now < at + CHECK_INTERVAL;
             let is_source = sent.is_some_and(is_recent);
             let works = (is_source && path.answers(now)) || now < path.worked + path.round_trip() + FOLLOWING;

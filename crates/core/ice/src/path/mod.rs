@@ -70,26 +70,28 @@ pub struct Origin {
 #[repr(C)]
 pub struct Path {
     pub address: SocketAddr,
-    /// From when the address counts as another's, unless the party has signed by then.
-    disputed: Option<Instant>,
-    /// When it loses consent, if no check has come from it.
-    lapses: Option<Instant>,
-    /// When a check or an echo last came.
-    heard: Instant,
+    /// From when the address counts as another's, unless the party has signed by then. Usually that is never.
+    disputed: Instant,
+    /// When it loses consent, if no check has come from it. Otherwise that is never.
+    lapses: Instant,
     /// When an echo or media last came. It is zero once the party has moved on, until either comes again.
     worked: Instant,
     /// When the party last showed that it, and no other, is here: by a check, or by a stream that it has sent before.
     proved: Instant,
     /// Since then the address has fallen silent, or another call has claimed it.
     is_in_doubt: bool,
-    /// When another call's claim last stopped its media.
-    claimed: Option<Instant>,
-    /// The challenges of the present silence: how many, and when the last was sent.
-    unanswered: (u64, Instant),
+    /// The party's media is known to have last come from here.
+    is_source: bool,
+    /// When another call's claim last stopped its media, or else zero.
+    claimed: Instant,
     /// When media last came.
     sent: Instant,
     pub last_mile: LastMile,
 
+    /// When a check or an echo last came.
+    heard: Instant,
+    /// The challenges of the present silence: how many, and when the last was sent.
+    unanswered: (u64, Instant),
     pub origin: Origin,
     /// There is one if the party's own password was known at its last check.
     pub signer: Option<Box<ChallengeSigner>>,
@@ -114,7 +116,11 @@ impl Path {
     }
 
     fn has_lapsed(&self, now: Instant) -> bool {
-        self.lapses.is_some_and(|lapses| now >= lapses)
+        now >= self.lapses
+    }
+
+    fn is_unchecked(&self) -> bool {
+        self.lapses != Instant::NEVER
     }
 
     pub fn ip(&self) -> IpAddr {
@@ -148,7 +154,7 @@ impl Path {
     }
 
     pub fn is_kept_alive(&self, now: Instant) -> bool {
-        now < self.kept_until && self.lapses.is_none()
+        now < self.kept_until && !self.is_unchecked()
     }
 
     /// Whether an idle party that is kept alive may be sent one packet, to make it prove itself. Until then it is in doubt.
@@ -202,7 +208,7 @@ impl Path {
     /// Whether another call has claimed it since its party last proved itself.
     #[inline]
     pub fn is_claimed(&self) -> bool {
-        self.claimed > Some(self.proved)
+        self.claimed > self.proved
     }
 
     /// Whether its party has missed two checks, and has stopped even its reports.
@@ -236,7 +242,7 @@ impl Path {
     /// Whether nothing is in question about it, so that a known stream from there is its party's.
     #[inline]
     fn is_settled(&self, now: Instant) -> bool {
-        self.disputed.is_none() && !self.is_in_doubt && !self.is_claimed() && self.has_consent(now)
+        !self.is_disputed() && !self.is_in_doubt && !self.is_claimed() && self.has_consent(now)
     }
 
     /// Whether that is so, and such a stream has come within this `time`.
@@ -264,6 +270,9 @@ impl Path {
     /// Watches an address that is being sent media, and says whether to challenge it for its silence.
     #[inline]
     pub fn watch_silence(&mut self, now: Instant) -> bool {
+        if now < self.worked + QUIET.0 {
+            return false;
+        }
         let ((count, last), active) = (self.unanswered, self.heard.max(self.worked));
         if self.is_in_doubt || now < active + QUIET.0 || now < last + QUIET.1 {
             return false;

@@ -4,11 +4,10 @@ use std::mem::offset_of;
 use std::net::{IpAddr, SocketAddr};
 
 use party::LastMile;
-use smallvec::SmallVec;
 use stun_types::message::TransactionId;
 use wire::prefetch::Pass;
 use wire::reception::Echoes;
-use wire::{IP_UDP_OVERHEAD, Instant, Span, UserId};
+use wire::{Few, IP_UDP_OVERHEAD, Instant, Span, UserId};
 
 use super::{CHECK_INTERVAL, KEPT_ALIVE, OWNED_AT_FIRST, Origin, PROOF, Path};
 
@@ -26,9 +25,11 @@ const DRAW_INTERVAL: Span = Span::from_secs(8);
 #[derive(Default)]
 #[repr(C)]
 pub struct Paths {
-    /// Where the party's media last came from, and when.
-    pub(super) source: Option<(SocketAddr, Instant)>,
-    pub(super) all: SmallVec<[Path; 1]>,
+    /// When the party's media last came, or else zero.
+    last_media: Instant,
+    pub(super) all: Few<Path, 1>,
+    /// Where that came from.
+    pub(super) source: Option<SocketAddr>,
     /// When the last attempt began to draw the party to a newer path.
     pub(super) drawn: Option<Instant>,
     /// When the party's last check came, from any address.
@@ -36,6 +37,10 @@ pub struct Paths {
     /// How the party has answered its edge on its best path, since the call's record last took that.
     pub echoes: Echoes,
 }
+
+const USUAL_BYTES: usize =
+    offset_of!(Paths, all) + Few::<Path, 1>::HEAD + offset_of!(Path, last_mile) + LastMile::USUAL_BYTES;
+const _: () = assert!(USUAL_BYTES <= 192, "three cache lines");
 
 impl Paths {
     /// Whether the party is known here, and has made a new connection or restarted ICE since.
@@ -54,7 +59,7 @@ impl Paths {
     ) -> (&mut Path, Option<SocketAddr>) {
         self.checked = self.checked.max(now);
         let (path, evicted) = self.note(now, address, origin, bytes);
-        (path.lapses, path.disputed) = (None, None);
+        (path.lapses, path.disputed) = (Instant::NEVER, Instant::NEVER);
         path.users.extend(user.filter(|user| !path.users.contains(user)));
         (path, evicted)
     }
@@ -78,16 +83,17 @@ impl Paths {
                 origin,
                 signer,
                 has_signed: false,
-                disputed: None,
+                disputed: Instant::NEVER,
+                is_source: false,
                 users: Vec::new(),
-                lapses: Some(now),
+                lapses: now,
                 heard: now,
                 credit: 0,
                 last_mile: LastMile::default(),
                 worked: Instant(0),
                 proved: now,
                 is_in_doubt: false,
-                claimed: None,
+                claimed: Instant(0),
                 unanswered: (0, Instant(0)),
                 checks: (now, now, Span::ZERO),
                 kept_until: Instant(0),
@@ -97,7 +103,9 @@ impl Paths {
         }
         let index = known.unwrap_or(self.all.len() - 1);
         let path = &mut self.all[index];
-        path.lapses = path.lapses.map(|_| self.checked + UNCHECKED);
+        if path.is_unchecked() {
+            path.lapses = self.checked + UNCHECKED;
+        }
         (path.origin, path.heard) = (origin, now);
         let (first, last, longest) = path.checks;
         path.checks = (first, now, longest.max(now - last));
@@ -155,7 +163,8 @@ impl Paths {
         }
         (path.heard, path.worked) = (now, now);
         if is_signed {
-            (path.proved, path.is_in_doubt, path.has_signed, path.disputed) = (now, false, true, None);
+            (path.proved, path.is_in_doubt, path.has_signed, path.disputed) =
+                (now, false, true, Instant::NEVER);
         }
         let new = path.origin;
         let is_better = |old: Origin| old.generation != new.generation || old.priority < new.priority;
@@ -191,14 +200,16 @@ impl Paths {
     /// That source may be forged, so for a while further claims leave the party time for its next proof.
     pub fn note_rival(&mut self, now: Instant, address: SocketAddr) {
         let Some(path) = self.at_mut(address) else { return };
-        path.claimed = path.claimed.filter(|&last| now < last + CHECK_INTERVAL).or(Some(now));
+        if path.claimed == Instant(0) || now >= path.claimed + CHECK_INTERVAL {
+            path.claimed = now;
+        }
         path.is_in_doubt = true;
         path.dispute(now);
     }
 
     /// Forgets `address` if no check has come from there, and says whether it did.
     pub fn forget_unchecked(&mut self, address: SocketAddr) -> bool {
-        !self.forget(|path| path.address == address && path.lapses.is_some()).is_empty()
+        !self.forget(|path| path.address == address && path.is_unchecked()).is_empty()
     }
 
     /// Notes that the party has stopped answering, here or at its edge. Whoever answers next may be another.
@@ -246,8 +257,12 @@ impl Paths {
 
     #[inline]
     fn note_media(&mut self, now: Instant, index: usize) -> &mut Path {
+        if !self.all[index].is_source {
+            self.all.iter_mut().enumerate().for_each(|(place, path)| path.is_source = place == index);
+            self.source = Some(self.all[index].address);
+        }
         let path = &mut self.all[index];
-        (self.source, path.worked, path.sent) = (Some((path.address, now)), now, now);
+        (self.last_media, path.worked, path.sent) = (now, now, now);
         path
     }
 
@@ -288,7 +303,7 @@ impl Paths {
 
     /// The path at `address`, if the party's media last came from there.
     pub fn source(&mut self, address: SocketAddr) -> Option<&mut Path> {
-        self.source.filter(|&(source, _)| source == address)?;
+        self.source.filter(|&source| source == address)?;
         self.all.iter_mut().find(|path| path.address == address)
     }
 
@@ -300,7 +315,7 @@ impl Paths {
 
     /// The IP address from which the party's media last came.
     pub fn source_ip(&self) -> Option<IpAddr> {
-        self.source.map(|(address, _)| address.ip().to_canonical())
+        self.source.map(|address| address.ip().to_canonical())
     }
 
     /// Whether the party has sent media, and all of it from one IP address.
@@ -310,7 +325,7 @@ impl Paths {
 
     /// When the party's media last came, or else zero.
     pub fn last_media(&self) -> Instant {
-        self.source.map_or(Instant(0), |(_, at)| at)
+        self.last_media
     }
 
     /// When the party was last heard at a validated address.
@@ -373,12 +388,9 @@ impl Paths {
     /// Prefetches what a usual packet needs, or `all`.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass, all: bool) {
-        let usual = offset_of!(Self, all) + 8 + offset_of!(Path, last_mile) + LastMile::USUAL_BYTES;
-        pass.fetch_part(self, 0..if all { size_of::<Self>() } else { usual });
-        if let Some(pass) =
-            pass.deeper().and_then(Pass::deeper).filter(|it| it.is_here() && self.all.spilled())
-        {
-            pass.fetch(&self.all[..]);
+        pass.fetch_part(self, 0..if all { size_of::<Self>() } else { USUAL_BYTES });
+        if let Some(pass) = pass.third() {
+            self.all.prefetch_rest(pass);
         }
     }
 

@@ -26,7 +26,7 @@ impl Path {
 
     /// The signer of the next challenge, unless the party has just shown that it is here.
     pub fn due_signer(&self, now: Instant) -> Option<&ChallengeSigner> {
-        let is_sure = self.has_signed && self.disputed.is_none() && now < self.proved + QUIET.0;
+        let is_sure = self.has_signed && !self.is_disputed() && now < self.proved + QUIET.0;
         self.signer.as_deref().filter(|it| it.signs_all || !is_sure)
     }
 
@@ -51,8 +51,8 @@ impl Path {
 
     /// Notes a sign that another may have the address. A party that can sign must then do so.
     pub fn dispute(&mut self, now: Instant) {
-        if self.signer.is_some() {
-            self.disputed = self.disputed.or(Some(now + self.round_trip() + PROOF));
+        if self.signer.is_some() && !self.is_disputed() {
+            self.disputed = now + self.round_trip() + PROOF;
         }
     }
 
@@ -66,7 +66,7 @@ impl Path {
     /// Notes that whoever is at the address has answered the signed challenge `id`, and could not sign.
     pub fn note_stranger(&mut self, now: Instant, id: TransactionId) {
         if self.signer_of(id).is_some() && self.last_mile.open().iter().any(|&(open, _)| open == id.into()) {
-            self.disputed = Some(now);
+            self.disputed = now;
         }
     }
 
@@ -75,12 +75,17 @@ impl Path {
     pub fn needs_signature(&self, now: Instant) -> bool {
         let is_asked =
             || self.last_mile.open().back().is_some_and(|&(id, _)| self.signer_of(id.into()).is_some());
-        let is_needed = self.disputed.is_some() || (self.is_in_doubt && self.signer.is_some());
+        let is_needed = self.is_disputed() || (self.is_in_doubt && self.signer.is_some());
         is_needed && (!is_asked() || self.last_mile.is_challenge_due(now))
     }
 
     /// Whether the party has failed to sign. Nothing passes either way until it does, by an echo or a check.
     pub fn is_disowned(&self, now: Instant) -> bool {
-        self.disputed.is_some_and(|since| now >= since)
+        now >= self.disputed
+    }
+
+    #[inline]
+    pub(super) fn is_disputed(&self) -> bool {
+        self.disputed != Instant::NEVER
     }
 }

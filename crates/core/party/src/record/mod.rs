@@ -10,7 +10,7 @@ use std::mem::offset_of;
 use rtp::age::{Stalls, Uplink};
 use rtp::{Classifier, Handshake, Protocol, RecentPackets};
 use wire::access::VideoStatus;
-use wire::prefetch::Pass;
+use wire::prefetch::{Pass, Way, find_page};
 use wire::{Deadline, Instant, Kind, Span, VideoRate};
 
 pub use self::from_party::{Dated, Media, News, Verdict};
@@ -34,7 +34,6 @@ pub struct MediaRecord {
     passed_on: RecentPackets,
     /// The party's streams.
     pub classifier: Classifier,
-    shaper: Shaper,
     /// The SSRC and the sequence number of its latest audio, or of video while it sends none.
     pub position: Option<(u32, u16)>,
     /// When that came.
@@ -43,6 +42,8 @@ pub struct MediaRecord {
     pub heard_since: Option<Instant>,
     /// Its reservation of video.
     pub follower: Follower,
+    /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
+    pub took_over: Instant,
 
     /// Control's terms, while the party is *settled*: it is admitted, this relay is its edge, and nothing is in question.
     /// Whatever may change any of that must void them first.
@@ -57,15 +58,14 @@ pub struct MediaRecord {
     pub last_delivery: Instant,
     /// Its downlink may have packets that wait for the party to prove itself.
     withholds: bool,
-    /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
-    pub took_over: Instant,
     /// The first and the last of the latest packets for the party, if all of those were too late to send.
     pub late: Option<(Instant, Instant)>,
     /// Its part of the lease under which this relay sends it packets.
     pub floor: Floor,
-    /// Only the edge has one, and a relay that still gets packets for the party.
-    downlink: Option<Downlink>,
+    /// Only the edge uses it, and a relay that still gets packets for the party.
+    downlink: Downlink,
 
+    shaper: Shaper,
     /// How far its audio had got at that edge.
     pub audio_clock: AudioClock,
 }
@@ -92,7 +92,7 @@ impl MediaRecord {
             took_over: Instant(0),
             late: None,
             floor: Floor::default(),
-            downlink: None,
+            downlink: Downlink::new(deadline.span()),
             shaped_until: Instant::NEVER,
             reordered_until: Instant::NEVER,
         }
@@ -101,7 +101,7 @@ impl MediaRecord {
     /// Takes the party's latest `deadline`. A longer one needs a longer memory for copies.
     pub fn allow_for(&mut self, deadline: Deadline) {
         self.passed_on.lengthen(deadline.span());
-        self.downlink.iter_mut().for_each(|it| it.allow_for(deadline));
+        self.downlink.allow_for(deadline);
     }
 
     /// Takes the edge's word on its `video`, of which it may reserve up to a `limit`, and on the `delay` to the other party.
@@ -162,21 +162,25 @@ impl MediaRecord {
         self.shaped_until.min(self.reordered_until)
     }
 
+    /// [Finds the page](find_page) of the last line that a packet needs, if it goes this `way`.
+    #[inline(always)]
+    pub fn find_page(&self, way: Way) {
+        if way == Way::In { find_page(&self.stalls) } else { find_page(&self.downlink.classifier) }
+    }
+
     /// Prefetches what control reads at each review, and the streams too for an echo.
     #[inline(always)]
     pub fn prefetch_control(&self, pass: Pass, is_echo: bool) {
         pass.fetch_part(&self.uplink, 0..Uplink::USUAL_BYTES);
         pass.fetch_part(self, offset_of!(Self, settled)..offset_of!(Self, floor));
-        pass.deeper()
-            .and_then(Pass::deeper)
-            .filter(|it| is_echo && it.is_here())
-            .into_iter()
-            .for_each(|pass| self.uplink.prefetch_streams(pass));
+        if is_echo {
+            self.uplink.prefetch_for_echo(pass);
+        }
     }
 
-    /// Prefetches what a usual packet needs. What depends on the record waits for the third pass, by when that has come.
+    /// Prefetches what a usual packet needs.
     #[inline(always)]
-    pub fn prefetch(&self, pass: Pass) -> Option<()> {
+    pub fn prefetch(&self, pass: Pass) {
         if pass.receives() {
             pass.fetch_part(&self.uplink, 0..Uplink::USUAL_BYTES);
             pass.fetch_part(&self.passed_on, 0..RecentPackets::USUAL_BYTES);
@@ -184,19 +188,17 @@ impl MediaRecord {
             pass.fetch_part(self, offset_of!(Self, position)..offset_of!(Self, last_delivery));
         }
         if pass.sends() {
-            pass.fetch_part(self, offset_of!(Self, settled)..offset_of!(Self, downlink));
-            Downlink::prefetch_place(&self.downlink, pass);
+            pass.fetch_part(self, offset_of!(Self, settled)..offset_of!(Self, floor) + Floor::USUAL_BYTES);
+            self.downlink.prefetch(pass);
         }
-        let pass = pass.deeper()?.deeper().filter(|it| it.is_here())?;
-        if pass.receives() {
-            if self.settled.is_some_and(|it| it.video_limit != VideoRate::NONE) {
-                pass.fetch(&self.shaper);
-            }
+        if let Some(pass) = pass.third().filter(|it| it.receives()) {
             self.classifier.prefetch(pass);
             self.uplink.prefetch(pass);
             self.passed_on.prefetch(pass);
+            if self.settled.is_some_and(|it| it.video_limit != VideoRate::NONE) {
+                pass.fetch(&self.shaper);
+            }
         }
-        self.downlink.as_ref().filter(|_| pass.sends()).map(|it| it.prefetch(pass))
     }
 }
 

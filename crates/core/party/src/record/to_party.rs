@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use rtp::Protocol;
 use rtp::age::STOPPED;
-use wire::{Deadline, Instant, Kind, Span};
+use wire::{Instant, Kind, Span};
 
 use super::{DTLS_LIFETIME, MediaRecord, classify};
 use crate::downlink::Downlink;
@@ -44,7 +44,7 @@ impl MediaRecord {
     /// Whether a `packet` that was `sent` then has been here before. One that was lent may come back, if it `is_handed` here.
     #[inline(always)]
     pub fn is_copy_for_party(&mut self, sent: Instant, packet: &[u8], is_handed: bool) -> bool {
-        let Some(downlink) = &mut self.downlink else { return false };
+        let downlink = &mut self.downlink;
         if let Some(lent) = downlink.lent.as_mut().filter(|_| is_handed) {
             lent.remove(packet);
         }
@@ -53,29 +53,24 @@ impl MediaRecord {
     }
 
     /// Notes a `packet` that is lent to the standby.
-    pub fn note_lent(&mut self, now: Instant, terms: &Terms, packet: &[u8]) {
-        downlink_in(&mut self.downlink, terms.deadline).lend(now, packet);
+    pub fn note_lent(&mut self, now: Instant, packet: &[u8]) {
+        in_use(&mut self.downlink).lend(now, packet);
     }
 
     /// Notes one that is handed on to the party's edge.
-    pub fn note_handed_on(&mut self, now: Instant, terms: &Terms, packet: &[u8]) {
-        downlink_in(&mut self.downlink, terms.deadline).recent.insert(now, packet);
+    pub fn note_handed_on(&mut self, now: Instant, packet: &[u8]) {
+        in_use(&mut self.downlink).recent.insert(now, packet);
     }
 
     /// Takes a `piece` of a packet, and gives that packet if it is now whole.
-    pub fn join(
-        &mut self,
-        now: Instant,
-        terms: &Terms,
-        piece: &[u8],
-    ) -> Option<impl Deref<Target = [u8]> + use<>> {
-        let downlink = downlink_in(&mut self.downlink, terms.deadline);
+    pub fn join(&mut self, now: Instant, piece: &[u8]) -> Option<impl Deref<Target = [u8]> + use<>> {
+        let downlink = in_use(&mut self.downlink);
         downlink.is_new(now, piece).then(|| downlink.joiner.join(now, piece)).flatten()
     }
 
     /// Keeps a `packet` until the party has proved itself, and says whether there was room.
-    pub fn withhold(&mut self, terms: &Terms, sent: Instant, packet: &[u8]) -> bool {
-        let withheld = &mut downlink_in(&mut self.downlink, terms.deadline).withheld;
+    pub fn withhold(&mut self, sent: Instant, packet: &[u8]) -> bool {
+        let withheld = &mut in_use(&mut self.downlink).withheld;
         let has_room = withheld.len() < MOST_HELD;
         withheld.extend(has_room.then(|| (sent, packet.to_vec())));
         self.withholds = true;
@@ -89,8 +84,11 @@ impl MediaRecord {
 
     /// Those packets, each with its send time.
     pub fn take_withheld(&mut self) -> Vec<(Instant, Vec<u8>)> {
-        let downlink = self.downlink.as_mut().filter(|_| std::mem::take(&mut self.withholds));
-        downlink.map(|it| std::mem::take(&mut it.withheld)).unwrap_or_default()
+        if std::mem::take(&mut self.withholds) {
+            std::mem::take(&mut self.downlink.withheld)
+        } else {
+            Vec::new()
+        }
     }
 
     /// Passes to `send` a whole `packet` that the other party `sent` then, with the time when it would be late on this `last_mile`.
@@ -103,7 +101,7 @@ impl MediaRecord {
         packet: &[u8],
         send: impl FnMut(&[u8], Instant),
     ) -> Sending {
-        let (downlink, is_away) = (downlink_in(&mut self.downlink, terms.deadline), terms.link.is_some());
+        let (downlink, is_away) = (in_use(&mut self.downlink), terms.link.is_some());
         let is_video = classify(&mut downlink.classifier, now, packet) == Some(Kind::Video);
         let sent = if is_video { sent } else { downlink.overtaking.date(now, sent, packet) };
         // A failover replays to all parties at once. No challenge has met the queue that this makes on a full link.
@@ -130,7 +128,7 @@ impl MediaRecord {
 
     /// Passes to `send` what has waited long enough for its turn. If the party can't be reached, all that waits is dropped.
     pub fn release_reordered(&mut self, now: Instant, send: Option<impl FnMut(&[u8], Instant)>) {
-        let Some(downlink) = &mut self.downlink else { return };
+        let downlink = &mut self.downlink;
         match send {
             Some(_) if now < self.reordered_until => return,
             Some(send) => downlink.resequencer.release(now, send),
@@ -141,18 +139,14 @@ impl MediaRecord {
 
     /// Frees what only an edge needs, once no copy could still be in time.
     pub fn drop_idle_downlink(&mut self, now: Instant) {
-        self.downlink.take_if(|it| it.is_idle(now));
+        if self.downlink.is_used && self.downlink.is_idle(now) {
+            self.downlink = Downlink::new(self.downlink.recent.memory());
+        }
     }
 }
 
 #[inline(always)]
-fn downlink_in(place: &mut Option<Downlink>, deadline: Deadline) -> &mut Downlink {
-    #[cold]
-    fn begin(place: &mut Option<Downlink>, deadline: Deadline) -> &mut Downlink {
-        place.insert(Downlink::new(deadline))
-    }
-    match place {
-        Some(downlink) => downlink,
-        None => begin(place, deadline),
-    }
+fn in_use(downlink: &mut Downlink) -> &mut Downlink {
+    downlink.is_used = true;
+    downlink
 }

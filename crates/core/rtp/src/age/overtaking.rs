@@ -5,9 +5,8 @@
 //!
 //! Video is left alone. Its timestamps do not count its pacer, and the overlay itself reorders it under load.
 
-use smallvec::SmallVec;
 use wire::prefetch::Pass;
-use wire::{Instant, Span};
+use wire::{Few, Instant, Span};
 
 use super::clock_rate::ClockRate;
 use super::stream::{MOST_OVERTAKING, RESTART};
@@ -43,19 +42,18 @@ impl Newest {
 /// The streams of audio that one party is sent.
 #[derive(Default)]
 pub struct Overtaking {
-    streams: SmallVec<[Newest; 1]>,
+    streams: Few<Newest, 1>,
 }
 
 impl Overtaking {
     /// One stream needs only so many of its first bytes, but at the end of a period.
-    pub const USUAL_BYTES: usize = 8 + std::mem::offset_of!(Newest, rate) + ClockRate::USUAL_BYTES;
+    pub const USUAL_BYTES: usize =
+        Few::<Newest, 1>::HEAD + std::mem::offset_of!(Newest, rate) + ClockRate::USUAL_BYTES;
 
     /// Prefetches what [`Self::date`] will need beyond those.
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
-        if self.streams.spilled() {
-            pass.fetch(&self.streams[..]);
-        }
+        self.streams.prefetch_rest(pass);
     }
 
     /// When a `packet` was sent, which its sender's edge has dated as `sent`.
@@ -65,7 +63,7 @@ impl Overtaking {
         // A stream may begin again with lower numbers.
         let is_current = |it: &Newest| now < it.sent + RESTART;
         if !self.streams.iter().all(is_current) {
-            self.streams.retain(|it| is_current(it));
+            self.streams.retain(is_current);
         }
         let has_room = self.streams.len() < MOST_STREAMS;
         match self.streams.iter_mut().find(|it| it.ssrc == ssrc) {

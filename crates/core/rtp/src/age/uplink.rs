@@ -11,9 +11,8 @@
 //! The same bound dates any packet whose timestamp is of no use, such as a B-frame's. The heir of a floating address has had
 //! no echo, and begins from the clock that the former holder had read.
 
-use smallvec::SmallVec;
 use wire::prefetch::Pass;
-use wire::{Instant, Span};
+use wire::{Few, Instant, Span};
 
 use super::ClockReading;
 use super::clock_rate::Hertz;
@@ -35,12 +34,8 @@ pub const DRAINING: Span = Span::from_millis(100);
 
 /// One client's streams. What a usual packet needs comes first, and ends with its first run.
 #[derive(Clone, Default)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct Uplink {
-    /// Each is out of date while it is in a run.
-    streams: Vec<Stream>,
-    /// The queue that the latest echo met.
-    queue: Option<Span>,
     /// When the last packet of RTP arrived, and its wait as far as no echo has refuted that.
     last: Option<(Instant, Span)>,
     /// The stream of audio that was heard last.
@@ -48,7 +43,11 @@ pub struct Uplink {
     /// The client has had a pause that was no stall, as muted Opus has.
     has_paused: bool,
     /// The run of each stream, in their order.
-    runs: SmallVec<[Option<Run>; USUAL_STREAMS]>,
+    runs: Few<Option<Run>, USUAL_STREAMS>,
+    /// Each is out of date while it is in a run.
+    streams: Vec<Stream>,
+    /// The queue that the latest echo met.
+    queue: Option<Span>,
     /// One stream's clock, from the relay that the client had before. It counts until that stream or an echo comes.
     inherited: Option<Box<ClockReading>>,
 }
@@ -61,9 +60,12 @@ struct Audio {
     wait: Span,
 }
 
+const _: () = assert!(Uplink::USUAL_BYTES <= 192, "three cache lines");
+
 impl Uplink {
     /// A client with one stream needs only so many of its first bytes.
-    pub const USUAL_BYTES: usize = std::mem::offset_of!(Self, runs) + 8 + size_of::<Option<Run>>();
+    pub const USUAL_BYTES: usize =
+        std::mem::offset_of!(Self, runs) + Few::<Run, 1>::HEAD + size_of::<Option<Run>>();
 
     /// How much longer a `packet` has waited than the newest of its stream, if that has overtaken it, or is the same.
     /// It must be asked before [`Self::wait`].
@@ -272,19 +274,21 @@ impl Uplink {
     /// Prefetches what [`Self::wait`] will need beyond the [usual bytes](Self::USUAL_BYTES).
     #[inline(always)]
     pub fn prefetch(&self, pass: Pass) {
-        if self.runs.len() > 1 {
-            pass.fetch(&self.runs[usize::from(!self.runs.spilled())..]);
-        } else if let [run] = &self.runs[..]
-            && run.as_ref().is_none_or(|it| it.arrived + OPUS_PACKET >= it.until.min(it.next_sample))
-        {
-            self.prefetch_streams(pass);
+        self.runs.prefetch_rest(pass);
+        let is_ending = |it: &Run| it.arrived + OPUS_PACKET >= it.until.min(it.next_sample);
+        if self.runs.first().is_some_and(|it| it.as_ref().is_none_or(is_ending)) {
+            pass.fetch(&self.streams[..1]);
         }
     }
 
-    /// Prefetches what an echo will need.
+    /// Prefetches what an echo will need: in the first pass its own bytes, and in the third its streams.
     #[inline(always)]
-    pub fn prefetch_streams(&self, pass: Pass) {
-        pass.fetch(&self.streams[..]);
+    pub fn prefetch_for_echo(&self, pass: Pass) {
+        pass.fetch(&self.streams);
+        if let Some(pass) = pass.third() {
+            self.runs.prefetch_rest(pass);
+            pass.fetch(&self.streams[..]);
+        }
     }
 
     #[inline]
@@ -303,15 +307,16 @@ impl Uplink {
 
     /// Finds the stream of audio that was heard last. It follows each change to a stream.
     fn find_audio(&mut self) {
-        let audio =
-            self.streams.iter().zip(&self.runs).zip(0..).filter_map(|((stream, run), place)| match run {
+        let audio = self.streams.iter().zip(self.runs.iter()).zip(0..).filter_map(
+            |((stream, run), place)| match run {
                 Some(run) => run.is_audio.then_some(Audio { arrived: run.arrived, place, wait: run.wait }),
                 None => stream.rate.is_audio().then_some(Audio {
                     arrived: stream.arrived,
                     place,
                     wait: stream.wait,
                 }),
-            });
+            },
+        );
         self.audio = audio.max();
     }
 
@@ -327,7 +332,7 @@ impl Uplink {
         let last = self.queue.replace(queue).unwrap_or_default() + fall;
         let queue = behind.max(if last > queue + DRAINING { last } else { queue });
         self.last.iter_mut().for_each(|(_, wait)| *wait = queue.min(*wait));
-        for (stream, run) in self.streams.iter_mut().zip(&mut self.runs) {
+        for (stream, run) in self.streams.iter_mut().zip(self.runs.iter_mut()) {
             run.iter().for_each(|run| stream.end_run(run));
             stream.on_echo(queue, fall);
             if queue < NOTABLE {
