@@ -83,6 +83,31 @@ impl Lease {
     }
 }
 
+/// The lease from each standby, by its index at this site. Every packet looks its own up.
+#[derive(Default)]
+struct Leases(Vec<Option<(RelayId, Lease)>>);
+
+impl Leases {
+    #[inline]
+    fn get(&self, standby: RelayId) -> Option<&Lease> {
+        self.0.get(usize::from(standby.index))?.as_ref().filter(|it| it.0 == standby).map(|it| &it.1)
+    }
+
+    fn insert(&mut self, standby: RelayId, lease: Lease) {
+        let index = usize::from(standby.index);
+        self.0.resize_with(self.0.len().max(index + 1), || None);
+        self.0[index] = Some((standby, lease));
+    }
+
+    fn remove(&mut self, standby: RelayId) -> Option<Lease> {
+        self.0.get_mut(usize::from(standby.index))?.take_if(|it| it.0 == standby).map(|it| it.1)
+    }
+
+    fn iter_mut(&mut self) -> impl Iterator<Item = (RelayId, &mut Lease)> {
+        self.0.iter_mut().flatten().map(|(standby, lease)| (*standby, lease))
+    }
+}
+
 /// What a standby knows of one edge.
 #[derive(Default)]
 struct Lapse {
@@ -98,7 +123,7 @@ struct Lapse {
 /// All of one lane's leases, and the lapses of its siblings'.
 pub struct Custody {
     started: Instant,
-    leases: BTreeMap<RelayId, Lease>,
+    leases: Leases,
     lapses: BTreeMap<RelayId, Lapse>,
     /// A standby with which this edge has no witness, by the directory of this count.
     unwitnessed: Option<(RelayId, u32)>,
@@ -112,7 +137,7 @@ impl Custody {
     pub fn new(now: Instant) -> Self {
         Self {
             started: now,
-            leases: BTreeMap::new(),
+            leases: Leases::default(),
             lapses: BTreeMap::new(),
             unwitnessed: None,
             renewals: Vec::new(),
@@ -131,11 +156,11 @@ impl Custody {
         standby: RelayId,
     ) -> Option<[RelayId; 2]> {
         if self.unwitnessed == Some((standby, count))
-            || self.leases.get(&standby).is_some_and(|lease| now < lease.watched + Span::from_secs(1))
+            || self.leases.get(standby).is_some_and(|lease| now < lease.watched + Span::from_secs(1))
         {
             return None;
         }
-        let before = self.leases.remove(&standby);
+        let before = self.leases.remove(standby);
         let witness = witness(directory, me, standby);
         self.unwitnessed = witness.is_none().then_some((standby, count));
         let witness = witness?;
@@ -147,11 +172,12 @@ impl Custody {
     /// Whether it needs a lease from this `standby`. It does not if they have no witness.
     #[inline]
     pub fn needs_lease(&self, standby: RelayId) -> bool {
-        self.leases.contains_key(&standby)
+        self.leases.get(standby).is_some()
     }
 
     /// The right to a packet that was `sent` then, for a party with this `standby` and `floor`. Also gives the sibling to
     /// probe, if a renewal is due. That is the witness unless it `has_failed`, since most leases share it.
+    #[inline]
     pub fn right(
         &mut self,
         now: Instant,
@@ -160,7 +186,7 @@ impl Custody {
         has_failed: impl FnOnce(RelayId) -> bool,
     ) -> (Right, Option<RelayId>) {
         let is_clear = |lease: &&Lease| now < lease.until && sent.earliest() >= lease.clear_since;
-        let Some(lease) = self.leases.get(&standby).filter(is_clear) else { return (Right::Lend, None) };
+        let Some(lease) = self.leases.get(standby).filter(is_clear) else { return (Right::Lend, None) };
         let spare = lease.until - (sent.at + sent.error + floor);
         if spare >= RENEWAL {
             return (Right::Send, None);
@@ -185,7 +211,7 @@ impl Custody {
     /// The standbys to ask for a waiver now, of those from which one `is_wanted`.
     pub fn ask_for_waivers(&mut self, now: Instant, is_wanted: impl Fn(RelayId) -> bool) -> Vec<RelayId> {
         let mut standbys = Vec::new();
-        for (&standby, lease) in &mut self.leases {
+        for (standby, lease) in self.leases.iter_mut() {
             if is_wanted(standby) && now >= lease.asked + REPEAT {
                 lease.asked = now;
                 standbys.push(standby);
@@ -203,7 +229,11 @@ impl Custody {
 
     /// Takes the waiver that was `asked` for then, of a lane of a `standby` that had been `idle` for so long. This lane is `own`.
     pub fn on_waiver(&mut self, now: Instant, own: Lane, standby: LaneId, asked: Instant, idle: Span) {
-        let Some(lease) = self.leases.get_mut(&standby.relay).filter(|it| asked <= it.asked) else { return };
+        let Some((_, lease)) =
+            self.leases.iter_mut().find(|(to, it)| *to == standby.relay && asked <= it.asked)
+        else {
+            return;
+        };
         let (waivers, count) = (&mut lease.waivers, standby.lane.count());
         if waivers.first().is_none_or(|(lane, _)| lane.count() != count) {
             *waivers = Lane::covering(own.keys(), count).map(|lane| (lane, now..now)).collect();
@@ -220,14 +250,14 @@ impl Custody {
     /// Whether the `standby` has promised not to take a packet that was `sent` then.
     #[inline]
     pub fn is_waived(&self, now: Instant, standby: RelayId, sent: Timestamp) -> bool {
-        self.leases.get(&standby).is_some_and(|it| it.waived.start <= sent.earliest() && now < it.waived.end)
+        self.leases.get(standby).is_some_and(|it| it.waived.start <= sent.earliest() && now < it.waived.end)
     }
 
     /// Takes a reading of the trunk to a `sibling`.
     pub fn on_trunk(&mut self, now: Instant, sibling: RelayId, heard: Instant, confirmed: Instant) {
         self.readings += 1;
         self.renewals.retain(|&(it, asked)| (it != sibling || confirmed < asked) && now < asked + LEASE);
-        for (_, lease) in self.leases.iter_mut().filter(|(to, it)| [**to, it.witness].contains(&sibling)) {
+        for (_, lease) in self.leases.iter_mut().filter(|(to, it)| [*to, it.witness].contains(&sibling)) {
             if now >= lease.until {
                 lease.clear_since = now + TAKING;
             }

@@ -28,7 +28,7 @@ impl Agent {
         let last_media = session.paths.last_media();
         let open = session.paths.peek_best(now).map(|path| {
             let due = last_media - path.last_mile.latest().unwrap_or_default();
-            Echoes::of_overdue(path.last_mile.open().iter().map(|&(_, sent)| sent).take_while(|&it| it < due))
+            Echoes::of_overdue(path.last_mile.open().iter().map(|it| it.sent).take_while(|&it| it < due))
         });
         self.sessions.take_echoes(slot).then(open.unwrap_or_default())
     }

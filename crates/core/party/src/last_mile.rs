@@ -1,10 +1,8 @@
 //! How long a packet takes to and from one of a party's addresses, as far as its echoes of challenges show.
 
-use std::collections::VecDeque;
-
 use rtp::age::{DRAINING, NOTABLE, Uplink};
 use wire::reception::Echoes;
-use wire::{Instant, Span};
+use wire::{Few, Instant, Span};
 
 /// The interval between challenges to a party that is away from home. A queue can grow unseen for this long.
 pub const AWAY_INTERVAL: Span = Span::from_millis(40);
@@ -33,8 +31,8 @@ pub struct LastMile {
     /// The RTT of a slow way that an echo has overtaken, and until when packets may still come by that way.
     overtaken: (Span, Instant),
 
-    /// The identifiers of the open challenges, and when each was sent.
-    challenges: VecDeque<(u128, Instant)>,
+    /// Oldest first.
+    challenges: Few<Open, 2>,
     /// Until when each challenge is sent twice.
     doubled_until: Instant,
     /// The latest RTTs, newest first.
@@ -43,6 +41,22 @@ pub struct LastMile {
     uplink_waits: [Span; SAMPLES],
     /// The last challenge that went that way, and how long before the quick one.
     last_slow: Option<Box<(u128, Span)>>,
+}
+
+/// A challenge that has had no echo yet.
+#[derive(Clone, Copy)]
+pub struct Open {
+    /// As bytes, since a `u128` would have every record that holds it padded to 16.
+    id: [u8; 16],
+    /// When it was sent.
+    pub sent: Instant,
+}
+
+impl Open {
+    /// Its identifier.
+    pub fn id(self) -> u128 {
+        u128::from_ne_bytes(self.id)
+    }
 }
 
 /// A time that is never, unless it is set. An `Option` would take twice the room.
@@ -65,13 +79,14 @@ impl LastMile {
         if self.is_full() {
             self.close_oldest(1);
         }
-        self.challenges.push_back((id, now));
-        self.oldest = Oldest(self.challenges[0].1);
+        self.challenges.push(Open { id: id.to_ne_bytes(), sent: now });
+        self.oldest = Oldest(self.challenges[0].sent);
     }
 
     fn close_oldest(&mut self, count: usize) {
-        self.challenges.drain(..count);
-        self.oldest = self.challenges.front().map(|&(_, sent)| Oldest(sent)).unwrap_or_default();
+        let mut places = 0..;
+        self.challenges.retain(|_| places.next() >= Some(count));
+        self.oldest = self.challenges.first().map(|it| Oldest(it.sent)).unwrap_or_default();
     }
 
     /// Works out what each packet asks of the samples. It follows each change to them.
@@ -83,8 +98,8 @@ impl LastMile {
         self.latest = self.round_trips[0].unwrap_or_default();
     }
 
-    /// The identifiers of the open challenges, oldest first, and when each was sent.
-    pub fn open(&self) -> &VecDeque<(u128, Instant)> {
+    /// The open challenges, oldest first.
+    pub fn open(&self) -> &[Open] {
         &self.challenges
     }
 
@@ -100,7 +115,7 @@ impl LastMile {
 
     /// Whether a queue that is being followed needs another challenge.
     pub fn is_challenge_due(&self, now: Instant) -> bool {
-        let last = self.challenges.back().map(|&(_, sent)| sent).max(self.echoed);
+        let last = self.challenges.last().map(|it| it.sent).max(self.echoed);
         last.is_none_or(|last| now >= last + AWAY_INTERVAL * 2)
     }
 
@@ -119,14 +134,14 @@ impl LastMile {
         if let Some((_, lead)) = self.last_slow.take_if(|slow| slow.0 == id).map(|it| *it) {
             self.overtaken.1 = self.overtaken.1.min(now + lead + DRAINING);
         }
-        let Some(index) = self.challenges.iter().position(|&(open, _)| open == id) else { return false };
-        let round_trip = now - self.challenges[index].1;
+        let Some(index) = self.challenges.iter().position(|it| it.id() == id) else { return false };
+        let round_trip = now - self.challenges[index].sent;
         // A queue keeps its order. A delay that ends at once does not: earlier echoes are missing, and this is much quicker.
         let may_overtake = index > 0 && !keeps_order;
         if let Some(slow) = self.round_trips[0].filter(|&last| may_overtake && last > round_trip + DRAINING) {
             self.overtaken = (slow, now + (slow - round_trip));
-            let (last, sent) = self.challenges[index - 1];
-            self.last_slow = Some((last, self.challenges[index].1 - sent).into());
+            let last = self.challenges[index - 1];
+            self.last_slow = Some((last.id(), self.challenges[index].sent - last.sent).into());
         }
         self.close_oldest(index + 1);
         self.note_round_trip(now, round_trip);
@@ -152,7 +167,7 @@ impl LastMile {
 
     /// Closes the challenge that has this `id`, and those before it, if its echo is timed in another way.
     pub fn close(&mut self, id: u128) {
-        let count = self.challenges.iter().position(|&(open, _)| open == id).map_or(0, |index| index + 1);
+        let count = self.challenges.iter().position(|it| it.id() == id).map_or(0, |index| index + 1);
         self.close_oldest(count);
     }
 
@@ -271,8 +286,8 @@ impl LastMile {
 
     /// What an echo with this `id` shows of the open challenges. A path's first shows nothing, since the party may not have been ready.
     pub fn echoes_with(&self, now: Instant, id: u128) -> Option<Echoes> {
-        let index = self.challenges.iter().position(|&(open, _)| open == id)?;
-        let (first, sent) = (self.challenges[0].1, self.challenges[index].1);
+        let index = self.challenges.iter().position(|it| it.id() == id)?;
+        let (first, sent) = (self.challenges[0].sent, self.challenges[index].sent);
         Some(Echoes::of_one(index as u32, sent - first, now - sent - self.shortest?))
     }
 

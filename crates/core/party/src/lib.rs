@@ -30,7 +30,7 @@ pub use rtp::age::ClockReading;
 pub use self::audio_clock::AudioClock;
 pub use self::floor::Floor;
 pub use self::grants::{Grants, MOST_PEERS, Ungranted};
-pub use self::last_mile::{AWAY_INTERVAL, LastMile};
+pub use self::last_mile::{AWAY_INTERVAL, LastMile, Open};
 pub use self::rate::Follower;
 pub use self::record::{DTLS_LIFETIME, Dated, MOST_HELD, Media, MediaRecord, News, Sending, Verdict};
 pub use self::shaper::{Shaper, Verdict as Shaped};

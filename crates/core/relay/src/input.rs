@@ -169,7 +169,6 @@ impl Relay {
                 passed.iter().map(|(it, _)| self.parts.flows.likely_slot_of(&it.leg.other())),
             ));
         }
-
         senders.iter().flatten().filter_map(|&slot| self.parts.flows.in_slot(slot)).for_each(find_page);
         self.parts.find_pages(&receivers);
         for (index, &(media, packet)) in passed.iter().enumerate() {
@@ -296,7 +295,6 @@ impl Relay {
             let receiver = |it: &Waiting| self.receiver_of(it.sender, it.place.payload(copies).1);
             receivers.extend(first_of_runs(waiting.iter().map(receiver)));
         }
-
         self.parts.find_pages(receivers);
         for (index, &Waiting { sender, place, is_last }) in waiting.iter().enumerate() {
             SWITCHING.step(receivers, index, |pass, slot| self.parts.prefetch(pass, slot));

@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 
 use crate::prefetch::Pass;
 
-/// It moves to the heap once it has had more than `N` items.
+/// It moves to the heap when it has more than `N` items, and back when [`Self::retain`] leaves none.
 #[derive(Clone)]
 #[repr(C)]
 pub struct Few<T, const N: usize> {
@@ -54,6 +54,7 @@ impl<T, const N: usize> Few<T, N> {
     /// Keeps the items that `stay`.
     pub fn retain(&mut self, mut stay: impl FnMut(&T) -> bool) {
         self.spilled.iter_mut().for_each(|items| items.retain(&mut stay));
+        self.spilled.take_if(|items| items.is_empty());
         self.inline.retain(|item| stay(item));
     }
 

@@ -137,7 +137,7 @@ impl Path {
     #[inline]
     pub fn needs_consent(&self, now: Instant) -> bool {
         self.last_mile.echoed().is_some_and(|echoed| now >= echoed + CONSENT / 2)
-            && self.last_mile.open().back().is_none_or(|&(_, sent)| now >= sent + PROOF)
+            && self.last_mile.open().last().is_none_or(|it| now >= it.sent + PROOF)
     }
 
     /// Whether it has had time to answer a challenge, and never has.
@@ -175,12 +175,8 @@ impl Path {
 
     /// Whether the party has stopped answering, though it may still send.
     pub fn is_deaf(&self, now: Instant) -> bool {
-        let last = self
-            .last_mile
-            .open()
-            .get(MISSED_HEARTBEATS - 1)
-            .map(|&(_, sent)| sent)
-            .zip(self.last_mile.echoed());
+        let last =
+            self.last_mile.open().get(MISSED_HEARTBEATS - 1).map(|it| it.sent).zip(self.last_mile.echoed());
         // A queue on its uplink loses echoes as well, and no other edge would do better.
         let patience = HEARTBEAT * 2 + self.last_mile.uplink_wait();
         last.is_some_and(|(sent, echoed)| now > sent + self.round_trip() && now >= echoed + patience)
@@ -188,8 +184,7 @@ impl Path {
 
     /// Whether the party is still there: it has not let two challenges in a row go unanswered.
     fn answers(&self, now: Instant) -> bool {
-        let is_overdue =
-            |&(_, sent): &(_, Instant)| now > sent.max(self.sent) + self.round_trip() + AWAY_INTERVAL;
+        let is_overdue = |it: &party::Open| now > it.sent.max(self.sent) + self.round_trip() + AWAY_INTERVAL;
         self.worked > Instant(0)
             && !self.may_be_anothers(now)
             && !self.last_mile.open().get(1).is_some_and(is_overdue)

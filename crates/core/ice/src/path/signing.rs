@@ -65,7 +65,7 @@ impl Path {
 
     /// Notes that whoever is at the address has answered the signed challenge `id`, and could not sign.
     pub fn note_stranger(&mut self, now: Instant, id: TransactionId) {
-        if self.signer_of(id).is_some() && self.last_mile.open().iter().any(|&(open, _)| open == id.into()) {
+        if self.signer_of(id).is_some() && self.last_mile.open().iter().any(|it| it.id() == u128::from(id)) {
             self.disputed = now;
         }
     }
@@ -74,7 +74,7 @@ impl Path {
     #[inline]
     pub fn needs_signature(&self, now: Instant) -> bool {
         let is_asked =
-            || self.last_mile.open().back().is_some_and(|&(id, _)| self.signer_of(id.into()).is_some());
+            || self.last_mile.open().last().is_some_and(|it| self.signer_of(it.id().into()).is_some());
         let is_needed = self.is_disputed() || (self.is_in_doubt && self.signer.is_some());
         is_needed && (!is_asked() || self.last_mile.is_challenge_due(now))
     }
