@@ -42,8 +42,8 @@ pub struct MediaRecord {
     pub heard_since: Option<Instant>,
     /// Its reservation of video.
     pub follower: Follower,
-    /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
-    pub took_over: Instant,
+    /// Its downlink may have packets that wait for the party to prove itself.
+    withholds: bool,
 
     /// Control's terms, while the party is *settled*: it is admitted, this relay is its edge, and nothing is in question.
     /// Whatever may change any of that must void them first.
@@ -56,8 +56,8 @@ pub struct MediaRecord {
 
     /// When the last packet came that this relay is to send it.
     pub last_delivery: Instant,
-    /// Its downlink may have packets that wait for the party to prove itself.
-    withholds: bool,
+    /// When this relay last became its edge. A packet that was sent before then is part of a replay of that length.
+    pub took_over: Instant,
     /// The first and the last of the latest packets for the party, if all of those were too late to send.
     pub late: Option<(Instant, Instant)>,
     /// Its part of the lease under which this relay sends it packets.
@@ -174,6 +174,7 @@ impl MediaRecord {
         pass.fetch_part(&self.uplink, 0..Uplink::USUAL_BYTES);
         pass.fetch_part(self, offset_of!(Self, settled)..offset_of!(Self, floor));
         if is_echo {
+            pass.fetch(&self.withholds);
             self.uplink.prefetch_for_echo(pass);
         }
     }
