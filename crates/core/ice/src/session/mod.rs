@@ -280,6 +280,9 @@ impl Session {
         if self.paths.is_new_generation(check.origin) {
             self.end_requested_bid(shared);
         }
+        if self.election.is_refused() {
+            self.note_refusal_told(now);
+        }
         self.paths.note_proof(now, from);
         // A party forgets a candidate by its last answer, and goes on checking it for a while. So a check that waited
         // through a pause is answered, but is no proof that the party still knows this relay. Nor would an echo be.

@@ -168,15 +168,24 @@ fn a_denied_call_ends() {
 
 /// A call whose other party has just been denied.
 fn call_with_denied_party(stage: &mut Stage) -> crate::Call {
+    let call = call_with_party_to_deny(stage);
+    deny_eve(stage);
+    call
+}
+
+fn call_with_party_to_deny(stage: &mut Stage) -> crate::Call {
     let [credential, other] = stage.world.mint(VideoRate::NONE, HOMES);
     let claims = wire::Claims { sub: Some("eve".into()), ..wire::Claims::peek(&other.token).unwrap() };
     let other =
         wire::Credential { token: wire::Issuer::new(&meshline_attack::APP_KEY).sign(&claims), ..other };
     let call = stage.connect([credential, other].map(meshline_attack::with_ice), Lite);
     stage.assert_heard(&call);
+    call
+}
+
+fn deny_eve(stage: &mut Stage) {
     let denied = Denied { users: [wire::UserId::named("eve")].into(), ..Denied::default() };
     stage.world.reload(Directory { denied, ..(*stage.world.directory).clone() });
-    call
 }
 
 #[test]
@@ -197,6 +206,25 @@ fn such_a_refusal_outlives_a_restart_and_can_be_tried_again_at_once() {
         stage.renew(&call.credential);
         stage.world.run(ms(8_000));
         assert_eq!(stage.status(&call).state, State::Waiting);
+    }
+}
+
+#[test]
+fn a_sidecar_that_is_away_as_the_other_party_is_denied_learns_of_that_when_it_is_back() {
+    for (away_s, restarts) in [(7, false), (7, true), (25, false), (45, true)] {
+        let mut stage = Stage::new();
+        let call = call_with_party_to_deny(&mut stage);
+        stage.world.pause(stage.sidecar);
+        deny_eve(&mut stage);
+        stage.world.run(ms(away_s * 1_000));
+        stage.world.wake(stage.sidecar);
+        let now = stage.world.now;
+        restarts.then(|| stage.world.sidecar(stage.sidecar).restart(now, true));
+        stage.world.run(ms(10_000));
+        assert_eq!(stage.status(&call).state, State::Refused, "after {away_s} s");
+        stage.renew(&call.credential);
+        stage.world.run(ms(8_000));
+        assert_ne!(stage.status(&call).state, State::Refused);
     }
 }
 
