@@ -2,11 +2,14 @@
 with `publish --serial 1 --after-theft` from the last good file. Later the other proxy crashes.
 
     proxy   the cell must go on acknowledging mail
+    copied  the same, and the operator copies the files that `publish` names to the proxy's host
 
 With --control the relay that is taken out is no proxy.
 """
 
+import re
 import shutil
+import sys
 import time
 
 from rig.base import CONTROL, need, until
@@ -35,7 +38,11 @@ def story(folder):
     need(fleet.op("publish", "--directory", other / "directory.toml").returncode == 0, "the removal was not confirmed")
     time.sleep(20)
 
-    need(fleet.op("publish", "--serial", 1, "--after-theft").returncode == 0, "the removal was not undone")
+    undone = fleet.op("publish", "--serial", 1, "--after-theft")
+    need(undone.returncode == 0, "the removal was not undone")
+    for *files, source in re.findall(r"Copy the NEW (\S+) and (\S+) from (\S+)", undone.said if "copied" in sys.argv else ""):
+        for file in files:
+            shutil.copy(fleet.folder / source / file, fleet.home(victim))
     until(lambda: all(map(fleet.serves, fleet.hosts)), 60, "every relay and store")
     time.sleep(35)
     status = fleet.op("status")

@@ -71,22 +71,51 @@ fn open_ports(fleet: &Deployment, relay: &str, cell: &LocalCell) -> usize {
     cell.config(0).nodes.iter().flat_map(|it| [&it.client, &it.peer, &it.gate]).filter(answers).count()
 }
 
-#[test]
-fn the_stores_shut_out_a_removed_proxy_whether_or_not_it_ever_reached_them() {
-    let mut fleet = Deployment::empty();
+/// Five relays, of which the last two are london/1 and paris/1, and their cell. Nothing runs yet. The function lists the
+/// first so many relays.
+fn with_tls() -> (Deployment, LocalCell, impl Fn(&Deployment, usize)) {
+    let fleet = Deployment::empty();
     let sites = ["london", "paris", "frankfurt"];
     let relays = [0, 1, 2, 0, 1].map(|site| format!("{} {}\n", ipv4(), sites[site]));
     let stores =
         sites.map(|site| format!("{LISTED}:{} {site} store=0\n", [(); 3].map(|()| ipv6())[0].port()));
-    let list = |fleet: &Deployment, relays: &[String]| {
-        fs::write(fleet.folder.path().join("hosts"), [relays, &stores].concat().concat()).unwrap();
+    let list = move |fleet: &Deployment, count: usize| {
+        fs::write(fleet.folder.path().join("hosts"), [&relays[..count], &stores].concat().concat()).unwrap();
         fleet.run("fleet hosts");
     };
-    list(&fleet, &relays);
+    list(&fleet, 5);
     fleet.names().iter().for_each(|name| move_to_loopback(&fleet.file(name, "relay.toml")));
     let files = [0, 1, 2].map(|place| fleet.shared(&format!("store-0-{place}/store.toml")));
     files.iter().for_each(|file| move_to_loopback(file));
-    let mut cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), files.map(|it| Config::read(&it).unwrap()));
+    let cell = LocalCell::new(env!("CARGO_BIN_EXE_meshline"), files.map(|it| Config::read(&it).unwrap()));
+    (fleet, cell, list)
+}
+
+#[test]
+fn a_proxy_whose_removal_is_undone_gets_a_certificate_that_the_stores_accept() {
+    let (mut fleet, mut cell, _) = with_tls();
+    (0..3).for_each(|place| cell.start(place).unwrap());
+    fleet.start();
+    fleet.run("publish");
+    let (victim, thief) = ("london/1", fleet.folder.path().join("thief"));
+    eventually("its certificate works", || open_ports(&fleet, victim, &cell) == 9);
+    fs::create_dir(&thief).unwrap();
+    fs::copy(fleet.shared("publisher.key"), thief.join("publisher.key")).unwrap();
+    let (file, address) = (fs::read_to_string(fleet.shared("directory.toml")).unwrap(), fleet.url(victim));
+    let rest = Vec::from_iter(file.split("\n\n").filter(|table| !table.contains(&address))).join("\n\n");
+    fs::write(thief.join("directory.toml"), rest.replace(&format!(", {victim:?}"), "")).unwrap();
+    fleet.run("publish --directory thief/directory.toml");
+    let ports = |fleet: &Deployment| ["london/0", victim].map(|relay| open_ports(fleet, relay, &cell));
+    eventually("it is shut out", || ports(&fleet) == [9, 0]);
+
+    let said = String::from_utf8(fleet.attempt("publish --serial 1 --after-theft").stderr).unwrap();
+    assert!(said.contains("london/1 had been removed") && said.contains("Copy the NEW cell-0.pem"), "{said}");
+    eventually("it is let in again", || ports(&fleet) == [9, 9]);
+}
+
+#[test]
+fn the_stores_shut_out_a_removed_proxy_whether_or_not_it_ever_reached_them() {
+    let (mut fleet, mut cell, list) = with_tls();
     let (stays, ran, never_came) = ("london/0", "london/1", "paris/1");
     certify_by_hand(&fleet, ran);
     (0..3).for_each(|place| cell.start(place).unwrap());
@@ -100,7 +129,7 @@ fn the_stores_shut_out_a_removed_proxy_whether_or_not_it_ever_reached_them() {
     let known = || fs::read(cell.config(0).data_dir.join("certificates")).unwrap_or_default();
     eventually("the cell knows whose it is", || known().windows(SERIAL.len()).any(|it| it == SERIAL));
 
-    list(&fleet, &relays[..3]);
+    list(&fleet, 3);
     fleet.run("publish");
     eventually("their connections are dropped", || thieves.iter().all(|it| it.stores_out() == 3));
     let assert_shut_out = |cell: &LocalCell| {

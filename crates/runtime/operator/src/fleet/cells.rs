@@ -250,6 +250,45 @@ pub(super) fn admit(
     Ok(mailbox::Config { backend: Backend::Etcd { endpoints, tls }, limits: store.limits })
 }
 
+/// Gives new certificates to the proxies among these `relays`, which the `file` that was published from `path` has listed
+/// again. Stores refuse a removed proxy's certificate for good. Returns what the operator has yet to do for each.
+pub(crate) fn certify_again(path: &Path, file: &str, relays: &BTreeSet<RelayId>) -> Vec<String> {
+    if relays.is_empty() {
+        return Vec::new();
+    }
+    let (Ok(listing), Ok(record)) = (crate::Listing::parse(path, file.into()), Record::read(file)) else {
+        return Vec::new();
+    };
+    let (out, directory) = (crate::document::folder_of(path), &listing.directory);
+    let certify = |(id, cell): (RelayId, CellId)| {
+        record.cell.get(&cell).filter(|it| needs_tls(it))?;
+        let (folder, CellId(number)) = (super::folder(out, directory, id), cell);
+        let issued = access(cell, &record, out).and_then(|(_, authority)| {
+            make_folder(&folder)?;
+            authority.map(|it| it.certify_client_again(&directory.unique_name(id), &folder)).transpose()
+        });
+        let remedy = match issued {
+            Ok(_) => format!(
+                "Copy the NEW cell-{number}.pem and cell-{number}.key from {} to its host.",
+                folder.display()
+            ),
+            Err(problem) => format!(
+                "Take it out, and add its host as a new relay. It got no new one: {}",
+                problem.in_full()
+            ),
+        };
+        let name = directory.relay_name(id);
+        Some(format!(
+            "{name} had been removed, so the stores of cell {number} REFUSE its certificate. {remedy}"
+        ))
+    };
+    relays
+        .iter()
+        .flat_map(|&id| served_by(id, directory).map(move |cell| (id, cell)))
+        .filter_map(certify)
+        .collect()
+}
+
 /// What it takes to admit a proxy to an etcd cell.
 fn access(id: CellId, record: &Record, out: &Path) -> Result<(Store, Option<Authority>), Problem> {
     let unknown =

@@ -63,8 +63,21 @@ impl Authority {
 
     /// Certifies a relay as a client. It can't pose as a node to other clients.
     pub fn certify_client(&self, unique_name: &str, folder: &Path) -> Result<Tls, Problem> {
+        self.certify_client_as(unique_name, daemon::tenant(unique_name).serial(), folder)
+    }
+
+    /// The same under a random serial number, for a relay whose usual one is revoked.
+    pub fn certify_client_again(&self, unique_name: &str, folder: &Path) -> Result<Tls, Problem> {
+        self.certify_client_as(
+            unique_name,
+            [&[2][..], &secrets::random_number().to_be_bytes()].concat(),
+            folder,
+        )
+    }
+
+    fn certify_client_as(&self, unique_name: &str, serial: Vec<u8>, folder: &Path) -> Result<Tls, Problem> {
         let mut params = named(unique_name);
-        params.serial_number = Some(daemon::tenant(unique_name).serial().into());
+        params.serial_number = Some(serial.into());
         params.extended_key_usages = vec![ClientAuth];
         self.issue(&params, folder)
     }

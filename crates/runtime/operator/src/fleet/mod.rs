@@ -29,6 +29,7 @@ use std::path::{Path, PathBuf};
 use applied::Applied;
 pub(crate) use applied::note_head;
 pub use applied::note_published;
+pub(crate) use cells::certify_again;
 pub use cells::warnings;
 pub(crate) use config::record::changed_limits;
 use config::record::{Defaults, Record, with_key};

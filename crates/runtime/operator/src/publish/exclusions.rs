@@ -165,6 +165,16 @@ impl<'a> Exclusions<'a> {
     }
 }
 
+/// The relays that a `change` to the operator's `draft` lists again, though the fleet's `newest` directory has removed them.
+pub(super) fn relisted(draft: &Edition, newest: &Edition, change: &Change) -> Vec<RelayId> {
+    let (directory, removed) = (&draft.listing.directory, removed(newest));
+    let is_let_in =
+        |&id: &RelayId| change.is_after_theft || change.readmitted.contains(&directory.relay_name(id));
+    let was_out =
+        |&id: &RelayId| draft.key(id).is_some_and(|key| removed.contains(&preamble::fingerprint(key)));
+    directory.relays().filter(is_let_in).filter(was_out).collect()
+}
+
 /// The fingerprints of the keys that an `edition` has removed, and has not listed again.
 fn removed(edition: &Edition) -> BTreeSet<String> {
     &ever_removed(edition) - &listed(edition)

@@ -131,7 +131,7 @@ pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem
     let (mut began, mut joint) = (Instant::now(), None::<Confirmed>);
     // A change of voters takes two directories. The second drops the former voters, once they have confirmed the first.
     // If the change removes any of them, it waits for the second. Otherwise it is in the first.
-    let (mut demoted, mut is_first_try) = (None, true);
+    let (mut demoted, mut is_first_try, mut relisted) = (None, true, BTreeSet::new());
     let nothing = Change {
         amendment: Some(&|_, _| Ok(())),
         to: change.to.clone(),
@@ -140,13 +140,16 @@ pub fn publish(path: &Path, change: &Change) -> Result<Result<Confirmed, Problem
     };
     loop {
         let (change, confirmed) = joint.as_ref().map_or((change, None), |it| (&nothing, Some(it.version)));
-        match Proposal::new(path, change, began.elapsed(), [confirmed, demoted])?.attempt()? {
+        let proposal = Proposal::new(path, change, began.elapsed(), [confirmed, demoted])?;
+        relisted.extend(proposal.relisted());
+        match proposal.attempt()? {
             Attempt::Confirmed(it, has_former_voters) => {
-                let confirmed = match joint.take() {
+                let mut confirmed = match joint.take() {
                     Some(Confirmed { unreached, changes, .. }) => Confirmed { unreached, changes, ..*it },
                     None => *it,
                 };
                 if !has_former_voters {
+                    confirmed.changes.extend(crate::fleet::certify_again(path, &confirmed.file, &relisted));
                     return Ok(Ok(confirmed));
                 }
                 (began, joint, is_first_try) = (Instant::now(), Some(confirmed), true);
@@ -235,8 +238,10 @@ pub fn sign_to_overrule(path: &Path, change: &Change) -> Result<(Version, Vec<St
     let issuers = next.former_issuers_after(&survey.newest);
     let text = preamble::rewrite(&next.file, None, &next.listing.directory, &voters, &issuers);
     let signed = Signed::new(&text, serial, &office.publisher);
-    document::update(path, |_| Ok(Some(signed.file())))
-        .map(|()| (signed.version(), exclusions.remarks(&office.draft)))
+    document::update(path, |_| Ok(Some(signed.file())))?;
+    let certified =
+        crate::fleet::certify_again(path, &signed.file(), &survey.relisted.iter().copied().collect());
+    Ok((signed.version(), [exclusions.remarks(&office.draft), certified].concat()))
 }
 
 /// The directory at `path`, for a new relay to start with. If it is yet to be published it gets serial 0, so that it can

@@ -68,6 +68,11 @@ impl<'a> Proposal<'a> {
         Ok(Self { change, spent: spent + began.elapsed(), timeout, confirmed, demoted, office, survey })
     }
 
+    /// See [`Survey::relisted`].
+    pub fn relisted(&self) -> &[wire::RelayId] {
+        &self.survey.relisted
+    }
+
     pub fn attempt(mut self) -> Result<Attempt, Problem> {
         let problem = self.survey.answers.problem.take();
         let (newest, is_shown, votes) =

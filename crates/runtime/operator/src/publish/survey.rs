@@ -44,6 +44,8 @@ pub(super) struct Survey {
     pub is_shown: bool,
     /// The directories that it has overruled, and has yet to merge.
     pub unmerged: Vec<Edition>,
+    /// The relays that the change may list again, though the fleet has removed them.
+    pub relisted: Vec<RelayId>,
 }
 
 impl<'a> Office<'a> {
@@ -87,6 +89,7 @@ impl<'a> Office<'a> {
                 newest: self.draft.clone(),
                 is_shown: false,
                 unmerged: Vec::new(),
+                relisted: Vec::new(),
             };
         };
         // A vote names its relay only by number, so a former host that still runs would be counted for the present one.
@@ -109,12 +112,13 @@ impl<'a> Office<'a> {
         more.listed.retain(|&id, _| !urls.listed.contains_key(&id) || answers.votes.has(id));
         urls.listed.extend(more.listed);
         let unmerged = self.unmerged(&newest, &answers);
-        Survey { urls, asked, answers, newest, is_shown: true, unmerged }
+        Survey { urls, asked, answers, newest, is_shown: true, unmerged, relisted: Vec::new() }
     }
 
     /// Asks the fleet for a `change`. What a thief has published counts as not shown.
     pub fn survey_for(&self, change: &Change, timeout: Duration) -> Survey {
-        let survey = self.survey(&change.to, change.amendment.is_none(), timeout);
+        let mut survey = self.survey(&change.to, change.amendment.is_none(), timeout);
+        survey.relisted = super::exclusions::relisted(&self.draft, &survey.newest, change);
         match change.is_after_theft {
             true => Survey { newest: self.draft.clone(), is_shown: false, unmerged: Vec::new(), ..survey },
             false => survey,
