@@ -77,15 +77,22 @@ async fn answer(work: impl FnOnce() -> Result<Value, String> + Send + 'static) -
 }
 
 async fn world(State(fleet): Shared) -> Json<Value> {
+    let directory = &fleet.console.listing.directory;
     // A site stays listed after its last relay has left.
-    let sites = fleet.console.listing.directory.sites.values().filter(|site| !site.relays.is_empty());
-    let sites = sites
-        .map(|site| json!({ "name": site.name, "position": site.position, "relays": site.relays.len() }));
+    let sites = directory.sites.iter().filter(|(_, site)| !site.relays.is_empty());
+    let sites = sites.map(|(&id, site)| {
+        let indices = Vec::from_iter(directory.relays_at(id).map(|it| it.index));
+        json!({ "name": site.name, "position": site.position, "indices": indices })
+    });
     Json(json!({ "sites": sites.collect::<Value>(), "lab": fleet.lab.is_some() }))
 }
 
 async fn links(State(fleet): Shared) -> Answer {
-    answer(move || Ok(json!(fleet.links.lock().refresh(&fleet.console, &fleet.relays)?))).await
+    answer(move || {
+        let busy = fleet.rounds.lock().busy_links();
+        Ok(json!(fleet.links.lock().refresh(&fleet.console, &fleet.relays, &busy)?))
+    })
+    .await
 }
 
 async fn overview(State(fleet): Shared) -> Answer {

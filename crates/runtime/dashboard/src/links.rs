@@ -1,14 +1,15 @@
 //! The state of all links. Every relay holds the whole link table, so only one is queried: the witness.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use daemon::admin::Console;
 use relay::Hop;
-use routing::LinkStatus;
+use routing::{LinkMetrics, LinkStatus};
 use serde::Serialize;
-use wire::RelayId;
+use wire::{RelayId, Span};
 
+use crate::news::ends;
 use crate::rounds::FRESH;
 
 /// Rate limit on reading the witness's table. The table of 140 sites is 2 MB of JSON, and is read every four seconds.
@@ -38,15 +39,22 @@ struct Link {
     link_status: LinkStatus,
     delay_ms: f64,
     slower_ms: u32,
-    loss: f32,
+    /// Left out if the link is idle and none has shown. Its probes are so few that a loss of 10% can take a minute to show.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    loss: Option<f32>,
     load: f32,
     shed: u8,
 }
 
 impl Links {
     /// Reads the table again if it is stale. If the witness does not answer, or has no working link out of its site,
-    /// the next of the `candidates` replaces it.
-    pub fn refresh(&mut self, console: &Console, candidates: &[RelayId]) -> Result<&Self, String> {
+    /// the next of the `candidates` replaces it. The `busy` links were seen to carry media, though perhaps too little to show as load.
+    pub fn refresh(
+        &mut self,
+        console: &Console,
+        candidates: &[RelayId],
+        busy: &BTreeSet<[String; 2]>,
+    ) -> Result<&Self, String> {
         let began = Instant::now();
         if self.fresh_until.is_some_and(|until| began < until) {
             return Ok(self);
@@ -66,7 +74,7 @@ impl Links {
         let (witness, hops) = found.ok_or("no relay has given its link table")?;
         let period = Duration::from_secs_f64(hops.len() as f64 / HOPS_PER_SECOND).max(FRESH);
         (self.fresh_until, self.period_ms) = (Some(began + period), period.as_millis());
-        (self.witness, self.links) = (directory.relay_name(witness), pair_up(hops));
+        (self.witness, self.links) = (directory.relay_name(witness), pair_up(hops, busy));
         Ok(self)
     }
 }
@@ -75,10 +83,13 @@ fn sees_out_of(site: &str, hops: &[Hop]) -> bool {
     hops.is_empty() || hops.iter().any(|hop| hop.from == site && hop.link_status == LinkStatus::Up)
 }
 
-fn pair_up(hops: Vec<Hop>) -> Vec<Link> {
+fn pair_up(hops: Vec<Hop>, busy: &BTreeSet<[String; 2]>) -> Vec<Link> {
     let mut links = BTreeMap::new();
     for Hop { from, to, link_status, delay_ms, slower_ms, loss, load, shed } in hops {
-        let ends = if from < to { [from, to] } else { [to, from] };
+        let ends = ends(from, to);
+        let loss = Some(loss).filter(|_| {
+            LinkMetrics::up(Span::ZERO, loss, 0.0).is_lossy() || load > 0.0 || busy.contains(&ends)
+        });
         let link = links.entry(ends.clone()).or_insert(Link {
             ends,
             link_status,
@@ -91,7 +102,7 @@ fn pair_up(hops: Vec<Hop>) -> Vec<Link> {
         link.link_status = std::cmp::max_by_key(link.link_status, link_status, gravity);
         link.delay_ms = link.delay_ms.max(delay_ms);
         link.slower_ms = link.slower_ms.max(slower_ms);
-        link.loss = link.loss.max(loss);
+        link.loss = link.loss.into_iter().chain(loss).reduce(f32::max);
         link.load = link.load.max(load);
         link.shed = link.shed.max(shed);
     }
@@ -130,9 +141,26 @@ mod tests {
             vec![hop("b", "a", LinkStatus::Up, 0.1, 0.2), hop("a", "b", LinkStatus::Unsettled, 0.0, 0.8)];
         let (ends, link_status) = (["a".into(), "b".into()], LinkStatus::Unsettled);
         assert_eq!(
-            pair_up(hops),
-            [Link { ends, link_status, delay_ms: 9.0, slower_ms: 0, loss: 0.1, load: 0.8, shed: 0 }]
+            pair_up(hops, &BTreeSet::new()),
+            [Link { ends, link_status, delay_ms: 9.0, slower_ms: 0, loss: Some(0.1), load: 0.8, shed: 0 }]
         );
+    }
+
+    #[test]
+    fn an_idle_link_has_no_figure_for_its_loss_until_that_shows() {
+        let loss = |loss, load, is_busy: bool| {
+            let busy = BTreeSet::from_iter(is_busy.then(|| ends("b".into(), "a".into())));
+            pair_up(
+                vec![hop("a", "b", LinkStatus::Up, loss, load), hop("b", "a", LinkStatus::Up, 0.0, 0.0)],
+                &busy,
+            )[0]
+            .loss
+        };
+        assert_eq!(
+            [loss(0.0, 0.0, false), loss(0.01, 0.0, false), loss(0.05, 0.0, false)],
+            [None, None, Some(0.05)]
+        );
+        assert_eq!([loss(0.0, 0.04, false), loss(0.01, 0.0, true)], [Some(0.0), Some(0.01)]);
     }
 
     #[test]

@@ -26,6 +26,7 @@ pub enum Topic {
     Draining(String),
     TrunksSilent(String),
     TrunksLossy(String),
+    /// The states of a link, worst first.
     LinksDown,
     LinksCongested,
     LinksSlow,
@@ -36,7 +37,7 @@ pub enum Topic {
     Resumed,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Item {
     unix_ms: u64,
     teller: String,
@@ -65,8 +66,7 @@ impl News {
     /// Takes a relay's notices, oldest first.
     pub fn hear(&mut self, now_ms: u64, teller: &str, bulletins: &[Bulletin]) {
         for (index, bulletin) in bulletins.iter().enumerate() {
-            let (earlier, later) = (&bulletins[..index], &bulletins[index + 1..]);
-            if !is_known(bulletin, earlier) && !is_blip(now_ms, bulletin, later) {
+            if !is_blip(now_ms, bulletin, &bulletins[index + 1..]) {
                 self.file(teller, bulletin.clone());
             }
         }
@@ -83,7 +83,7 @@ impl News {
             Notice::Trunk { peer, health } if health == "lossy" => (Topic::TrunksLossy(peer), 0),
             Notice::Trunk { peer, .. } => (Topic::TrunksSilent(peer), 0),
             Notice::Link { .. } => match state_of_link(&notice) {
-                Some((_, topic)) => (topic, 0),
+                Some(topic) => (topic, 0),
                 None => return,
             },
             Notice::Rerouted { calls } => (Topic::Rerouted, calls),
@@ -119,10 +119,22 @@ impl News {
                 && times.any(|at| at.abs_diff(item.unix_ms) < SAME_EVENT_MS)
         };
         let mut events: Vec<Vec<&Item>> = Vec::new();
-        for item in self.0.iter().filter(|item| !is_told_by_its_link(item)) {
+        let mut states = LinkStates::default();
+        let items = Vec::from_iter(
+            self.0.iter().filter(|it| !is_told_by_its_link(it)).filter_map(|it| states.sift(it)),
+        );
+        for item in &items {
             let mut recent =
                 events.iter_mut().rev().take_while(|event| item.unix_ms - event[0].unix_ms < SAME_EVENT_MS);
-            match recent.find(|event| event[0].topic == item.topic) {
+            // A link's news joins no event from before its last news, or the feed would end with the wrong state.
+            let is_of_link = |it: &&Item| {
+                it.link.is_some()
+                    && it.topic >= Topic::LinksDown
+                    && item.topic >= Topic::LinksDown
+                    && it.link == item.link
+            };
+            let nearest = recent.find(|event| event[0].topic == item.topic || event.iter().any(is_of_link));
+            match nearest.filter(|event| event[0].topic == item.topic) {
                 Some(event) => event.push(item),
                 None => events.push(vec![item]),
             }
@@ -131,9 +143,9 @@ impl News {
     }
 }
 
-/// The far site and the worst that is true of the link, if this is a notice of a link whose state is known.
-fn state_of_link(notice: &Notice) -> Option<(&str, Topic)> {
-    let Notice::Link { to, link_status, shed, slower_ms, loss_percent } = notice else { return None };
+/// The worst that is true of the link, if this is a notice of a link whose state is known.
+fn state_of_link(notice: &Notice) -> Option<Topic> {
+    let Notice::Link { link_status, shed, slower_ms, loss_percent, .. } = notice else { return None };
     let topic = match link_status {
         LinkStatus::Unknown => return None,
         LinkStatus::Down => Topic::LinksDown,
@@ -143,17 +155,32 @@ fn state_of_link(notice: &Notice) -> Option<(&str, Topic)> {
         LinkStatus::Unsettled => Topic::LinksBack,
         LinkStatus::Up => Topic::LinksWell,
     };
-    Some((to, topic))
+    Some(topic)
 }
 
-/// Whether this notice says of a link what the last did, or only that it is well with no notice before.
-fn is_known(bulletin: &Bulletin, earlier: &[Bulletin]) -> bool {
-    let Some((to, topic)) = state_of_link(&bulletin.notice) else { return false };
-    let states =
-        earlier.iter().filter(|it| it.lane == bulletin.lane).filter_map(|it| state_of_link(&it.notice));
-    let last = states.rev().find(|(far, _)| *far == to).map_or(Topic::LinksWell, |(_, topic)| topic);
-    // A site leader that was not the leader in between may have missed the link's return.
-    last == topic && topic != Topic::LinksDown
+/// Who last spoke for each end of each link, and what it said. An end knows only its own direction's status, and forgets
+/// the usual delay when it restarts. So a link is as bad as the worse of the two says.
+#[derive(Default)]
+struct LinkStates<'a>(BTreeMap<&'a [String; 2], [Option<&'a Item>; 2]>);
+
+impl<'a> LinkStates<'a> {
+    /// Takes the next `item`, and returns what it makes news of, if anything.
+    fn sift(&mut self, item: &'a Item) -> Option<Item> {
+        if let Topic::Back(relay) = &item.topic {
+            // It may have restarted, and would then never take back what it had said.
+            self.0.values_mut().flatten().for_each(|end| _ = end.take_if(|it| it.teller == *relay));
+        }
+        let Some(link) = item.link.as_ref().filter(|_| item.topic >= Topic::LinksDown) else {
+            return Some(item.clone());
+        };
+        let ends = self.0.entry(link).or_default();
+        let worst = |ends: &[Option<&'a Item>; 2]| ends.iter().flatten().map(|it| &it.topic).min();
+        let before = worst(ends).unwrap_or(&Topic::LinksWell);
+        ends[usize::from(site_of(&item.teller) == link[1])] = Some(item);
+        // A site leader that was not the leader in between may have missed the link's return.
+        let topic = worst(ends).filter(|&it| it != before || item.topic == Topic::LinksDown)?;
+        Some(Item { topic: topic.clone(), ..item.clone() })
+    }
 }
 
 /// Whether a trunk's outage was too short to show, or is too recent to tell.
@@ -164,7 +191,7 @@ fn is_blip(now_ms: u64, bulletin: &Bulletin, later: &[Bulletin]) -> bool {
     end.map_or(now_ms, |end| end.unix_ms).abs_diff(bulletin.unix_ms) < BLIP_MS
 }
 
-fn ends(a: String, b: String) -> [String; 2] {
+pub fn ends(a: String, b: String) -> [String; 2] {
     if a < b { [a, b] } else { [b, a] }
 }
 
@@ -208,7 +235,7 @@ fn of_links(tone: &'static str, event: &[&Item], what: &str) -> (&'static str, S
     (tone, format!("{subject} {what}"), sites)
 }
 
-fn site_of(relay: &str) -> String {
+pub fn site_of(relay: &str) -> String {
     relay.rsplit_once('/').map_or(relay, |(site, _)| site).into()
 }
 
@@ -246,6 +273,27 @@ mod tests {
             ]);
             assert_eq!(story, [words, "returned to full use"].map(|it| format!("oslo – rome {it}")));
         }
+    }
+
+    #[test]
+    fn a_link_has_not_come_back_until_both_of_its_ends_say_so() {
+        let (up, on_trial, down) = (LinkStatus::Up, LinkStatus::Unsettled, LinkStatus::Down);
+        // Oslo restarts, and so forgets the link's usual delay.
+        let story = told(&[
+            (1_000, "rome/0", link("oslo", up, 80, 0)),
+            (1_001, "oslo/0", link("rome", up, 80, 0)),
+            (3_000, "rome/0", link("oslo", down, 0, 0)),
+            (5_000, "rome/0", link("oslo", on_trial, 80, 0)),
+            (5_001, "oslo/0", link("rome", on_trial, 0, 0)),
+            (19_000, "oslo/0", link("rome", up, 0, 0)),
+            (19_001, "rome/0", link("oslo", up, 80, 0)),
+            (30_000, "oslo/0", link("rome", up, 0, 0)),
+            (30_001, "rome/0", link("oslo", on_trial, 0, 0)),
+            (39_000, "rome/0", link("oslo", up, 0, 0)),
+        ]);
+        let expected =
+            ["became slower", "went down", "became slower", "came back, on trial", "returned to full use"];
+        assert_eq!(story, expected.map(|it| format!("oslo – rome {it}")));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Polls relays round robin, a few dozen at a time, and caches their answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
 use daemon::Problem;
@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use wire::{CellId, Party, RelayId};
 
-use crate::news::{News, Topic};
+use crate::news::{News, Topic, ends, site_of};
 
 /// How long an answer is cached for all pages: a little less than the second at which a page polls.
 pub const FRESH: Duration = Duration::from_millis(900);
@@ -20,6 +20,12 @@ const RELAYS_A_ROUND: usize = 48;
 
 /// Most calls shown; more would clutter the map. Ids are hashes, so keeping the lowest gives a stable sample.
 const CALLS_KEPT: usize = 200;
+
+/// How many of each relay's calls are kept for its site's panel.
+const CALLS_OF_A_RELAY: usize = 3;
+
+/// A trunk that sends this much carries media, and so has enough packets to show a loss within seconds.
+const BUSY_MBPS: f64 = 0.03;
 
 /// Notices from this long after a relay's start are ignored: they only report its trunks and links coming up.
 const SETTLING_MS: u64 = 3_000;
@@ -52,6 +58,11 @@ struct Seen {
     /// The floating addresses that it holds, and what is wrong with any.
     floating: Vec<String>,
     floating_troubles: Vec<String>,
+    /// A few of its legs.
+    calls: Vec<CallStatus>,
+    /// The sites to which it sends media.
+    #[serde(skip)]
+    sends_to: BTreeSet<String>,
     #[serde(skip)]
     cell_troubles: Vec<(CellId, String)>,
 }
@@ -78,6 +89,13 @@ impl Seen {
                 .map(|it| it.address.to_string())
                 .collect(),
             floating_troubles: report.floating.troubles(),
+            calls: Vec::new(),
+            sends_to: status
+                .trunks
+                .iter()
+                .filter(|it| it.mbps >= BUSY_MBPS)
+                .map(|it| site_of(&it.peer))
+                .collect(),
             cell_troubles: report.cell_troubles(),
         }
     }
@@ -134,6 +152,8 @@ impl Rounds {
         notices.retain(|bulletin| bulletin.unix_ms > settled_ms);
         self.news.hear(now_ms, &report.status.name, &notices);
         let hung_up = calls.iter().filter(|leg| leg.stage == "hung-up").count() as u64;
+        let few =
+            calls.iter().filter(|leg| leg.stage == "admitted").take(CALLS_OF_A_RELAY).cloned().collect();
         for leg in calls.into_iter().filter(|leg| leg.party == Party::A && leg.stage == "admitted") {
             self.calls.insert(leg.call.clone(), (id, leg));
             if self.calls.len() > CALLS_KEPT {
@@ -141,7 +161,13 @@ impl Rounds {
             }
         }
         // An edge keeps a leg for a while after it has hung up.
-        Seen { callers: report.status.callers.saturating_sub(hung_up), ..Seen::of(&report) }
+        Seen { callers: report.status.callers.saturating_sub(hung_up), calls: few, ..Seen::of(&report) }
+    }
+
+    /// The links on which a relay sent media when it was last seen.
+    pub fn busy_links(&self) -> BTreeSet<[String; 2]> {
+        let relays = self.relays.values();
+        relays.flat_map(|it| it.sends_to.iter().map(|far| ends(site_of(&it.name), far.clone()))).collect()
     }
 
     /// The whole fleet in brief.
@@ -172,8 +198,6 @@ impl Rounds {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use wire::SiteId;
 
     use super::*;

@@ -40,7 +40,7 @@ export class Fleet {
 
   constructor({ sites, lab }) {
     const blank = { seen: 0, ready: 0, callers: 0, mbps: 0 };
-    this.sites = new Map(sites.map((site) => [site.name, { ...site, ...blank, links: [] }]));
+    this.sites = new Map(sites.map((site) => [site.name, { ...site, ...blank, relays: site.indices.length, links: [] }]));
     this.isLab = lab;
   }
 
@@ -63,11 +63,14 @@ export class Fleet {
     Object.assign(this, { calls, news });
   }
 
-  /** The site that a person means by a name: its own, or one of its relays'. Case and punctuation do not matter. @param {string} name */
-  siteNamed(name) {
+  /** The site that a person means by a name, and the relay's number if it is a relay's. Case and punctuation do not matter. @param {string} name */
+  placeNamed(name) {
     const plain = (/** @type {string} */ text) => text.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
     const find = (/** @type {string} */ text) => this.sites.get(text) ?? [...this.sites.values()].find((site) => plain(site.name) === plain(text));
-    return find(name) ?? find(name.replace(/[/ -]\d{1,3}$/, ""));
+    if (find(name)) return [find(name).name];
+    const [, prefix = "", index] = name.match(/^(.+)[/ -](\d{1,3})$/) ?? [];
+    const site = find(prefix);
+    return site?.indices.includes(Number(index)) ? [site.name, Number(index)] : undefined;
   }
 
   link(a, b) {
@@ -95,7 +98,7 @@ export class Fleet {
   /** The links in trouble, worst first. A site that is down stands for all of its links. */
   troubled() {
     const isLit = (link) => !link.ends.some((name) => this.sites.get(name).isDark);
-    const gravity = (link) => (link.link_status === "down" ? 1000 : link.shed + link.loss * 100 + link.slower_ms / 5);
+    const gravity = (link) => (link.link_status === "down" ? 1000 : link.shed + (link.loss ?? 0) * 100 + link.slower_ms / 5);
     return top(
       this.links.filter((link) => trouble(link) && isLit(link)),
       MOST_TROUBLED,

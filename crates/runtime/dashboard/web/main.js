@@ -1,6 +1,6 @@
 // Keeps the scene up to date, and shows it.
 
-import { get, pause, poll, post } from "./api.js";
+import { SEARCH_LIMIT_MS, get, pause, poll, post } from "./api.js";
 import { $, h, show } from "./dom.js";
 import { Fleet } from "./fleet.js";
 import { WorldMap } from "./map/map.js";
@@ -13,9 +13,14 @@ import { sitePanel } from "./panels/site.js";
 import { installPhone } from "./phone/phone.js";
 
 const TOAST_MS = 4000;
-const SEARCHES = 3;
 
-const [world, land] = await Promise.all([get("world"), fetch("land.json").then((file) => file.json())]);
+/** A search asks every relay. The first few come a second apart, and later ones no faster than the server's rounds. */
+const [QUICK_SEARCHES, LEAST_SEARCH_PERIOD_MS, RELAYS_A_SECOND] = [3, 5000, 48];
+
+const [world, land] = await Promise.all([get("world"), fetch("land.json").then((file) => file.json())]).catch((error) => {
+  show($("#totals"), h("b.bad", `No news: ${error.message}`));
+  throw error;
+});
 const fleet = new Fleet(world);
 const failures = new Map();
 let metric = METRICS.delay;
@@ -24,9 +29,9 @@ let following, toastTimer;
 const map = new WorldMap(land, { fleet, metric });
 
 function render() {
-  const scene = { fleet, metric, ...choice, link: choice.ends && fleet.link(...choice.ends) };
+  const [failure = choice.failure] = failures.values();
+  const scene = { fleet, metric, ...choice, failure, link: choice.ends && fleet.link(...choice.ends) };
   const panel = scene.site ? sitePanel : scene.link ? linkPanel : scene.call ? callPanel : overview;
-  const [failure] = failures.values();
   document.body.classList.toggle("stale", Boolean(failure));
   show($("#totals"), failure ? h("b.bad", `Out of date: ${failure}`) : totals(scene));
   show($("#legend"), legend(scene));
@@ -44,10 +49,7 @@ function keepFresh(path, take) {
       take((answer = await get(path)));
       failures.delete(path);
     } catch (error) {
-      failures.set(
-        path,
-        error instanceof TypeError ? "the dashboard's server does not answer" : error.message,
-      );
+      failures.set(path, error.message);
     }
     render();
     await pause(answer?.period_ms);
@@ -69,9 +71,14 @@ function choose() {
   const chosen = (choice = {});
   following?.abort();
   following = new AbortController();
-  const follow = (step) => poll(() => step(chosen).then(render), following.signal);
+  const attempt = async (step) => {
+    chosen.failure = await step(chosen).catch((error) => error.message);
+    render();
+  };
+  const follow = (step) => poll(() => attempt(step), following.signal);
   if (kind === "link") chosen.ends = names;
   if (kind === "site" && (chosen.site = fleet.sites.get(names[0]))) follow(askSite);
+  if (kind === "site") chosen.relay = names[1] && names.join("/");
   if (kind === "call" && (chosen.call = names[0])) follow(askCall);
   $("#inspector").scrollTop = 0;
   render();
@@ -88,19 +95,28 @@ async function askCall(chosen) {
   if (relays.length) chosen.near = [...new Set(relays)];
   const near = chosen.near ? `?near=${encodeURIComponent(chosen.near)}` : "";
   chosen.near ??= [];
-  const legs = await get(`calls/${encodeURIComponent(chosen.call)}${near}`);
+  const legs = await get(`calls/${encodeURIComponent(chosen.call)}${near}`, near ? undefined : SEARCH_LIMIT_MS);
   // A party that has just moved is at two edges for a moment, and the newer is right.
   chosen.legs = legs.sort((a, b) => a.party.localeCompare(b.party) || a.seconds - b.seconds);
   chosen.leg = chosen.legs[0];
   // Each edge counts both directions, and one that has had its party all along has them all.
   chosen.packets = Math.max(chosen.packets ?? 0, ...legs.map((leg) => leg.packets));
-  // A search for a record asks every relay, so it is repeated only just after a leg has ended.
   if (legs.length !== chosen.legCount) Object.assign(chosen, { searches: 0, legCount: legs.length });
   if (legs.some((leg) => leg.stage !== "hung-up")) Object.assign(chosen, { searches: 0, record: null });
-  else if (!chosen.record?.is_complete && (chosen.searches = (chosen.searches ?? 0) + 1) <= SEARCHES)
-    chosen.record = await get(`records/${encodeURIComponent(chosen.call)}`);
-  // What names no call may name a user.
-  if (!legs.length && chosen.record === null) chosen.history ??= await get(`users/${encodeURIComponent(chosen.call)}`);
+  else if (!chosen.record?.is_complete) await searchLogs(chosen);
+}
+
+/** Looks for the call's record, if that is due. What names no call may name a user. */
+async function searchLogs(chosen) {
+  const periodMs = Math.max(LEAST_SEARCH_PERIOD_MS, (1000 * fleet.total((site) => site.relays)) / RELAYS_A_SECOND);
+  if (chosen.searches++ >= QUICK_SEARCHES && Date.now() < chosen.searchedAt + periodMs) return;
+  const [name, began] = [encodeURIComponent(chosen.call), Date.now()];
+  if (!chosen.history?.length) chosen.record = await get(`records/${name}`, SEARCH_LIMIT_MS);
+  if (!chosen.legs.length && !chosen.record) {
+    chosen.history = await get(`users/${name}`, SEARCH_LIMIT_MS);
+    chosen.searches = QUICK_SEARCHES;
+  }
+  chosen.searchedAt = began;
 }
 
 function toast(content) {
@@ -128,8 +144,8 @@ $("#search").onsubmit = (event) => {
   event.preventDefault();
   const query = event.target.elements.query.value.trim();
   const before = location.hash;
-  const site = fleet.siteNamed(query);
-  location.hash = site ? address("site", site.name) : address("call", query);
+  const place = fleet.placeNamed(query);
+  location.hash = place ? address("site", ...place) : address("call", query);
   if (location.hash === before) choose();
   event.target.reset();
 };

@@ -18,7 +18,7 @@ export const METRICS = {
     heading: "Slowest links",
     isGeography: true,
   },
-  loss: { of: (link) => link.loss, worst: 0.1, write: percent, heading: "Lossiest links" },
+  loss: { of: (link) => link.loss, worst: 0.1, write: (share) => (share === undefined ? "not known" : percent(share)), heading: "Lossiest links" },
   load: { of: (link) => link.load, worst: 1, write: percent, heading: "Fullest links" },
 };
 
@@ -32,7 +32,7 @@ const RAMP = [
 
 export const GRADIENT = `linear-gradient(90deg, ${RAMP.map((rgb) => `rgb(${rgb})`)})`;
 
-export const severity = (metric, link) => Math.min(1, metric.of(link) / metric.worst);
+export const severity = (metric, link) => Math.min(1, (metric.of(link) ?? 0) / metric.worst);
 
 export function colour(metric, link) {
   const place = severity(metric, link) * (RAMP.length - 1);

@@ -6,12 +6,27 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 
 use crate::chromium::Browser;
-use crate::harness::{Lab, Party, Running, eventually, meshline, read_json, take_turn};
+use crate::harness::{Lab, Party, Running, eventually, meshline, read_json, signal, take_turn};
 
 fn open(lab: &Lab) -> Browser {
     let mut page = Browser::open(lab.cluster()["dashboard"].as_str().unwrap(), &[]);
     page.await_text("#totals", "3 sites6 relays ready3 links up");
     page
+}
+
+/// A dashboard of the lab in a process of its own, and its address.
+fn watch(lab: &Lab) -> (Running, String) {
+    lab.cluster();
+    let mut command = meshline();
+    command.args(["dashboard", "--listen", "127.0.0.1:0", "--directory"]).arg(lab.dir.join("directory.toml"));
+    let mut watcher = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+    let greeting = BufReader::new(watcher.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    (watcher, greeting.rsplit(' ').next().unwrap().into())
+}
+
+fn search(page: &mut Browser, query: &str) {
+    page.click("#search input");
+    page.type_in(&format!("{query}\r"));
 }
 
 #[test]
@@ -84,11 +99,7 @@ fn the_command_only_watches_and_another_origin_can_do_no_harm() {
     let _turn = take_turn();
     let lab = Lab::start(&["--redb"]);
     let playground = lab.cluster()["dashboard"].as_str().unwrap().to_owned();
-    let mut command = meshline();
-    command.args(["dashboard", "--listen", "127.0.0.1:0", "--directory"]).arg(lab.dir.join("directory.toml"));
-    let mut watcher = Running(command.stdout(Stdio::piped()).spawn().unwrap());
-    let greeting = BufReader::new(watcher.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    let url = greeting.rsplit(' ').next().unwrap();
+    let (_watcher, url) = &watch(&lab);
 
     let mut page = Browser::open(url, &[]);
     page.await_text("#totals", "6 relays ready");
@@ -195,6 +206,83 @@ fn a_slow_link_stays_among_the_troubles_and_a_leaders_death_leaves_its_site_up()
     });
     page.await_text("#inspector", "ms slower");
     assert_eq!(page.errors, [json!(null); 0]);
+}
+
+#[test]
+fn a_server_that_hangs_is_noticed_and_so_is_its_return() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let (watcher, url) = watch(&lab);
+    let mut page = Browser::open(&url, &[]);
+    page.await_text("#totals", "6 relays ready");
+    signal("STOP", watcher.0.id().into());
+    page.await_text("#totals", "Out of date: the dashboard's server does not answer");
+    assert_eq!(page.text("#inspector h2"), "Not known");
+    signal("CONT", watcher.0.id().into());
+    page.await_text("#totals", "6 relays ready");
+}
+
+#[test]
+fn a_search_leads_from_a_site_or_a_relay_to_its_call_and_only_a_link_in_use_is_said_to_lose_nothing() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let mut page = open(&lab);
+    page.evaluate("location.hash = 'link/london/new-york'");
+    page.await_text("#inspector", "It is idle");
+    assert_eq!(page.text("#inspector .tiles div:nth-child(2) b"), "not known");
+
+    page.evaluate("phone.elements.from.value = 'london'; phone.elements.to.value = 'new-york'");
+    page.click("#phone [name=dial]");
+    page.await_text("#inspector", "Video call");
+    page.await_text("#phone .edge", "london/");
+    for place in ["london".into(), page.text("#phone .edge b")] {
+        search(&mut page, &place);
+        page.await_text("#inspector", "londonSite");
+        page.click("#inspector a[href^='#call']");
+        page.await_text("#inspector h2", "london ⇄ new-york");
+    }
+    search(&mut page, "london/99");
+    page.await_text("#inspector", "No site or relay has this name");
+    page.evaluate("location.hash = 'link/london/new-york'");
+    page.await_text("#inspector .tiles div:nth-child(2) b", "%");
+
+    page.evaluate(
+        "phone.elements.dial.dispatchEvent(new MouseEvent('click', { detail: 2, cancelable: true }))",
+    );
+    assert_eq!(page.text("#phone [name=dial]"), "Hang up", "the second click of a double click hung up");
+    assert_eq!(page.errors, [json!(null); 0]);
+}
+
+#[test]
+fn a_users_calls_are_kept_up_to_date_and_the_telephone_names_the_edge_that_a_failure_led_to() {
+    let _turn = take_turn();
+    let lab = Lab::start(&["--redb"]);
+    let mut page = open(&lab);
+    // The server's answer is replaced, since a lab's calls have no users.
+    page.evaluate(
+        "window.rows = []; const plain = fetch;
+        window.fetch = (url, options) => url === 'api/users/ada' ? Promise.resolve(Response.json(rows)) : plain(url, options)",
+    );
+    for call in ["first", "second"] {
+        page.evaluate(&format!("rows.push({{ call: '{call}', began: 1 }})"));
+        (call == "first").then(|| search(&mut page, "ada"));
+        page.await_text("#inspector", call);
+    }
+
+    let story = page.evaluate(
+        r#"import("./phone/felt.js").then(({ Felt }) => {
+            const [a, b] = [{}, {}];
+            const felt = new Felt([a, b].map((it) => ({ on: (name, handler) => (it[name] = handler) })), ["london", "oslo"]);
+            a.admitted({ edge: "london/1", path: ["london", "oslo"] });
+            b.admitted({ edge: "oslo/0", path: ["oslo", "london"] });
+            b.route({ edge: "oslo/0", path: ["oslo", "paris", "london"] });
+            a.gap({ gapMs: 700 });
+            a.route({ edge: "paris/0", path: ["paris", "oslo"] });
+            b.route({ edge: "oslo/0", path: ["oslo", "paris"] });
+            return felt.story().flat(9).filter(Boolean).map((it) => it.textContent ?? it).join("");
+        })"#,
+    );
+    assert_eq!(story, "The call left london/1 for paris/0. The longest gap in its audio was 700 ms.");
 }
 
 /// Two sites that are 300 ms apart, there and back.

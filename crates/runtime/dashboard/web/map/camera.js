@@ -5,8 +5,11 @@ import { WORLD, arcs, project } from "./geometry.js";
 /** The highest zoom, in pixels per degree. Beyond it the coasts look like polygons. */
 const CLOSEST = 60;
 
-/** Margin around the sites for their names and the legend, as a share of the width and of the height. */
-const MARGIN = [0.06, 0.13];
+/** Margin around the sites for their names, as a share of the width and of the height. */
+const MARGIN = [0.06, 0.08];
+
+/** The pixels that the legend covers at the bottom. */
+const LEGEND = 70;
 
 export class Camera {
   size = [1, 1];
@@ -33,11 +36,13 @@ export class Camera {
     const bounds = [0, 1].map((axis) =>
       [Math.min, Math.max].map((end) => end(...points.map((at) => at[axis]))),
     );
+    const legend = Math.min(LEGEND, this.size[1] / 4);
     const scales = bounds.map(
-      ([low, high], axis) => (this.size[axis] * (1 - 2 * MARGIN[axis])) / (high - low || 1),
+      ([low, high], axis) => (this.size[axis] * (1 - 2 * MARGIN[axis]) - axis * legend) / (high - low || 1),
     );
     this.centre = bounds.map(([low, high]) => (low + high) / 2);
     this.scale = Math.min(...scales, CLOSEST / 3);
+    this.centre[1] += legend / 2 / this.scale;
   }
 
   pan(by) {

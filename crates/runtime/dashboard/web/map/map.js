@@ -116,7 +116,7 @@ export class WorldMap {
     const toCurves = ({ curves }) => Math.min(...curves.map((curve) => distanceToCurve(point, curve)));
     const link = nearest(this.#links, LINK_REACH, toCurves)?.link;
     if (link) {
-      const figures = `${millis(link.delay_ms)} · ${percent(link.loss)} loss · ${percent(link.load)} load`;
+      const figures = `${millis(link.delay_ms)} · ${link.loss === undefined ? "loss not known" : `${percent(link.loss)} loss`} · ${percent(link.load)} load`;
       return {
         href: address("link", ...link.ends),
         text: `${link.ends.join(" – ")}\n${works(link) ? figures : link.link_status}`,

@@ -6,10 +6,10 @@ import { count, millis, percent } from "../metrics.js";
 import { address, challenges, harm, section, tiles, title } from "./parts.js";
 import { recordPanel, userPanel } from "./record.js";
 
-export function callPanel({ fleet, call, legs, leg, record, packets, history }) {
-  if (record) return recordPanel(record);
-  if (!leg && history?.length) return userPanel(call, history);
-  if (!leg) return title(call, history ? "No relay has this call, or its record, or an ended call of such a user." : "Looking…");
+export function callPanel({ fleet, call, legs, leg, record, packets, history, searchedAt }) {
+  if (record) return recordPanel(record, searchedAt);
+  if (!leg && history?.length) return userPanel(call, history, searchedAt);
+  if (!leg) return title(call, history ? "No relay has this call, or its record, or an ended call of such a user. No site or relay has this name." : "Looking…");
   const far = legs.find((other) => other.party !== leg.party && other.edge === leg.far_edge);
   const ends = [leg.edge, leg.far_edge].filter(Boolean).map(siteOf);
   const heading = title(ends.join(" ⇄ "), `${leg.video_kbps > 0 ? "Video" : "Audio"} call ${leg.call}`);
@@ -70,14 +70,15 @@ const accessRow = (leg) =>
   );
 
 function hopRow(fleet, hop, withHarm) {
-  const wrong = trouble({ ...hop, slower_ms: fleet.link(hop.from, hop.to)?.slower_ms });
+  const link = fleet.link(hop.from, hop.to);
+  const wrong = trouble({ ...hop, slower_ms: link?.slower_ms });
   return h(
     "div.row.hop",
     h("span.figure", millis(hop.delay_ms)),
     h(
       "a.wide",
       { href: address("link", hop.from, hop.to) },
-      `${percent(hop.loss)} loss · ${percent(hop.load)} load`,
+      `${link?.loss === undefined ? "loss not known" : `${percent(hop.loss)} loss`} · ${percent(hop.load)} load`,
     ),
     wrong && h(`span.${wrong.tone}`, wrong.text),
     withHarm && harm(fleet, "Cut", { kind: "cut", target: [hop.from, hop.to] }, !works(hop)),

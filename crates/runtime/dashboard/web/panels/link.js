@@ -15,6 +15,7 @@ export function linkPanel({ fleet, link }) {
       h(`span.${wrong?.tone ?? "good"}`, wrong?.text ?? link.link_status),
     ]),
     tiles(Object.fromEntries(Object.entries(METRICS).map(figure))),
+    works(link) && link.loss === undefined && h("p", "It is idle, and its few probes can take a minute to show a loss."),
     fleet.isLab &&
       h(
         "div.actions",

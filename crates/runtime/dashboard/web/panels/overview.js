@@ -74,7 +74,7 @@ export function calls({ fleet, leg: chosen }) {
   ];
 }
 
-export function overview({ fleet, metric }) {
+export function overview({ fleet, metric, failure }) {
   const sites = [...fleet.sites.values()].filter((site) => fleet.tone(site) !== "good");
   const siteRow = (site) =>
     h(
@@ -103,10 +103,12 @@ export function overview({ fleet, metric }) {
       .map((link) => linkRow(link, metric)),
   ];
   const worst = fleet.worst(metric, ROWS).map((link) => linkRow(link, metric));
-  const verdict = !fleet.witness ? "Asking the relays…" : troubles.length ? "Needs a look" : "All is well";
+  const verdict = failure ? "Not known" : !fleet.witness ? "Asking the relays…" : troubles.length ? "Needs a look" : "All is well";
+  const idle = fleet.links.filter((link) => works(link) && link.loss === undefined).length;
+  const doubt = idle > 0 && h("p", `As far as is known: loss on ${count(idle)} idle link${idle > 1 ? "s" : ""} would show late.`);
   return [
-    h("div", h("h2", verdict), h("p", "Click a site, a link or a call. Drag and scroll to explore.")),
-    troubles.length > 0 && section("Trouble now", "", troubles),
+    h("div", h("h2", verdict), verdict === "All is well" && doubt, h("p", "Click a site, a link or a call. Drag and scroll to explore.")),
+    troubles.length > 0 && section(failure ? "Trouble when last heard" : "Trouble now", "", troubles),
     fleet.isLab &&
       section(
         "Break something",

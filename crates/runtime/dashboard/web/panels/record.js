@@ -7,9 +7,10 @@ import { address, challenges, section, tiles, title } from "./parts.js";
 
 const name = (party) => `party ${party.toUpperCase()}`;
 const culprit = (blame) => (blame === "overlay" ? "the overlay" : `${name(blame["last-mile"])}'s last mile`);
+const clock = (/** @type {number} */ ms) => new Date(ms).toLocaleTimeString("en-GB");
 const received = (party) => party.at_party ?? party.at_edge;
 
-export function recordPanel(record) {
+export function recordPanel(record, searchedAt) {
   const { call, began, seconds, is_complete, is_hit, parties } = record;
   const sum = (figure) => parties.reduce((total, party) => total + figure(party), 0);
   const bytes = sum((party) => received(party).audio.bytes + received(party).video.bytes);
@@ -20,7 +21,7 @@ export function recordPanel(record) {
       "p.verdict",
       verdict(record),
       is_hit && " A failure hit it.",
-      !is_complete && " The call goes on, or a party's last edge has not reported.",
+      !is_complete && ` A party's last edge had not reported at ${clock(searchedAt)}.`,
       record.is_length_by_dates && " Its length goes by two relays' clocks, and is off by as much as those differ.",
     ),
     tiles({ seconds: (is_complete ? "" : "≥ ") + count(seconds), MB: (bytes / 1e6).toFixed(2), moves: count(sum((it) => it.moves)) }),
@@ -64,11 +65,11 @@ const placementRow = ({ after_s, cause, edge, path }) =>
     h(cause.endsWith("failed") ? "span.bad" : "span.dim", cause.replace("-", " ")),
   );
 
-/** @param {string} user @param {{call: string, began: number, is_refused: boolean}[]} history Newest first. */
-export function userPanel(user, history) {
+/** @param {string} user @param {{call: string, began: number, is_refused: boolean}[]} history Newest first. @param {number} searchedAt */
+export function userPanel(user, history, searchedAt) {
   const rows = history.map(({ call, began, is_refused }) => {
     const when = h("span.wide", new Date(began * 1000).toLocaleString());
     return is_refused ? h("div.row", when, h("span.bad", "refused")) : h("a.row", { href: address("call", call) }, when, h("span.dim", call));
   });
-  return [title(user, "User"), section("Calls", "newest first", rows)];
+  return [title(user, "User"), section("Calls", `newest first, as of ${clock(searchedAt)}`, rows)];
 }

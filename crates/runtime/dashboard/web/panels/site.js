@@ -3,14 +3,19 @@
 import { h } from "../dom.js";
 import { trouble } from "../fleet.js";
 import { count, rate } from "../metrics.js";
-import { harm, linkRow, section, tiles, title } from "./parts.js";
+import { callRow, harm, linkRow, section, tiles, title } from "./parts.js";
 
 const TONES = { ready: "good", electing: "move", starting: "move", draining: "warn", silent: "bad" };
 
-export function sitePanel({ fleet, metric, site, relays }) {
+const MOST_CALLS = 6;
+
+export function sitePanel({ fleet, metric, site, relay: sought, relays }) {
   const links = site.links.toSorted((a, b) => !trouble(a) - !trouble(b));
   const unreadyFirst = relays?.toSorted((a, b) => (a.state === "ready") - (b.state === "ready"));
   const farEnd = (link) => link.ends.find((name) => name !== site.name);
+  const legs = relays?.filter((relay) => !sought || relay.name === sought).flatMap((relay) => relay.calls) ?? [];
+  const crossing = sought ? [] : fleet.calls.filter((leg) => leg.path.some((hop) => hop.to === site.name));
+  const calls = [...new Map([...crossing, ...legs].map((leg) => [leg.call, leg])).values()].slice(0, MOST_CALLS);
   return [
     title(site.name, site.isDark ? h("span.bad", "No other site can reach it.") : "Site"),
     tiles({
@@ -25,6 +30,7 @@ export function sitePanel({ fleet, metric, site, relays }) {
     ),
     fleet.isLab &&
       h("div.actions", harm(fleet, "Black out the whole site", { kind: "outage", target: site.name })),
+    relays && section(sought ? `Calls at ${sought}` : "Calls", "some of those under way", calls.length ? calls.map((leg) => callRow(leg)) : h("p", "None was found.")),
     section(
       "Links",
       "troubled, then nearest",

@@ -23,13 +23,20 @@ export class Felt {
       call.on("admitted", (route) => (before = route));
       call.on("route", (route) => {
         const what = change(sites[party], before, route);
-        if (what) this.#moves.push({ at: performance.now(), what });
+        if (what) this.#note({ at: performance.now(), what, isOfEdge: route.edge !== before.edge });
         before = route;
       });
       call.on("gap", ({ gapMs }) => this.#gaps.push({ at: performance.now(), gapMs }));
       call.on("interrupted", () => this.#silent.add(call));
       call.on("restored", () => this.#silent.delete(call));
     });
+  }
+
+  /** One failure moves both parties, and perhaps twice. It is told by its last change of edge, or else of path. */
+  #note(move) {
+    const last = this.#moves.at(-1);
+    if (!last || move.at >= last.at + NEAR_MS) this.#moves.push(move);
+    else if (move.isOfEdge || !last.isOfEdge) Object.assign(last, move, { at: last.at });
   }
 
   story() {
@@ -40,10 +47,11 @@ export class Felt {
       return { ...move, longest: Math.max(0, ...gaps.map(({ gapMs }) => gapMs)) };
     });
     const worst = moves.reduce((worst, move) => (move.longest > worst.longest ? move : worst));
-    const last = moves.at(-1);
+    const later = moves.filter(({ at }) => at > worst.at);
+    const last = later.findLast(({ isOfEdge }) => isOfEdge) ?? later.at(-1);
     return [
       [worst.what, " The longest gap in its audio was ", figure(worst.longest), "."],
-      last.at >= worst.at + NEAR_MS && [" Later: ", last.what, " That gap was ", figure(last.longest), "."],
+      last && [" Later: ", last.what, " That gap was ", figure(last.longest), "."],
     ];
   }
 }

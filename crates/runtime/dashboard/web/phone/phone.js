@@ -26,6 +26,9 @@ export function installPhone(fleet) {
   sound.onchange = () => screens.forEach((screen) => (screen.firstChild.muted = !sound.checked));
   form.hidden = false;
 
+  // The second click of a double click would hang up.
+  dial.onclick = (event) => event.detail <= 1;
+
   let line;
   form.onsubmit = (event) => {
     event.preventDefault();
