@@ -5,7 +5,7 @@ The program was a release build of `87a13d7f`, on three cores of a busy machine.
 
 ## Records that are still wrong
 
-Only the blame on A in the second row has since been mended. The others have no test.
+These have [since been mended](../decisions/operations/blame-only-what-was-measured.md).
 
 | steps | the record | before |
 |---|---|---|

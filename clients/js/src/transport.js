@@ -161,6 +161,7 @@ export class Transport {
   /** @returns {[Negotiation, Failover]} */
   #drive() {
     const { send, trouble } = this.#hooks;
+    this.peer.addEventListener("signalingstatechange", () => this.#received.noteDescription());
     const candidates = () => this.failover.candidates(this.sockets.open);
     const negotiation = new Negotiation(this.peer, this.#credential, this.#incarnation, { send, candidates, trouble });
     return [negotiation, new Failover(this.peer, this.#credential, negotiation)];

@@ -34,3 +34,12 @@ test("audio that the page has dropped as late is reported as lost", () => {
   it.read([stream("a", 980, 2), stream("v", 200, 3, "video")]);
   assert.deepEqual(counts(it), [787, 195, 200, 3]);
 });
+
+test("video that the browser drops while a description turns it on is not reported as lost", () => {
+  const it = new Received();
+  it.read([stream("a", 100, 0), stream("v", 172, 0, "video")], 5000);
+  it.noteDescription(6000);
+  it.read([stream("a", 150, 1), stream("v", 182, 2, "video")], 6200);
+  it.read([stream("a", 250, 1), stream("v", 282, 9, "video")], 8000);
+  assert.deepEqual(counts(it), [250, 1, 282, 7]);
+});

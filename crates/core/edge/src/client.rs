@@ -146,6 +146,10 @@ impl ClientSession {
     pub fn renew(&mut self, cx: &mut Context, claims: IceClaims) {
         let IceClaims { video_limit, expires, user, deadline, .. } = claims;
         let video_limit = video_limit.min(VideoRate::MOST);
+        self.call_leg
+            .iter_mut()
+            .filter(|it| it.pass.expires != expires)
+            .for_each(|it| it.note_new_credential(cx));
         self.set_pass(Pass { video_limit, expires, user, deadline, ..self.pass });
         if let Some(flow) = cx.flows.at_mut(self.id).filter(|flow| flow.deadline != deadline) {
             flow.deadline = deadline;

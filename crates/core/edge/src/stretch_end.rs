@@ -361,10 +361,26 @@ impl CallLeg {
             round_trips: recorder.round_trips.totals(),
             carried,
             besides_handshakes: self.uplink(cx.flows).and_then(|it| it.meter.besides_handshakes()),
+            restarts_ms: self.restarts_ms(cx),
             reports: recorder.reports.clone(),
             at_party: recorder.at_party.map(|it| wire::reception::Reception { final_silence_ms: 0, ..it }),
             ..Stretch::of_history(self.pass.leg, self.epoch, &recorder.history, end, directory)
         })
+    }
+
+    /// See [`Stretch::restarts_ms`]. Without a new handshake, a new stream is only another track of the same page.
+    fn restarts_ms(&self, cx: &Context) -> Option<[u32; 2]> {
+        let (own, far) =
+            (&self.uplink(cx.flows)?.meter, &cx.flows.get(&self.pass.leg)?.meter.as_ref()?.meter);
+        own.besides_handshakes().map(|_| [own.restart_ms(), far.restart_ms()]).filter(|&it| it != [0; 2])
+    }
+
+    /// Notes that the party has a new credential. If neither party is sending, they are dialling the call again.
+    pub(super) fn note_new_credential(&mut self, cx: &mut Context) {
+        let far = cx.flows.get(&self.pass.leg).and_then(|it| it.meter.as_ref()?.meter.idle(cx.now));
+        if cx.now >= self.last_sent(cx) + PAUSE && far.is_none_or(|it| it >= PAUSE) {
+            self.skip_time_away(cx);
+        }
     }
 
     /// When the party's page hung up, unless it has gone on sending.
@@ -394,6 +410,7 @@ impl CallLeg {
             {
                 (ending, heard)
             }
+            (Ending::Moved, _) if !self.is_webrtc(cx) => (ending, heard),
             _ => (ending, if is_turn { heard } else { cx.now }),
         }
     }

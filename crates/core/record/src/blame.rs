@@ -4,10 +4,11 @@
 //! at the receiver's edge by the overlay, and at the receiver by that party's last mile.
 
 use serde::{Deserialize, Serialize};
-use wire::reception::{Reception, TOLERABLE_LOSS, Tally};
+use wire::reception::{AUDIBLE_GAP_MS, Reception, TOLERABLE_LOSS, Tally};
 use wire::{Party, STALL, Span};
 
 use super::merge::LegTotals;
+use super::overlay;
 use crate::{Cause, Downlink, Ending, Media, PartyRecord, Reported, Unmeasured};
 
 /// How many packets of audio an edge may have sent since its party last counted: those of a second.
@@ -29,29 +30,7 @@ pub enum Blame {
 pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRecord {
     let (last, mut at_party) = (receiver.last, receiver.at_party);
     let (mut at_far_edge, mut at_edge) = (sender.map(|it| it.media.from_party), receiver.media.for_party);
-    let ms = |ms: u32| Span::from_millis(ms.into());
-    let sender_ending = sender.map(|it| it.last.ending);
-
-    // No meter at the sender's edge saw both ends of its absence.
-    if let Some(absence) = sender.map(|it| it.absence).filter(|&it| it > Span::ZERO) {
-        at_far_edge.iter_mut().chain([&mut at_edge]).for_each(|it| it.audio.note_gap(absence));
-    }
-    if let Some(stranded) = sender.filter(|_| sender_ending == Some(Ending::Stranded)) {
-        at_edge.audio.note_gap(ms(stranded.last.carried.for_party.audio.worst_gap_ms));
-    }
-
-    // What the party missed at the end is no gap at its edge if the sender had paused, or had left.
-    let (missed, silence) = (ms(last.missed_ms), ms(last.missed_at_edge_ms));
-    let senders_pause = sender.map_or(Span::ZERO, |it| it.idle_at(last.ended));
-    if silence > senders_pause {
-        at_edge.audio.note_gap(silence);
-    } else if sender_ending == Some(Ending::Vanished) {
-        at_far_edge.iter_mut().chain([&mut at_edge]).for_each(|it| it.audio.note_gap(silence));
-    }
-    if sender_ending != Some(Ending::Denied) || missed > senders_pause {
-        at_party.iter_mut().for_each(|it| it.audio.note_gap(missed));
-    }
-
+    note_silences((&receiver, sender), [at_far_edge.as_mut(), Some(&mut at_edge), at_party.as_mut()]);
     let lost_between_edges = sender.zip(at_far_edge.as_mut()).map_or(0, |(sender, at_far_edge)| {
         note_loss_between_edges(sender, &mut at_far_edge.video, at_edge.video);
         note_loss_between_edges(sender, &mut at_far_edge.audio, at_edge.audio)
@@ -61,6 +40,10 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     // The least, the likeliest and the most harm. They differ only where a stock client's edge has failed.
     let is_stock = at_party.is_none();
     let is_estimate = is_stock && receiver.has_lost_edge;
+    // The failed edge's last counts are missing, but what never came to the sender's edge did not come to it either.
+    if let Some(sent) = at_far_edge.filter(|_| is_estimate && sender.is_some_and(|it| !it.has_changed_edge)) {
+        at_edge.audio.lost = at_edge.audio.lost.max(sent.audio.lost);
+    }
     // A call may have ended during the failover, and the time after its end is no loss.
     let has_ended_soon = last.cause == Cause::EdgeFailed && packets(last.carried.for_party) < UNDER_WAY;
     let estimates = match is_estimate {
@@ -68,12 +51,13 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
         false => [at_edge; 3],
     };
     let [least, blame, most] = estimates.map(|it| blame_of((&receiver, sender), at_far_edge, it, at_party));
-    let (at_edge, (downlink, reported, is_covered)) = (estimates[1], weigh_downlink(&receiver, estimates[1]));
+    let (at_edge, (downlink, reported, is_covered)) =
+        (estimates[1], weigh_downlink((&receiver, sender), estimates[1]));
     let blame = if least.is_some() == most.is_some() { blame } else { Some(Blame::Unknown) };
     let of_handshakes = blame_for_handshakes(blame, &receiver, sender, lost_between_edges);
     let blame = match (of_handshakes.or(blame), downlink) {
-        // A failed edge misses echoes too, so as with the library its party's last mile is not blamed.
-        (None | Some(Blame::Unknown), Downlink::Unusable) if receiver.has_lost_edge => Some(Blame::Overlay),
+        // A failing edge misses echoes too.
+        (None | Some(Blame::Unknown), Downlink::Unusable) if receiver.has_lost_edge => Some(Blame::Unknown),
         (None | Some(Blame::Unknown), Downlink::Unusable) => Some(Blame::LastMile(last.party)),
         (None, Downlink::InDoubt) => Some(Blame::Unknown),
         (blame, _) => blame,
@@ -108,8 +92,38 @@ pub(super) fn judge(receiver: LegTotals, sender: Option<&LegTotals>) -> PartyRec
     }
 }
 
+/// Adds the gaps that no meter saw both ends of to what came to the three `points`: the sender's absence, and a final silence.
+fn note_silences(
+    (receiver, sender): (&LegTotals, Option<&LegTotals>),
+    mut points: [Option<&mut Reception>; 3],
+) {
+    let mut note = |range: std::ops::Range<usize>, gap: Span| {
+        points[range].iter_mut().flatten().for_each(|it| it.audio.note_gap(gap))
+    };
+    let (last, sender_ending) = (receiver.last, sender.map(|it| it.last.ending));
+    let ms = |ms: u32| Span::from_millis(ms.into());
+    note(0..3, sender.map_or(Span::ZERO, |it| it.absence));
+    if let Some(stranded) = sender.filter(|_| sender_ending == Some(Ending::Stranded)) {
+        note(1..2, ms(stranded.last.carried.for_party.audio.worst_gap_ms));
+    }
+
+    // What the party missed at the end is no gap at its edge if the sender had paused, or had left. And an edge that did not
+    // hear the party either has measured nothing of that time.
+    let (missed, silence) = (ms(last.missed_ms), ms(last.missed_at_edge_ms));
+    let senders_pause = sender.map_or(Span::ZERO, |it| it.idle_at(last.ended));
+    let unheard = ms(receiver.media.from_party.audio.worst_gap_ms);
+    if silence > senders_pause.max(unheard) || sender_ending == Some(Ending::Moved) {
+        note(1..2, silence);
+    } else if sender_ending == Some(Ending::Vanished) {
+        note(0..2, silence);
+    }
+    if sender_ending != Some(Ending::Denied) || missed > senders_pause {
+        note(2..3, missed);
+    }
+}
+
 /// What replaces a `blame` of the `sender`, if that only stopped for new handshakes. A browser makes one when the other page
-/// is reloaded. That page is blamed only if it says so too, since any sender can send a handshake.
+/// is reloaded. That page is blamed only if its reports or its new streams show that too, since any sender can send a handshake.
 fn blame_for_handshakes(
     blame: Option<Blame>,
     receiver: &LegTotals,
@@ -118,13 +132,21 @@ fn blame_for_handshakes(
 ) -> Option<Blame> {
     sender.filter(|it| it.is_harmed_only_by_handshakes && blame == Some(Blame::LastMile(it.last.party)))?;
     // No edge sees an outage in which the sender goes from one to another, so that may be the cause instead.
-    let is_reloads = receiver.reports.has_reloaded() && lost_between_edges <= TOLERABLE_LOSS;
+    let is_reloads =
+        (receiver.has_restarted || receiver.reports.has_reloaded()) && lost_between_edges <= TOLERABLE_LOSS;
     Some(if is_reloads { Blame::LastMile(receiver.last.party) } else { Blame::Unknown })
 }
 
 /// The verdict on the downlink of a stock `receiver`; its own counts, as far as they can be believed; and whether those cover the call.
-fn weigh_downlink(receiver: &LegTotals, at_edge: Reception) -> (Downlink, Option<Reported>, bool) {
-    let media = Media { for_party: at_edge, ..receiver.media };
+fn weigh_downlink(
+    (receiver, sender): (&LegTotals, Option<&LegTotals>),
+    at_edge: Reception,
+) -> (Downlink, Option<Reported>, bool) {
+    let mut media = Media { for_party: at_edge, ..receiver.media };
+    // An outage of its uplink in which it changed edge shows only at the other party's edge.
+    let heard_as =
+        sender.filter(|_| receiver.has_changed_edge).map_or(0, |it| it.media.for_party.audio.worst_gap_ms);
+    media.from_party.audio.note_gap(Span::from_millis(heard_as.into()));
     let Some(said) = receiver.reports.total() else { return (media.downlink(), None, false) };
     if receiver.has_lost_edge {
         // That edge's last counts are missing, so the loss beyond them may be anyone's.
@@ -154,7 +176,14 @@ fn doubt_beside_failed_edges(
         // It went on delivering for longer than its standby heard it.
         Some(Blame::Overlay) => hidden > 0,
         Some(Blame::LastMile(party)) => {
-            sender.is_some_and(|it| it.last.party == party && it.has_lost_edge && it.at_party.is_none())
+            sender.filter(|it| it.last.party == party && it.at_party.is_none()).is_some_and(|it| {
+                // While it sends to two edges by turns, each takes the other's packets for lost.
+                let sent = it.media.from_party.audio;
+                let is_split = sent.lost / 2 > at_edge.lost
+                    && sent.worst_gap_ms < AUDIBLE_GAP_MS
+                    && it.absence == Span::ZERO;
+                it.has_lost_edge || it.has_changed_edge && is_split
+            })
         }
         Some(_) => false,
     };
@@ -181,8 +210,16 @@ fn blame_of(
     }
     let blame = worst_part(receiver, at_senders.unwrap_or_default(), at_receivers, at_party);
     // Without the sender's stretch, only a failure tells the overlay's harm from that of the sender's last mile.
-    let is_guess = sender.is_none() && !receiver.is_hit && blame == Some(Blame::Overlay);
-    if is_guess { Some(Blame::Unknown) } else { blame }
+    let is_measured = sender.zip(at_far_edge).map_or(receiver.is_hit, |(sender, at_far_edge)| {
+        overlay::is_measured((receiver, sender), [at_far_edge, at_receivers], at_party)
+    });
+    // A browser holds its media while the other page is away, and then sends it faster than its edge allows.
+    let was_held = receiver.has_restarted && !receiver.is_hit && sender.is_some_and(|it| !it.is_hit);
+    match blame {
+        Some(Blame::Overlay) if was_held => Some(Blame::LastMile(receiver.last.party)),
+        Some(Blame::Overlay) if !is_measured => Some(Blame::Unknown),
+        blame => blame,
+    }
 }
 
 /// Adds what the `sender` lost on its last mile as it changed edge, which neither edge saw both ends of. The receiver's edge
@@ -229,12 +266,14 @@ fn worst_part(
 ) -> Option<Blame> {
     let party = receiver.last.party;
     let mut in_all = at_party.unwrap_or(at_edge.then(receiver.lost_while_down)).harm();
+    let while_down = receiver.lost_while_down.audio.worst_gap_ms as f32 / AUDIBLE_GAP_MS as f32;
     // A party that has restarted knows nothing of what it missed before.
     if at_party.is_some_and(|it| packets(it) + UNDER_WAY < packets(receiver.media.for_party)) {
         in_all = in_all.max(at_edge.harm());
     }
     // No edge sees the silence between a failed edge and its successor, so the last mile is not blamed for that.
-    let at_edge = if receiver.has_lost_edge { in_all } else { at_edge.harm().min(in_all) };
+    let at_edge =
+        if receiver.has_lost_edge && while_down < 1.0 { in_all } else { at_edge.harm().min(in_all) };
     let at_far_edge = at_far_edge.harm().min(at_edge);
     let added = [
         (at_far_edge, Blame::LastMile(party.other())),

@@ -15,6 +15,9 @@ const IN_DOUBT_BELOW: f64 = 0.1;
 /// One missed challenge shows nothing, however few there were.
 const FEWEST_MISSED: u32 = 2;
 
+/// The longest outage that a lossy uplink's echoes may seem to show.
+const CHANCE_OUTAGE_MS: u32 = 1_000;
+
 /// With fewer packets from the party, the uplink's loss is not known.
 const FEWEST_SENT: u32 = 50;
 
@@ -56,12 +59,17 @@ impl Media {
                 _ => Downlink::Unsuspected,
             };
         // An outage or a stall may have been the uplink's alone, if that had a gap as long. A queue delays without a gap.
+        // An uplink that loses much also loses several echoes in a row by chance.
+        let by_chance = if up.lost >= up.least_unusable_loss() { CHANCE_OUTAGE_MS } else { AUDIBLE_GAP_MS };
         let by_time = match echoes.worst_outage_ms.max(echoes.worst_delay_ms) {
             ..AUDIBLE_GAP_MS => Downlink::Unsuspected,
-            _ if echoes.worst_outage_ms >= AUDIBLE_GAP_MS.max(up.worst_gap_ms) => Downlink::Unusable,
+            _ if echoes.worst_outage_ms >= by_chance.max(up.worst_gap_ms) => Downlink::Unusable,
             _ => Downlink::InDoubt,
         };
-        let most = if up.received < FEWEST_SENT { Downlink::InDoubt } else { Downlink::Unusable };
+        // The challenges of such an outage are missed together, and so are no sample of the downlink.
+        let is_uplinks = (AUDIBLE_GAP_MS..=up.worst_gap_ms).contains(&echoes.worst_outage_ms);
+        let most =
+            if up.received < FEWEST_SENT || is_uplinks { Downlink::InDoubt } else { Downlink::Unusable };
         by_loss.max(by_time).min(most)
     }
 }

@@ -6,12 +6,14 @@
 //! - `merge`: from any edges' stretches to the call's record
 //! - `partial`: what can be said of a call that may go on, or that lacks a stretch
 //! - `blame`: which part of the way did the harm
+//! - `absence`, `overlay`: the evidence against a party that was away, and against the overlay where a meter missed a part
 //! - `client_report`: what a WebRTC party says that it has received
 //! - `downlink`, `failover`: the evidence of what a stock client missed where no meter is
 //! - `length`: how long a leg lasted
 //! - `report`: every kind of line in a log, and each call's record together with its refusals
 //! - `half`: the form in which release `61ee3f41` sent and stored a stretch
 
+mod absence;
 mod blame;
 mod client_report;
 mod downlink;
@@ -21,6 +23,7 @@ mod half;
 mod history;
 mod length;
 mod merge;
+mod overlay;
 mod partial;
 mod report;
 mod round_trips;

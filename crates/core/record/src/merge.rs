@@ -4,9 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use wire::reception::{PACKET_MS, Reception, Tally};
+use wire::reception::{PACKET_MS, Reception, TOLERABLE_LOSS, Tally};
 use wire::{Party, Span};
 
+use super::absence;
 use super::blame::{doubt_freeze, judge, packets, was_silenced};
 use super::failover::Pace;
 use super::length::{Length, ROUNDING_MS};
@@ -16,9 +17,6 @@ use crate::{ClientReports, Ending};
 
 /// A name that has had no leg for this many seconds is another call's when it comes again. No ticket lasts longer.
 pub(super) const ANOTHER_CALL_S: u64 = 300;
-
-/// An edge waits 20 s for a party. A shorter absence between two stretches is a move, and two clocks' error.
-const ABSENT_S: u64 = 10;
 
 /// The record of each call that has a stretch among these, by identifier and then by time.
 pub fn merge<'a>(stretches: impl IntoIterator<Item = &'a Stretch>) -> Vec<CallRecord> {
@@ -46,6 +44,9 @@ pub(super) fn record_of(stretches: &[&Stretch]) -> CallRecord {
     let mut legs = [Party::A, Party::B].map(|party| LegTotals::of(&in_order(stretches, party), began));
     if let [Some(only), None] | [None, Some(only)] = &mut legs {
         only.is_hit |= stretches.iter().any(|it| it.may_be_far_failover);
+    }
+    if let [Some(a), Some(b)] = &mut legs {
+        absence::note_restarts(a, b);
     }
     let [a, b] = legs;
     let directions = [(&a, &b), (&b, &a)].into_iter();
@@ -136,15 +137,21 @@ pub(super) struct LegTotals<'a> {
     pub media: Media,
     pub at_party: Option<Reception>,
     pub reports: ClientReports,
-    /// It made a new handshake, and what it sent at all other times was usable at its edges.
+    /// What it sent was usable at its edges, but for the time around new handshakes.
+    pub is_sound: bool,
+    /// That is so, and it made one for the other party's sake, as far as is known.
     pub is_harmed_only_by_handshakes: bool,
     /// What came for it between a crash and its next run.
     pub lost_while_down: Reception,
     /// The time between two packets of its audio.
     pub packet_ms: u32,
     pub has_changed_edge: bool,
-    /// The longest time between a sound edge's giving it up for its silence, and its return.
+    /// The longest time for which it was away, or making a new connection.
     pub absence: Span,
+    /// See [`Stretch::restarts_ms`].
+    pub restarts_ms: [u32; 2],
+    /// It is a WebRTC party, and was the first of the two to stop and begin again.
+    pub has_restarted: bool,
     /// How often it was admitted, and the length of the admission in which it was last there.
     admissions: usize,
     length: Length,
@@ -170,19 +177,14 @@ impl<'a> LegTotals<'a> {
             let later = move |it: &Placement| it.after_s.saturating_add(end.admitted.saturating_sub(began));
             end.placements.iter().map(move |it| Placement { after_s: later(it), ..it.clone() })
         };
-        let absences = stretches.windows(2).filter(|pair| pair[0].ending == Ending::Vanished);
-        let absences = absences
-            .filter(|pair| pair[0].written_by.is_none() && pair[1].cause != Cause::EdgeFailed)
-            .filter(|pair| !is_redial(pair[0], pair[1]))
-            .map(|pair| pair[1].began.saturating_sub(pair[0].left()));
-        let absence = absences.filter(|&it| it >= ABSENT_S).max().unwrap_or(0);
+        let absence = absence::between_stretches(stretches);
         let accounts = admissions().filter_map(|it| it.iter().rev().find_map(|it| it.at_party));
         let latest = admissions().max_by_key(|it| it.last().map(|it| it.left()))?;
         let is_whole = matches!(stretches, [only] if only.cause == Cause::Admitted && only.timing.is_some() && only.written_by.is_none());
         let left_for_failure = stretches.windows(2).filter(|it| it[1].cause == Cause::EdgeFailed);
         let has_paused = stretches.iter().any(|it| it.has_paused);
         let sent = stretches.iter().map(|it| it.besides_handshakes.unwrap_or(it.carried.from_party));
-        let is_sound = absence == 0 && sent.fold(Reception::default(), Reception::then).harm() < 1.0;
+        let is_sound = absence == Span::ZERO && sent.fold(Reception::default(), Reception::then).harm() < 1.0;
         Some(Self {
             last: latest.last()?,
             user: stretches.iter().rev().find_map(|it| it.user.as_ref()),
@@ -190,19 +192,23 @@ impl<'a> LegTotals<'a> {
             media: admissions().map(media_of).fold(Media::default(), Media::then),
             at_party: accounts.reduce(Reception::then),
             reports: ClientReports::merged(stretches.iter().map(|it| &it.reports)),
+            is_sound,
             is_harmed_only_by_handshakes: is_sound
                 && stretches.iter().any(|it| it.besides_handshakes.is_some()),
             lost_while_down: lost_while_down(stretches),
             packet_ms: stretches.iter().filter_map(|it| it.packet_ms).fold(PACKET_MS, u32::max),
             has_changed_edge: stretches.iter().any(|it| it.cause.is_of_edge()),
-            absence: Span::from_secs(absence.min(u32::MAX.into())),
+            absence,
+            restarts_ms: [0, 1]
+                .map(|way| stretches.iter().filter_map(|it| Some(it.restarts_ms?[way])).max().unwrap_or(0)),
+            has_restarted: false,
             admissions: admissions().count(),
             length: Length::of(latest),
             failovers: ends().filter_map(|it| it.failovers).fold(Failovers::default(), Failovers::then),
             has_paused: (has_paused || is_whole).then_some(has_paused),
             has_far_paused: stretches.iter().any(|it| it.has_far_paused),
             is_hit: stretches.iter().any(|it| it.is_hit),
-            has_lost_edge: stretches.iter().any(|it| it.has_lost_edge),
+            has_lost_edge: stretches.iter().any(|it| it.has_lost_edge && !is_vain_bid(it)),
             lost_by_failing_edges: left_for_failure
                 .fold(0, |sum, it| sum.saturating_add(it[0].carried.from_party.audio.lost)),
             placements: ends().flat_map(placements).collect(),
@@ -239,9 +245,13 @@ impl<'a> LegTotals<'a> {
     }
 }
 
-/// Whether both parties had left, and this one came back with a new credential. A bare WebRTC client hangs up by falling silent.
-fn is_redial(before: &Stretch, after: &Stretch) -> bool {
-    before.is_far_silent && before.at_party.is_none() && before.expires != after.expires
+/// Whether a `stretch` is only an edge's bid for a party that went elsewhere. What it supposed of the last edge is no evidence.
+fn is_vain_bid(stretch: &Stretch) -> bool {
+    let Media { from_party, for_party, .. } = stretch.carried;
+    let is_brief = stretch.timing.is_some_and(|it| it.lasted_ms < 1_000);
+    stretch.ending == Ending::Moved
+        && is_brief
+        && packets(from_party).max(packets(for_party)) <= TOLERABLE_LOSS.into()
 }
 
 /// The audio that came between the runs of the party with these `stretches`. A run counts only from its first packet.
@@ -264,7 +274,10 @@ fn media_of(stretches: &[&Stretch]) -> Media {
         fuller.possible_freeze_ms = known.possible_freeze_ms.max(ticket.possible_freeze_ms);
         fuller
     };
-    let mut total = Media::default();
+    let (mut total, mut stretches) = (Media::default(), stretches.to_vec());
+    let last = stretches.pop();
+    stretches.retain(|it| !is_vain_bid(it));
+    stretches.extend(last);
     for (index, Stretch { before, carried, .. }) in stretches.iter().enumerate() {
         total.from_party = fuller(total.from_party, before.from_party);
         total.for_party = fuller(total.for_party, before.for_party);

@@ -104,6 +104,9 @@ pub struct Stretch {
     /// If a WebRTC party made a new DTLS handshake: what it has sent here, without the loss and the gap around that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub besides_handshakes: Option<Reception>,
+    /// If a WebRTC party made a new handshake: the longest silence that a new stream of audio ended, from it and for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restarts_ms: Option<[u32; 2]>,
     /// What the party says has reached it since its admission. Only the library does.
     pub at_party: Option<Reception>,
     /// What a WebRTC party has told this edge instead, if it has `clients/js`.
@@ -195,6 +198,7 @@ impl Stretch {
             before: history.media(),
             carried: Media::default(),
             besides_handshakes: None,
+            restarts_ms: None,
             at_party: None,
             reports: ClientReports::default(),
         }

@@ -41,6 +41,8 @@ pub struct Phone {
     pub(crate) said: Vec<(Instant, u8)>,
     /// The packets that it has been given.
     pub heard: BTreeSet<(Instant, u8)>,
+    /// Of audio and of video: how many packets it has sent, and has been given.
+    pub counts: [[u64; 2]; 2],
     /// Whether it sends video.
     pub has_video: bool,
     /// The size of each of its three packets of video in a frame.
@@ -77,6 +79,7 @@ impl Phone {
             last_heard: None,
             said,
             heard,
+            counts: [[0; 2]; 2],
             lies: Vec::new(),
             is_behind_a_thief: false,
             leg,
@@ -143,6 +146,7 @@ impl Phone {
         payload.resize(bytes, 0);
         if self.caller.send_media(now, stream, &payload).is_ok() {
             self.said.push((now, number));
+            self.counts[usize::from(number > 0)][0] += 1;
         }
     }
 
@@ -150,6 +154,7 @@ impl Phone {
         let (call, sent_at, frame, number): (CallId, Instant, u32, u8) =
             wire::decode(payload).expect("a packet is whole");
         self.last_heard = Some(now);
+        self.counts[usize::from(number > 0)][1] += 1;
         assert_eq!(call, self.leg.call, "a packet came from another call");
         assert!(self.heard.insert((sent_at, number)), "a packet came twice");
         // A forged timestamp hides the age that the packet had then, but not the delay since.

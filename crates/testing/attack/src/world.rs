@@ -182,6 +182,11 @@ impl World {
         self.hosts.extend(host.map(|host| (to, host)));
     }
 
+    /// Whether a host is there, and not frozen.
+    pub fn is_running(&self, host: Handle) -> bool {
+        self.hosts.contains_key(&host) && !self.paused.contains(&host)
+    }
+
     /// Freezes a host.
     pub fn pause(&mut self, host: Handle) {
         self.paused.insert(host);

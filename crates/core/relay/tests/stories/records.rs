@@ -671,7 +671,10 @@ fn what_came_for_a_party_while_it_was_down_is_lost_and_a_quick_restart_or_a_mute
             let (legs, record) = (counted(&world), record(world));
             let (audio, blame) =
                 (record.parties[1].received().audio, (lost > 0).then_some(Blame::LastMile(Party::B)));
-            assert_eq!((record.blame, legs[1].2), (blame, blame), "{down_ms} ms, {muted:?}: {record:?}");
+            // A has a gap for as long as B is down, unless B was muted.
+            let gap = (down_ms > 0 && muted != Some(1)).then_some(Blame::LastMile(Party::B));
+            let blames = [record.parties[0].blame, record.parties[1].blame, legs[1].2];
+            assert_eq!(blames, [gap, blame, blame], "{down_ms} ms, {muted:?}: {record:?}");
             assert!(audio.lost.abs_diff(lost) <= 10, "{lost} were lost: {audio:?}");
         }
     }

@@ -27,6 +27,9 @@ pub const PACKET_MS: u32 = 20;
 /// Audio has paused if it is silent for this long: more than its longest packets last.
 const PAUSE: Span = Span::from_millis(150);
 
+/// Video that sends less than one packet in this time is not moving, and so can't freeze.
+const SLOWEST_VIDEO_MS: u32 = 1_000;
+
 /// How many series a meter follows, besides the latest of each kind.
 const MOST_OTHERS: usize = 16;
 
@@ -227,6 +230,8 @@ pub struct Meter {
     was_held: bool,
     /// See [`Reception::possible_freeze_ms`].
     possible_freeze_ms: Option<NonZeroU32>,
+    /// See [`Self::restart_ms`].
+    restart_ms: u32,
     /// See [`Self::note_handshake`].
     last_handshake: Instant,
     /// The loss and the gaps across handshakes, of audio and of video. A usual packet does not read them.
@@ -282,7 +287,12 @@ impl Meter {
         if step.is_some_and(|step| !series.note(now, sample, step, harmed)) {
             return false;
         }
-        if tally.lost > lost && sample.is_video() && silence_ms >= AUDIBLE_GAP_MS && series.has_flowed() {
+        if tally.lost > lost
+            && sample.is_video()
+            && (AUDIBLE_GAP_MS..(tally.lost - lost + 1).saturating_mul(SLOWEST_VIDEO_MS))
+                .contains(&silence_ms)
+            && series.has_flowed()
+        {
             self.possible_freeze_ms = self.possible_freeze_ms.max(NonZeroU32::new(silence_ms));
         }
         if !sample.is_video() && now >= std::mem::replace(&mut self.last_audio, now) + PAUSE {
@@ -325,6 +335,9 @@ impl Meter {
         }
         if distance.is_none() {
             let former = std::mem::replace(latest, Series::beginning_with(now, sample));
+            if !sample.is_video() && !former.is_empty() {
+                self.restart_ms = self.restart_ms.max(millis(now - self.last_audio));
+            }
             if self.others.len() < MOST_OTHERS {
                 self.others.extend(Some(former).filter(|it| !it.is_empty()));
             } else if let Some(oldest) = self.others.iter_mut().min_by_key(|it| it.arrived) {
@@ -351,6 +364,11 @@ impl Meter {
     pub fn besides_handshakes(&self) -> Option<Reception> {
         let [audio, video] = self.tallies;
         self.handshakes.is_some().then_some(Reception { audio, video, ..Reception::default() })
+    }
+
+    /// The longest time without audio that a new stream has ended. The sender had either paused, or been away.
+    pub fn restart_ms(&self) -> u32 {
+        self.restart_ms
     }
 
     /// Notes a silence that lasted until the call ended.
@@ -448,6 +466,19 @@ mod tests {
     }
 
     #[test]
+    fn probes_that_are_numbered_among_audio_and_dropped_are_no_loss_of_audio() {
+        let mut meter = Meter::default();
+        // Five probes follow each packet from the tenth on, and the 20th and 21st packets are lost.
+        for packet in (0..20).chain(22..30u32) {
+            let number = packet + 5 * packet.saturating_sub(10);
+            let sample =
+                Sample::numbered(Kind::Audio, at(u64::from(packet) * 20), &number.to_be_bytes()).unwrap();
+            meter.note(sample.sent_at, Sample { clock: Some((packet * 960, 48)), ..sample });
+        }
+        assert_eq!(meter.reception().audio.lost, 2);
+    }
+
+    #[test]
     fn a_reordered_packet_counts_once_and_a_late_one_is_lost() {
         assert_eq!(audio(&[(65_535, 0, 50), (1, 40, 90), (0, 20, 95), (0, 20, 99), (1, 40, 99)]), [3, 0, 40]);
         assert_eq!(audio(&[(1, 0, 50), (2, 20, 421), (3, 40, 430)]), [2, 1, 380]);
@@ -509,7 +540,7 @@ mod tests {
             }
             Meter::after(meter.reception()).reception().possible_freeze_ms.map_or(0, NonZeroU32::get)
         };
-        assert_eq!(freeze(100, 5, 770), 770);
+        assert_eq!([freeze(100, 5, 770), freeze(100, 2, 20_000)], [770, 0]);
         // A pause, a short loss, a certain gap, and a burst of probes.
         assert_eq!(
             [freeze(100, 0, 770), freeze(100, 5, 190), freeze(100, 50, 770), freeze(20, 5, 770)],

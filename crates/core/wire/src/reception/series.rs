@@ -124,8 +124,9 @@ impl Series {
             self.bits = self.bits.max(sample.bits);
             self.window = self.window.unbounded_shl(distance) | 1;
             self.advance = self.advance.saturating_add(distance);
-            tally.lost = tally.lost.saturating_add(distance - 1);
-            if distance == 1 && !self.is_video {
+            if distance > 1 {
+                tally.lost = tally.lost.saturating_add(self.most_sent(sample, sending_ms).min(distance - 1));
+            } else if !self.is_video {
                 // Its own clock has no jitter. One that seems to stand still is slower than was guessed.
                 self.note_interval(if by_clock >= SHORTEST_PACKET_MS { by_clock } else { sending_ms });
             }
@@ -143,6 +144,14 @@ impl Series {
         self.has_paused |= pause_ms.saturating_add(self.packet_ms()) >= millis(PAUSE);
         self.lasted_ms = self.lasted_ms.saturating_add(idle_ms.saturating_sub(pause_ms));
         true
+    }
+
+    /// The most packets of media that can lie between the last packet and a `sample` that was sent so much later. A browser
+    /// also numbers its probes among its audio, and edges drop the surplus.
+    fn most_sent(&self, sample: &Sample, sending_ms: u32) -> u32 {
+        let each_ms = SHORTEST_PACKET_MS.max(self.interval_ms.into());
+        let is_timed = !self.is_video && sample.clock.is_some();
+        if is_timed { sending_ms.saturating_sub(each_ms / 2) / each_ms } else { u32::MAX }
     }
 
     /// Whether it has been sent for long enough to be media.

@@ -94,6 +94,15 @@ fn a_relay_that_cannot_keep_records_carries_calls_and_says_so() {
 }
 
 #[test]
+fn the_stretches_of_bf85ed7c_give_the_records_that_it_printed() {
+    let (fleet, samples) = (Deployment::empty(), repository("tests/formats/records/bf85ed7c"));
+    fs::copy(samples.join("stretches.jsonl"), fleet.folder.path().join("old")).unwrap();
+    let printed = fs::read_to_string(samples.join("records.jsonl")).unwrap();
+    let then = Vec::from_iter(printed.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()));
+    assert_eq!(found(&fleet, "--log old"), then);
+}
+
+#[test]
 fn the_logs_of_61ee3f41_are_read_past_a_torn_line() {
     let (fleet, sample) = (Deployment::empty(), repository("tests/formats/records/61ee3f41/records.jsonl"));
     let sample = fs::read_to_string(sample).unwrap();

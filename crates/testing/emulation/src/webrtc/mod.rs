@@ -92,9 +92,17 @@ impl WebRtcClient {
 
     /// Sends a packet, once.
     pub fn send_media(&mut self, now: Instant, stream: Stream, payload: &[u8]) {
-        if let Some(edge) = self.edge().filter(|_| !self.has_ended) {
+        if self.reported.is_some() && !self.handshake.is_done() {
+            self.srtp.seal(now, stream, payload, &mut Vec::new());
+        } else if let Some(edge) = self.edge().filter(|_| !self.has_ended) {
             self.outbox.write(edge, |packet| self.srtp.seal(now, stream, payload, packet));
         }
+    }
+
+    /// Begins a new handshake, as for a page that has been reloaded. Until that is done it numbers its packets, and sends none.
+    pub fn restart_handshake(&mut self, is_offerer: bool) {
+        self.handshake = Handshake::new(!is_offerer);
+        self.srtp.forget();
     }
 
     /// Stops without a word, as a closed tab does.

@@ -51,6 +51,11 @@ impl Srtp {
         out.extend(tag);
     }
 
+    /// Forgets which numbers have come.
+    pub fn forget(&mut self) {
+        self.seen = Default::default();
+    }
+
     /// Nothing, if `packet` is not SRTP or was damaged on its way.
     pub fn open<'a>(&mut self, packet: &'a [u8]) -> Option<Opened<'a>> {
         let (signed, _) = packet.split_last_chunk::<TAG>().filter(|(signed, end)| **end == tag(signed))?;
