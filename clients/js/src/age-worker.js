@@ -1,14 +1,14 @@
 // Stamps the audio that a page sends, and drops what comes late. Browsers allow that only in a worker.
 
-import { Ages, withLatestFrame } from "./age.js";
+import { Ages, Outages, withLatestFrame } from "./age.js";
 
 /** After a silence, video waits this long for the audio that was held up with it. */
 const WAIT_MS = 30;
 
-const ages = new Ages();
+const [ages, outages] = [new Ages(), new Outages()];
 const now = () => Math.floor(performance.timeOrigin + performance.now());
 
-/** @typedef {{data: ArrayBuffer, getMetadata: () => {mimeType?: string, payloadType?: number, synchronizationSource?: number}}} Frame */
+/** @typedef {{data: ArrayBuffer, getMetadata: () => {mimeType?: string, payloadType?: number, synchronizationSource?: number, sequenceNumber?: number}}} Frame */
 
 /** @type {number[][]} The payload types of Opus and of RED, since Firefox does not name a frame's codec. */
 let [opus, red] = [[], []];
@@ -19,7 +19,9 @@ onmessage = ({ data }) => {
 
 /** @param {Frame} frame @param {"stamp" | "accept"} step */
 function audio(frame, step) {
-  const { payloadType = -1, synchronizationSource } = frame.getMetadata();
+  const { payloadType = -1, synchronizationSource, sequenceNumber } = frame.getMetadata();
+  const lost = step === "accept" && sequenceNumber !== undefined && outages.lostBefore(synchronizationSource ?? 0, sequenceNumber);
+  if (lost) postMessage(lost);
   if (!opus.includes(payloadType) && !red.includes(payloadType)) return true;
   const change = (/** @type {Uint8Array<ArrayBuffer>} */ packet) => ages[step](packet, now(), synchronizationSource);
   const data = new Uint8Array(frame.data);

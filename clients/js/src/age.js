@@ -44,6 +44,22 @@ class Least {
   }
 }
 
+/** libwebrtc takes a larger step in the sequence numbers for a restart of the stream, and counts no loss for it. */
+const MOST_COUNTED_STEP = 50;
+
+/** Finds the audio that is lost in an outage of over a second, which the browser's statistics leave out. */
+export class Outages {
+  #source = -1;
+  #highest = 0;
+
+  /** How many such packets came before this one. @param {number} source Its SSRC. @param {number} sequence */
+  lostBefore(source, sequence) {
+    const step = source === this.#source ? ((sequence - this.#highest) << 16) >> 16 : 1;
+    if (step > 0) [this.#source, this.#highest] = [source, sequence];
+    return step > MOST_COUNTED_STEP ? step - 1 : 0;
+  }
+}
+
 export class Ages {
   deadlineMs = USUAL_DEADLINE_MS;
   /** How much later the last packet could have come. */

@@ -20,6 +20,8 @@ export class LateFilter {
   count = 0;
   /** How many of them were audio. */
   audioCount = 0;
+  /** How many packets of audio were lost in outages that the browser does not count. */
+  uncountedAudio = 0;
   /** Older media is dropped. It must be set before a connection is watched. */
   deadlineMs = USUAL_DEADLINE_MS;
   /** Fulfilled when the worker runs, or has failed. */
@@ -36,6 +38,7 @@ export class LateFilter {
     this.loaded = new Promise((resolve, reject) => {
       const worker = (this.#worker = startWorker());
       worker.onmessage = ({ data }) => {
+        if (typeof data === "number") return void (this.uncountedAudio += data);
         if (data === "late") this.audioCount++;
         if (data === "late" || data === "late video") this.count++;
         else resolve(undefined);

@@ -19,11 +19,13 @@ export class Received {
   #describedAt = -Infinity;
   /** How many of the packets of audio the page has dropped as late. They are reported as lost, since nobody heard them. */
   lateAudio = 0;
+  /** How many were lost in outages that the statistics leave out. */
+  uncountedAudio = 0;
 
   /** @returns {Report | undefined} Nothing, until media has come. */
   get report() {
     const { audio: came, video: seen } = this.#totals;
-    const heard = { received: came.received - this.lateAudio, lost: came.lost + this.lateAudio };
+    const heard = { received: came.received - this.lateAudio, lost: came.lost + this.lateAudio + this.uncountedAudio };
     const [audio, video] = [heard, seen].map((it) => ({ received: whole(it.received), lost: whole(it.lost) }));
     return this.#streams.size > 0 ? { load: this.#load, packets: { audio, video } } : undefined;
   }

@@ -145,14 +145,14 @@ export class Transport {
     this.failover.restart();
   }
 
-  /** @param {import("./arrivals.js").Arrivals} arrivals @param {any[]} stats @param {number} [lateAudio] See `Received`. */
-  review(arrivals, stats, lateAudio = 0) {
+  /** @param {import("./arrivals.js").Arrivals} arrivals @param {any[]} stats @param {number} [lateAudio] @param {number} [uncountedAudio] See `Received`. */
+  review(arrivals, stats, lateAudio = 0, uncountedAudio = 0) {
     this.failover.review(arrivals, stats, this.sockets.open, this.sockets.waitedMs(this.failover.edge));
     if (this.#networks.review(this.peer)) this.failover.restart();
     this.negotiation.review();
     this.negotiation.reviewLoss(stats);
     this.#received.read(stats);
-    this.#received.lateAudio = lateAudio;
+    Object.assign(this.#received, { lateAudio, uncountedAudio });
     this.#reach.review(this.peer, stats, { hasBegun: this.negotiation.current.remote !== null, restarts: this.failover.restarts });
     const isDown = this.route !== undefined && this.peer.connectionState !== "connected";
     for (const event of this.#interruptions.eventsOf(arrivals, isDown)) this.#hooks.interruption(...event);

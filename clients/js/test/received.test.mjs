@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import test from "node:test";
+import { Outages } from "../src/age.js";
 import { Received } from "../src/received.js";
 
 const stream = (id, packetsReceived, packetsLost, kind = "audio") => ({ type: "inbound-rtp", id, kind, packetsReceived, packetsLost });
@@ -42,4 +43,13 @@ test("video that the browser drops while a description turns it on is not report
   it.read([stream("a", 150, 1), stream("v", 182, 2, "video")], 6200);
   it.read([stream("a", 250, 1), stream("v", 282, 9, "video")], 8000);
   assert.deepEqual(counts(it), [250, 1, 282, 7]);
+});
+
+test("audio that is lost in an outage too long for the browser to count is reported as lost", () => {
+  const outages = new Outages();
+  const packets = [[1, 65_500], [1, 65_535], [1, 64], [1, 60], [1, 65], [2, 9000], [2, 9050]];
+  assert.deepEqual(packets.map((it) => outages.lostBefore(...it)), [0, 0, 64, 0, 0, 0, 0]);
+  const it = Object.assign(new Received(), { uncountedAudio: 64 });
+  it.read([stream("a", 617, 0)]);
+  assert.deepEqual(counts(it), [617, 64, 0, 0]);
 });
