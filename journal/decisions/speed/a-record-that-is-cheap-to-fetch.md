@@ -55,6 +55,8 @@ On 24 paired seeds of the sweep with WebRTC, and 8 of the fault table's `edge-cr
 
 ## Why there is no cache of decisions
 
+[Dating and the review have since been given one](a-steady-packet-by-ice.md).
+
 A usual packet is one lookup, its record and its flow, and then the switch, but every rule still runs: about 6,000 instructions for a packet that enters and leaves at one relay, by Callgrind. No function has more than 6% of those.
 
 | option | would gain | why not |
