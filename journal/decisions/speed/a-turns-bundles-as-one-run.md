@@ -88,8 +88,3 @@ Shares of the time outside the kernel, after all this:
 
 At an edge the switch and the trunks are 14% of that time, and so about 6% of the lane. With none at all, our code would still be far from half. The rest is the first touch of each party's memory.
 In transit the work is for each payload, and no function of ours has over 7%. Forwarding whole bundles unopened would remove it, but each payload has its own next hop, deadline and class.
-
-## A pinned world whose luck changed
-
-`joined-behind-a-full-link` now breaks promise 4 on its own nudge, for call 90. Of its first 60 nudges, three broke it before these changes (4, 31 and 34, two of them for that call) and three do now (0, 25 and 34).
-The rate is the same, and admitting calls behind narrow and slow links is a known issue with a test of its own. It was not mended here. The world had to pass one run. It may now fail one of six, and for that call only.
