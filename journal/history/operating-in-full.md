@@ -273,6 +273,8 @@ No disk that may hold mail is deleted: it moves to `data_dir/aside/N` until the 
 
 ## Call records
 
+Some of these rules of blame [have since changed](../decisions/operations/blame-only-what-was-measured.md).
+
 ### Stretches
 
     sender ─ last mile ─▶ ① its edge ══ overlay ══▶ ② the receiver's edge ─ last mile ─▶ ③ receiver

@@ -44,9 +44,10 @@ Three guesses are gone: that a failed edge explains its party's missed challenge
 | 1,000 simulated, before | 117 | 99 |
 | the same, after | 0 | 76 |
 | 1,000 more, on seeds that had not been looked at | 0 | 76 |
-| 60 in Chromium (`screens/random_records.mjs 20..80`) | 1 | 5 |
+| 60 in Chromium (`screens/random_records.mjs 20..80`) | 1, [since mended](../../bugs/records/bug-a-browser-does-not-count-a-long-outage.md) | 5 |
+| 15 more in Chromium, after that | 1, [open](../../bugs/records/bug-a-cut-link-can-be-blamed-on-a-last-mile.md) | 0 |
 
-No call without a fault was `unknown`. Two earlier sweeps of fresh seeds had found five more wrong records, of which four are mended.
+No call without a fault was `unknown`. Two earlier sweeps of fresh seeds had found six more wrong records. Five led to rules above, and one is the withheld video below.
 
 All 788 records from the logs of a run of 0.3.0 under faults come out the same, field for field, when this version merges them. So no right verdict of the overlay was lost there.
 
@@ -60,6 +61,6 @@ All 788 records from the logs of a run of 0.3.0 under faults come out the same, 
 
 - **A bare client's downlink that loses 2 to 6% of a short call** is recorded as "usable as far as was measured", in about one such call of ten. Six challenges a second can't show it, and `unknown` for all would leave most calls without a verdict. The test counts these with the `unknown`.
 - **About two thirds of the `unknown`** are WebRTC calls whose link was cut. The party then sends to edges at two sites by turns, and each takes the other's packets for lost. The rest have a failed edge, whose last counts are missing, beside another fault.
-- Video that the library withholds because its edge has no room looks like a camera that was turned off. That was one call of 3,000.
+- Video that the library withholds because its edge has no room looks like a camera that was turned off. That was one call of 4,000.
 - Audio in packets of under 10 ms has its loss understated. Its gaps are right.
 - The seeded test has no TURN calls, whose clients can't come back to the same record. `tests/outside/records_agree.py` has them.
