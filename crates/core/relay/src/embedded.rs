@@ -3,7 +3,7 @@
 use wire::access::Down;
 use wire::embedded::{Batch, Envelope, Item, ToEdge};
 use wire::prefetch::{Pipeline, Way};
-use wire::{CallId, Instant, Span};
+use wire::{CallId, Instant, Kind, Span};
 
 use crate::Relay;
 
@@ -44,12 +44,12 @@ impl Relay {
         backlog.note_unread();
     }
 
-    /// If this lane is overloaded: whether it has no time for a packet of a call that has waited so long. Their server should drop
-    /// that before it does any work for it.
-    pub fn embedded_gate(&self, now: Instant) -> Option<impl Fn(CallId, Span) -> bool> {
+    /// If this lane is overloaded: whether it has no time for a packet of a call that has waited so long, or for a new party's
+    /// check. Their server should drop that before it does any work for it.
+    pub fn embedded_gate(&self, now: Instant) -> Option<impl Fn(Option<CallId>, Kind, Span) -> bool> {
         let overload = &self.parts.load.cpu_overload;
         (overload.is_overloaded(now) || overload.is_on())
-            .then_some(|call, wait| overload.turns_away(call, wait))
+            .then_some(|call, kind, wait| overload.turns_away(call, kind, wait))
     }
 
     /// What waits for embedded parties, by their worker. Empty these after [`Self::advance`].

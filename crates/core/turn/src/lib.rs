@@ -8,6 +8,7 @@
 //! - `authenticator` checks credentials and their `terms`, and rate-limits replies to clients that have none.
 //! - `requests` creates and refreshes each `allocation`, on a port from `ports`.
 //! - `relaying` forwards data, directly or over the overlay as `peers` decides. Each client's `routes` keep the decision.
+//! - `shedding` says what an overloaded lane may drop unread.
 //! - `presence` finds that a client has left its address.
 //! - `users` enforces each user's quotas, and `direct` shares the rate for peers outside the fleet.
 //! - `room` keeps ICE away from a relay that has no bandwidth left.
@@ -33,6 +34,7 @@ mod room;
 mod routes;
 mod server_list;
 mod settings;
+mod shedding;
 mod terms;
 mod users;
 
@@ -48,7 +50,7 @@ use turn_types::message::SEND;
 use wire::access::Down;
 use wire::embedded::{Batch, Item, Spare, ToEdge};
 use wire::prefetch::{Pass, Pipeline, Way};
-use wire::{CallId, Instant, Span, WallClock};
+use wire::{CallId, Instant, Kind, Span, WallClock};
 
 use crate::allocation::Allocations;
 pub use crate::authenticator::password;
@@ -197,12 +199,13 @@ impl Server {
 
     /// Takes datagrams from clients on UDP, each with when it arrived. That is quicker than [one by one](Self::handle_client).
     ///
-    /// While its lane is overloaded there is a `gate`, which says whether to drop a packet of a call that has waited so long.
+    /// While its lane is overloaded there is a `gate`, which says whether to drop a packet of a call that has waited so long,
+    /// or a new party's check.
     pub fn handle_datagrams<'a>(
         &mut self,
         now: Instant,
         datagrams: impl Iterator<Item = (Instant, SocketAddr, &'a mut [u8])>,
-        gate: Option<&impl Fn(CallId, Span) -> bool>,
+        gate: Option<&impl Fn(Option<CallId>, Kind, Span) -> bool>,
         sockets: &mut dyn Sockets,
     ) {
         let messages =
@@ -215,7 +218,7 @@ impl Server {
         &mut self,
         now: Instant,
         messages: impl Iterator<Item = (Instant, Client, &'a [u8])>,
-        gate: Option<&impl Fn(CallId, Span) -> bool>,
+        gate: Option<&impl Fn(Option<CallId>, Kind, Span) -> bool>,
         sockets: &mut dyn Sockets,
     ) {
         let find = |server: &Self, &(_, client, _): &(_, _, _)| server.allocations.port_of(client);
@@ -227,7 +230,7 @@ impl Server {
             Self::prefetch,
             |server, (arrived, client, bytes)| {
                 if !gate
-                    .is_some_and(|gate| server.sheds(now, client, bytes, |call| gate(call, now - arrived)))
+                    .is_some_and(|gate| server.drops_unread(now, client, bytes, |call, kind| gate(call, kind, now - arrived)))
                 {
                     server.handle_client(now, arrived, client, bytes, sockets)
                 }

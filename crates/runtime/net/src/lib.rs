@@ -20,7 +20,7 @@ pub use files::{files_for_clients, is_for_clients, open_more_files};
 pub use lane_io::{Incoming, LaneIo, Outgoing, Received, Sent};
 use nix::time::ClockId;
 pub use segment::{Heard, Macs, Question, Segment, has_rights_for_segment};
-pub use socket::{BUFFER_BYTES, Inbox, Sender, Socket, allow_fragments, overflows};
+pub use socket::{BUFFER_BYTES, Inbox, RtpSource, Sender, Socket, allow_fragments, overflows};
 pub use wait::{Bell, Waiter};
 pub use xdp::DeviceError;
 

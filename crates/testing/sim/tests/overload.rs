@@ -15,10 +15,6 @@ const WITH_VIDEO: u32 = 48;
 
 /// A relay of a tenth of a real one's speed is offered so many `calls`, and then meets the `fault`.
 fn run(calls: u32, client: &str, video_share: f64, fault: &str) -> Report {
-    run_with(Policy::default(), calls, client, video_share, fault)
-}
-
-fn run_with(policy: Policy, calls: u32, client: &str, video_share: f64, fault: &str) -> Report {
     let text = format!(
         "duration_s = 18\n[world]\nsites = ['london']\nrelays_per_site = 1\nlanes = 1\n\
          relay_mbps = 25000\nlink_mbps = 25000\nhost_scale = 0.1\n\
@@ -28,7 +24,7 @@ fn run_with(policy: Policy, calls: u32, client: &str, video_share: f64, fault: &
         fault.replace(", ", "\n")
     );
     let scenario = Scenario::parse(&text, "overload.toml".as_ref(), Atlas::built_in()).unwrap();
-    let (run, recordings) = meshline_sim::run(&scenario, policy, 1, &mut ());
+    let (run, recordings) = meshline_sim::run(&scenario, Policy::default(), 1, &mut ());
     check::judge(&run, &recordings)
 }
 
@@ -46,13 +42,10 @@ fn assert_clean_from(report: &Report, seconds: f64) {
     assert!(loss.len() > 10 && loss.iter().all(|&percent| percent < 0.1), "{loss:?}\n{report}");
 }
 
-/// The core that is left is half of what the admitted calls use, and the refused ones redial on it. So the share that fits
-/// depends on how many are admitted. That is fixed here, at 74% busy for WebRTC, whatever slack relays keep by default.
 #[test]
 fn at_twice_the_work_whole_calls_give_way_and_the_rest_stay_usable() {
-    for (client, most_busy) in [("library", 0.9), ("webrtc", 1.073)] {
-        let policy = Policy { most_busy, ..Policy::default() };
-        let report = run_with(policy, TOO_MANY, client, 0.0, "kind = 'starve', load_share = 0.5, for_s = 5");
+    for client in CLIENTS {
+        let report = run(TOO_MANY, client, 0.0, "kind = 'starve', load_share = 0.5, for_s = 5");
         assert!(report.all.calls.usable_share >= Some(0.35), "{client}: {report}");
         assert_eq!(report.all.calls.dropped, 0);
         assert_clean_from(&report, 15.0);
@@ -74,14 +67,6 @@ fn at_a_third_more_work_video_gives_way_and_audio_stays_usable() {
         assert!(report.all.calls.audio_usable_share >= Some(0.95), "{client}: {report}");
         assert_clean_from(&report, 15.0);
     }
-}
-
-/// The same with the default slack, where more callers are refused and dial again.
-#[test]
-#[should_panic(expected = "admitted calls paid for refused ones")]
-fn known_issue_an_overloaded_lane_suspends_admitted_calls_to_answer_new_ones() {
-    let report = run(TOO_MANY, "webrtc", 0.0, "kind = 'starve', load_share = 0.5, for_s = 5");
-    assert!(report.all.calls.usable_share >= Some(0.35), "admitted calls paid for refused ones: {report}");
 }
 
 /// Rented cores do that, with no fault.

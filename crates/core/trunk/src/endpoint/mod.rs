@@ -9,6 +9,7 @@ mod dial;
 mod dial_budget;
 mod event_loop;
 mod group;
+mod look_ahead;
 mod membership;
 mod public_way;
 mod random;
@@ -56,6 +57,7 @@ pub struct Endpoint {
     /// Only a relay's has any work, so it is kept out of the memory that a caller's packets need.
     responder: Box<Responder>,
     dial_budget: dial_budget::DialBudget,
+    look_ahead: look_ahead::LookAhead,
     timers: Timers,
     /// Trunks to run at the next advance. Most packets use this list and so avoid the timer heap.
     ready: SmallVec<[u32; 4]>,
@@ -106,6 +108,7 @@ impl Endpoint {
                 Secret(seed).derive(b"cookies"),
             )),
             dial_budget: dial_budget::DialBudget::new(now),
+            look_ahead: Default::default(),
             timers: Timers::default(),
             ready: SmallVec::new(),
             padded: Vec::new(),

@@ -131,7 +131,7 @@ impl Observed<'_> {
     }
 
     /// When `detect_mult` datagrams, sent from `since` on, should all have been acknowledged, less those `spared`.
-    fn detect_time(&self, since: Instant, spared: usize) -> Instant {
+    pub fn detect_time(&self, since: Instant, spared: usize) -> Instant {
         // Look at extra datagrams, since a later probe may be acknowledged before earlier media.
         let (needed, mut times) = (self.detect_mult() - spared, [Instant::NEVER; 2 * MOST_DETECT_MULT]);
         for (time, sent) in times.iter_mut().zip(self.flight.ack_eliciting_since(since)) {
@@ -151,6 +151,8 @@ pub struct Liveness {
     pub patience: Span,
     /// How long an overloaded relay's own input waits. An acknowledgement is read that much after it is due.
     pub own_wait: Span,
+    /// What had arrived by then was known of when the trunk went silent, though not yet read. So it ends no silence.
+    pub last_known: Instant,
     /// The margin learned from recent lateness. It is held long enough to cover about thirty bursts of loss.
     for_bursts: Peak<4>,
     answered_at: Instant,
@@ -178,6 +180,7 @@ impl Liveness {
             margin,
             patience: Span::ZERO,
             own_wait: Span::ZERO,
+            last_known: Instant(0),
             for_bursts: Peak::default(),
             answered_at: now,
             ack_requested_at: now,
@@ -323,6 +326,15 @@ impl Liveness {
         let would_help = probe + observed.rtt < detect_time && observed.side != Side::Edge;
         self.suspicion = Some((if would_help { probe } else { Instant::NEVER }, verdict));
         false
+    }
+
+    /// The same, if nothing has arrived since `last`, and an answer is so `late`.
+    pub fn review_lateness(&mut self, now: Instant, last: Instant, late: Span) -> bool {
+        let has_failed = self.silent_since.is_none() && late >= self.patience + self.margin;
+        if has_failed {
+            (self.silent_since, self.suspicion, self.run.1, self.last_known) = (Some(now), None, 0, last);
+        }
+        has_failed
     }
 
     /// When [`Self::review`] is next needed.

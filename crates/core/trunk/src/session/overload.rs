@@ -10,7 +10,7 @@
 
 use wire::{Instant, Purpose, Span, TrafficClass};
 
-use super::{LAZY_ACK_DELAY, Session, Side, Stall};
+use super::{LAZY_ACK_DELAY, Session, Side, Stall, observed};
 use crate::format::Pressure;
 
 /// What is added to the liveness margin while either end is overloaded, which still allows repair well within a second.
@@ -150,6 +150,18 @@ impl Session {
             false => Default::default(),
         };
         self.liveness.patience = self.liveness.patience.max(self.least_patience());
+    }
+
+    /// Whether so many datagrams have left `since` then that loss could not explain a lack of answers.
+    pub fn has_asked_since(&self, since: Instant) -> bool {
+        observed(self.side, &self.flight, &self.rtt, &self.loss).detect_time(since, 0) != Instant::NEVER
+    }
+
+    /// Judges a peer whose `last` datagram arrived then, and which has had this long to answer since. Returns whether
+    /// it has just gone silent. A relay that may be dropping input can't tell.
+    pub fn review_unanswered(&mut self, now: Instant, last: Instant, waited: Span, stall: Stall) -> bool {
+        let lateness = waited - self.rtt.path - self.flight.ack_delay;
+        stall.is_overloaded(now) && stall.wait < DROPS_FROM && self.liveness.review_lateness(now, last, lateness)
     }
 
     pub(super) fn least_patience(&self) -> Span {

@@ -385,7 +385,8 @@ impl Session {
         // A backlog on either machine raises the delay just as a queue does, on every path to that machine.
         let is_machines = is_behind || shared.stall.is_recent(now);
         // An acknowledgement that was held throughout an outage does not show that the outgoing path works again.
-        let kept = sent.at < self.silent_since() && ack.ack_delay > self.flight.ack_delay * 2;
+        let kept = sent.at < self.silent_since() && ack.ack_delay > self.flight.ack_delay * 2
+            || now - waited <= self.liveness.last_known;
         // An overloaded relay allows for its own wait as it is at each moment, so that is kept out of the RTT.
         let rtt = (rtt - waited.min(self.liveness.own_wait)).max(rtt.min(self.rtt.path));
         let is_queued = is_machines || rtt < self.rtt.path + self.liveness.patience;

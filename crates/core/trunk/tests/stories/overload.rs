@@ -148,6 +148,33 @@ fn a_relay_that_is_far_behind_counts_its_wait_only_once() {
     }
 }
 
+/// The acknowledgements that it reads afterwards are from before the death, and must not end the silence.
+#[test]
+fn a_relay_that_sees_what_has_arrived_finds_a_dead_peer_as_soon_as_with_no_backlog() {
+    for seed in seeds() {
+        let [prompt, behind] = [0, 150].map(|wait| {
+            let mut rig = gateway(seed);
+            let (near, now) = rig.at(NEAR);
+            near.note_overload(now + ms(9_000));
+            near.note_wait(ms(wait));
+            rig.ends[FAR].wire.conditions.delay += ms(wait);
+            rig.ends[NEAR].backlog = ms(wait);
+            rig.run(ms(300));
+            rig.ends[NEAR].looks_ahead = wait > 0;
+            rig.run(ms(3_000));
+            assert_eq!(rig.at(NEAR).0.counters().silences, 0);
+            rig.pause(FAR, ms(5_000));
+            let took = rig.run_until(|rig| rig.health(NEAR) == Health::Silent);
+            rig.run(ms(300));
+            assert_eq!((rig.health(NEAR), rig.at(NEAR).0.counters().silences), (Health::Silent, 1));
+            rig.run(ms(5_500));
+            assert!(rig.health(NEAR) < Health::Silent);
+            took
+        });
+        assert!(behind < prompt + ms(40), "{prompt:?}, and {behind:?}");
+    }
+}
+
 #[test]
 fn audio_that_ends_a_gap_waits_for_no_bundle() {
     for seed in seeds() {

@@ -334,6 +334,12 @@ impl Overlay {
         pair.filter(|it| is_shed(it.leg.call)).is_some_and(|it| it.shed(now, packet))
     }
 
+    /// The admitted calls of the allocation at `port`, each with its peer.
+    pub fn admitted_calls(&self, port: u16) -> impl Iterator<Item = (SocketAddr, CallId)> {
+        let pairs = self.pairs.get(port).into_iter().flatten();
+        pairs.filter(|it| it.is_admitted()).map(|it| (it.far.address, it.leg.call))
+    }
+
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
         self.shared.is_overloaded = is_overloaded;
     }

@@ -9,6 +9,7 @@ use wire::{Instant, Outbox, Span};
 
 use super::beat::Intake;
 use super::busy::{Busy, thread_time};
+use super::filters::Filters;
 use super::floating::{Floated, passes};
 use super::io::Io;
 use super::spool::{Spool, arrivals};
@@ -40,6 +41,7 @@ pub(crate) struct Lane {
     pub(super) io: Io,
     overflows_read: Instant,
     spool: Spool,
+    filters: Filters,
     tunnel: Port,
     /// Its part of the TURN server, if there is one.
     pub turn: Option<crate::turn::Worker>,
@@ -67,6 +69,7 @@ impl Lane {
             io,
             overflows_read: Instant::default(),
             spool: Spool::default(),
+            filters: Filters::default(),
             tunnel,
             turn: None,
             floated: None,
@@ -94,6 +97,7 @@ impl Lane {
         self.send(now, buffers);
         from_turn += self.turn.as_mut().map_or(0, |it| it.send(&mut self.relay, &mut buffers.sender));
         self.write_feed();
+        self.filters.review(now, &mut self.relay, self.io.kernel.socket(), self.turn.as_mut());
         self.tunnel.review(|call, address| self.relay.has_party_at(call, address));
         while let Some(message) = self.relay.poll_lane_message() {
             self.lane_handles[usize::from(message.to)].tell(message);
@@ -175,10 +179,17 @@ impl Lane {
 
     fn spool_input(&mut self, inbox: &mut Inbox) {
         let clock = self.services.clock;
+        if self.spool.is_empty() {
+            self.relay.forget_queued();
+        }
         self.spool.fill(clock, |spool| {
-            let mut batch = self.io.receive(inbox);
+            let (asked, mut batch) = (clock.now(), self.io.receive(inbox));
             self.traffic.received_by_xdp += batch.kernel.by_xdp() as u64;
-            spool.push(arrivals(batch.datagrams(), clock));
+            let all = arrivals(batch.datagrams(), clock);
+            spool.push(all.inspect(|(arrived, _, it)| self.relay.note_queued(*arrived, it)));
+            if !batch.is_full() && std::env::var("OV_NOPEEK").is_err() {
+                self.relay.review_queued(clock.now(), asked);
+            }
             batch.is_full()
         });
     }

@@ -6,6 +6,7 @@
 
 mod beat;
 mod busy;
+mod filters;
 mod floating;
 mod io;
 mod lane;

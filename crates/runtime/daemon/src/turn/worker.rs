@@ -412,7 +412,7 @@ impl Worker {
         self.floating.iter().fold(self.server.population(), |sum, it| sum + it.server.population())
     }
 
-    pub(super) fn servers(&mut self) -> impl Iterator<Item = &mut Server> {
+    pub fn servers(&mut self) -> impl Iterator<Item = &mut Server> {
         [&mut self.server].into_iter().chain(self.floating.iter_mut().map(|it| &mut it.server))
     }
 

@@ -5,6 +5,7 @@ mod arrival;
 mod fragments;
 mod inbox;
 mod offload;
+mod rtp_filter;
 mod sender;
 mod source;
 #[cfg(test)]
@@ -20,12 +21,14 @@ pub(crate) use address::RawAddress;
 pub use fragments::allow_fragments;
 pub use inbox::Inbox;
 use nix::sys::socket::{setsockopt, sockopt};
+pub use rtp_filter::RtpSource;
 pub use sender::Sender;
 use socket2::{Domain, Type};
 
 use self::arrival::Readings;
 use self::fragments::Fragments;
 use self::offload::WithoutOffload;
+use self::rtp_filter::RtpFilter;
 use self::source::Sources;
 
 /// Requested size of each socket buffer: 64 ms at 1 Gbit/s, which outlasts a short scheduling delay.
@@ -43,6 +46,7 @@ pub struct Socket {
     emptied: Mutex<Readings>,
     /// There are none until the kernel tells where datagrams were sent to.
     sources: OnceLock<parking_lot::Mutex<Sources>>,
+    filter: parking_lot::Mutex<RtpFilter>,
 }
 
 impl Socket {
@@ -71,7 +75,8 @@ impl Socket {
         setsockopt(&socket, sockopt::UdpGroSegment, &true).ok();
         WithoutOffload::follow();
         let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &0).is_ok().into();
-        Ok(Self { socket: socket.into(), segments, fragments: None, emptied, sources: OnceLock::new() })
+        let (sources, filter) = Default::default();
+        Ok(Self { socket: socket.into(), segments, fragments: None, emptied, sources, filter })
     }
 
     /// A switch by which any thread can make this socket answer each peer from the address to which it sends. That costs
@@ -141,7 +146,17 @@ impl Socket {
 
     /// How often the kernel has dropped input because this socket was not read in time.
     pub fn overflows(&self) -> u64 {
-        overflows(&self.socket)
+        self.filter.lock().count(&self.socket).0
+    }
+
+    /// Has the kernel drop most RTP from these `sources`, in place of the last. If they are too many, it drops that of some.
+    pub fn drop_rtp_from(&self, sources: Vec<RtpSource>) {
+        self.filter.lock().set(&self.socket, sources);
+    }
+
+    /// How often it has done that.
+    pub fn filtered(&self) -> u64 {
+        self.filter.lock().count(&self.socket).1
     }
 }
 
@@ -158,11 +173,15 @@ pub(crate) fn set_option(
 
 /// How often the kernel has dropped input because a `socket` was not read in time.
 pub fn overflows(socket: &UdpSocket) -> u64 {
+    memory_info(socket)[libc::SK_MEMINFO_DROPS as usize].into()
+}
+
+fn memory_info(socket: &UdpSocket) -> [u32; libc::SK_MEMINFO_DROPS as usize + 1] {
     let mut table = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
     let (fd, mut len) = (socket.as_raw_fd(), size_of_val(&table) as libc::socklen_t);
     // SAFETY: the kernel writes at most `len` bytes, which is the size of `table`.
     unsafe { libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, table.as_mut_ptr().cast(), &mut len) };
-    table[libc::SK_MEMINFO_DROPS as usize].into()
+    table
 }
 
 impl AsFd for Socket {

@@ -4,7 +4,7 @@
 //! its age and its call are known.
 
 use ice::Source;
-use wire::{CallId, Instant, Purpose, Span};
+use wire::{CallId, Instant, Kind, Purpose, Span};
 
 use super::CpuOverload;
 use super::backlog::TOO_OLD;
@@ -12,9 +12,11 @@ use super::suspension::{KEEPALIVE, TOLD_FOR, WEBRTC_KEEPALIVE};
 use crate::parts::Parts;
 
 impl CpuOverload {
-    /// Whether this lane, if it is overloaded, has no time for an embedded party's packet of `call` that has had this `wait`.
-    pub fn turns_away(&self, call: CallId, wait: Span) -> bool {
-        wait >= TOO_OLD || self.suspension.has_call(call)
+    /// Whether this lane, if it is overloaded, has no time for an embedded party's packet of this `kind`, which has had this
+    /// `wait`. Without a `call` it is a new party's check.
+    pub fn turns_away(&self, call: Option<CallId>, kind: Kind, wait: Span) -> bool {
+        let Some(call) = call else { return self.suspension.is_by_age() };
+        wait >= TOO_OLD || self.suspension.has_call(call) || kind == Kind::Video && self.video.drops(call)
     }
 }
 
@@ -53,7 +55,7 @@ impl Parts {
     }
 
     /// Whether it is media that would only be dropped further on. A caller with a trunk is told to slow its video, and
-    /// soon does. A WebRTC party can't be told.
+    /// soon does. A WebRTC party can't be told. A new one would only be refused, and admitted calls must not pay for that.
     ///
     /// All else is shed too if it `is_old`, but for what a suspended caller sends beside probes. That holds its messages.
     fn is_shed(&mut self, now: Instant, is_old: bool, from: Source, datagram: &[u8]) -> bool {
@@ -67,7 +69,7 @@ impl Parts {
                     && !suspension.take_keepalive(now, slot, WEBRTC_KEEPALIVE);
         }
         let Some(slot) = endpoint.slot_of(datagram).filter(|&slot| suspension.has_caller(slot)) else {
-            return is_old;
+            return is_old || suspension.is_by_age() && agent.is_check_of_new_party(from, datagram);
         };
         let is_dropped = match Purpose::of(datagram) {
             Purpose::Probe => is_old || !suspension.take_keepalive(now, slot, KEEPALIVE),

@@ -192,7 +192,7 @@ impl CpuOverload {
 
     /// Moves one step up or down: video first, and then whole calls.
     fn shed(&mut self, now: Instant, sample: Sample, is_dropping_video: bool) {
-        let (is_video_gone, suspends) = (self.video.is_all_dropped(), self.suspension.percent > 0.0);
+        let (is_video_gone, suspends) = (self.video.is_all_dropped(), self.suspension.is_recent());
         if !is_video_gone {
             self.video_trial_ends = now + VIDEO_TRIAL;
         }

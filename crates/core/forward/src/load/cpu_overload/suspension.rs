@@ -9,11 +9,22 @@ use rustc_hash::FxHashMap;
 use trunk::Endpoint;
 use wire::{CallId, Instant, Span};
 
+use super::HOLD_DOWN;
 use super::backlog::{Sample, TOO_OLD};
 use crate::load::{BUSY_EVERY, WAKING};
 
 /// The backlog at which calls begin to be suspended.
 const FROM: Span = Span::from_millis(130);
+
+/// The same for calls that have been suspended within [`HOLD_DOWN`]. They are spoilt, and the others need a short backlog.
+const AGAIN_FROM: Span = Span::from_millis(50);
+
+fn knob(n: usize) -> f64 {
+    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
+        std::env::var("OV_K").unwrap_or("1,1,1,200,20,0.05,15,5".into()).split(',').map(|it| it.parse().unwrap()).collect()
+    });
+    K[n]
+}
 
 /// Enough calls are suspended for the backlog to shrink by this share of the time.
 const DRAIN: f64 = 0.05;
@@ -88,6 +99,13 @@ pub struct Suspension {
     has_risen: bool,
     /// The last reading of how busy the lane is.
     busy: f64,
+    /// The lane's callers, and how many of them have not been suspended lately, if any have.
+    all: f64,
+    whole: Option<f64>,
+    /// While the share rises: the backlog beyond which it rises further.
+    mark: Span,
+    /// Counts the changes in which callers are suspended.
+    pub changes: u64,
 }
 
 impl Suspension {
@@ -107,11 +125,32 @@ impl Suspension {
         let is_settled = now >= self.stepped + settling || !self.has_risen;
         let is_news = std::mem::replace(&mut self.busy, busy) != busy || now >= self.stepped + BUSY_EVERY * 2;
         let kept = 1.0 - self.percent / 100.0;
-        let (kept, change) = if sample.backlog >= FROM && is_short && is_settled {
+        self.whole.take_if(|_| self.percent == 0.0 && now >= self.stepped + HOLD_DOWN);
+        let whole = self.whole.map_or(1.0, |it| it / self.all.max(1.0)).min(kept);
+        let from = if whole < kept - 0.001 && knob(1) > 0.0 { AGAIN_FROM } else { FROM };
+        let least = if sample.backlog < FROM { whole } else { 0.0 };
+        let ms = |it: f64| Span((it * 1e3) as u64);
+        let drain = if self.mark > PRESSING { knob(5) * 4.0 } else { knob(5) };
+        self.mark = (self.mark - sample.elapsed.scaled(drain)).max(from);
+        let at_limit = if sample.backlog >= TOO_OLD - ms(20.0) { sample.elapsed.scaled(growth.max(0.0)) } else { Span::ZERO };
+        let excess = (sample.backlog - self.mark).max(at_limit);
+        let (kept, change) = if knob(0) > 0.0 && self.has_risen && self.percent > 0.0 && sample.backlog > Span::ZERO {
+            if excess < ms(knob(7)) {
+                return;
+            }
+            self.mark = sample.backlog;
             self.guests_only_from = own_wait.filter(|&wait| wait < FROM).map(|_| self.percent);
-            let change = 1.0 - growth - DRAIN;
-            (kept * change, if self.guests_only_from.is_some() { 1.0 } else { change })
+            let change = (-excess.as_millis_f64().min(knob(6)) / knob(3)).exp();
+            ((kept * change).max(least), if self.guests_only_from.is_some() { 1.0 } else { change })
+        } else if sample.backlog >= from && is_short && is_settled {
+            self.mark = sample.backlog + ms(knob(4));
+            self.guests_only_from = own_wait.filter(|&wait| wait < FROM).map(|_| self.percent);
+            let change = if knob(0) > 0.0 { (1.0 - growth * knob(2)).min(1.0 - DRAIN) } else { 1.0 - growth - DRAIN };
+            ((kept * change).max(least), if self.guests_only_from.is_some() { 1.0 } else { change })
         } else if sample.backlog == Span::ZERO && is_news {
+            if self.percent > 0.0 {
+                self.whole = Some(whole * self.all);
+            }
             let change = (REFILL_TO - WAKING) / (busy - WAKING).max(0.01);
             (Some(kept * change).filter(|&it| it < NEARLY_ALL && busy >= HALF_IDLE).unwrap_or(1.0), change)
         } else {
@@ -135,8 +174,14 @@ impl Suspension {
         {
             // Ranking them finds the true percentage.
             (self.rush, self.next_ranking, self.transit_percent) = (rush, now, 0.0);
+            self.mark = sample.backlog;
             self.step_to(now, 100.0);
         }
+    }
+
+    /// Whether calls are suspended, or have been lately.
+    pub fn is_recent(&self) -> bool {
+        self.percent > 0.0 || self.whole.is_some() && knob(1) > 0.0
     }
 
     /// Whether calls are suspended, and not only those of a rush.
@@ -192,6 +237,7 @@ impl Suspension {
         legs: impl FnOnce(Option<Instant>) -> I,
         endpoint: &mut Endpoint,
     ) {
+        self.all = callers as f64;
         if now < self.next_ranking {
             return;
         }
@@ -202,6 +248,7 @@ impl Suspension {
         for slot in 0..self.callers.len() {
             let is_suspended = self.has_caller(slot);
             if std::mem::replace(&mut self.callers[slot].is_told, is_suspended) != is_suspended {
+                self.changes += 1;
                 endpoint.announce_suspension(now, slot, if is_suspended { now + TOLD_FOR } else { now });
             }
         }

@@ -18,6 +18,8 @@ pub struct Machine {
     pub turns: Option<(usize, Span)>,
     /// What comes to it is read only this long after its arrival. The way there must be given that much more delay.
     pub backlog: Span,
+    /// It sees what waits in that backlog, as a lane does that has moved its input to a queue.
+    pub looks_ahead: bool,
     /// Its clock's lead over true time, and how many parts per million fast it runs.
     pub lead: Span,
     pub drift: u64,
@@ -42,6 +44,17 @@ impl Machine {
 }
 
 impl Rig {
+    fn look_ahead(&mut self, end: usize) {
+        let Ok([machine, other]) = self.ends.get_disjoint_mut([end, 1 - end]) else { unreachable!() };
+        if machine.looks_ahead {
+            let (now, seen) = (machine.clock(self.now), self.now + machine.backlog);
+            for (&(read, _), (.., datagram)) in other.wire.travelling.iter().take_while(|it| it.0.0 <= seen) {
+                machine.endpoint.note_queued(machine.clock(read) - machine.backlog, datagram);
+            }
+            machine.endpoint.review_queued(now, now);
+        }
+    }
+
     pub(super) fn run_machine(&mut self, end: usize) {
         let (now, mut payloads) = (self.ends[end].clock(self.now), Payloads::default());
         let (most, takes) = self.ends[end].turns.unwrap_or((usize::MAX, Span::ZERO));
@@ -58,6 +71,7 @@ impl Rig {
         if self.ends[1 - end].wire.travelling.keys().next().is_some_and(|key| key.0 <= self.now) {
             self.ends[end].endpoint.note_backlog(now);
         }
+        self.look_ahead(end);
         payloads.iter().for_each(|(sent_at, payload)| self.check(now - sent_at.earliest(), payload));
 
         let (machine, mut out) = (&mut self.ends[end], Outbox::default());

@@ -67,6 +67,7 @@ impl Rig {
                 paused_until: Instant(0),
                 turns: None,
                 backlog: Span::ZERO,
+                looks_ahead: false,
                 lead,
                 drift: 0,
                 events: Vec::new(),
