@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use wire::VideoRate;
+
 use crate::stun::Incoming;
 use crate::{Agent, Source};
 
@@ -15,10 +17,13 @@ impl Agent {
                 if !self.sessions.of(check.claims.leg).is_some_and(is_admitted))
     }
 
-    /// Each address that a party has validated, with the slot of that party's flow.
-    pub fn addresses(&self) -> impl Iterator<Item = (SocketAddr, usize)> {
-        let sessions = &self.sessions;
-        let addresses = sessions.slots().filter_map(|it| sessions.get(it)).flat_map(|it| it.paths.addresses());
-        addresses.filter_map(|address| Some((address, sessions.flow_of(sessions.source(address))?.0)))
+    /// Each address that a party has validated, with the slot of that party's flow, and whether it may send video.
+    pub fn addresses(&self) -> impl Iterator<Item = (SocketAddr, usize, bool)> {
+        let sessions = self.sessions.slots().filter_map(|it| self.sessions.get(it));
+        sessions.filter(|it| it.is_announced).flat_map(|session| {
+            let is_own = |&address: &SocketAddr| self.sessions.at(address) == Some(session.slot);
+            let has_video = session.claims.video_limit != VideoRate::NONE;
+            session.paths.addresses().filter(is_own).map(move |it| (it, session.flow as usize, has_video))
+        })
     }
 }

@@ -21,7 +21,7 @@ use crate::{Header, Protocol};
 const FRAME_PART: usize = 600;
 
 /// No packet of speech is larger: this is 60 ms of Opus at 64 kbit/s with redundancy.
-const LARGEST_AUDIO: usize = 700;
+pub const LARGEST_AUDIO: usize = 700;
 
 /// What a packet costs the overlay beyond its own bytes, at most.
 const OVERHEAD: usize = 105;

@@ -22,7 +22,7 @@ mod resends;
 mod reservation;
 
 pub use self::challenge::{CHALLENGE_BYTES, Challenge, challenge};
-pub use self::classifier::{Classifier, VIDEO_MEMORY, is_surely_video};
+pub use self::classifier::{Classifier, LARGEST_AUDIO, VIDEO_MEMORY, is_surely_video};
 pub use self::duplicates::RecentPackets;
 pub use self::handshake::Handshake;
 pub use self::packet::{

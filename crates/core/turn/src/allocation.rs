@@ -58,6 +58,8 @@ pub struct Allocation {
     pub owes_retry: bool,
     /// Its client has gone unheard, with nothing but a nonce to time it by.
     pub has_lagged: bool,
+    /// It has sent more than checks to a peer that the overlay does not reach.
+    pub has_sent_direct: bool,
     pub expires: Instant,
     /// When it was made.
     made_at: Instant,
@@ -109,6 +111,7 @@ impl Allocation {
             has_lagged: false,
             has_checked: false,
             has_carried: false,
+            has_sent_direct: false,
             expires: now,
             made_at: now,
             user,

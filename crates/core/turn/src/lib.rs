@@ -229,9 +229,9 @@ impl Server {
             (find, Self::find_pages),
             Self::prefetch,
             |server, (arrived, client, bytes)| {
-                if !gate
-                    .is_some_and(|gate| server.drops_unread(now, client, bytes, |call, kind| gate(call, kind, now - arrived)))
-                {
+                if !gate.is_some_and(|gate| {
+                    server.drops_unread(now, client, bytes, |call, kind| gate(call, kind, now - arrived))
+                }) {
                     server.handle_client(now, arrived, client, bytes, sockets)
                 }
             },

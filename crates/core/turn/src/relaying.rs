@@ -124,6 +124,10 @@ impl Server {
             }
             Way::Edge | Way::Direct => {
                 self.counters.sent_direct += 1;
+                self.allocations
+                    .at(port)
+                    .into_iter()
+                    .for_each(|it| it.has_sent_direct |= !rtp::is_stun(payload));
                 sockets.send_to_peer(port, peer, payload);
             }
         }

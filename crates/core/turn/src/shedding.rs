@@ -18,29 +18,37 @@ impl Server {
         datagram: &[u8],
         is_shed: impl Fn(Option<CallId>, Kind) -> bool,
     ) -> bool {
-        if datagram.starts_with(&SEND) {
+        let payload = datagram.get(4..).unwrap_or_default();
+        if datagram.starts_with(&SEND) || matches!(datagram, [0x40..=0x7f, ..]) && rtp::is_stun(payload) {
             let is_dropped = is_shed(None, Kind::Signal) && self.is_new_party(client);
             self.counters.shed += u64::from(is_dropped);
             return is_dropped;
         }
-        let kind = if datagram.get(4..).is_some_and(rtp::is_surely_video) { Kind::Video } else { Kind::Audio };
+        let kind = if rtp::is_surely_video(payload) { Kind::Video } else { Kind::Audio };
         self.sheds(now, client, datagram, |call| is_shed(Some(call), kind))
     }
 
-    /// Whether a `client` has only checked its pairs so far, and has no call here.
+    /// Whether a `client` has no call at this relay, and has sent only checks to peers outside the fleet.
     fn is_new_party(&mut self, client: Client) -> bool {
-        let spare = self.allocations.of(client).filter(|it| it.is_spare());
-        spare.is_some_and(|it| self.overlay.admitted_calls(it.grant.port).next().is_none())
+        let allocation = self.allocations.of(client);
+        allocation.is_some_and(|it| !it.has_sent_direct && !it.user.calls(&self.rules).has_call())
     }
 
-    /// The address and the channel of each client on UDP whose call `is_suspended`.
-    pub fn suspended_channels(&self, now: Instant, is_suspended: impl Fn(CallId) -> bool) -> Vec<(SocketAddr, u16)> {
+    /// The address and the channel of each client on UDP of whose call something is `shed`, given whether that has video.
+    pub fn shed_channels<T>(
+        &self,
+        now: Instant,
+        shed: impl Fn(CallId, bool) -> Option<T>,
+    ) -> Vec<(SocketAddr, u16, T)> {
         let mut channels = Vec::new();
         for allocation in self.allocations.iter().filter(|it| it.client.connection.is_none()) {
-            let suspended = self.overlay.admitted_calls(allocation.grant.port).filter(|&(_, call)| is_suspended(call));
-            let peers = suspended.map(|(peer, _)| self.peers.as_seen_from(allocation.grant, peer));
-            let numbers = peers.filter_map(|peer| allocation.routes.grants().channel_of(now, peer));
-            channels.extend(numbers.map(|number| (allocation.client.address, number)));
+            channels.extend(self.overlay.admitted_calls(allocation.grant.port).filter_map(
+                |(peer, call, has_video)| {
+                    let (what, peer) =
+                        (shed(call, has_video)?, self.peers.as_seen_from(allocation.grant, peer));
+                    Some((allocation.client.address, allocation.routes.grants().channel_of(now, peer)?, what))
+                },
+            ));
         }
         channels
     }

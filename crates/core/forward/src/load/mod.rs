@@ -99,6 +99,7 @@ impl Load {
         self.processor.expire_promises(now);
         let (bytes, processor) = (neighbours.endpoint.bytes_sent(), self.processor_load(now, view));
         self.cpu_overload.has_only_audio = self.work.is_only_audio();
+        self.cpu_overload.suspension.is_mostly_stock = self.work.stock_share() > 0.5;
         self.cpu_overload.is_standing_in =
             neighbours.siblings.iter().any(|&it| neighbours.tier(now, it) != Tier::Settled);
         let (before, since) = std::mem::replace(&mut self.sent, (bytes, now));

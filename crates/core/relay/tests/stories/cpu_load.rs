@@ -1,7 +1,9 @@
 //! A relay that is short of processor time turns new calls away, and keeps those that it has.
 
+use std::collections::BTreeSet;
+
 use attack::{World, address, relay};
-use meshline_relay::BUSY_EVERY;
+use meshline_relay::{BUSY_EVERY, Shed};
 use wire::{RelayId, Span, VideoRate};
 
 use crate::{ms, three_sites};
@@ -166,4 +168,34 @@ fn a_party_that_joined_a_full_relay_is_admitted_if_the_other_joins_when_it_has_t
     read(&mut world, 0.1, 8);
     assert_eq!(world.lost([a, b]), 0);
     assert!(world.phone(a).placement.is_some());
+}
+
+/// The kernel drops the media of those addresses, so they must be right, and must go when the suspension does.
+#[test]
+fn a_lane_that_suspends_calls_names_the_addresses_of_the_newest() {
+    let (mut world, edge) = (World::new(attack::directory(&[1], 100.0)), relay(0, 0));
+    let calls = [VideoRate::USUAL, VideoRate::NONE, VideoRate::NONE, VideoRate::USUAL].map(|video| {
+        let parties = world.mint_ice(video, [0, 0]).map(|it| world.browse(&it));
+        world.run(ms(1_000));
+        parties
+    });
+    world.pause(address(edge));
+    for wait in 0..400 {
+        let (now, lane) = (world.now, world.relay(edge));
+        lane.handle_waited(now, now - ms(wait) / 2, address(relay(0, 99)), &mut []);
+        lane.note_backlog(now);
+        lane.advance(now, &mut wire::Outbox::default());
+        world.run(ms(1));
+    }
+    let suspended: BTreeSet<_> = world.relay(edge).shed_addresses().collect();
+    let expected = [(calls[0], Shed::Video), (calls[2], Shed::All), (calls[3], Shed::All)];
+    assert_eq!(suspended, expected.iter().flat_map(|&(call, shed)| call.map(|it| (it, shed))).collect());
+    assert!(world.relay(edge).shedding().is_some());
+    world.wake(address(edge));
+    // The first reading covers the backlog.
+    for _ in 0..2 {
+        world.relay(edge).note_busy(0.1);
+        world.run(BUSY_EVERY);
+    }
+    assert_eq!((world.relay(edge).shedding(), world.relay(edge).shed_addresses().count()), (None, 0));
 }

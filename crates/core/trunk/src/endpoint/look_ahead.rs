@@ -45,8 +45,12 @@ impl Endpoint {
                 continue;
             }
             let Some(session) = &mut self.trunks[slot].session else { continue };
-            *owed = owed.filter(|it| it.0 == last).or_else(|| session.has_asked_since(last).then_some((last, seen)));
-            if owed.is_some_and(|(_, asked)| session.review_unanswered(now, last, seen - asked, self.shared.stall)) {
+            *owed = owed
+                .filter(|it| it.0 == last)
+                .or_else(|| session.has_asked_since(last).then_some((last, seen)));
+            if owed.is_some_and(|(_, asked)| {
+                session.review_unanswered(now, last, seen - asked, self.shared.stall)
+            }) {
                 self.shared.counters.silences += 1;
                 self.make_ready(slot);
             }

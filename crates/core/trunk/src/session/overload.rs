@@ -161,7 +161,9 @@ impl Session {
     /// it has just gone silent. A relay that may be dropping input can't tell.
     pub fn review_unanswered(&mut self, now: Instant, last: Instant, waited: Span, stall: Stall) -> bool {
         let lateness = waited - self.rtt.path - self.flight.ack_delay;
-        stall.is_overloaded(now) && stall.wait < DROPS_FROM && self.liveness.review_lateness(now, last, lateness)
+        stall.is_overloaded(now)
+            && stall.wait < DROPS_FROM
+            && self.liveness.review_lateness(now, last, lateness)
     }
 
     pub(super) fn least_patience(&self) -> Span {

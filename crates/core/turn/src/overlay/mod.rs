@@ -334,10 +334,10 @@ impl Overlay {
         pair.filter(|it| is_shed(it.leg.call)).is_some_and(|it| it.shed(now, packet))
     }
 
-    /// The admitted calls of the allocation at `port`, each with its peer.
-    pub fn admitted_calls(&self, port: u16) -> impl Iterator<Item = (SocketAddr, CallId)> {
+    /// The admitted calls of the allocation at `port`, each with its peer and whether it has video.
+    pub fn admitted_calls(&self, port: u16) -> impl Iterator<Item = (SocketAddr, CallId, bool)> {
         let pairs = self.pairs.get(port).into_iter().flatten();
-        pairs.filter(|it| it.is_admitted()).map(|it| (it.far.address, it.leg.call))
+        pairs.filter(|it| it.is_admitted()).map(|it| (it.far.address, it.leg.call, it.has_video()))
     }
 
     pub fn set_overloaded(&mut self, is_overloaded: bool) {

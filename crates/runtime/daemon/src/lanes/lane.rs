@@ -182,12 +182,12 @@ impl Lane {
         if self.spool.is_empty() {
             self.relay.forget_queued();
         }
-        self.spool.fill(clock, |spool| {
+        self.spool.fill(|spool| {
             let (asked, mut batch) = (clock.now(), self.io.receive(inbox));
             self.traffic.received_by_xdp += batch.kernel.by_xdp() as u64;
             let all = arrivals(batch.datagrams(), clock);
             spool.push(all.inspect(|(arrived, _, it)| self.relay.note_queued(*arrived, it)));
-            if !batch.is_full() && std::env::var("OV_NOPEEK").is_err() {
+            if !batch.is_full() {
                 self.relay.review_queued(clock.now(), asked);
             }
             batch.is_full()

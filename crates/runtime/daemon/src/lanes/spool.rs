@@ -11,6 +11,7 @@ use net::Incoming;
 use relay::MAX_READ_TIME;
 use wire::Instant;
 
+use super::thread_time;
 use crate::clock::Clock;
 
 /// The most memory that it takes: about 300 ms of a busy lane's input, after which the relay drops what has waited.
@@ -78,10 +79,10 @@ impl Spool {
     }
 
     /// Has `read` push batches for as long as it says that more may wait. A flood may never let that end, so it has a
-    /// limit in time too.
-    pub fn fill(&mut self, clock: Clock, mut read: impl FnMut(&mut Self) -> bool) {
-        let until = clock.now() + MAX_READ_TIME;
-        while !self.is_full() && clock.now() < until && read(self) {}
+    /// limit in time too. That is processor time, or a starved lane would leave its socket to overflow.
+    pub fn fill(&mut self, mut read: impl FnMut(&mut Self) -> bool) {
+        let until = thread_time() + MAX_READ_TIME;
+        while !self.is_full() && read(self) && thread_time() < until {}
     }
 
     /// When its oldest datagram arrived.

@@ -28,7 +28,7 @@ pub struct Allocate {
 #[derive(Default)]
 pub struct Allocates {
     waiting: VecDeque<Allocate>,
-    /// How many there was no room for.
+    /// How many there was no room for, or no time.
     pub dropped: u64,
 }
 
@@ -48,6 +48,11 @@ impl Allocates {
             self.dropped += 1;
         }
         false
+    }
+
+    /// Drops those that wait, for a lane that suspends calls. Their clients repeat them, or use their other servers.
+    pub fn drop_all(&mut self) {
+        self.dropped += self.waiting.drain(..).len() as u64;
     }
 
     pub fn pop(&mut self) -> Option<Allocate> {

@@ -129,6 +129,9 @@ impl Worker {
             + self.read_connections(relay, busy)
             + self.read_clients(relay, inbox, busy)
             + self.read_peers(busy);
+        if relay.embedded_gate(now).is_some_and(|drops| drops(None, wire::Kind::Signal, Span::ZERO)) {
+            self.allocates.drop_all();
+        }
         self.serve_allocates(busy);
         let now = self.clock.now();
         self.server.advance(now, &mut self.sockets);
@@ -229,7 +232,7 @@ impl Worker {
                 chunk.opened.drain(..).for_each(|(client, connection)| self.connect(client, connection));
                 let now = clock.now();
                 let wait = now - clock.at(chunk.queued);
-                let gate = relay.embedded_gate(now).map(|gate| move |call, _| gate(call, wait));
+                let gate = relay.embedded_gate(now).map(|gate| move |call, kind, _| gate(call, kind, wait));
                 let messages = chunk.frames().filter(|it| !it.1.is_empty());
                 let messages = messages.map(|((arrived, client), it)| (arrived, client, &*it));
                 self.server.handle_messages(now, messages, gate.as_ref(), &mut self.sockets);
@@ -314,7 +317,7 @@ impl Worker {
             busy.excuse((now - began) * others / received.max(1));
             if !is_flood && !is_empty {
                 relay.note_embedded_backlog(wait);
-                self.spool.fill(clock, |spool| {
+                self.spool.fill(|spool| {
                     self.sockets.listener.receive(inbox);
                     spool.push(arrivals(inbox.sent_to(|to| !self.floating.is_listed(to)), clock));
                     for &Served { floating, .. } in self.floating.iter() {

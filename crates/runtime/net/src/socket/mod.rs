@@ -150,8 +150,9 @@ impl Socket {
     }
 
     /// Has the kernel drop most RTP from these `sources`, in place of the last. If they are too many, it drops that of some.
-    pub fn drop_rtp_from(&self, sources: Vec<RtpSource>) {
-        self.filter.lock().set(&self.socket, sources);
+    /// A packet is [long](RtpSource::only_long) if it has more bytes than `short`, which must be the same each time.
+    pub fn drop_rtp_from(&self, sources: Vec<RtpSource>, short: usize) {
+        self.filter.lock().set(&self.socket, sources, short);
     }
 
     /// How often it has done that.

@@ -41,6 +41,8 @@ pub struct Sample {
     pub growth: f64,
     /// The same since the last sample alone.
     pub latest_growth: f64,
+    /// The same since the backlog began. A starved lane takes few samples, so the recent growth lags behind this.
+    pub mean_growth: f64,
 }
 
 impl Sample {
@@ -66,6 +68,10 @@ pub struct Backlog {
     pub wait: Span,
     /// How long there has been a backlog. The stall that began it, and any pause since, count as one interval.
     stood: Span,
+    /// By how many milliseconds it has grown meanwhile, but for those.
+    grown: f64,
+    /// For how long there has been one since this was last taken.
+    pub behind: Span,
     last: (Instant, Sample),
 }
 
@@ -119,6 +125,9 @@ impl Backlog {
             _ if before == Span::ZERO || elapsed >= PAUSE => self.stood + LOOK,
             _ => self.stood + elapsed,
         };
+        let has_stood = backlog.min(before) > Span::ZERO;
+        self.grown = if has_stood { self.grown + growth * elapsed.as_millis_f64() } else { 0.0 };
+        self.behind += if backlog > Span::ZERO { elapsed } else { Span::ZERO };
         let sample = Sample {
             backlog,
             before,
@@ -127,6 +136,7 @@ impl Backlog {
             is_from_a_stall: !is_at_limit && self.stood < backlog.min(SETTLED),
             growth: last.growth + (growth - last.growth) * GROWTH_WEIGHT,
             latest_growth: growth,
+            mean_growth: self.grown / (self.stood - LOOK).max(LOOK).as_millis_f64(),
         };
         self.last = (now, sample);
         Some(sample)

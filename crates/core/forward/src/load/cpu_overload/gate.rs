@@ -15,7 +15,7 @@ impl CpuOverload {
     /// Whether this lane, if it is overloaded, has no time for an embedded party's packet of this `kind`, which has had this
     /// `wait`. Without a `call` it is a new party's check.
     pub fn turns_away(&self, call: Option<CallId>, kind: Kind, wait: Span) -> bool {
-        let Some(call) = call else { return self.suspension.is_by_age() };
+        let Some(call) = call else { return self.suspension.is_recent() };
         wait >= TOO_OLD || self.suspension.has_call(call) || kind == Kind::Video && self.video.drops(call)
     }
 }
@@ -69,7 +69,7 @@ impl Parts {
                     && !suspension.take_keepalive(now, slot, WEBRTC_KEEPALIVE);
         }
         let Some(slot) = endpoint.slot_of(datagram).filter(|&slot| suspension.has_caller(slot)) else {
-            return is_old || suspension.is_by_age() && agent.is_check_of_new_party(from, datagram);
+            return is_old || suspension.is_recent() && agent.is_check_of_new_party(from, datagram);
         };
         let is_dropped = match Purpose::of(datagram) {
             Purpose::Probe => is_old || !suspension.take_keepalive(now, slot, KEEPALIVE),

@@ -9,7 +9,7 @@
 //! | passes 60 ms | defers handshakes |
 //! | passes 90 ms | reads its own callers' input before that of guests |
 //! | passes 90 ms, and grows | drops replayed video, limits calls' video to the minimum, and then drops it |
-//! | passes 130 ms, with all video dropped | suspends whole calls, the newest first, and drops their datagrams unread |
+//! | passes 130 ms, with all video dropped | suspends whole calls, the newest first, and drops their datagrams unread, and those of new calls |
 //!
 //! `backlog` and `rush` measure, `video` and `suspension` choose what to shed, and `gate` drops datagrams unread, or puts
 //! them in the `guest_queue`.
@@ -29,6 +29,7 @@ use self::guest_queue::GuestQueue;
 use self::rush::Rush;
 use self::suspension::Suspension;
 use self::video::{SPARED_UNTIL, VideoShedding};
+use super::BUSY_EVERY;
 use crate::LaneLoad;
 use crate::switch::Packet;
 
@@ -107,6 +108,11 @@ impl CpuOverload {
         self.video.level > 0.0 || self.suspension.percent > 0.0
     }
 
+    /// Whether so much is that the kernel may drop all of stock clients' video.
+    pub fn filters_video(&self) -> bool {
+        self.video.is_filtered
+    }
+
     /// Whether that costs more than the callers of a rush.
     pub fn sheds_own_calls(&self) -> bool {
         self.is_on() && !self.spares_own_calls()
@@ -128,8 +134,11 @@ impl CpuOverload {
     }
 
     /// Takes a reading of how busy the lane is, and returns whether it has been overloaded since the last.
+    ///
+    /// The reading leaves out some work, and some of the wait for a core. But while a lane is behind it has no time to spare.
     pub fn note_busy(&mut self, share: f64) -> bool {
-        self.busy = share;
+        let behind = std::mem::take(&mut self.backlog.behind).as_millis_f64() / BUSY_EVERY.as_millis_f64();
+        self.busy = if self.suspension.percent > 0.0 { share.max(behind.min(1.0)) } else { share };
         std::mem::take(&mut self.was_overloaded)
     }
 
@@ -179,6 +188,7 @@ impl CpuOverload {
         let (sample, before) = (self.backlog.end_turn(now)?, self.video.level);
         let is_dropping = std::mem::replace(&mut self.dropped, dropped) != dropped;
         self.shed(now, sample, is_dropping);
+        self.video.review_filter();
         // Admitted calls have the benefit of the doubt that it was only a stall. New ones do not.
         if self.is_on() || sample.backlog >= video::FROM && sample.is_growing {
             self.held_down_until = now + HOLD_DOWN;
@@ -192,13 +202,21 @@ impl CpuOverload {
 
     /// Moves one step up or down: video first, and then whole calls.
     fn shed(&mut self, now: Instant, sample: Sample, is_dropping_video: bool) {
-        let (is_video_gone, suspends) = (self.video.is_all_dropped(), self.suspension.is_recent());
+        let (is_video_gone, suspends) = (self.video.is_all_dropped(), self.suspension.percent > 0.0);
         if !is_video_gone {
             self.video_trial_ends = now + VIDEO_TRIAL;
         }
         let is_audios_turn = self.has_only_audio && !self.spares_own_calls()
-            || is_video_gone && (suspends || !is_dropping_video || now >= self.video_trial_ends);
+            || is_video_gone
+                && (suspends
+                    || self.suspension.is_recent()
+                    || !is_dropping_video
+                    || now >= self.video_trial_ends);
         if is_audios_turn && (self.rush.since.is_none() || self.suspension.is_by_age()) {
+            // If video has been dropped meanwhile, the mean is out of date.
+            let is_true = self.has_only_audio && !suspends && self.suspension.is_mostly_stock;
+            let mean = if is_true { sample.mean_growth } else { f64::MIN };
+            let sample = Sample { growth: sample.growth.max(mean), ..sample };
             self.suspension.review(now, sample, self.busy, self.guest_queue.own_wait());
         } else {
             let rush = self.rush.since.filter(|_| is_audios_turn || self.spares_own_calls());

@@ -16,15 +16,12 @@ use crate::load::{BUSY_EVERY, WAKING};
 /// The backlog at which calls begin to be suspended.
 const FROM: Span = Span::from_millis(130);
 
-/// The same for calls that have been suspended within [`HOLD_DOWN`]. They are spoilt, and the others need a short backlog.
-const AGAIN_FROM: Span = Span::from_millis(50);
+/// The backlogs at which stock clients that have only just come back are suspended again: as many as seem too many, and then all.
+/// They are spoilt already, and a longer backlog would put the others at risk.
+const AGAIN_FROM: (Span, Span) = (Span::from_millis(50), Span::from_millis(90));
 
-fn knob(n: usize) -> f64 {
-    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-        std::env::var("OV_K").unwrap_or("1,1,1,200,20,0.05,15,5".into()).split(',').map(|it| it.parse().unwrap()).collect()
-    });
-    K[n]
-}
+/// Shares that differ by less are the same.
+const ROUNDING: f64 = 1e-6;
 
 /// Enough calls are suspended for the backlog to shrink by this share of the time.
 const DRAIN: f64 = 0.05;
@@ -99,11 +96,12 @@ pub struct Suspension {
     has_risen: bool,
     /// The last reading of how busy the lane is.
     busy: f64,
+    /// Most of the lane's packets are stock clients'. Callers of the library first resend and then bundle, and send a burst
+    /// when they come back. So with them a young backlog overstates the lack of time.
+    pub is_mostly_stock: bool,
     /// The lane's callers, and how many of them have not been suspended lately, if any have.
     all: f64,
     whole: Option<f64>,
-    /// While the share rises: the backlog beyond which it rises further.
-    mark: Span,
     /// Counts the changes in which callers are suspended.
     pub changes: u64,
 }
@@ -125,32 +123,20 @@ impl Suspension {
         let is_settled = now >= self.stepped + settling || !self.has_risen;
         let is_news = std::mem::replace(&mut self.busy, busy) != busy || now >= self.stepped + BUSY_EVERY * 2;
         let kept = 1.0 - self.percent / 100.0;
-        self.whole.take_if(|_| self.percent == 0.0 && now >= self.stepped + HOLD_DOWN);
-        let whole = self.whole.map_or(1.0, |it| it / self.all.max(1.0)).min(kept);
-        let from = if whole < kept - 0.001 && knob(1) > 0.0 { AGAIN_FROM } else { FROM };
-        let least = if sample.backlog < FROM { whole } else { 0.0 };
-        let ms = |it: f64| Span((it * 1e3) as u64);
-        let drain = if self.mark > PRESSING { knob(5) * 4.0 } else { knob(5) };
-        self.mark = (self.mark - sample.elapsed.scaled(drain)).max(from);
-        let at_limit = if sample.backlog >= TOO_OLD - ms(20.0) { sample.elapsed.scaled(growth.max(0.0)) } else { Span::ZERO };
-        let excess = (sample.backlog - self.mark).max(at_limit);
-        let (kept, change) = if knob(0) > 0.0 && self.has_risen && self.percent > 0.0 && sample.backlog > Span::ZERO {
-            if excess < ms(knob(7)) {
-                return;
-            }
-            self.mark = sample.backlog;
+        let whole = self.whole.map_or(kept, |it| (it / self.all.max(1.0)).clamp(LEAST_KEPT, 1.0).min(kept));
+        let has_spoilt_calls = whole < kept - ROUNDING && sample.is_falling_behind();
+        let (kept, change) = if has_spoilt_calls && sample.backlog >= AGAIN_FROM.1 {
+            (whole, whole / kept)
+        } else if has_spoilt_calls && sample.backlog >= AGAIN_FROM.0 && !self.has_risen {
+            let change = (1.0 - growth.max(0.0) - DRAIN).max(whole / kept);
+            (kept * change, change)
+        } else if sample.backlog >= FROM && is_short && is_settled {
             self.guests_only_from = own_wait.filter(|&wait| wait < FROM).map(|_| self.percent);
-            let change = (-excess.as_millis_f64().min(knob(6)) / knob(3)).exp();
-            ((kept * change).max(least), if self.guests_only_from.is_some() { 1.0 } else { change })
-        } else if sample.backlog >= from && is_short && is_settled {
-            self.mark = sample.backlog + ms(knob(4));
-            self.guests_only_from = own_wait.filter(|&wait| wait < FROM).map(|_| self.percent);
-            let change = if knob(0) > 0.0 { (1.0 - growth * knob(2)).min(1.0 - DRAIN) } else { 1.0 - growth - DRAIN };
-            ((kept * change).max(least), if self.guests_only_from.is_some() { 1.0 } else { change })
+            let change = 1.0 - growth - DRAIN;
+            (kept * change, if self.guests_only_from.is_some() { 1.0 } else { change })
         } else if sample.backlog == Span::ZERO && is_news {
-            if self.percent > 0.0 {
-                self.whole = Some(whole * self.all);
-            }
+            self.whole =
+                (self.percent > 0.0 && self.is_mostly_stock).then_some(whole * self.all).or(self.whole);
             let change = (REFILL_TO - WAKING) / (busy - WAKING).max(0.01);
             (Some(kept * change).filter(|&it| it < NEARLY_ALL && busy >= HALF_IDLE).unwrap_or(1.0), change)
         } else {
@@ -174,14 +160,13 @@ impl Suspension {
         {
             // Ranking them finds the true percentage.
             (self.rush, self.next_ranking, self.transit_percent) = (rush, now, 0.0);
-            self.mark = sample.backlog;
             self.step_to(now, 100.0);
         }
     }
 
-    /// Whether calls are suspended, or have been lately.
+    /// Whether calls are suspended [by age](Self::is_by_age), or stock clients have been within [`HOLD_DOWN`].
     pub fn is_recent(&self) -> bool {
-        self.percent > 0.0 || self.whole.is_some() && knob(1) > 0.0
+        self.is_by_age() || self.whole.is_some()
     }
 
     /// Whether calls are suspended, and not only those of a rush.
@@ -238,6 +223,7 @@ impl Suspension {
         endpoint: &mut Endpoint,
     ) {
         self.all = callers as f64;
+        self.whole.take_if(|_| self.percent == 0.0 && now >= self.stepped + HOLD_DOWN);
         if now < self.next_ranking {
             return;
         }

@@ -160,6 +160,51 @@ fn calls_are_suspended_in_the_share_that_does_not_fit_and_return_as_idle_time_al
     assert_eq!(lane.turns([0]).overload.suspension.percent, 0.0);
 }
 
+/// Ranks a hundred callers, as each turn of a lane does.
+fn rank(Lane { now, overload, endpoint, .. }: &mut Lane) {
+    let legs = |_| (0..100).map(|it| (false, Instant(it), CallId(it), it as usize));
+    overload.suspension.rank(*now, 100, legs, endpoint);
+}
+
+#[test]
+fn stock_clients_that_came_back_too_soon_give_way_again_at_a_short_backlog_and_no_others_do() {
+    let again = |after_ms: u64, is_mostly_stock| {
+        let mut lane = Lane::at_twice_its_work();
+        lane.overload.suspension.is_mostly_stock = is_mostly_stock;
+        rank(&mut lane);
+        let spoilt = lane.overload.suspension.percent;
+        lane.overload.busy = 0.3;
+        assert_eq!(lane.turns((0..after_ms / 20).map(|_| 0)).overload.suspension.percent, 0.0);
+        rank(&mut lane);
+        lane.overload.has_only_audio = true;
+        [5..=60, 65..=120].map(|waits| lane.turns(waits.step_by(5)).overload.suspension.percent / spoilt)
+    };
+    let [first, second] = again(100, true);
+    assert!((0.4..0.7).contains(&first) && (second - 1.0).abs() < 1e-6, "{first} {second}");
+    assert_eq!([again(2_100, true), again(100, false)], [[0.0; 2]; 2]);
+}
+
+#[test]
+fn time_spent_behind_is_not_taken_for_time_to_spare() {
+    let mut lane = Lane::at_twice_its_work();
+    let percent = lane.overload.suspension.percent;
+    lane.turns((10..140).rev().step_by(10)).overload.note_busy(0.4);
+    assert!((percent - 8.0..=percent).contains(&lane.turns([0]).overload.suspension.percent));
+    lane.turns([0; 12]).overload.note_busy(0.4);
+    assert_eq!(lane.turns([0]).overload.suspension.percent, 0.0);
+}
+
+#[test]
+fn a_starved_lane_whose_turns_are_long_takes_a_whole_first_step() {
+    let mut lane = Lane::new();
+    (lane.overload.has_only_audio, lane.overload.suspension.is_mostly_stock) = (true, true);
+    for wait in [42, 84, 126, 168] {
+        lane.now += LOOK * 2;
+        lane.turns([wait]);
+    }
+    assert!((70.0..80.0).contains(&lane.overload.suspension.percent), "{}", lane.overload.suspension.percent);
+}
+
 #[test]
 fn the_backlog_of_a_rush_costs_only_its_own_callers_and_only_until_it_is_gone() {
     let mut lane = Lane::new();

@@ -24,6 +24,9 @@ const RELEASE: f64 = 0.2;
 /// The level at which all video is dropped. The minimum rate is little work, so this last stage is short.
 const ALL_DROPPED: f64 = 130.0;
 
+/// From then until it has fallen to this, the kernel may drop it. Each change of a socket's filter takes a millisecond or two.
+const FILTERED_UNTIL: f64 = 115.0;
+
 /// After a sibling's failure, the first so many percent of shedding fall on its callers alone. They are at most half.
 pub const SPARED_UNTIL: f64 = 50.0;
 
@@ -31,6 +34,8 @@ pub const SPARED_UNTIL: f64 = 50.0;
 pub(super) struct VideoShedding {
     /// Up to 100, the percentage of calls whose video is limited to the minimum. From there on, video is dropped.
     pub level: f64,
+    /// The kernel may drop all of stock clients' video.
+    pub is_filtered: bool,
 }
 
 impl VideoShedding {
@@ -43,6 +48,10 @@ impl VideoShedding {
         let change = GAIN * (backlog - before + (backlog - target) * elapsed / INTEGRAL_MS);
         let released = if backlog + before == 0.0 { RELEASE * elapsed } else { 0.0 };
         self.level = (self.level + change - released).clamp(0.0, ALL_DROPPED);
+    }
+
+    pub fn review_filter(&mut self) {
+        self.is_filtered = self.level >= if self.is_filtered { FILTERED_UNTIL } else { ALL_DROPPED };
     }
 
     pub fn drop_all(&mut self) {

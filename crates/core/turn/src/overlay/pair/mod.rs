@@ -162,6 +162,10 @@ impl Pair {
         self.call.is_some() || self.last_mile.has_passed_check()
     }
 
+    pub fn has_video(&self) -> bool {
+        self.call.as_ref().is_some_and(|call| call.video.request().video.is_some())
+    }
+
     pub fn is_admitted(&self) -> bool {
         self.call.as_ref().is_some_and(|call| call.is_admitted)
     }

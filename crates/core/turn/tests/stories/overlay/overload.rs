@@ -34,10 +34,20 @@ fn only_the_media_of_a_suspended_call_is_dropped_unread_and_it_goes_on_afterward
 }
 
 /// Whether the server of `user` drops a `datagram` unread, if its `gate` is so.
-fn drops(world: &mut World, user: &User, mut datagram: Vec<u8>, gate: fn(Option<CallId>, Kind, Span) -> bool) -> bool {
+fn drops(
+    world: &mut World,
+    user: &User,
+    mut datagram: Vec<u8>,
+    gate: fn(Option<CallId>, Kind, Span) -> bool,
+) -> bool {
     let (now, Host { server, wires, .. }) = (world.now, world.host(user.server));
     let before = server.counters().shed;
-    server.handle_datagrams(now, [(now, user.client.address, &mut datagram[..])].into_iter(), Some(&gate), wires);
+    server.handle_datagrams(
+        now,
+        [(now, user.client.address, &mut datagram[..])].into_iter(),
+        Some(&gate),
+        wires,
+    );
     server.counters().shed > before
 }
 
@@ -46,7 +56,8 @@ fn a_new_partys_checks_are_dropped_unread_and_not_those_of_a_call() {
     let (mut world, call) = connected(100.0);
     let new = checked_pair(&mut world, ["carol", "dave"], FIRST, 2);
     let send = || [&[0, 0x16, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
-    let dropped = [&call, &new].map(|it| drops(&mut world, &it.parties[0], send(), |call, _, _| call.is_none()));
+    let dropped =
+        [&call, &new].map(|it| drops(&mut world, &it.parties[0], send(), |call, _, _| call.is_none()));
     assert_eq!(dropped, [false, true]);
     assert!(!drops(&mut world, &new.parties[0], send(), |call, _, _| call.is_some()));
 }
@@ -56,7 +67,8 @@ fn video_is_dropped_unread_and_audio_is_not() {
     let (mut world, call) = connected(100.0);
     let dropped = [100, 1_100].map(|bytes| {
         let packet = rtp(0, 7, 1, 0, bytes);
-        let datagram = [[CHANNEL, packet.len() as u16].map(u16::to_be_bytes).as_flattened(), &packet].concat();
+        let datagram =
+            [[CHANNEL, packet.len() as u16].map(u16::to_be_bytes).as_flattened(), &packet].concat();
         drops(&mut world, &call.parties[0], datagram, |_, kind, _| kind == Kind::Video)
     });
     assert_eq!(dropped, [false, true]);
@@ -67,8 +79,11 @@ fn it_names_the_channels_of_suspended_calls_and_no_others() {
     let (mut world, call) = connected(100.0);
     checked_pair(&mut world, ["carol", "dave"], FIRST, 2);
     let (now, server) = (world.now, &world.host(FIRST[0]).server);
-    assert_eq!(server.suspended_channels(now, |_| true), [(call.parties[0].client.address, CHANNEL)]);
-    assert_eq!(server.suspended_channels(now, |_| false), []);
+    assert_eq!(
+        server.shed_channels(now, |_, has_video| Some(has_video)),
+        [(call.parties[0].client.address, CHANNEL, false)]
+    );
+    assert_eq!(server.shed_channels(now, |_, _| None::<bool>), []);
 }
 
 /// A lane that suspends a call drops all of its media, and no signal.
