@@ -10,7 +10,7 @@ Status: mended.
 Checks rose from 50 to 400 a second, and the suspended share from 53 to 66%.
 
 **Fix.** While a lane suspends calls, it drops a check before verifying it if its address is unknown and its party has no ticket. A party that flees another relay has one, since it has checked this relay all along.
-Three seeds keep 42 to 44% usable. TURN does the same for a client whose user has no call at the relay, and drops Allocate requests.
+Three seeds keep 42 to 44% usable. TURN does the same for a client whose user has no call at the relay. It drops Allocate requests while the lane sheds anything.
 
 **What it costs.** Such a party is not refused meanwhile. It goes on checking, and connects by another relay or once there is time.
 

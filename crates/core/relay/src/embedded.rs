@@ -44,12 +44,16 @@ impl Relay {
         backlog.note_unread();
     }
 
+    /// Notes how long their input has waited in this turn if some is left unread, whoever's that is. Otherwise give zero.
+    pub fn note_embedded_wait(&mut self, wait: Span) {
+        self.parts.load.cpu_overload.embedded_wait = wait;
+    }
+
     /// If this lane is overloaded: whether it has no time for a packet of a call that has waited so long, or for a new party's
     /// check. Their server should drop that before it does any work for it.
     pub fn embedded_gate(&self, now: Instant) -> Option<impl Fn(Option<CallId>, Kind, Span) -> bool> {
         let overload = &self.parts.load.cpu_overload;
-        (overload.is_overloaded(now) || overload.is_on())
-            .then_some(|call, kind, wait| overload.turns_away(call, kind, wait))
+        overload.has_gate(now).then_some(|call, kind, wait| overload.turns_away(call, kind, wait))
     }
 
     /// What waits for embedded parties, by their worker. Empty these after [`Self::advance`].

@@ -50,7 +50,7 @@ impl Allocates {
         false
     }
 
-    /// Drops those that wait, for a lane that suspends calls. Their clients repeat them, or use their other servers.
+    /// Drops those that wait, for a lane that sheds its calls' media. Their clients repeat them, or use their other servers.
     pub fn drop_all(&mut self) {
         self.dropped += self.waiting.drain(..).len() as u64;
     }

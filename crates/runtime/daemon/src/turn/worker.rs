@@ -129,7 +129,7 @@ impl Worker {
             + self.read_connections(relay, busy)
             + self.read_clients(relay, inbox, busy)
             + self.read_peers(busy);
-        if relay.embedded_gate(now).is_some_and(|drops| drops(None, wire::Kind::Signal, Span::ZERO)) {
+        if relay.is_shedding() {
             self.allocates.drop_all();
         }
         self.serve_allocates(busy);
@@ -268,6 +268,7 @@ impl Worker {
             let mut spooled = self.spool.pop();
             self.last_read = clock.now();
             if spooled.is_none() && self.sockets.listener.receive(inbox) == 0 && received == 0 {
+                relay.note_embedded_wait(Span::ZERO);
                 return 0;
             }
             let read = clock.now();
@@ -313,6 +314,7 @@ impl Worker {
                 continue;
             }
             self.has_more |= !is_empty;
+            relay.note_embedded_wait(if is_empty { Span::ZERO } else { wait });
             self.received_bytes += bytes as u64;
             busy.excuse((now - began) * others / received.max(1));
             if !is_flood && !is_empty {

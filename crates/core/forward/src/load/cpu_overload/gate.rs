@@ -11,11 +11,22 @@ use super::backlog::TOO_OLD;
 use super::suspension::{KEEPALIVE, TOLD_FOR, WEBRTC_KEEPALIVE};
 use crate::parts::Parts;
 
+/// New parties of TURN give way from this wait on, well before any video does. One that has been refused is not told, and
+/// checks twenty times a second until it gives up. So a surge of them can fill a lane.
+const NEW_PARTIES_FROM: Span = Span::from_millis(40);
+
 impl CpuOverload {
+    /// Whether embedded parties' input must be looked at, so that some can be [turned away](Self::turns_away).
+    pub fn has_gate(&self, now: Instant) -> bool {
+        self.is_overloaded(now) || self.is_on() || self.embedded_wait >= NEW_PARTIES_FROM
+    }
+
     /// Whether this lane, if it is overloaded, has no time for an embedded party's packet of this `kind`, which has had this
     /// `wait`. Without a `call` it is a new party's check.
     pub fn turns_away(&self, call: Option<CallId>, kind: Kind, wait: Span) -> bool {
-        let Some(call) = call else { return self.suspension.is_recent() };
+        let Some(call) = call else {
+            return self.suspension.is_recent() || self.embedded_wait >= NEW_PARTIES_FROM;
+        };
         wait >= TOO_OLD || self.suspension.has_call(call) || kind == Kind::Video && self.video.drops(call)
     }
 }

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | stands, or the socket overflows | says so in its acknowledgements, so that both ends of each trunk repair less, and callers' audio is bundled. It drops unread what is too old |
 //! | passes 20 ms | tells at once the callers that have yet to hear of it |
+//! | passes 40 ms at TURN's socket | drops the checks of new parties there |
 //! | passes 60 ms | defers handshakes |
 //! | passes 90 ms | reads its own callers' input before that of guests |
 //! | passes 90 ms, and grows | drops replayed video, limits calls' video to the minimum, and then drops it |
@@ -67,6 +68,8 @@ pub struct CpuOverload {
     pub is_standing_in: bool,
     /// It has callers, and none with video. So shedding video would gain little.
     pub has_only_audio: bool,
+    /// How long embedded parties' input waited in the last turn, if that left some unread. It may be no call's.
+    pub embedded_wait: Span,
     overflows: u64,
     overflowed_until: Instant,
     overloaded_until: Instant,

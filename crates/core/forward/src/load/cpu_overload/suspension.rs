@@ -177,7 +177,7 @@ impl Suspension {
     fn step_to(&mut self, now: Instant, percent: f64) {
         if percent != self.percent {
             (self.has_risen, self.percent, self.stepped) = (percent > self.percent, percent, now);
-            (self.ranked, self.next_ranking) = (None, now);
+            (self.ranked, self.next_ranking, self.changes) = (None, now, self.changes + 1);
         }
     }
 

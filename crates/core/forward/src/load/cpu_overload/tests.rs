@@ -160,6 +160,18 @@ fn calls_are_suspended_in_the_share_that_does_not_fit_and_return_as_idle_time_al
     assert_eq!(lane.turns([0]).overload.suspension.percent, 0.0);
 }
 
+#[test]
+fn new_parties_of_turn_give_way_before_anything_of_a_call_does() {
+    let Lane { now, mut overload, .. } = Lane::new();
+    let dropped = [20, 50].map(|wait_ms| {
+        let wait = Span::from_millis(wait_ms);
+        overload.embedded_wait = wait;
+        [None, Some(CallId(1))]
+            .map(|call| overload.has_gate(now) && overload.turns_away(call, Kind::Video, wait))
+    });
+    assert_eq!(dropped, [[false, false], [true, false]]);
+}
+
 /// Ranks a hundred callers, as each turn of a lane does.
 fn rank(Lane { now, overload, endpoint, .. }: &mut Lane) {
     let legs = |_| (0..100).map(|it| (false, Instant(it), CallId(it), it as usize));
