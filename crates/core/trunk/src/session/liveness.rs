@@ -328,9 +328,11 @@ impl Liveness {
         false
     }
 
-    /// The same, if nothing has arrived since `last`, and an answer is so `late`.
+    /// The same, if nothing has arrived since `last`, and an answer is so `late`. The round trip's scatter is left out of
+    /// the margin, since a relay that has only just fallen behind has its own wait in that.
     pub fn review_lateness(&mut self, now: Instant, last: Instant, late: Span) -> bool {
-        let has_failed = self.silent_since.is_none() && late >= self.patience + self.margin;
+        let margin = self.for_bursts.get(now).max(self.least_margin).min(self.margin);
+        let has_failed = self.silent_since.is_none() && late >= self.patience + margin;
         if has_failed {
             (self.silent_since, self.suspicion, self.run.1, self.last_known) = (Some(now), None, 0, last);
         }

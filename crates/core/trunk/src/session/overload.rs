@@ -152,8 +152,9 @@ impl Session {
         self.liveness.patience = self.liveness.patience.max(self.least_patience());
     }
 
-    /// Whether so many datagrams have left `since` then that loss could not explain a lack of answers.
-    pub fn has_asked_since(&self, since: Instant) -> bool {
+    /// Whether so many datagrams have left too late to be answered by the `last` arrival that loss could not explain it.
+    pub fn has_asked_since(&self, last: Instant) -> bool {
+        let since = last - self.rtt.path;
         observed(self.side, &self.flight, &self.rtt, &self.loss).detect_time(since, 0) != Instant::NEVER
     }
 
@@ -161,9 +162,7 @@ impl Session {
     /// it has just gone silent. A relay that may be dropping input can't tell.
     pub fn review_unanswered(&mut self, now: Instant, last: Instant, waited: Span, stall: Stall) -> bool {
         let lateness = waited - self.rtt.path - self.flight.ack_delay;
-        stall.is_overloaded(now)
-            && stall.wait < DROPS_FROM
-            && self.liveness.review_lateness(now, last, lateness)
+        stall.wait < DROPS_FROM && self.liveness.review_lateness(now, last, lateness)
     }
 
     pub(super) fn least_patience(&self) -> Span {
