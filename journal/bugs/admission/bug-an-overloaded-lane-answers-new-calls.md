@@ -12,6 +12,8 @@ Checks rose from 50 to 400 a second, and the suspended share from 53 to 66%.
 **Fix.** While a lane suspends calls, it drops a check before verifying it if its address is unknown and its party has no ticket. A party that flees another relay has one, since it has checked this relay all along.
 Three seeds keep 42 to 44% usable. TURN does the same for a client whose user has no call at the relay. It drops Allocate requests while the lane sheds anything.
 
+[A rush of browsers](bug-a-rush-of-browsers-silenced-calls.md) has a rule of its own, which acts sooner but only on a party with no session. This one also stops a party that dials again.
+
 **What it costs.** Such a party is not refused meanwhile. It goes on checking, and connects by another relay or once there is time.
 
 **Tests.** `at_twice_the_work_whole_calls_give_way_and_the_rest_stay_usable` has the default policy again. `a_new_partys_checks_are_dropped_unread_and_not_those_of_a_call` is TURN's.

@@ -19,7 +19,8 @@ These are development builds in turn, on four cores of a busy machine, with 510 
 
 An earlier pair gave 6.9%, and 27.1%\* with loss ending after 1.4 s.
 
-**What is left.** The row still misses all its aims. The typical call is heard again within a second of the overload's end, but some were silent until the run ended 3.6 s later, both before and after. That was not traced.
-Clients on TCP, and packets in Send indications, are still shed only by the edge. The simulator charges every packet the same, and so shows none of this.
+[A filter in the kernel](../../decisions/admission/an-overloaded-lane-stays-useful.md) has since brought the row to 45 to 52% delivered and 37 to 45% usable, in three runs.
+
+**What is left.** `lone-double-turn` kept only 27% usable in its one run. Packets in Send indications are still shed only by the edge. The simulator charges every packet the same, and so shows none of this.
 
 **Tests.** `only_the_media_of_a_suspended_call_is_dropped_unread_and_it_goes_on_afterwards`, and that row.

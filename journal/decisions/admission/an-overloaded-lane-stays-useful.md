@@ -38,7 +38,22 @@ These are optimised development builds, on four quiet cores beside another row. 
 | 1 to 3, with measured steps | 49, 52; 34, 44 | 35, 45; 0, 29 |
 | 1 to 6, but no filter for video | 37, 48; 43, 51 | 45, 52; 38, 45 |
 
-RESULTS
+Other rows, in the same way. A figure before the arrow is from a build with no filter for video.
+
+| row | usable, % | delivered, % |
+|---|---|---|
+| `one-double-webrtc`, all steps | **25, 33** | **34,** 49 |
+| `one-double-turn`, all steps | 37 | 48 |
+| `one-double`, by the library | **15, 32,** 47, 46, **28,** 48 | 63 to 87 |
+| the same before, a release build | **32,** 46, 100, 49 | 67 to 100 |
+| `lone-double-webrtc`; `-turn` | 36; **27** | 46; 35 |
+| `one-theft-webrtc`; `-turn`, where the limit is about 36 | 21; 37 | 30; 47 |
+| `one-double-webrtc-video` | 31 → 47 | 30 → 48 |
+| `one-double-turn-video` | 0 → 34 | 27 → 33 |
+| `one-overload-webrtc-video`, by audio (aim: 95) | **86 → 85** | 57 → 56 |
+| `one-overload-turn-video`, by audio | **90 → 89** | 56 → 58 |
+
+So a lane now delivers about what it could carry. The share that stays usable is set by the first step, and misses 35% in about one run of three.
 
 ## What failed
 
@@ -58,6 +73,9 @@ Not built, by argument: a filter on a hash of the address needs no list, but dro
 
 ## What is left
 
+- **The first step comes at 180 to 200 ms,** since the backlog is sampled at its least, and a starved lane's turns are 40 ms long. The backlog then peaks at 230 to 290, and a second step follows that is not needed for long.
+  A step from 100 ms would also fall on takeovers, and was not tried.
+- At 1.3 times the work, dropping all video only just stops the backlog, even in the kernel. Video is 44% of the packets, but a frame leaves in one system call. 12% of the calls are then suspended to drain it.
 - **The lab's network is loopback, where the sender pays for the kernel's receiving.** Behind a real card a filtered packet still costs its interrupt's core the way up to the socket. That was not measured.
 - A neighbour goes on forwarding a suspended call. Its packets are decrypted in bundles, and then dropped.
 - With a quarter of its core a lane of the library delivers 62%, but keeps hardly a call usable. Its callers double their datagrams before they hear of the overload, and the socket overflows.

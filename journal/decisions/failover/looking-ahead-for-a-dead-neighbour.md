@@ -23,7 +23,14 @@ The median gap in audio was 292 ms. An edge that [counts its own wait only once]
 A relay is silent if nothing has arrived from it for a round trip and the usual margin, counted from when enough datagrams had really left. Its older acknowledgements are read afterwards, and do not end the silence.
 A forged datagram can only leave the verdict to the usual detector. A lane that has overflowed, or is 200 ms behind, draws no such conclusion.
 
-RESULTS
+`tests/outside/findings/peak/at_peak.py slow_core`, one run each. All but the first are development builds, in which TURN also drops video unread.
+
+| | usable of those hit, % | audio usable, % of all | median gap in audio, ms |
+|---|---|---|---|
+| before | 20 | 37 | 292 |
+| with the trunk's whole margin | 78; **31** | 99.5; 53 | 180; 200 |
+
+The whole margin was too near the judge's 200 ms. It follows the round trip's scatter, which holds the lane's own wait until that says that it is overloaded. So the scatter is now left out.
 
 **What it costs.** A lookup for each datagram that joins the queue. The replays cover all that was not yet acknowledged, of which most had arrived. The simulator does not look ahead, so the sweeps say nothing of its false alarms.
 
