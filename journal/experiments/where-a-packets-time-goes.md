@@ -5,7 +5,7 @@ It is the largest such world whose callers and 16 pinned lanes fit that machine.
 
     meshline bench peak --calls 4100 eights-steady-webrtc-video-placed
 
-4,391 calls were admitted, and 10.5 million packets were sent. None was lost or late. This is one run.
+4,391 calls were admitted, and 10.5 million packets were sent. None was lost or late. This is one run. `scripts/roofline --calls 4100` now makes the table's costs for any build.
 
 ## The table
 

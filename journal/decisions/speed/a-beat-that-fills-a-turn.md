@@ -1,6 +1,6 @@
 # A beat that fills a turn
 
-Code: `daemon/lanes/beat.rs`. It follows [a longer beat under load](a-longer-beat-under-load.md), which was taken back.
+Code: `daemon/lanes/beat.rs`. It follows [a longer beat under load](a-longer-beat-under-load.md), which was taken back. [The beat now slows later](delay-only-where-it-buys-calls.md) than this entry says.
 
 ## The problem
 
