@@ -68,9 +68,25 @@ None costs delay or bytes. A user's entry keeps one name more.
 - That deciding again was the cost. Callgrind gives TURN about 5,500 instructions for a packet in and out, which is a twentieth of its time.
 - That fetching less would halve TURN's share at once. Half of the first gain went to the two fields above, which no reading of the code shows. Only addresses in a profile did.
 
+## Where that leaves the aims
+
+These are of `ed343d6a`, which also has the other work on the lane, the switch and the stock party's record.
+
+| `two-crash-turn-floating`, in turn, seeds 1 to 3 | calls admitted | usable of those hit, % | longest gap, ms |
+|---|---|---|---|
+| 0.3.0, with `--calls 600` | 466, 590, 594 | 100 in all | 152, 134, 163 |
+| now, with `--calls 700` | 600, 707, 713 | 100 in all | 169, 194, 159 |
+
+That is 1.29, 1.20 and 1.20 times, so the aim of 1.2 is met with nothing to spare. Both builds refused calls in every run. [Other runs](what-an-heir-does-first.md) kept only 98%.
+
+| `bench relay turn --io sockets`, at the limit, one run | calls for each core | coturn | times | wanted |
+|---|---|---|---|---|
+| audio | 735 | 321 | **2.29** | 3 |
+| mixed | 570 | 271 | **2.10** | 2.3 |
+
 ## What stands in the way
 
-The kernel now has 62% of a lane. So with no code of ours at all a packet would cost 1.6 times less, and **three times coturn is out of reach on sockets** from 1.8 and this tenth.
-At one load that coturn carries too, where our wake-ups weigh more, the second build gave 1.57 and 1.63 for 280 calls of audio, and 1.46 twice for 160 mixed ones.
+The kernel has 62% of a lane. Three times coturn needs a packet to cost a quarter less, which is about two thirds of all that our code takes. No function of ours has over 2.3%, and `core/turn` has a tenth.
+At one load that coturn carries too, where our wake-ups weigh more, the second build gave only 1.57 and 1.63 for 280 calls of audio, and 1.46 twice for 160 mixed ones.
 
 TURN's rules for echoes and margins are still its own, and not [ICE's record](../clients/one-record-for-a-stock-party.md). Nothing was merged here.
