@@ -61,6 +61,10 @@ def calls_phases(folder: Path) -> Iterator[Phase]:
         fault, count = report["faults"][keys.index((kind, at_s))], keys.count((kind, at_s))
         lasts_s = (fault["window_end_ms"] - fault["at_ms"]) / 1e3 if kind == "rolling-restart" else 0.0
         yield Phase(f"{kind}{f' of {count}' if count > 1 else ''}, for each call hit", at_s, items, lasts_s)
+        window = (fault["at_ms"], fault["window_end_ms"])
+        moves = (([it for it in call["reroutes_ms"] if window[0] <= it < window[1]], call["call"]) for call in calls)
+        moved = sorted((times[0] - window[0], f"call {call}") for times, call in moves if times)
+        yield Phase(f"{kind}, until each call that moved had its new path", at_s, moved)
 
 
 def shares(seconds: list[dict[str, str]], phase: Phase) -> list[float]:

@@ -106,6 +106,15 @@ pub struct Host {
     /// Run this `meshline` program as the relays [default: this one]
     #[arg(long, value_name = "PROGRAM")]
     relays: Option<PathBuf>,
+    /// Give each lane of these sites or relays a core of its own, on its host
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pin: Vec<String>,
+    /// How many threads play this host's callers [default: one for every four cores]
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<std::num::NonZero<usize>>,
+    /// Let callers share addresses, which is cheaper. Every host then needs the same --threads
+    #[arg(long, requires = "threads")]
+    shared_addresses: bool,
 }
 
 impl Host {
@@ -123,9 +132,15 @@ impl Host {
         let _log = show_logs();
         let [start, warm_up] = [start, self.warm_up_s].map(|it| Span::from_secs(it.into()));
         let key = daemon::secrets::read(&key)?;
-        let options = Options { relays: self.relays, ..Options::new(out.clone(), Store::best_installed())? };
-        let report =
-            HostRun { scenario, hosts, index, key, start, warm_up, options }.run(&Stop::on_signals()?)?;
+        let (pinned, threads) = (self.pin, self.threads.map(usize::from));
+        let options = Options {
+            relays: self.relays,
+            pinned,
+            shared_addresses: Some(self.shared_addresses),
+            ..Options::new(out.clone(), Store::best_installed())?
+        };
+        let report = HostRun { scenario, hosts, index, key, start, warm_up, threads, options }
+            .run(&Stop::on_signals()?)?;
         Ok(report.map_or(Exit::OK, |report| Exit::with_summary(&report, &out)))
     }
 }

@@ -55,6 +55,7 @@ impl Args {
             clock_error: self.clock_error_ms.map(Span::from_millis_f64),
             threads: self.threads.map_or(cores.div_ceil(2), usize::from),
             real_time: false,
+            ferry: None,
             out: self.out,
         };
         for reason in load.run(&Stop::on_signals()?)?.invalid {

@@ -19,13 +19,24 @@ pub struct Cores {
 impl Cores {
     /// Gives the first of the `usable` cores to the relays that `names` mean. A site's name means all of its relays.
     pub fn share_out(world: &World, names: &[String], usable: &[usize]) -> Result<Self> {
+        Self::share_out_among(world, names, usable, |_| true)
+    }
+
+    /// The same on a host that runs only some of the relays.
+    pub fn share_out_among(
+        world: &World,
+        names: &[String],
+        usable: &[usize],
+        is_here: impl Fn(RelayId) -> bool,
+    ) -> Result<Self> {
         let is_meant =
             |name: &str, relay: RelayId| name == world.name(relay.site) || name == world.relay_name(relay);
         for name in names {
             let is_known = world.relays().any(|relay| is_meant(name, relay));
             ensure!(is_known, "\"{name}\" can't be pinned: name a site of the scenario, or SITE/NUMBER");
         }
-        let relays = world.relays().filter(|&relay| names.iter().any(|name| is_meant(name, relay)));
+        let relays =
+            world.relays().filter(|&relay| is_here(relay) && names.iter().any(|name| is_meant(name, relay)));
         let relays: Vec<_> = relays.map(|it| (it, usize::from(world.lanes(it).unwrap_or(1)))).collect();
         let (lanes, cores) = (relays.iter().map(|(_, lanes)| lanes).sum::<usize>(), usable.len());
         ensure!(lanes < cores, "{lanes} pinned lanes leave none of {cores} cores for the callers: pin fewer");

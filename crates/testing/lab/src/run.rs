@@ -83,7 +83,7 @@ pub fn run(
 }
 
 /// A line for each pinned lane and each quarter of a second since `zero`.
-fn lanes_table(hosts: &Hosts, zero: Instant) -> String {
+pub(crate) fn lanes_table(hosts: &Hosts, zero: Instant) -> String {
     let mut table = String::from("until_s\trelay\tlane\tbusy\twaiting\n");
     for host in hosts.relays.values() {
         for used in host.lanes.iter().flat_map(|lanes| &lanes.uses).filter(|used| used.until > zero) {

@@ -18,7 +18,7 @@ const GROUP_KEYS: &[&str] = &[
     "delay_ms: p50 p99 max",
     "stretch_ms: p50 p99 max",
     "media: sent delivered lost loss_percent late_dropped duplicates foreign corrupt late_delivered webrtc_repeats",
-    "reroutes: max_per_call total",
+    "reroutes: max_per_call total repeated",
     "video: delivered_share",
 ];
 

@@ -22,7 +22,7 @@ pub struct Head<'a> {
     pub lifetime: Option<Period>,
     pub refused: bool,
     pub dropped: Option<Time>,
-    pub reroutes: Option<u64>,
+    pub reroutes: Option<Box<[Time]>>,
     /// Requests for video: refused, and granted.
     pub upgrades: [u32; 2],
     /// If it was measured: the weight that the sampler gave it.
@@ -49,7 +49,7 @@ pub fn take<'a>(
             lifetime: story.lifetime(),
             refused: story.refused(),
             dropped: story.dropped(),
-            reroutes: story.reroutes(),
+            reroutes: story.reroutes().map(Vec::into),
             upgrades: story.upgrades(),
             prior: story.measured().map(|(_, weight)| weight),
             weight: 0,

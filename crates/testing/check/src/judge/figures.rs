@@ -93,9 +93,19 @@ fn media(outcomes: &[&Outcome]) -> Media {
 /// Exact if every admitted call reported its paths, and otherwise estimated from the measured ones.
 fn reroutes(heads: &[&Head]) -> Reroutes {
     let exact = heads.iter().all(|head| head.lifetime.is_none() || head.reroutes.is_some());
-    let each =
-        || heads.iter().filter_map(|head| Some((head.reroutes?, if exact { ONE } else { head.weight })));
-    Reroutes { max_per_call: each().map(|(count, _)| count).max().unwrap_or(0), total: total(each()) }
+    let each = || {
+        heads
+            .iter()
+            .filter_map(|head| Some((head, head.reroutes.as_deref()?, if exact { ONE } else { head.weight })))
+    };
+    // When sending stops the faults are undone, and calls go home.
+    let is_repeated =
+        |head: &Head, times: &[_]| times.get(1).zip(head.lifetime).is_some_and(|(&it, life)| it < life.end);
+    Reroutes {
+        max_per_call: each().map(|(_, times, _)| times.len() as u64).max().unwrap_or(0),
+        total: total(each().map(|(_, times, weight)| (times.len() as u64, weight))),
+        repeated: total(each().map(|(head, times, weight)| (is_repeated(head, times).into(), weight))),
+    }
 }
 
 pub fn control(outcomes: &[&Outcome]) -> Control {

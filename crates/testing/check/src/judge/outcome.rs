@@ -168,6 +168,7 @@ impl<'a> Outcome<'a> {
             gap_ms: millis(whole.gap),
             lost: whole.lost,
             hits: self.hits.clone(),
+            reroutes_ms: self.head.reroutes.iter().flatten().copied().map(millis).collect(),
             case: self.case.clone(),
         })
     }

@@ -102,10 +102,15 @@ impl Story {
         Some((self.latest(|side| side.measured.map(|(since, _)| since))?, self.sides[0].measured?.1))
     }
 
-    /// The changes of site-level path in the worse direction, if any path was reported.
-    pub fn reroutes(&self) -> Option<u64> {
-        let changes = |side: &Side| side.routes.windows(2).filter(|two| two[0].path != two[1].path).count();
-        self.sides.iter().filter(|side| !side.routes.is_empty()).map(|side| changes(side) as u64).max()
+    /// When the site-level path changed in the worse direction, if any path was reported.
+    pub fn reroutes(&self) -> Option<Vec<Time>> {
+        let changes = |side: &Side| {
+            Vec::from_iter(
+                side.routes.windows(2).filter(|two| two[0].path != two[1].path).map(|two| two[1].since),
+            )
+        };
+        let reported = self.sides.iter().filter(|side| !side.routes.is_empty());
+        reported.map(changes).max_by_key(|times| (times.len(), times.last().copied()))
     }
 
     /// The call's requests for video that were refused, and those that were granted. Both parties hear each answer.

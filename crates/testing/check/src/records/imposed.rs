@@ -37,6 +37,9 @@ pub(crate) fn add(runs: &mut [&mut Run], imposed: Option<&Path>) -> Result<(), E
 fn as_written(struck: Struck, zero: Instant) -> Fault {
     let action = match (struck.action, struck.target) {
         (Action::Relay(_, harm), Target::Relay(relay)) => Action::Relay(RelayTarget::Named(relay), harm),
+        (Action::Link(link, LinkHarm::Congest(asked, keys)), _) => {
+            Action::Link(link, LinkHarm::Congest(struck.capacity.map_or(asked, Capacity::Rate), keys))
+        }
         (action, _) => action,
     };
     let lasts = struck.undo.map(|undo| undo - struck.start);

@@ -112,6 +112,8 @@ pub struct Video {
 pub struct Reroutes {
     pub max_per_call: u64,
     pub total: u64,
+    /// The calls that moved more than once before they ended.
+    pub repeated: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -234,6 +236,8 @@ pub struct CallVerdict {
     pub gap_ms: f64,
     pub lost: u64,
     pub hits: Vec<HitVerdict>,
+    /// When a party was told of another path, in the direction that had more.
+    pub reroutes_ms: Vec<f64>,
     /// Its worst stream, if it was unusable.
     pub case: Option<Box<Case>>,
 }

@@ -109,6 +109,7 @@ impl Report {
             ("control", format!("{} offered, {} acknowledged in {} ms, {} while away", count(control.offered),
                 percent(control.acked_share), spread(control.ack_ms), count(control.acked_while_away))),
             ("reroutes", counts(&[(reroutes.total, "in all"), (reroutes.max_per_call, "at most for one call"),
+                (reroutes.repeated, "calls with several"),
                 (self.access.needless_edge_changes, "needless changes of edge")])),
             ("overhead", format!("wire ratio {}; {} bytes between sites a payload byte; {probes} probes/s; {link_state} link state/s, peak {peak}",
                 number(overhead.wire_ratio), number(overhead.site_bytes_per_payload_byte))),

@@ -173,8 +173,10 @@ fn a_call_has_the_reroutes_of_its_worse_direction() {
     a.route(at(2_000), None, &[LONDON, TORONTO, NEW_YORK]);
     a.route(at(3_000), None, &[LONDON, NEW_YORK]);
     b.route(at(2_000), None, &[NEW_YORK, TORONTO, LONDON]);
-    let reroutes = play.report().all.reroutes;
-    assert_eq!((reroutes.max_per_call, reroutes.total), (2, 2));
+    let report = play.report();
+    let reroutes = report.all.reroutes;
+    assert_eq!((reroutes.max_per_call, reroutes.total, reroutes.repeated), (2, 2, 1));
+    assert_eq!(report.verdicts[0].reroutes_ms, [2_000.0, 3_000.0]);
 }
 
 #[test]

@@ -6,26 +6,31 @@
 
 pub mod netem;
 mod shard;
+mod shared;
 mod sockets;
 mod watch;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use check::{Mode, Run};
+use check::{Mode, Run, Totals};
 use daemon::admin::Console;
 use emulation::{Action, COLLECTION, Call, Minted, Script, Timetable};
 use net::open_more_files;
+use parking_lot::Mutex;
 use scenario::{Scenario, World};
 use wire::{Directory, IceKey, Instant, Invitation, Issuer, Party, RelayId, Secret, SiteId, Span};
 
 pub use shard::Shard;
+pub use shared::Ferry;
 
 use crate::loadgen::{Audience, Casting, LoadGenerators, Muster};
 use crate::run::judge_pace;
 use crate::{Stop, time};
+use shared::SharedSocket;
 use sockets::Sockets;
 use watch::Watch;
 
@@ -35,8 +40,12 @@ const ROUND: Span = Span::from_millis(5);
 /// How long tokens outlast the run, in case a relay's clock is ahead.
 const TOKEN_MARGIN: Span = Span::from_secs(3_600);
 
+const OWN_SOCKETS: &str = "Each caller had a socket of its own.";
+const SHARED: &str = "Callers shared addresses, so edges sent and received in longer batches than real callers allow. \
+                      What they sent to another host's relays went there in bundles.";
+
 const REMARKS: [&str; 3] = [
-    "The network and its faults were imposed from outside. Each caller had a socket of its own.",
+    "The network and its faults were imposed from outside.",
     "A call that was refused or dropped was not tried again until it would have ended.",
     "The calls that faults hit, the load on links, probes and CPU (of relays only) are the relays' own \
      readings, taken once a second. Drops in the network's queues were not counted.",
@@ -62,6 +71,8 @@ pub struct Load {
     pub threads: usize,
     /// Whether they run in a real-time class, if the user may ask that. Relays on the same host then can't delay them.
     pub real_time: bool,
+    /// If its callers share addresses: how its first thread reaches other hosts. The others take the next ports.
+    pub ferry: Option<Ferry>,
     /// The folder for the records.
     pub out: PathBuf,
 }
@@ -94,18 +105,8 @@ impl Load {
         open_more_files()?;
 
         let script = Script::new(scenario, &emulation::policy(scenario)?, zero);
-        let (directory, casting) = (&self.console.listing.directory, self.casting(sites.clone()));
-        let lanes = directory.relays().map(|relay| directory.lanes(relay)).max().unwrap_or(1);
-        let muster = Muster {
-            loadgens: self.threads,
-            lanes,
-            shared_addresses: false,
-            casting,
-            real_time: self.real_time,
-        };
-        let totals = Arc::default();
-        let mut loadgens =
-            LoadGenerators::gather(&muster, &script, &Audience::Records, || Sockets::new(zero, &totals))?;
+        let (directory, totals) = (&self.console.listing.directory, Arc::default());
+        let mut loadgens = self.start_generators(&script, &sites, zero, &totals)?;
         let is_played =
             |call: &&Call| call.homes.iter().any(|&home| self.shard.has_party(directory, call, home));
         timetable.calls.iter().filter(is_played).for_each(|&call| loadgens.place(call));
@@ -116,7 +117,8 @@ impl Load {
         let played = parties.filter(|&(call, home)| self.shard.has_party(directory, call, home));
         run.parties = (played.count(), 2 * timetable.calls.len());
         run.clock_error = self.clock_error;
-        run.modelled.extend(REMARKS.map(String::from));
+        let addresses = if self.ferry.is_some() { SHARED } else { OWN_SOCKETS };
+        run.modelled.extend(REMARKS.into_iter().chain([addresses]).map(String::from));
         if self.shard.has(SiteId(0), 0) {
             run.faults = timetable.faults;
         }
@@ -137,6 +139,33 @@ impl Load {
         std::fs::write(self.out.join("relays.csv"), table).context("writing relays.csv")?;
         check::save(&self.out, &run, &recordings)?;
         Ok(run)
+    }
+
+    fn start_generators(
+        &self,
+        script: &Arc<Script>,
+        sites: &[SiteId],
+        zero: Instant,
+        totals: &Arc<Mutex<Totals>>,
+    ) -> io::Result<LoadGenerators> {
+        let directory = &self.console.listing.directory;
+        let muster = Muster {
+            loadgens: self.threads,
+            lanes: directory.relays().map(|relay| directory.lanes(relay)).max().unwrap_or(1),
+            shared_addresses: self.ferry.is_some(),
+            casting: self.casting(sites.to_vec()),
+            real_time: self.real_time,
+        };
+        let Some(first) = &self.ferry else {
+            return LoadGenerators::gather(&muster, script, &Audience::Records, || {
+                Sockets::new(zero, totals)
+            });
+        };
+        let mut port = first.port - 1;
+        LoadGenerators::gather(&muster, script, &Audience::Records, || {
+            port += 1;
+            SharedSocket::new(Ferry { port, ..first.clone() }, zero, totals)
+        })
     }
 
     /// Both parties' hosts mint the call, so its secret comes from the key that they share.

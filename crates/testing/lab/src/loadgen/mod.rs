@@ -128,7 +128,7 @@ impl LoadGenerators {
         muster: &Muster,
         script: &Arc<Script>,
         audience: &Audience,
-        legs: impl Fn() -> io::Result<L>,
+        mut legs: impl FnMut() -> io::Result<L>,
     ) -> io::Result<Self> {
         let (mut loadgens, mut threads) = (Vec::new(), Threads::new());
         for core in crate::usable_cores()?.into_iter().rev().cycle().take(muster.loadgens) {

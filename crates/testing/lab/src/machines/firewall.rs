@@ -34,17 +34,10 @@ impl Firewall {
                     2
                 });
                 let rule = |(from, to)| {
-                    let ((sources, sports), (targets, dports)) = (layout.site(from), layout.site(to));
-                    let [sports, dports] = [sports, dports].map(|it| format!("{}-{}", it.start, it.end - 1));
-                    let limit = limit(harm, world, [from, to], targets.len()).unwrap_or_default();
-                    let [sources, targets] = [sources, targets]
-                        .map(|it| Vec::from_iter(it.iter().map(ToString::to_string)).join(", "));
-                    format!(
-                        "ip saddr {{ {sources} }} ip daddr {{ {targets} }} \
-                         udp sport {sports} udp dport {dports} {limit} drop; "
-                    )
+                    let limit = limit(harm, world, [from, to], layout.site(to).0.len())?;
+                    Some(format!("{} {limit} drop; ", between([from, to], layout)))
                 };
-                let rules: String = ways.filter(|&(_, to)| layout.is_here(to)).map(rule).collect();
+                let rules: String = ways.filter(|&(_, to)| layout.is_here(to)).filter_map(rule).collect();
                 if !rules.is_empty() {
                     nft(&format!(
                         "table {} {{ chain input {{ type filter hook input priority 0; {rules} }}; }}",
@@ -90,15 +83,28 @@ fn remove(fault: usize) -> Result<()> {
     nft(&format!("delete table {}", table(fault)))
 }
 
-fn nft(command: &str) -> Result<()> {
-    let output = Command::new("nft")
-        .arg(command)
-        .output()
-        .context("a cut or congestion needs nft: install nftables")?;
+/// The part of a rule that matches what the relays of one site send to those of another.
+pub fn between([from, to]: [SiteId; 2], layout: &Layout) -> String {
+    let ((sources, sports), (targets, dports)) = (layout.site(from), layout.site(to));
+    let [sports, dports] = [sports, dports].map(|it| format!("{}-{}", it.start, it.end - 1));
+    let [sources, targets] =
+        [sources, targets].map(|it| Vec::from_iter(it.iter().map(ToString::to_string)).join(", "));
+    format!("ip saddr {{ {sources} }} ip daddr {{ {targets} }} udp sport {sports} udp dport {dports}")
+}
+
+pub fn nft(command: &str) -> Result<()> {
+    tool("nft", command).map(drop)
+}
+
+/// Runs a `program` that changes the network, and gives what it printed.
+pub fn tool(program: &str, words: &str) -> Result<String> {
+    let output = Command::new(program).args(words.split_whitespace()).output();
+    let output = output
+        .with_context(|| format!("a cut or congestion needs {program}: install nftables and iproute2"))?;
     ensure!(
         output.status.success(),
-        "nft, which needs root, said: {}",
+        "{program}, which needs root, said: {}",
         String::from_utf8_lossy(&output.stderr).trim()
     );
-    Ok(())
+    Ok(String::from_utf8_lossy(&output.stdout).into())
 }

@@ -13,8 +13,9 @@ use wire::{RelayId, SiteId, SourcePort, Span};
 use crate::Shard;
 use crate::addresses::Service;
 use crate::hosts::{Places, RelayPorts};
+use crate::load::Ferry;
 
-/// Where the first host collects the records. Stores come next, and then relays. All ports are below those that Linux
+/// Where the first host collects the records. Load generators and stores come next, and then relays. All ports are below those that Linux
 /// gives out for outgoing connections.
 const COLLECTOR: u16 = 2_000;
 const STORES: Range<u16> = 2_500..3_000;
@@ -167,6 +168,12 @@ impl Layout {
 
     pub fn collector(&self) -> SocketAddr {
         (self.addresses[0], COLLECTOR).into()
+    }
+
+    /// How this host's first load generator reaches the others, if their callers share addresses.
+    pub fn ferry(&self) -> Option<Ferry> {
+        let IpAddr::V4(here) = self.addresses[self.here] else { return None };
+        Some(Ferry { here, port: COLLECTOR + 1, hosts: self.addresses[..].into() })
     }
 
     pub fn is_first(&self) -> bool {

@@ -4,6 +4,7 @@
 //! wall clock. The first also gives the operator's commands, and judges everyone's records at the end.
 
 mod account;
+mod bottleneck;
 mod collect;
 mod firewall;
 mod layout;
@@ -21,14 +22,17 @@ use scenario::{CELL_NODES, Disk, LinkTarget, RelayHarm, RelayTarget, Scenario, S
 use wire::{Instant, Secret, Span};
 
 use self::account::Account;
+use self::bottleneck::Bottlenecks;
 use self::firewall::Firewall;
 pub use self::layout::HostList;
 use self::layout::Layout;
 use self::meter::Meter;
 use crate::addresses::Service;
-use crate::cores::{Cores, usable_cores};
+use crate::cores::{Cores, confine, usable_cores};
 use crate::hosts::{Deployment, Hosts, Places};
 use crate::operator::{Operator, Uptake};
+use crate::run::{LANES_FILE, lanes_table};
+use crate::sizing::Sizing;
 use crate::world::claim_folder;
 use crate::{Load, Options, Stop, Store, time};
 
@@ -43,7 +47,7 @@ const CORES_FOR_A_LOADGEN: usize = 4;
 
 const RELAYS_FILE: &str = "relays.csv";
 
-/// One host's part in a run. All but `index` and `options` is the same on every host.
+/// One host's part in a run. All but `index`, `threads` and `options` is the same on every host.
 pub struct HostRun {
     /// With its sites [moved](HostList::relocate) to their hosts' zones.
     pub scenario: Scenario,
@@ -57,6 +61,8 @@ pub struct HostRun {
     pub start: Span,
     /// The time from then until time 0.
     pub warm_up: Span,
+    /// How many threads play its callers, unless that is to follow from its cores. If callers share addresses, every host needs the same.
+    pub threads: Option<usize>,
     /// This host's folder and programs.
     pub options: Options,
 }
@@ -71,6 +77,7 @@ struct Stage<'a> {
     operator: Operator,
     account: Account,
     meter: Meter,
+    bottlenecks: Bottlenecks,
     warm_up: Span,
 }
 
@@ -91,17 +98,20 @@ impl HostRun {
 
         let lanes = |relay| scenario.world.lanes(relay).unwrap_or(1);
         let fleet = &Fleet::new(scenario, root, lanes, |relay| layout.relay(relay).first_lane);
-        let cores = &Cores::share_out(&scenario.world, &[], &usable_cores()?)?;
+        let (cores, bottlenecks) = (&self.cores(layout)?, Bottlenecks::prepare(scenario, layout)?);
+        crate::memory::break_in(Sizing::of(scenario, cores.shared.len()).memory);
         while time::wall() < self.start {
             pause(stop, Instant::NEVER)?;
         }
         let began = time::now() - (time::wall() - self.start);
         let (warm_up, meter) = (self.warm_up, Meter::start(self.index, began + self.warm_up)?);
+        confine(&cores.shared)?;
         let mut hosts = Hosts::start(&Deployment { scenario, fleet, places: layout, options, cores })?;
         // A whole site's relays read a new directory together, which would otherwise hold up all their lanes.
         hosts.relays.values_mut().flat_map(|it| &mut it.lanes).for_each(|it| it.are_favoured = true);
         let (operator, account) = (Operator::new(), Account::default());
-        let mut stage = Stage { scenario, layout, options, stop, hosts, operator, account, meter, warm_up };
+        let mut stage =
+            Stage { scenario, layout, options, stop, hosts, operator, account, meter, bottlenecks, warm_up };
         stage.await_readiness(began, began + self.warm_up - PREPARATION)?;
 
         let load = Load {
@@ -112,12 +122,19 @@ impl HostRun {
             start: self.start + self.warm_up,
             clock_error: None,
             shard: layout.shard(&scenario.world),
-            threads: cores.shared.len().div_ceil(CORES_FOR_A_LOADGEN),
+            threads: self.threads.unwrap_or(cores.shared.len().div_ceil(CORES_FOR_A_LOADGEN)),
             real_time: true,
+            ferry: layout.ferry().filter(|_| options.shared_addresses == Some(true)),
             out: options.dir.clone(),
         };
         let run = stage.play(&load, began + self.warm_up)?;
         stage.conclude(run, self.index, listener, root.derive(b"records"))
+    }
+
+    /// Gives a core to each lane of those pinned relays that are on this host.
+    fn cores(&self, layout: &Layout) -> Result<Cores> {
+        let (world, usable) = (&self.scenario.world, usable_cores()?);
+        Cores::share_out_among(world, &self.options.pinned, &usable, |relay| layout.has_relay(relay))
     }
 
     /// Refuses at once what would otherwise fail in the middle of the run.
@@ -132,7 +149,8 @@ impl HostRun {
                     RelayHarm::Crash(Disk::Kept | Disk::Empty) | RelayHarm::Pause | RelayHarm::Drain,
                 ) => true,
                 Link(LinkTarget::Between(ends), harm)
-                    if firewall::limit(harm, &self.scenario.world, ends, 1).is_some() =>
+                    if firewall::limit(harm, &self.scenario.world, ends, 1).is_some()
+                        || bottleneck::queue(harm, &self.scenario.world, ends).is_some() =>
                 {
                     Firewall::check().map(|()| true)?
                 }
@@ -192,7 +210,7 @@ impl Stage<'_> {
         let (deaths, mut run) = (deaths?, run?);
         run.modelled.extend(deaths.iter().map(|death| format!("Though no fault asked it to, {death}.")));
         if self.layout.is_first() {
-            run.faults.extend(faults.records(|_| None));
+            run.faults.extend(faults.records(|fault| self.bottlenecks.fell_to.get(&fault).copied()));
         }
         Ok(run)
     }
@@ -216,7 +234,8 @@ impl Stage<'_> {
                             self.hosts.relay(relay).act(now - zero, act)
                         }
                         Action::Network(change) => {
-                            firewall.apply(&change, &self.scenario.world, self.layout)?
+                            firewall.apply(&change, &self.scenario.world, self.layout)?;
+                            self.bottlenecks.apply(&change, &self.scenario.world, self.layout)?
                         }
                         Action::Command(change) if self.layout.is_first() => {
                             self.operator.begin(now - zero, change, self.options)?
@@ -226,6 +245,7 @@ impl Stage<'_> {
                 }
             }
             deaths.extend(self.hosts.tend()?);
+            self.bottlenecks.tend(now);
             self.meter.tend(&mut self.hosts);
         }
         Ok(deaths)
@@ -245,6 +265,7 @@ impl Stage<'_> {
             mut account,
             meter,
             warm_up,
+            bottlenecks,
             layout,
             options: Options { dir, .. },
             stop,
@@ -257,7 +278,8 @@ impl Stage<'_> {
         while time::now() < run.zero + run.scenario.duration + emulation::COLLECTION {
             pause(stop, Instant::NEVER)?;
         }
-        drop(hosts);
+        fs::write(dir.join(LANES_FILE), lanes_table(&hosts, run.zero))?;
+        drop((hosts, bottlenecks));
         if account.ready_after.is_none() {
             run.invalid.push(format!("the relays and stores of host {index} were not all ready by time 0"));
         }
