@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Instant, Rate, RelayId, Span};
 
 pub use endpoint::Endpoint;
-pub use estimator::{Estimator, Feedback, Load, SharedEstimate};
+pub use estimator::{Estimator, Feedback, Load, SharedEstimate, Witnesses};
 pub use format::{busy_pong, is_ping, ping_and_pong, session_of};
 pub use measure::Overflow;
 pub use measure::{ClockFilter, Meter};

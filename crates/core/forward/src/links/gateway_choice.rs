@@ -56,6 +56,9 @@ impl Link {
         choice.partner = paired.then(place);
         let given_up = |&relay: &RelayId| neighbours.given_up_at(relay);
         choice.cut_at = self.far.ranked.iter().map(given_up).max().filter(|_| !choice.far_tier.answers());
+        let in_use = self.near.ranked.iter().take(self.near.width);
+        choice.running =
+            in_use.filter(|&&it| it == me || neighbours.health(it) < trunk::Health::Down).count();
         choice.siblings.clear();
         choice.siblings.extend(self.near.ranked.iter().filter(|&near| *near != me && now < given_up(near)));
         // If one answers, the silent ones are sending nothing. If none does, it may be this relay that is not heard.

@@ -129,6 +129,11 @@ impl Link {
         self.choice.near.len().saturating_sub(1)
     }
 
+    /// How many of them should be, and have not been down for long.
+    pub(super) fn running_siblings(&self) -> usize {
+        self.choice.running.saturating_sub(1)
+    }
+
     /// Its bandwidth, if this relay is one of its gateways.
     pub fn bandwidth(&mut self) -> Option<&mut Bandwidth> {
         let new = || Box::new(Bandwidth::new(self.capacity, self.lanes));
@@ -238,6 +243,8 @@ pub(super) struct Choice {
     pub cut_at: Option<Instant>,
     /// The other gateways at this end, except those that have been declared dead.
     pub siblings: Vec<RelayId>,
+    /// How many of the gateways in use at this end are not down.
+    pub(super) running: usize,
     /// This relay's place among the near gateways, if each of them keeps to one far gateway.
     pub(super) partner: Option<usize>,
 }

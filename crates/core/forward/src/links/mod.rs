@@ -175,7 +175,7 @@ impl Links {
         let far = gateway.site;
         self.own_load = own_load;
         let Some(link) = self.get_mut(far) else { return false };
-        let active = link.active_siblings();
+        let siblings = [link.active_siblings(), link.running_siblings()];
         // The loss of a relay at either end is not congestion of the link.
         let mut feedback = *feedback;
         if neighbours.may_be_lossy() || neighbours.is_lossy_alone(gateway) {
@@ -184,7 +184,7 @@ impl Links {
         }
         let load = || neighbours.endpoint.link_load(now, LinkId::to_site(far));
         let has_news =
-            link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, &feedback, active, load));
+            link.bandwidth.as_mut().is_some_and(|it| it.handle_feedback(now, &feedback, siblings, load));
         let arrivals = |&far: &RelayId| neighbours.endpoint.arrivals(now, far);
         let is_heavy_inbound = arrivals(&gateway).has_gaps((1, 100))
             && link

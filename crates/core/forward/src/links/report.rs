@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use trunk::{Overflow, SharedEstimate};
 use wire::Rate;
 
+use super::bandwidth::Testimony;
 use super::shares::Needs;
 
 /// What a gateway tells the link's other gateways at its site.
@@ -23,6 +24,9 @@ pub struct Report {
     #[serde(default)]
     pub(super) overflow: Option<Overflow>,
     /// It or its far gateway is overloaded, so it sends no padding.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default)]
     pub(super) is_strained: bool,
+    /// Whether it sees congestion too. It reports a first sign at once.
+    #[serde(default)]
+    pub(super) testimony: Testimony,
 }

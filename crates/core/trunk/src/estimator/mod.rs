@@ -104,6 +104,17 @@ pub struct Load {
     pub own: Rate,
     /// By all else that is known of.
     pub others: Rate,
+    /// On a link with many senders: whether enough of them see the congestion too.
+    pub witnesses: Option<Witnesses>,
+}
+
+/// Whether a link's other senders bear out one that has found overuse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witnesses {
+    /// They don't, so the cause may be its own host.
+    Lacking,
+    /// They do.
+    Enough,
 }
 
 /// A rate that a link was found to be limited to.
@@ -126,6 +137,7 @@ struct Test {
     /// The load at the time of the cut. It is taken when the estimate is corrected.
     load: Option<Load>,
     first: Option<Point>,
+    is_witnessed: bool,
 }
 
 /// An estimator's state, shared with the other senders on its link. The highest version wins.
@@ -185,7 +197,7 @@ impl Estimator {
                 self.detector.add(now, feedback, 0.0);
                 return false;
             }
-            self.correct(now);
+            self.correct(now, true);
             return true;
         }
         if is_stale {
@@ -248,7 +260,7 @@ impl Estimator {
     /// Notes that a queue drained while the sender held back. That confirms a cut for rising delay, as its test would.
     pub fn note_drained(&mut self, now: Instant) -> bool {
         if self.test.is_some_and(|test| test.load.is_some()) {
-            self.correct(now);
+            self.correct(now, false);
         }
         self.test.is_some_and(|test| test.risen_to.is_some()) && self.note_overflow(now)
     }
@@ -401,7 +413,7 @@ impl Estimator {
 
     fn cut(&mut self, now: Instant, overuse: Overuse, load: Load) -> bool {
         let rate = self.delivered(now, overuse, load);
-        if rate >= self.capacity.scaled(FULL_RATE) {
+        if rate >= self.capacity.scaled(FULL_RATE) || load.witnesses == Some(Witnesses::Lacking) {
             self.detector.restart();
             return false;
         }
@@ -412,14 +424,22 @@ impl Estimator {
         let before =
             self.limit.replace(Limit { rate, found: now, drain: drain(overuse.queue), is_tested: false });
         (self.changed, self.version) = (now, self.version.wrapping_add(1));
-        self.test = Some(Test { before, overuse, risen_to, load: Some(load), first: None });
+        let is_witnessed = load.witnesses.is_some();
+        self.test = Some(Test { before, overuse, risen_to, load: Some(load), first: None, is_witnessed });
         true
     }
 
-    fn correct(&mut self, now: Instant) {
+    fn correct(&mut self, now: Instant, may_undo: bool) {
         let Some(test) = &mut self.test else { return };
         test.overuse = self.detector.overuse_since(self.changed, test.overuse.onset);
         let (overuse, load) = (test.overuse, test.load.take().unwrap_or_default());
+        // Delay that has gone before the cut could take effect was a host's stall, and what was sent is no limit.
+        let is_gone =
+            overuse.queue < self.detector.least_change() / 3 && overuse.loss < TOLERATED_LOSS_IF_LIMITED;
+        if is_gone && test.risen_to.is_some() && load.others > Rate::ZERO && may_undo {
+            let before = test.before;
+            return self.change(now, before);
+        }
         let rate = self.delivered(now, overuse, load);
         self.limit.iter_mut().for_each(|limit| (limit.rate, limit.drain) = (rate, drain(overuse.queue)));
         self.version = self.version.wrapping_add(1);
@@ -452,7 +472,7 @@ impl Estimator {
         if point.sent_at < self.changed + LEAST_DRAIN || point.datagrams < first.datagrams + TEST_DATAGRAMS {
             return false;
         }
-        let (loss, Test { before, overuse, risen_to, .. }) = (point.loss_since(&first), *test);
+        let (loss, Test { before, overuse, risen_to, is_witnessed, .. }) = (point.loss_since(&first), *test);
         let change = self.detector.least_change();
         let has_loss_fallen = loss < (overuse.loss * LOSS_LEFT).max(overuse.loss - LOSS_FALL);
         if risen_to.is_none()
@@ -466,9 +486,11 @@ impl Estimator {
             Some(_) if before.is_some() || overuse.loss > TOLERATED_LOSS => true,
             // It went on growing in the round trip before the cut took effect. Without padding it may since have drained unseen.
             Some(risen_to) if is_unpadded && overuse.delay >= risen_to + change => true,
-            // A queue goes on growing until the sender slows down, and then responds.
+            // A queue goes on growing until the sender slows down, and then responds. With witnesses it did grow, and
+            // part of what this sender saw may have been its own host's delay.
             Some(risen_to) => {
-                first.delay + change / 3 >= risen_to && first.delay.0.abs_diff(point.delay.0) >= change.0
+                (is_witnessed || first.delay + change / 3 >= risen_to)
+                    && first.delay.0.abs_diff(point.delay.0) >= change.0
             }
             None => has_loss_fallen || point.delay + change <= first.delay,
         };

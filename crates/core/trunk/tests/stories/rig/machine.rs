@@ -94,7 +94,7 @@ impl Rig {
             if let (Event::Feedback(_, feedback), Some(estimator)) = (&event, &mut machine.estimator) {
                 estimator.handle_feedback(now, feedback, || Load {
                     own: machine.endpoint.link_load(now, LINK).sent,
-                    others: Rate::ZERO,
+                    ..Load::default()
                 });
                 continue;
             }

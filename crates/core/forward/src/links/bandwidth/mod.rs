@@ -5,10 +5,14 @@
 //! exchange [`Report`]s so that all have the same estimate and see the same load, but only while it matters.
 //! Each lane of a gateway takes part in that as a gateway of its own.
 
+mod witness;
+
 use routing::{BANDS, Offered, Pressure, Shedding};
 use trunk::{Estimator, Feedback, LinkLoad, Load, Meter};
 use wire::{Instant, LaneId, Rate, RelayId, Span, TrafficClass};
 
+pub use self::witness::Testimony;
+use self::witness::Witness;
 use super::Report;
 use super::brake::{Backlog, Brake};
 use super::shares::{self, Declared};
@@ -44,6 +48,9 @@ const FIRST_ESTIMATE: Span = Span::from_millis(800);
 
 /// After a deep queue has drained, video stays at the minimum until the estimate is confirmed, or for this long.
 const THINNED_FOR: Span = Span::from_secs(1);
+
+/// Probing goes on while under one gateway in so many is overloaded. Among dozens, one nearly always is.
+const FEW_STRAINED: usize = 4;
 
 /// What a packet costs on a trunk beyond its body: its own header and the payload's.
 const PACKET_HEADERS: usize = 24;
@@ -87,6 +94,9 @@ pub struct Bandwidth {
     /// Since the last report: whether the estimate has changed, and whether a sibling has requested a report.
     has_news: bool,
     is_asked: bool,
+    witness: Witness,
+    /// How many of the siblings may be running, at the last feedback.
+    running: usize,
     /// Admitted audio and video, by band of hash buckets.
     offered: [[Meter<250>; BANDS]; 2],
     stuck: Meter<250>,
@@ -132,14 +142,16 @@ impl Bandwidth {
         self.stuck.add(now, bytes + PACKET_HEADERS);
     }
 
-    /// Takes a trunk's feedback, and says whether a review is needed now. So many of the siblings are `active`.
+    /// Takes a trunk's feedback, and says whether a review is needed now. So many of the siblings are `active`, and so
+    /// many may be `running`: to a host that is slow, the others seem silent.
     pub fn handle_feedback(
         &mut self,
         now: Instant,
         feedback: &Feedback,
-        active: usize,
+        [active, running]: [usize; 2],
         load: impl FnOnce() -> LinkLoad,
     ) -> bool {
+        self.running = running;
         self.brake.handle_feedback(now, feedback);
         if feedback.sent_at < self.brake.drained && self.brake.measured(now).is_some() {
             return true;
@@ -148,21 +160,26 @@ impl Bandwidth {
         if self.brake.is_about_held_load(feedback) {
             return self.has_news;
         }
-        let offloaded = self.offloaded();
+        let (offloaded, needs_witnesses) = (self.offloaded(), witness::are_needed(running + 1));
         let load = || self.brake.load_before().unwrap_or_else(load);
+        let (was_suspicious, is_loss) = (self.estimator.is_suspicious(), self.estimator.suspects_loss());
         let load = || {
             let (LinkLoad { sent, sent_to_callers, .. }, fresh) = (load(), fresh(&self.heard, now));
-            let unheard = unheard(active, self.lanes, fresh.clone().map(|(from, _)| from)) as u64;
+            let unheard = |siblings| unheard(siblings, self.lanes, fresh.clone().map(|(from, _)| from));
+            let heard = self.heard.iter().map(|(_, at, report)| (*at, report.testimony, report.sent));
+            let (mine, others) = (sent + offloaded, fresh.clone().count() + unheard(running));
             Load {
                 own: sent - sent_to_callers,
-                others: fresh.map(|(_, report)| report.sent).sum::<Rate>()
-                    + (sent + offloaded) * unheard
+                others: fresh.clone().map(|(_, report)| report.sent).sum::<Rate>()
+                    + mine * unheard(active) as u64
                     + sent_to_callers
                     + offloaded,
+                witnesses: needs_witnesses.then(|| self.witness.weigh(now, (mine, is_loss), heard, others)),
             }
         };
-        let was_suspicious = self.estimator.is_suspicious();
         self.has_news |= self.estimator.handle_feedback(now, feedback, load);
+        self.has_news |=
+            needs_witnesses && self.witness.note(now, self.estimator.is_suspicious(), self.reported);
         self.has_news || (self.estimator.is_suspicious() && !was_suspicious)
     }
 
@@ -200,7 +217,9 @@ impl Bandwidth {
             .retain(|(from, ..)| from.relay == situation.me || situation.siblings.contains(&from.relay));
         let elapsed = now - std::mem::replace(&mut self.reviewed, now);
         // A rate that is not really sent proves nothing about the link.
-        if situation.is_strained || fresh(&self.heard, now).any(|(_, report)| report.is_strained) {
+        let strains =
+            fresh(&self.heard, now).map(|(_, report)| report.is_strained).chain([situation.is_strained]);
+        if strains.clone().filter(|&it| it).count() * FEW_STRAINED >= strains.count() {
             self.estimator.postpone_probing(now, elapsed);
         }
         let most = self.brake(now, situation);
@@ -299,14 +318,16 @@ impl Bandwidth {
             self.was_confirmed = self.estimator.is_confirmed(now);
             self.shedding.note_load(self.pressure(now, situation).offered);
         }
-        if let Some(overflow) = self.brake.overflow() {
+        // A slow host's brake is its own affair.
+        let is_borne_out = self.is_overflow_borne_out(now);
+        if let Some(overflow) = self.brake.overflow().filter(|_| is_borne_out) {
             self.thinned_until = Some(now + THINNED_FOR).filter(|_| overflow.is_deep).or(self.thinned_until);
             self.has_news |= self.estimator.note_overflow(now);
         }
         if self.brake.drained == now {
             self.has_news |= self.estimator.note_drained(now);
         }
-        if let Some(own) = self.brake.measured(now).filter(|_| self.offload.is_none()) {
+        if let Some(own) = self.brake.measured(now).filter(|_| self.offload.is_none() && is_borne_out) {
             let heard = fresh(&self.heard, now);
             let unheard = unheard(situation.siblings.len(), self.lanes, heard.clone().map(|(from, _)| from));
             let pace = (own.0 as f64 / self.brake.sent_before.0.max(1) as f64).min(1.0);
@@ -322,6 +343,18 @@ impl Bandwidth {
             }
         }
         self.brake.most()
+    }
+
+    /// Whether half of the other gateways have answered, and don't say that all is well, if there are many.
+    fn is_overflow_borne_out(&self, now: Instant) -> bool {
+        let is_troubled = |(_, it): &(_, &Report)| {
+            it.testimony != Testimony::Calm || it.overflow.is_some() || it.delivered.is_some()
+        };
+        let heard = fresh(&self.heard, now);
+        let others =
+            || heard.clone().count() + unheard(self.running, self.lanes, heard.clone().map(|(from, _)| from));
+        !witness::are_needed(self.running + 1)
+            || (heard.clone().filter(is_troubled).count() + 1) * 2 > others()
     }
 
     /// Sets both thresholds, and says whether the link has just overflowed.
@@ -415,6 +448,7 @@ impl Bandwidth {
             delivered: self.brake.delivered(now),
             overflow: situation.backlog.overflow.filter(|_| self.is_braking()),
             is_strained: situation.is_strained,
+            testimony: self.witness.testimony(now),
         })
     }
 }
@@ -445,3 +479,6 @@ pub struct Offload {
     /// The share of the gateway's rate that is left to its scheduler.
     pub share_left: f64,
 }
+
+#[cfg(test)]
+mod tests;
