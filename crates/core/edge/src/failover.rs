@@ -30,6 +30,9 @@ const CAN_NOT_WAIT: Span = Span::from_millis(70);
 /// After a failure, requests for new backups are spread over about this long.
 const REPROTECT: Span = Span::from_millis(300);
 
+/// The same after a link has shed its excess. Nothing has failed, and the leaders' lanes are busy with the moves.
+const REPROTECT_IF_SHED: Span = Span::from_millis(1_500);
+
 /// How long a leg waits after a failed search for a better path or a backup.
 const LOOK_AGAIN: Span = Span::from_millis(1_500);
 
@@ -212,6 +215,9 @@ impl CallLeg {
 
         if let Some(backup) = backup.filter(|_| backup_is_better && route_state.suits(trip)) {
             self.displace(cx, route_state, backup);
+            if staying.is_none() && !is_lost {
+                self.requests.not_before = cx.in_about(REPROTECT_IF_SHED);
+            }
         } else if !route_state.suits(trip) || is_lost || gains_nothing_by_staying() {
             // With no path at all, one that ends in the right place still lets gateways try detours.
             let direct = || Path::new([trip.from, trip.to]).filter(|_| !route_state.suits(trip));

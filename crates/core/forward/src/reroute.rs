@@ -11,6 +11,7 @@ use std::cmp::Reverse;
 use trunk::{Health, Payloads, Peer};
 use wire::{Header, Instant, LIFETIME, RelayId, SiteId, Span, Timestamp};
 
+use crate::links::USABLE_AGE;
 use crate::switch::{Packet, SIGNAL_PATIENCE, Switch};
 use crate::view::View;
 
@@ -47,6 +48,11 @@ const SAMPLE: usize = 256;
 const TURN: Span = Span::from_millis(1);
 const LEAST_PER_TURN: usize = 64;
 
+/// Speech that has been sent into a link's queue is waited for until this long before a replay would be too late for a
+/// usable call. That covers a last mile. Meanwhile what the queue has dropped is looked for this often.
+const QUEUE_MARGIN: Span = Span::from_millis(25);
+const LOOK_EVERY: Span = Span::from_millis(10);
+
 /// Packets waiting to be replayed.
 #[derive(Default)]
 pub struct Reroute {
@@ -57,8 +63,19 @@ pub struct Reroute {
     suspects: Vec<(Instant, RelayId)>,
     /// Silent neighbours, and when the rest of what each was sent is to be replayed.
     held: Vec<(Instant, RelayId)>,
+    /// Links that have overflowed, while the speech that they were sent until then may still arrive.
+    overflows: Vec<Overflow>,
     per_turn: usize,
     next_turn: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Overflow {
+    far: SiteId,
+    found: Instant,
+    /// How long a packet may wait for its acknowledgement.
+    patience: Span,
+    next_look: Instant,
 }
 
 /// The packets that were taken back from a trunk at one time. They are freed together.
@@ -115,9 +132,33 @@ impl Reroute {
 
     /// Replays on a detour what the link to `far` has not acknowledged. It has been overflowing for an RTT, and has no
     /// capacity for retransmissions.
+    ///
+    /// Most of that is only waiting in the link's queue, and replaying it all would double the work of every relay on
+    /// the way. Video can't wait to find out, since one lost packet holds up its frame. Speech can.
     pub fn on_overflow(&mut self, now: Instant, switch: &mut Switch, far: SiteId) {
         for relay in switch.links[far].far.ranked.clone() {
-            self.reclaim(now, switch, relay, Some(far));
+            redirect_queued(now, switch, relay);
+            self.replay(now, switch, relay, |_, is_speech| !is_speech, Some(far));
+        }
+        let way_round = switch.links.way_round(switch.view, far, far, 0);
+        let patience =
+            way_round.map_or(Span::ZERO, |it| USABLE_AGE - QUEUE_MARGIN - switch.view.table.delay(&it));
+        self.overflows.retain(|it| it.far != far);
+        self.overflows.push(Overflow { far, found: now, patience, next_look: now });
+    }
+
+    /// Replays what was sent before an overflow, once something later has been acknowledged or it can wait no longer.
+    fn replay_dropped(&mut self, now: Instant, switch: &mut Switch) {
+        while let Some(at) = self.overflows.iter().position(|it| now >= it.next_look) {
+            let overflow @ Overflow { far, found, patience, .. } = self.overflows.swap_remove(at);
+            for relay in switch.links[far].far.ranked.clone() {
+                let confirmed = switch.neighbours.quality(relay).map_or(now, |trunk| trunk.confirmed);
+                let until = confirmed.max(now - patience).min(found);
+                self.replay(now, switch, relay, |sent, _| sent <= until, Some(far));
+            }
+            self.overflows.extend(
+                (now - patience < found).then_some(Overflow { next_look: now + LOOK_EVERY, ..overflow }),
+            );
         }
     }
 
@@ -147,8 +188,23 @@ impl Reroute {
         let is_queued = switch.neighbours.quality(relay).is_some_and(|trunk| trunk.queueing_delay > QUEUE)
             || switch.links.get(relay.site).is_some_and(|link| link.has_queue(now, switch.neighbours));
         let avoids = avoids.or(Some(relay.site).filter(|&far| is_queued && far != switch.view.me.site));
+        self.replay(now, switch, relay, |sent, _| sent >= since, avoids);
+    }
+
+    /// Queues for replay the unacknowledged bundles that are wanted, by when they were sent and whether they are speech.
+    fn replay(
+        &mut self,
+        now: Instant,
+        switch: &mut Switch,
+        relay: RelayId,
+        is_wanted: impl Fn(Instant, bool) -> bool,
+        avoids: Option<SiteId>,
+    ) {
         let mut unanswered = Payloads::default();
-        switch.neighbours.endpoint.reclaim_since(now, Peer::Relay(relay), since, &mut unanswered);
+        switch.neighbours.endpoint.reclaim_if(now, Peer::Relay(relay), is_wanted, &mut unanswered);
+        if unanswered.is_empty() {
+            return;
+        }
         self.next_turn = now.max(self.next_turn);
         self.add(unanswered, avoids);
         let View { table, me, .. } = &*switch.view;
@@ -162,9 +218,6 @@ impl Reroute {
     }
 
     fn add(&mut self, unanswered: Payloads, avoids: Option<SiteId>) {
-        if unanswered.is_empty() {
-            return;
-        }
         let batch = self.reclaimed.len() as u32;
         let place =
             |(index, (sent_at, _)): (_, (Timestamp, _))| Unanswered { sent_at: sent_at.at, batch, index };
@@ -195,6 +248,7 @@ impl Reroute {
     /// Takes the replay's next turn, if it is due.
     pub fn advance(&mut self, now: Instant, switch: &mut Switch) {
         self.replay_onsets(now, switch);
+        self.replay_dropped(now, switch);
         self.begin_copies(now, switch);
         while let Some(at) = self.held.iter().position(|&(until, _)| now >= until) {
             let (_, relay) = self.held.swap_remove(at);
@@ -220,9 +274,10 @@ impl Reroute {
     }
 
     pub fn deadline(&self) -> Instant {
-        let Self { packets, suspects, held, next_turn, .. } = self;
+        let Self { packets, suspects, held, overflows, next_turn, .. } = self;
         let turn = if packets.is_empty() { Instant::NEVER } else { *next_turn };
-        suspects.iter().chain(held).map(|&(until, _)| until).fold(turn, Ord::min)
+        let looks = overflows.iter().map(|it| it.next_look);
+        suspects.iter().chain(held).map(|&(until, _)| until).chain(looks).fold(turn, Ord::min)
     }
 }
 

@@ -17,6 +17,9 @@ const TOO_FULL: f64 = 0.97;
 const FILL: f64 = 0.88;
 const FILL_ON_RETURN: f64 = 0.75;
 
+/// The share of the available rate below which what could not leave counts as nothing.
+const FEW_STUCK: f64 = 0.01;
+
 /// The approximate share of a video stream's bandwidth that remains at the minimum rate.
 const MINIMUM_VIDEO: f64 = 0.05;
 
@@ -143,7 +146,12 @@ impl Shedding {
             self.hidden.audio[staying.clone()].fill(0);
             self.hidden.video[staying].fill(0);
         } else {
-            self.percent = self.percent.min(threshold(FILL_ON_RETURN));
+            // Calls that all have another path lose little there, so they wait until half of them can come back.
+            let (lower, are_away) =
+                (threshold(FILL_ON_RETURN), can_leave && stuck < available.scaled(FEW_STUCK));
+            if lower <= if are_away { self.percent / 2 } else { self.percent } {
+                self.percent = lower;
+            }
         }
     }
 }

@@ -142,18 +142,24 @@ impl Endpoint {
     /// Returns the payloads that `peer` has not acknowledged, oldest first and only once, for failover. Payloads are
     /// stored by bundle, so an expired one is returned too if another in its bundle has not expired.
     pub fn reclaim(&mut self, now: Instant, peer: Peer, into: &mut Payloads) {
-        self.reclaim_since(now, peer, Instant(0), into);
+        self.reclaim_if(now, peer, |_, _| true, into);
     }
 
-    /// Like [`Self::reclaim`], but only for what was sent at or after `since`.
-    pub fn reclaim_since(&mut self, now: Instant, peer: Peer, since: Instant, into: &mut Payloads) {
+    /// Like [`Self::reclaim`], but only for some bundles. `is_wanted` is told when each was sent, and if it is all speech.
+    pub fn reclaim_if(
+        &mut self,
+        now: Instant,
+        peer: Peer,
+        is_wanted: impl Fn(Instant, bool) -> bool,
+        into: &mut Payloads,
+    ) {
         for slot in self.members(peer) {
             let trunk = &mut self.trunks[slot];
             if let Some(mut stranded) = trunk.stranded.take() {
-                stranded.reclaim(now, Instant(0), into);
+                stranded.reclaim(now, &|_, _| true, into);
             }
             if let Some(store) = trunk.session.as_mut().and_then(Session::store) {
-                store.reclaim(now, since, into);
+                store.reclaim(now, &is_wanted, into);
             }
             if let Some(last_mile) = trunk.session.as_mut().and_then(Session::last_mile_mut) {
                 last_mile.reclaim(now, into);

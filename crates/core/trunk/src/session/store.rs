@@ -300,18 +300,18 @@ impl Store {
         &self.blocks.of(bundle)[bundle.place()]
     }
 
-    /// Returns the payloads of every unsettled, unexpired bundle that was begun at or after `since`. Unsent bundles are
+    /// Returns the payloads of every unsettled, unexpired bundle that `is_wanted`. Unsent bundles are
     /// still sent: the peer may only have stalled, and the owner may have no capacity for a second copy.
-    pub fn reclaim(&mut self, now: Instant, since: Instant, into: &mut Payloads) {
-        let wanted =
-            self.bundles.iter().filter(|it| it.begun >= since && !it.settled && now <= it.last_deadline);
+    pub fn reclaim(&mut self, now: Instant, is_wanted: &impl Fn(Instant, bool) -> bool, into: &mut Payloads) {
+        let is_wanted = |bundle: &Bundle| is_wanted(bundle.begun, bundle.only_speech);
+        let wanted = self.bundles.iter().filter(|it| !it.settled && now <= it.last_deadline && is_wanted(it));
         // A busy trunk's are many megabytes, and fresh memory is dear.
         into.reserve(wanted.clone().map(|it| usize::from(it.len)).sum());
         for bundle in wanted {
             unbundle(self.bytes(bundle), now.0 as u32, now.into())
                 .for_each(|(sent_at, payload)| into.push(sent_at, payload));
         }
-        self.bundles.iter_mut().for_each(|bundle| bundle.settled |= bundle.begun >= since);
+        self.bundles.iter_mut().for_each(|bundle| bundle.settled |= is_wanted(bundle));
     }
 
     /// Forgets all bundles, and keeps its memory.

@@ -3,6 +3,8 @@
 #[path = "../common/pinned.rs"]
 mod pinned;
 
+mod herd;
+
 use std::path::Path;
 
 use check::Report;
