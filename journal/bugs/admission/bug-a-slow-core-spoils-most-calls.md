@@ -23,6 +23,8 @@ A lone edge admits up to 74% busy, and really runs at 70 to 88%, since set-ups a
 
 **Fix.** No lane admits beyond 62% busy ([the decision](../../decisions/admission/slack-by-default.md)), and one that is behind [finds a dead neighbour sooner](../failover/bug-an-overloaded-relay-found-a-dead-neighbour-late.md).
 
-**Left.** The case takes away 23% of the time that the calls *use*, so no slack can help it, and it was not run again. A starved lane may still admit calls until it is 90 ms behind. The judge still charges a fault with harm outside its window.
+That left the case at 16 to 20%, since it takes away 23% of the time that the calls *use*. The edge still found the dead gateway 300 ms late, and now [looks ahead in its queue](../../decisions/failover/looking-ahead-for-a-dead-neighbour.md). Three runs keep 75, 74 and **44%**.
 
-**Tests.** `a_full_relay_keeps_its_calls_usable_while_its_core_slows_by_a_third`, in the simulator. Among [the findings' cases](../../../tests/outside/findings/README.md): `peak/at_peak.py slow_core`.
+**Left.** The case's bar is 50%, and the target 95. The calls with video give way, and in one run of three some lose their audio too. A starved lane may still admit calls until it is 90 ms behind. The judge still charges a fault with harm outside its window.
+
+**Tests.** `a_full_relay_keeps_its_calls_usable_while_its_core_slows_by_a_third`, in the simulator, and `a_relay_that_sees_what_has_arrived_finds_a_dead_peer_as_soon_as_with_no_backlog`. Among [the findings' cases](../../../tests/outside/findings/README.md): `peak/at_peak.py slow_core`.

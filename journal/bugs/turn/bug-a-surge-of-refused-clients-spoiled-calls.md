@@ -1,6 +1,6 @@
 # A surge of refused TURN clients spoiled admitted calls
 
-Status: mended.
+Status: partly mended.
 
 **Found by** offering a lane twice the calls that it admits, and then a surge: `meshline bench peak one-surge-turn --calls 1300`. These are single runs of development builds, with no fault.
 
@@ -16,7 +16,9 @@ Status: mended.
 **Cause.** A new TURN client checks twenty times a second, and one that is refused goes on until it gives up. Its checks were parsed, paired and posted in the same queue as media: 20,000 signals a second, beside 48,000 packets.
 
 **Fix.** Once a turn leaves TURN's socket unread with a wait of 40 ms, the next drops the checks of each client whose user has no call at the relay. A client that has sent data to a peer outside the fleet is spared.
-The first run then kept 100% of 544 calls, and every promise. The second was not repeated.
+The first run then kept 100% of 544 calls, and every promise. The second, with four times the calls offered, kept **94%** and still broke promise 4.
+
+**What is left.** That second run was not traced. The lane was 99% busy, probably with reading the checks that it drops. A filter could drop those in the kernel too.
 
 **What it costs.** While a lane is that far behind, no new call begins at it by TURN. Nor does one that flees a dead relay by another pair.
 

@@ -19,7 +19,7 @@ These are development builds in turn, on four cores of a busy machine, with 510 
 
 An earlier pair gave 6.9%, and 27.1%\* with loss ending after 1.4 s.
 
-[A filter in the kernel](../../decisions/admission/an-overloaded-lane-stays-useful.md) has since brought the row to 45 to 52% delivered and 37 to 45% usable, in three runs.
+[A filter in the kernel](../../decisions/admission/an-overloaded-lane-stays-useful.md) has since brought the row to 44 to 52% delivered and 31 to 45% usable, in five runs.
 
 **What is left.** `lone-double-turn` kept only 27% usable in its one run. Packets in Send indications are still shed only by the edge. The simulator charges every packet the same, and so shows none of this.
 

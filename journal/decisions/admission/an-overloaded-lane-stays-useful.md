@@ -38,12 +38,12 @@ These are optimised development builds, on four quiet cores beside another row. 
 | 1 to 3, with measured steps | 49, 52; 34, 44 | 35, 45; 0, 29 |
 | 1 to 6, but no filter for video | 37, 48; 43, 51 | 45, 52; 38, 45 |
 
-Other rows, in the same way. A figure before the arrow is from a build with no filter for video.
+Other rows, in the same way. Those of `lone` and `theft`, and a figure before an arrow, are from a build with no filter for video.
 
 | row | usable, % | delivered, % |
 |---|---|---|
-| `one-double-webrtc`, all steps | **25, 33** | **34,** 49 |
-| `one-double-turn`, all steps | 37 | 48 |
+| `one-double-webrtc`, all steps | **25, 33,** 41, 37 | **34,** 49, 47, 45 |
+| `one-double-turn`, all steps | 37, **31,** 35 | 48, 44, 45 |
 | `one-double`, by the library | **15, 32,** 47, 46, **28,** 48 | 63 to 87 |
 | the same before, a release build | **32,** 46, 100, 49 | 67 to 100 |
 | `lone-double-webrtc`; `-turn` | 36; **27** | 46; 35 |
@@ -53,7 +53,7 @@ Other rows, in the same way. A figure before the arrow is from a build with no f
 | `one-overload-webrtc-video`, by audio (aim: 95) | **86 → 85** | 57 → 56 |
 | `one-overload-turn-video`, by audio | **90 → 89** | 56 → 58 |
 
-So a lane now delivers about what it could carry. The share that stays usable is set by the first step, and misses 35% in about one run of three.
+So a lane now delivers about what it could carry. The share that stays usable is set by the first step, and stock clients missed 35% in three runs of seven.
 
 ## What failed
 
@@ -78,6 +78,6 @@ Not built, by argument: a filter on a hash of the address needs no list, but dro
 - At 1.3 times the work, dropping all video only just stops the backlog, even in the kernel. Video is 44% of the packets, but a frame leaves in one system call. 12% of the calls are then suspended to drain it.
 - **The lab's network is loopback, where the sender pays for the kernel's receiving.** Behind a real card a filtered packet still costs its interrupt's core the way up to the socket. That was not measured.
 - A neighbour goes on forwarding a suspended call. Its packets are decrypted in bundles, and then dropped.
-- With a quarter of its core a lane of the library delivers 62%, but keeps hardly a call usable. Its callers double their datagrams before they hear of the overload, and the socket overflows.
+- With a quarter of its core a lane of the library delivered 62% in one early run, but keeps hardly a call usable. Its callers double their datagrams before they hear of the overload, and the socket overflows.
 - With several lanes, a TURN worker knows only its own lane's calls by age, and drops the others by their hash. That was not run.
 - The simulator has no filter, and its TURN server has no gate. So only real processes show steps 1, 4 and 6.

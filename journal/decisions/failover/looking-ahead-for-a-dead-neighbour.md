@@ -29,8 +29,11 @@ A forged datagram can only leave the verdict to the usual detector. A lane that 
 |---|---|---|---|
 | before | 20 | 37 | 292 |
 | with the trunk's whole margin | 78; **31** | 99.5; 53 | 180; 200 |
+| without the scatter | 75; 74; **44** | 99; 100; 59 | 120; 156; 181 |
 
 The whole margin was too near the judge's 200 ms. It follows the round trip's scatter, which holds the lane's own wait until that says that it is overloaded. So the scatter is now left out.
+In the last run 135 calls lost 300 ms of audio from 0.34 s after the crash. They were probably suspended for the replays' backlog, but that run had no counters.
+With no slow core the case keeps 100%, and five stalls of 110 ms leave 100% of 1,037 calls.
 
 **What it costs.** A lookup for each datagram that joins the queue. The replays cover all that was not yet acknowledged, of which most had arrived. The simulator does not look ahead, so the sweeps say nothing of its false alarms.
 
