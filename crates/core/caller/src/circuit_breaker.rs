@@ -33,7 +33,7 @@ const WHOLE_FRAME: u32 = 4;
 /// A longer silence of audio is an outage, which a lower rate would not cure.
 const OUTAGE: Span = Span::from_millis(150);
 
-/// Audio that stays too old for this long shows a long path. A replay after failover arrives all at once.
+/// Audio that stays too old for this long shows a long path.
 const STAYS_OLD: Span = Span::from_millis(15);
 
 /// A sequence number this far back means that the sender restarted: it is more packets than are ever in flight.
@@ -118,6 +118,8 @@ pub struct Reception {
     far_since: Option<Instant>,
     /// When any last came.
     audio_heard: Instant,
+    /// When the newest that has come was sent.
+    newest_audio: Instant,
 }
 
 impl Reception {
@@ -172,8 +174,16 @@ impl Reception {
         }
     }
 
-    /// Notes the `age` of a packet of audio.
-    pub fn note_audio_age(&mut self, now: Instant, age: Span) {
+    /// Notes the `age` of a packet of audio that was `sent` then. One that a later packet has overtaken was replayed or
+    /// resent, and says nothing of the path.
+    pub fn note_audio_sent(&mut self, now: Instant, sent: Instant, age: Span) {
+        if sent >= self.newest_audio {
+            self.newest_audio = sent.min(now);
+            self.note_audio_age(now, age);
+        }
+    }
+
+    fn note_audio_age(&mut self, now: Instant, age: Span) {
         self.audio_heard = now;
         self.far_since = (age > FAR).then(|| self.far_since.unwrap_or(now));
         self.old_since = (age > VIDEO_AGE).then(|| self.old_since.unwrap_or(now));
@@ -267,6 +277,19 @@ mod tests {
         assert_eq!(replay.map(|(ms, is_old)| limits_after(ms, is_old)), [(false, false); 4]);
         assert_eq!([140, 1_100].map(|ms| limits_after(ms, true)), [(true, true); 2]);
         assert_eq!([1_200, 2_100].map(|ms| limits_after(ms, false)), [(true, false), (false, false)]);
+    }
+
+    #[test]
+    fn a_paced_replay_between_two_bundles_of_fresh_audio_cuts_no_video_and_a_longer_path_does() {
+        let is_cut = |packets: [(u64, u64); 3]| {
+            let (mut reception, at) = (Reception::default(), |ms: u64| Instant(ms * 1_000));
+            for (sent, heard) in packets {
+                reception.note_audio_sent(at(heard), at(sent), at(heard) - at(sent));
+            }
+            reception.limit(at(packets[2].1)).is_some()
+        };
+        assert!(!is_cut([(1_250, 1_360), (990, 1_370), (1_010, 1_390)]), "a replay has cut video");
+        assert!(is_cut([(970, 1_080), (990, 1_370), (1_010, 1_390)]));
     }
 
     #[test]

@@ -135,8 +135,8 @@ impl Caller {
             Stream::Video if is_new => self.reception.note_video(sequence, !is_late),
             Stream::Audio if is_new => {
                 let age = delivery.as_ref().map_or(Span::ZERO, |&(_, sent_at)| now - sent_at);
-                self.reception
-                    .note_audio_age(now, if is_late { wire::LIFETIME } else { age - deadline.extra() });
+                let age = if is_late { wire::LIFETIME } else { age - deadline.extra() };
+                self.reception.note_audio_sent(now, sent_at.at, age);
                 self.attachment.admission.set_receivable(now, self.reception.limit(now));
             }
             _ => {}
