@@ -3,6 +3,8 @@
 The main job at full size: [a relay of 40,000 calls is killed](../../docs/test/performance.md#a-relay-of-40000-calls-dies), and every party must be heard again.
 `meshline bench big` prints these tables (`testing/bench/src/big/phases.rs`). The runs are on 32 quiet AMD EPYC cores of a virtual machine. One relay is the unit that dies, so its siblings' *lanes* stand for the machines.
 
+[The latest tables](#on-a-rig-that-can-be-believed) are at the end. The earlier ones of transit had a rig whose links read 63 ms.
+
 ## How it is counted
 
 **The limit** is the time until the last party could be heard again, if relays took no time and nothing were sent twice beforehand.
@@ -180,3 +182,116 @@ It would take about 32 lanes at the siblings and 14 threads for the rig, so some
 **At the edge, what is left of twice the limit** is the verdict (43 ms, where the limit has 20), the rig's own time to answer 40,000 bids (the last party turns 35 ms after the first), and 50 ms of takeovers with a flat profile. A takeover still allocates, and its cost alone was not measured again.
 
 **The gap of 2.3 s** that an earlier run in a site of four had did not come again in a valid run of that size, so it is still untraced. In one invalid run all gaps over 1 s were video's, which an overloaded lane drops first.
+
+## On a rig that can be believed
+
+[The rig was mended](../decisions/testing/a-big-rig-that-can-be-believed.md), and now times the lanes of the two edges too. Each group of runs had another virtual machine of 32 AMD EPYC cores, and none was in turn with another build.
+No run in the tables below had a wrong, repeated or late packet, or a wrong message.
+
+### Before any change
+
+The relay is `f3b14ee3`'s. Three runs in transit were valid, and kept **43.6, 41.6 and 52.9%** usable, with gaps of up to 1.6 s. This is the first: 224 / 1,105 / 2,091, against a limit of 115.
+
+| | detected | rerouted | heard | backlog gone |
+|---|---|---|---|---|
+| 6 lanes | 75 / 77 / 77 | 128 / 133 / 133 | 1,717 / 2,091 / 2,091 | 4,300 / 4,700 / 4,700 |
+| embedded audio | 75 / 77 / 77 | | 218 / 1,104 / 1,222 | 2,160 / 2,619 / 2,744 |
+| its delay | 220 / 369 | | 114 / 351 | 86 / 117 |
+| library audio | 75 / 77 / 77 | | 235 / 1,116 / 1,283 | 3,393 / 4,506 / 4,700 |
+| its delay | 250 / 366 | | 152 / 366 | 107 / 176 |
+
+| % of the time | ms | computing | kernel: receiving; sending | waiting: for input | for a core | page faults |
+|---|---|---|---|---|---|---|
+| the sibling | 0 to 73 | 2 | 0; 0 | **91** | 6 | 2 |
+| | 73 to 1,105 | **56** | 4; 6 | 21 | 11 | 105,010 |
+| the edges | 0 to 73 | 44 | | 54 | 0 | 19,760 |
+| | 73 to 1,105 | **62** | | 27 | 9 | 256,155 |
+
+Nothing waited for a disk. The last were on one lane, with a backlog of 258 ms. The median lane's was 219, and three suspended calls. So they had **more work than time,** and much of it was [growing their stores](../decisions/speed/a-store-of-blocks.md).
+
+An edge in a site of four kept 99.3 and 99.6%. Its 90% were heard after 168 and 172 ms, and its siblings computed for 70 and 73% of that time.
+
+### With the stores in blocks
+
+They are the store of blocks, a cheaper doubted link, a replay from one buffer, and cheaper packets for trunks and stock clients. **The rig changed too:** each lane of the sibling and of the edges has a core.
+So the gain is not all the relay's. With that rig throughout, 0.3.0 kept 30.6% in one run. Its relay between the new edges kept 99.5%, with a 90% of 203 ms, so the edges matter most.
+
+| transit, 40,000 calls | the host made the cores wait, s | usable, % | longest gap, ms | heard, ms | 90% as times the limit |
+|---|---|---|---|---|---|
+| the rig as it is | 0.5 | 99.99 | 620 | 157 / 168 / 1,576 | 1.46 |
+| | 2.9 | 99.98 | 631 | 156 / 170 / 1,630 | 1.48 |
+| | 90 | 7.7, invalid | 4,251 | | |
+| with a warm heap for the edges | 0.1 | 100.00 | 183 | 150 / 162 / 491 | 1.41 |
+| | 1.7 | 100.00 | 538 | 151 / 163 / 1,515 | 1.42 |
+| the same, with 10 lanes at an edge | 27 | **45.1** | 3,025 | 188 / 4,167 / 5,313 | |
+| edges on any core, warm | 10 | 99.98 | 565 | 155 / 172 / 1,564 | 1.50 |
+| the same, cold | 2.2 | 99.98 | 499 | 161 / 180 / 1,592 | 1.57 |
+| | 147 | **93.8** | 626 | 179 / 216 / 1,731 | 1.88 |
+| 9 lanes at an edge, on cores that the parties don't share | 1.2 | 100.00 | 189 | 161 / 172 / 515 | 1.50 |
+| | 147 | 0, invalid | 5,007 | | |
+
+The first row's run had the victim on any core. Nine parties in ten are embedded and have no last mile, so their own limit is 105 ms, and 168 is 1.6 times that.
+This is the fifth row, the only one whose whole report was kept:
+
+| | detected | rerouted | heard | backlog gone |
+|---|---|---|---|---|
+| 6 lanes | 69 / 71 / 71 | 104 / 108 / 108 | 443 / 1,515 / 1,515 | 797 / 4,384 / 4,384 |
+| embedded audio | 67 / 70 / 71 | | 150 / 158 / 177 | 293 / 334 / 411 |
+| its delay | 182 / 271 | | 95 / 146 | 100 / 148 |
+| embedded video | 67 / 70 / 71 | | 157 / 169 / 180 | 299 / 407 / 411 |
+| its delay | 181 / 270 | | 99 / 149 | 96 / 148 |
+| library audio | 67 / 70 / 71 | | 162 / 174 / 470 | 693 / 799 / 1,017 |
+| its delay | 191 / 318 | | 130 / 209 | 112 / 187 |
+| library video | 67 / 70 / 71 | | 171 / 187 / 1,515 | 656 / 772 / 4,384 |
+| its delay | 189 / 278 | | 127 / 170 | 98 / 171 |
+
+An edge of 44,444 parties in a site of four kept 99.91 and 99.95%, with gaps of 181 and 193 ms at most. Its 90% were heard after 142 and 147 ms, or **2.0 and 2.1 times the limit.** This is the second:
+
+| | detected | taken over | heard | backlog gone |
+|---|---|---|---|---|
+| 18 lanes | 84 / 95 / 95 | 138 / 148 / 150 | 419 / 4,096 / 4,140 | 574 / 4,452 / 4,462 |
+| WebRTC audio | 64 / 79 / 87 | 97 / 118 / 146 | 133 / 147 / 168 | 162 / 215 / 4,029 |
+| its delay | 59 / 83 | 56 / 82 | 44 / 76 | 22 / 67 |
+| WebRTC video | 64 / 79 / 86 | the same | 141 / 156 / 180 | 162 / 195 / 4,029 |
+| its delay | 60 / 83 | 56 / 82 | 40 / 75 | 22 / 65 |
+| library audio | 63 / 77 / 95 | 84 / 113 / 150 | 95 / 129 / 4,140 | 525 / 4,358 / 4,462 |
+| its delay | 71 / 127 | 79 / 129 | 81 / 126 | 23 / 99 |
+
+| % of the time | ms | computing | kernel: receiving; sending | rings | waiting: for input | for a core | page faults |
+|---|---|---|---|---|---|---|---|
+| transit: the sibling | 0 to 64 | 2 | 0; 0 | | **97** | 0 | 12 |
+| | 64 to 163 | 41 | 4; 5 | | **48** | 0 | 23,141 |
+| transit: the edges | 0 to 64 | 29 | | | **64** | 5 | 1,322 |
+| | 64 to 163 | **51** | | | 34 | 14 | 15,701 |
+| an edge's siblings | 0 to 46 | 26 | 0; 0 | 0 | **71** | 0 | 7,408 |
+| | 46 to 147 | **75** | 0; 1 | 1 | 20 | 0 | 5,619 |
+
+| why the last were last | |
+|---|---|
+| transit, the last 1% | 89% were the library's audio, whose last mile adds 10 ms. No lane stood out |
+| transit, the very last | the library's video, [cut for a second](../bugs/congestion/bug-a-paced-replay-cut-video.md) |
+| an edge, the last 1% | 48% were on one lane, with a backlog of 51 ms against 34. Its parties noticed the death last |
+| an edge, the very last | no long silence: the library's longest gap was 177 ms. Its first gap is so short that one after 4 s was longer, in a run from which the host took 1.7 cores |
+
+### Where it breaks
+
+Each is one run of the changed relay, but for the 60,000.
+
+| | usable, % | longest gap, s | what gave way |
+|---|---|---|---|
+| transit, 2% with video and not 1% | 97.0 | 0.6 | some lanes of the edges were 85 ms behind. One gap before the kill was 251 ms |
+| transit, 50,000 calls, `--admit-all` | 63.8 | 3.3 | the edges, which waited for a core for 24% of the time. The sibling was idle for 46% |
+| transit, 60,000, before the changes | 0, invalid | 5.7 | everything, before the kill |
+| an edge of 56,000 parties, `--admit-all`, under `perf` | 98.1 | 1.8 | one of the 18 lanes suspended calls |
+
+### What stands in the way now
+
+**In transit, the verdict and the packets' own spacing.** The death is noticed after 67 to 70 ms, of which 35 are the link's and 30 the trunk's margin. A packet then needs 70, and each party's next one is up to 20 ms away. That makes 158, which is the embedded parties' 90%.
+A shorter margin would take a stall for a death.
+
+**On a slow host it still collapses.** In both valid runs whose host made the cores wait for over 20 s, under 99% stayed usable. In one the edges stayed 300 ms behind for four seconds. The rig's edges are 40 to 50% busy and share the machine with the parties, so a host that takes a few cores leaves them too little.
+
+**At an edge, media.** A sibling's lane computes for 76 ms before the 90%, or 31 µs for each of its 2,470 parties. By the victim's own cost, their media alone takes 60% of a lane from the moment that they turn.
+The profile of the burst is flat: copies have 6.6%, reading a batch 5.3, and no function of the takeover over 1.7. Nothing was changed there, and a takeover's cost alone was not measured again.
+
+**Two leads.** With 140 sites each lane of an edge spends 7% of its time on shortest paths, since every advertisement voids its trees. And where the edges had their own cores, two of 18 lanes fell 88 ms behind and the median one 12. Those may be the two that keep link state, which was not traced.
