@@ -11,4 +11,4 @@ Status: mended.
 **Fix.** [A store is a chain of blocks](../../decisions/speed/a-store-of-blocks.md), and the burst's packets are cheaper. [99.98% or more](../../experiments/where-a-big-relays-recovery-goes.md#with-the-stores-in-blocks) now stay usable on a steady host.
 On one that is slow it is [still not so](../admission/bug-a-slow-core-spoils-most-calls.md).
 
-**Test.** `a_long_flight_takes_little_more_memory_than_its_bytes_and_gives_it_back`, in `trunk/src/session/store.rs`, holds the store to its blocks. The time is measured by the benchmark, which CI does not run at that size.
+**Test.** `a_long_flight_takes_little_more_memory_than_its_bytes_and_gives_it_back`, in `trunk/src/session/store.rs`, holds the store to its blocks. It reads them, so it could not be run against the ring. The time is measured by the benchmark, which CI does not run at that size.

@@ -35,7 +35,7 @@ One build with a switch, at 40,000 calls on 32 cores, with a core for each lane 
 |---|---|---|
 | the sibling's longest turn, ms | 53 | 23, 25 |
 | a lane's page faults, 100 to 340 ms after the kill | 13,100 | 6,400, 7,500 |
-| the same at an edge | 6,800 | 4,900, 5,200 |
+| the same at an edge | 6,400 | 4,800, 5,300 |
 | the 90% of the embedded parties had no more late packets after, ms | 773 | 544, 442 |
 | usable, % | 82 | 77, 99.2 |
 
