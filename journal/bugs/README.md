@@ -4,21 +4,21 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 6 | 13 | 1 | 46 |
+| [Admission](admission/README.md) | 5 | 14 | 1 | 49 |
 | [Call control](call-control/README.md) | 5 | 3 | 6 | 117 |
-| [Congestion](congestion/README.md) | 7 | 9 | 0 | 10 |
+| [Congestion](congestion/README.md) | 7 | 9 | 0 | 12 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
 | [Directory](directory/README.md) | 0 | 0 | 0 | 136 |
-| [Failover](failover/README.md) | 2 | 15 | 0 | 35 |
-| [Floating](floating/README.md) | 1 | 1 | 0 | 25 |
-| [Mailbox](mailbox/README.md) | 1 | 3 | 4 | 127 |
+| [Failover](failover/README.md) | 2 | 15 | 0 | 36 |
+| [Floating](floating/README.md) | 2 | 1 | 0 | 25 |
+| [Mailbox](mailbox/README.md) | 0 | 4 | 4 | 127 |
 | [Packet age](packet-age/README.md) | 5 | 4 | 8 | 38 |
 | [Pages](pages/README.md) | 3 | 6 | 6 | 147 |
-| [Records](records/README.md) | 6 | 1 | 1 | 73 |
+| [Records](records/README.md) | 1 | 1 | 1 | 81 |
 | [Security](security/README.md) | 0 | 0 | 9 | 42 |
 | [Tests](tests/README.md) | 6 | 4 | 1 | 28 |
-| [TURN](turn/README.md) | 1 | 9 | 4 | 55 |
-| [WebRTC](webrtc/README.md) | 5 | 13 | 8 | 58 |
+| [TURN](turn/README.md) | 1 | 10 | 4 | 55 |
+| [WebRTC](webrtc/README.md) | 5 | 12 | 8 | 59 |
 
 Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.
 [Some finds have no open entry](../experiments/open-finds-without-an-entry.md).
@@ -38,7 +38,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](admission/bug-a-starved-leader-stops-new-calls.md)
 - [A call that is admitted as a fault begins is degraded by it](admission/bug-admitted-as-a-fault-begins.md)
 - [A relay admitted a call between two spells of overload](admission/bug-admitted-between-two-overloads.md)
-- [An overloaded lane suspends admitted calls to answer new ones](admission/bug-an-overloaded-lane-answers-new-calls.md)
+- [A relay that lacked time for its calls on TCP did not know it](admission/bug-an-overload-on-tcp-was-not-seen.md)
 - [Callers fled from a stall to a site that was too small for them](admission/bug-callers-fled-a-stall-to-a-small-site.md)
 - [Calls that go home after a fault can find no room there](admission/bug-calls-return-to-a-full-relay.md)
 - [Callers from another site kept a ledger overbooked after the fault](admission/bug-guests-overbook-a-site.md)
@@ -102,6 +102,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 
 - [Changing one relay's lanes ends bare ICE calls that had moved safely](floating/bug-a-change-of-lanes-ended-bare-calls.md)
 - [With a hook that takes over a second, a cut between siblings loses allocations](floating/bug-a-cut-with-a-slow-hook-loses-allocations.md)
+- [A TURN call that is under 2 s old loses more when its address moves](floating/bug-a-young-turn-call-loses-more-in-a-move.md)
 
 ## Mailbox
 
@@ -139,13 +140,8 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 
 ## Records
 
-- [A camera that is turned off is blamed on the receiver's network](records/bug-a-camera-turned-off-was-blamed-on-the-receiver.md)
-- [A page that was away is blamed on the overlay](records/bug-a-page-that-was-away-was-blamed-on-the-overlay.md)
-- [A search for a site or a relay misleads](records/bug-a-search-of-the-dashboard-misled.md)
+- [A cut link can be blamed on a WebRTC party's last mile](records/bug-a-cut-link-can-be-blamed-on-a-last-mile.md)
 - [Some stock clients' records disagree with the judge](records/bug-stock-clients-records-disagree-with-the-judge.md)
-- [The dashboard shows a lossy link as healthy](records/bug-the-dashboard-showed-a-lossy-link-as-healthy.md)
-- [The dashboard shows old news as current](records/bug-the-dashboard-showed-old-news-as-current.md)
-- [The dashboard's telephone tells the wrong move, and hangs up at a double click](records/bug-the-dashboards-telephone-misled.md)
 
 ## Security
 
@@ -175,6 +171,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A TURN server overfills its relay, since the edge believes that its clients can move](turn/bug-a-server-overfilled-its-relay.md)
 - [A slow clock silenced a TURN client](turn/bug-a-slow-clock-silenced-a-turn-client.md)
 - [A stall of a TURN client's uplink silences its downlink too](turn/bug-a-stalled-uplink-silences-a-turn-downlink.md)
+- [A surge of refused TURN clients spoiled admitted calls](turn/bug-a-surge-of-refused-clients-spoiled-calls.md)
 - [A party lost seconds when its edge was also its TURN server](turn/bug-an-edge-that-is-also-the-turn-server.md)
 - [A lane with twice its work lost nearly all its TURN packets](turn/bug-an-overloaded-lane-lost-nearly-all-its-turn-packets.md)
 - [Short pauses silence a TURN client without ICE](turn/bug-short-pauses-silence-a-turn-client.md)
@@ -189,7 +186,6 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A party without checks was dropped](webrtc/bug-a-party-without-checks-was-dropped.md)
 - [A queue towards a WebRTC party silences what it sends](webrtc/bug-a-queue-towards-a-party-silences-what-it-sends.md)
 - [After any second offer, Chromium has no standby](webrtc/bug-a-second-offer-costs-chromium-its-standby.md)
-- [A sidecar that is away for 5 s misses the other party's denial](webrtc/bug-a-sidecar-misses-a-denial.md)
 - [A browser's standby knew only its old address](webrtc/bug-a-standby-knew-only-the-old-address.md)
 - [A stream that goes on in another call is taken for a newcomer's](webrtc/bug-a-transferred-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC refusal renewed itself for ever between the candidates](webrtc/bug-a-webrtc-refusal-renewed-itself.md)

@@ -2,9 +2,11 @@
 
 ## Admission
 
+- [A cheaper reroute](admission/a-cheaper-reroute.md)
 - [A relay that falls behind](admission/a-relay-that-falls-behind.md)
 - [Admitted calls come first](admission/admitted-calls-come-first.md)
 - [Admitting against the burst](admission/admitting-against-the-burst.md)
+- [An overloaded lane stays useful](admission/an-overloaded-lane-stays-useful.md)
 - [Bidding for all of a dead edge's parties at once](admission/bidding-for-all-parties-at-once.md)
 - [Bundling under overload, and what else kept the rows at peak load from their aims](admission/bundling-under-overload.md)
 - [Calls admitted into a failure](admission/calls-admitted-into-a-failure.md)
@@ -28,6 +30,7 @@
 - [The first moments of an overload](admission/the-first-moments-of-an-overload.md)
 - [Time for a lone neighbour's WebRTC calls](admission/time-for-a-lone-neighbour.md)
 - [What a lane really inherits](admission/what-a-lane-really-inherits.md)
+- [What a survivor is measured to inherit](admission/what-a-survivor-is-measured-to-inherit.md)
 - [When the only link overflows](admission/when-the-only-link-overflows.md)
 
 ## Call control
@@ -102,6 +105,7 @@
 - [Detection time against false alarms](failover/detection-time-against-false-alarms.md)
 - [Hubs, hot regions and dark sites](failover/hubs-and-dark-sites.md)
 - [Leaving a relay that loses a little](failover/leaving-a-relay-that-loses-a-little.md)
+- [Looking ahead for a dead neighbour](failover/looking-ahead-for-a-dead-neighbour.md)
 - [One watcher for each site](failover/one-watcher-for-each-site.md)
 - [Short headers](failover/short-headers.md)
 - [Short hops against stretch](failover/short-hops-against-stretch.md)
@@ -152,6 +156,7 @@
 - [A few voters, and leases by grant](operations/a-few-voters-and-leases-by-grant.md)
 - [A plan by the relays' own rules](operations/a-plan-by-the-relays-own-rules.md)
 - [An operator's old folder is not trusted](operations/an-old-folder-is-not-trusted.md)
+- [Blame only what was measured](operations/blame-only-what-was-measured.md)
 - [Bounded work for each relay](operations/bounded-work-for-each-relay.md)
 - [A record of each call](operations/call-records.md)
 - [Calls whose relays are stopped, but listed](operations/calls-whose-relays-are-stopped.md)
@@ -191,13 +196,19 @@
 - [A longer beat under load](speed/a-longer-beat-under-load.md)
 - [A record that is cheap to fetch, and batches in stages](speed/a-record-that-is-cheap-to-fetch.md)
 - [A slower beat on a crowded host](speed/a-slower-beat-on-a-crowded-host.md)
+- [A steady packet by ICE: runs, a record in one piece, and calm reviews](speed/a-steady-packet-by-ice.md)
+- [A store of blocks](speed/a-store-of-blocks.md)
 - [A takeover on warm memory](speed/a-takeover-on-warm-memory.md)
+- [A turn's bundles as one run, and less work for each of them](speed/a-turns-bundles-as-one-run.md)
 - [AF_XDP behind the same interface as sockets](speed/af-xdp.md)
+- [Delay only where it buys calls](speed/delay-only-where-it-buys-calls.md)
 - [Huge pages and stalls](speed/huge-pages-and-stalls.md)
 - [Lanes instead of shared state](speed/lanes-instead-of-shared-state.md)
 - [Letting input gather](speed/letting-input-gather.md)
 - [Looking for work that need not be done](speed/looking-for-work-that-need-not-be-done.md)
 - [Stalls and storms](speed/stalls-and-storms.md)
+- [TCP past the peak](speed/tcp-past-the-peak.md)
+- [The kernel's part of a packet, and the build profile](speed/the-kernels-part-of-a-packet.md)
 - [The other ways in](speed/the-other-ways-in.md)
 - [The packets of stock clients](speed/the-packets-of-stock-clients.md)
 - [The target's calls in the benchmark](speed/the-targets-calls-in-the-benchmark.md)
@@ -206,9 +217,13 @@
 - [Waiting for memory](speed/waiting-for-memory.md)
 - [What a packet costs](speed/what-a-packet-costs.md)
 - [What a sidecar's packet costs](speed/what-a-sidecars-packet-costs.md)
+- [What a TURN packet fetches](speed/what-a-turn-packet-fetches.md)
+- [What the heir of TURN calls does first](speed/what-an-heir-does-first.md)
 
 ## Testing
 
+- [A big rig that can be believed](testing/a-big-rig-that-can-be-believed.md)
+- [A rig for a herd on separate hosts](testing/a-herd-on-separate-hosts.md)
 - [A relay of 40,000 calls, on one machine](testing/a-relay-of-40000-calls-on-one-machine.md)
 - [A stricter judge, and the baseline](testing/a-stricter-judge.md)
 - [A TURN caller for the simulator and the lab](testing/a-turn-caller-for-the-rigs.md)

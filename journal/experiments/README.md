@@ -56,6 +56,7 @@
 - [The fleet on hosts that fit](the-fleet-on-hosts-that-fit.md)
 - [The flow table, the fast path and AF_XDP under faults](the-flow-table-under-faults.md)
 - [The hardest rows at peak load, beside the release](the-hardest-rows-beside-the-release.md)
+- [The herd at full size](the-herd-at-full-size.md)
 - [The last fixes to TURN, gateways and votes](the-last-fixes-to-turn-gateways-and-votes.md)
 - [The library on other systems](the-library-on-other-systems.md)
 - [The media path of WebRTC parties by ICE, and of the library (0.3.0, `bf85ed7c`)](the-media-path-under-cuts-and-restarts.md)
@@ -69,6 +70,7 @@
 - [The testers' cases after the first fixes](the-testers-cases-after-the-first-fixes.md)
 - [The whole fleet on separate machines](the-whole-fleet-on-separate-machines.md)
 - [The whole suites on real processes, after the fixes to 0.2.0](the-whole-suites-after-0-2-0.md)
+- [Thin trunks, and a rush of set-ups: where each breaks](thin-trunks-and-a-rush-of-set-ups.md)
 - [Three million calls in the simulator](three-million-calls-in-the-simulator.md)
 - [Three versions in turn](three-versions-in-turn.md)
 - [TURN's new admission and the new records, as users meet them](turn-and-records-as-users-meet-them.md)

@@ -6,7 +6,6 @@
 - [A gateway takes more transit than it has time for](bug-a-gateway-takes-more-transit-than-it-has-time-for.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](bug-a-lossy-leader-overfills-a-link.md)
 - [A relay that has slowed spares its own calls in under half of its neighbour's outages](bug-a-slowed-neighbours-own-calls-often-suffer.md)
-- [An overloaded lane suspends admitted calls to answer new ones](bug-an-overloaded-lane-answers-new-calls.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 
 ## Partly mended
@@ -17,6 +16,7 @@
 - [The collapse is a core that slows, and not the fault](bug-a-slow-core-spoils-most-calls.md)
 - [A leader that can send only probes stops new calls wherever its site's votes are needed](bug-a-starved-leader-stops-new-calls.md)
 - [A relay admitted a call between two spells of overload](bug-admitted-between-two-overloads.md)
+- [A relay that lacked time for its calls on TCP did not know it](bug-an-overload-on-tcp-was-not-seen.md)
 - [Callers fled from a stall to a site that was too small for them](bug-callers-fled-a-stall-to-a-small-site.md)
 - [Calls that go home after a fault can find no room there](bug-calls-return-to-a-full-relay.md)
 - [Callers from another site kept a ledger overbooked after the fault](bug-guests-overbook-a-site.md)
@@ -41,12 +41,14 @@
 - [A link that flaps stops new calls on its site's other links](bug-a-flapping-link-stops-new-calls.md)
 - [A joint increase goes to one party only](bug-a-joint-increase-goes-to-one-party.md)
 - [A kept ticket could be renewed, and then used on a full link](bug-a-kept-ticket-is-renewed.md)
+- [A light fleet gathered its input for too long](bug-a-light-fleet-gathered-too-long.md)
 - [A user's name within the stated limit was refused](bug-a-name-within-the-limit-was-refused.md)
 - [A leader that knows only some reservations lets a full link be overbooked](bug-a-partial-list-overbooks-a-link.md)
 - [A plan counted on dead links and drained sites](bug-a-plan-counted-on-dead-links.md)
 - [A site leader recorded a refresh twice, over a later one](bug-a-refresh-was-recorded-twice.md)
 - [A renewal took another call's secret](bug-a-renewal-took-any-secret.md)
 - [A rollback, or a crash during an upgrade, overbooks a full link](bug-a-rollback-overbooked-a-link.md)
+- [A rush of browsers silenced the calls that were up](bug-a-rush-of-browsers-silenced-calls.md)
 - [A rush on TCP makes a site refuse nearly everything](bug-a-rush-on-tcp-made-a-site-refuse.md)
 - [A rush of callers made a relay drop its calls in transit](bug-a-rush-suspended-calls-in-transit.md)
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
@@ -57,6 +59,7 @@
 - [A call is admitted though its way back is known to be too slow](bug-admitted-though-the-way-back-is-too-slow.md)
 - [An idle relay on a busy host refuses calls](bug-an-idle-relay-on-a-busy-host-refuses-calls.md)
 - [An increase is refused because the other direction is full](bug-an-increase-is-refused-for-the-other-direction.md)
+- [An overloaded lane suspends admitted calls to answer new ones](bug-an-overloaded-lane-answers-new-calls.md)
 - [A leader that nobody had heard granted a full link](bug-an-unheard-leader-granted-a-full-link.md)
 - [In an upgrade, a leader that stands aside leaves its site with none](bug-an-upgrade-left-a-site-without-a-leader.md)
 - [The bandwidth of a backup in use was lent again](bug-backups-lent-twice.md)

@@ -26,10 +26,12 @@
 
 - [A short stall of a site's only relay cost a call its video](bug-a-lone-relays-stall-cost-video.md)
 - [Video stays at the minimum for as long as its sender is muted](bug-a-mute-holds-the-circuit-breaker.md)
+- [A paced replay cut video for a second](bug-a-paced-replay-cut-video.md)
 - [A short queue was measured far too low, and audio was dropped for it](bug-a-short-queue-was-measured-too-low.md)
 - [A queue on the way in made a trunk spin, and send a probe at every turn](bug-a-trunk-spins-behind-a-queue.md)
 - [Calls were granted a link that was known to be too narrow](bug-granted-a-link-known-to-be-narrow.md)
 - [A fleet that started together on tight processors did not come up](bug-late-hosts-measured-each-other.md)
+- [One slow host limits a link for all its gateways](bug-one-slow-host-limited-a-whole-link.md)
 - [On a host that does NAT with no checksum offload, every run of datagrams was lost](bug-runs-of-datagrams-had-bad-checksums.md)
 - [A starved relay took its own lateness for congestion](bug-starvation-taken-for-congestion.md)
 - [Two lanes set and lifted one limit without end](bug-two-lanes-argue-over-a-limit.md)

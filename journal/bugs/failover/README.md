@@ -27,6 +27,7 @@
 
 - [A backup that shares its primary's risk is kept for good](bug-a-backup-keeps-its-primarys-risk.md)
 - [Calls are admitted with a backup through their primary's transit site](bug-a-backup-shares-its-primarys-site.md)
+- [A big transit relay's sibling fell behind, and suspended calls](bug-a-big-transit-relays-sibling-fell-behind.md)
 - [A call could not move to a relay whose key had changed](bug-a-call-does-not-learn-a-new-key.md)
 - [A caller went back and forth between a lossy edge and one that was too far](bug-a-caller-flapped-between-two-edges.md)
 - [At a fallback site, a change of rate cuts a call's video for good](bug-a-change-of-rate-away-from-home-loses-the-video.md)

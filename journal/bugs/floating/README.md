@@ -3,6 +3,7 @@
 ## Open
 
 - [Changing one relay's lanes ends bare ICE calls that had moved safely](bug-a-change-of-lanes-ended-bare-calls.md)
+- [A TURN call that is under 2 s old loses more when its address moves](bug-a-young-turn-call-loses-more-in-a-move.md)
 
 ## Partly mended
 

@@ -1,13 +1,10 @@
 # Bugs: Mailbox
 
-## Open
-
-- [`--after-theft` lists a proxy again, and the stores go on refusing it](bug-an-undone-removal-leaves-a-proxy-revoked.md)
-
 ## Partly mended
 
 - [After a power cut, new calls were not acknowledged until an operator came](bug-a-power-cut-needed-an-operator.md)
 - [Removing a dead proxy while one store is down takes the cell down for 5 s or more](bug-a-revocation-cost-a-cell-its-quorum.md)
+- [`--after-theft` lists a proxy again, and the stores go on refusing it](bug-an-undone-removal-leaves-a-proxy-revoked.md)
 - [Mail that had been collected was kept for a day](bug-collected-mail-was-kept-for-a-day.md)
 
 ## No fix is possible

@@ -2,12 +2,7 @@
 
 ## Open
 
-- [A camera that is turned off is blamed on the receiver's network](bug-a-camera-turned-off-was-blamed-on-the-receiver.md)
-- [A page that was away is blamed on the overlay](bug-a-page-that-was-away-was-blamed-on-the-overlay.md)
-- [A search for a site or a relay misleads](bug-a-search-of-the-dashboard-misled.md)
-- [The dashboard shows a lossy link as healthy](bug-the-dashboard-showed-a-lossy-link-as-healthy.md)
-- [The dashboard shows old news as current](bug-the-dashboard-showed-old-news-as-current.md)
-- [The dashboard's telephone tells the wrong move, and hangs up at a double click](bug-the-dashboards-telephone-misled.md)
+- [A cut link can be blamed on a WebRTC party's last mile](bug-a-cut-link-can-be-blamed-on-a-last-mile.md)
 
 ## Partly mended
 
@@ -19,7 +14,9 @@
 
 ## Mended
 
+- [A page reported no loss for an outage of over a second](bug-a-browser-does-not-count-a-long-outage.md)
 - [A call whose relays died had no record, or one that said usable](bug-a-call-whose-relays-died-had-no-record.md)
+- [A camera that was turned off was blamed on the receiver's network](bug-a-camera-turned-off-was-blamed-on-the-receiver.md)
 - [Commands panicked when their reader had seen enough](bug-a-closed-pipe-made-commands-panic.md)
 - [A restart while a party was closing logged its call twice](bug-a-closing-party-was-logged-again.md)
 - [`trace --log` read bzip2 and zip as an empty log](bug-a-compressed-log-read-as-empty.md)
@@ -41,6 +38,7 @@
 - [A WebRTC call that failed over past a live sibling was recorded as usable](bug-a-move-past-a-live-sibling-left-no-gap.md)
 - [A muted WebRTC sender was recorded as a gap](bug-a-mute-is-recorded-as-a-gap.md)
 - [A host that restarts under a new name hides the records on its disk](bug-a-new-name-hides-a-hosts-records.md)
+- [A page that was away was blamed on the overlay](bug-a-page-that-was-away-was-blamed-on-the-overlay.md)
 - [A record judged a call by a part of it](bug-a-record-judged-by-part-of-its-call.md)
 - [A call that lost most of its video was recorded as usable](bug-a-record-misses-lost-video.md)
 - [A call whose party dials again from another home site can have no record](bug-a-redial-from-another-home-has-no-record.md)
@@ -49,6 +47,7 @@
 - [WebRTC calls that ended just before their edge's restart were never logged](bug-a-restart-lost-ended-webrtc-calls.md)
 - [A party's restart wiped a cut from its call's record](bug-a-restart-wiped-a-cut-from-the-record.md)
 - [The crash of an edge that comes back is blamed on the last mile](bug-a-restarted-edge-is-not-blamed.md)
+- [A search for a site or a relay misled](bug-a-search-of-the-dashboard-misled.md)
 - [A sender's jitter hid the packets that a failover had lost](bug-a-senders-jitter-hid-a-failovers-loss.md)
 - [A silent G.711 sender made its call unusable in the record](bug-a-silent-telephone-was-a-gap.md)
 - [A stand-in keeper gave up its half, and the call had no record](bug-a-stand-in-gave-up-its-half.md)
@@ -67,6 +66,7 @@
 - [After an edge's failure, loss was weighed against packets that were never sent](bug-loss-was-weighed-against-a-mute.md)
 - [With all of a cell's proxies down, nothing pages](bug-no-alert-when-all-proxies-are-down.md)
 - [No alert, and no line of `status`, showed a store that was out](bug-nothing-showed-a-store-that-was-out.md)
+- [The dashboard announced a link's return on the word of one end](bug-one-end-announced-a-links-return.md)
 - [`plan --measured` believed a relay that was cut off](bug-plan-believed-a-relay-that-was-cut-off.md)
 - [`plan` dropped a column or a row without a word](bug-plan-dropped-a-column-or-a-row.md)
 - [`plan` ignored the relays' `price_ms`](bug-plan-ignored-the-relays-price.md)
@@ -86,6 +86,9 @@
 - [The dashboard stayed blank after the package for pages gained a file](bug-the-dashboard-lacked-a-file.md)
 - [The dashboard misled about a live call, and about a site whose leader had died](bug-the-dashboard-misled-about-a-call-and-a-site.md)
 - [The dashboard said that a slow link had come back](bug-the-dashboard-said-a-slow-link-had-come-back.md)
+- [The dashboard showed a lossy link as healthy](bug-the-dashboard-showed-a-lossy-link-as-healthy.md)
+- [The dashboard showed old news as current](bug-the-dashboard-showed-old-news-as-current.md)
+- [The dashboard's telephone told the wrong move, and hung up at a double click](bug-the-dashboards-telephone-misled.md)
 - [The dashboard's verdict missed a cell, and counted a site that had left](bug-the-dashboards-verdict-was-wrong.md)
 - [The last calls that `plan` says fit can be refused at first](bug-the-last-calls-of-a-plan-are-refused-at-first.md)
 - [`status` and `trace` left out relays that the file lacked](bug-the-status-left-out-new-relays.md)

@@ -12,6 +12,7 @@
 - [An ICE restart at a full sibling never connects if its checks back off](bug-a-restart-whose-checks-back-off-never-connects.md)
 - [A TURN server overfills its relay, since the edge believes that its clients can move](bug-a-server-overfilled-its-relay.md)
 - [A slow clock silenced a TURN client](bug-a-slow-clock-silenced-a-turn-client.md)
+- [A surge of refused TURN clients spoiled admitted calls](bug-a-surge-of-refused-clients-spoiled-calls.md)
 - [A party lost seconds when its edge was also its TURN server](bug-an-edge-that-is-also-the-turn-server.md)
 - [A lane with twice its work lost nearly all its TURN packets](bug-an-overloaded-lane-lost-nearly-all-its-turn-packets.md)
 - [Short pauses silence a TURN client without ICE](bug-short-pauses-silence-a-turn-client.md)

@@ -15,7 +15,6 @@
 - [A party without checks was dropped](bug-a-party-without-checks-was-dropped.md)
 - [A queue towards a WebRTC party silences what it sends](bug-a-queue-towards-a-party-silences-what-it-sends.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
-- [A sidecar that is away for 5 s misses the other party's denial](bug-a-sidecar-misses-a-denial.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
 - [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)
 - [A WebRTC refusal renewed itself for ever between the candidates](bug-a-webrtc-refusal-renewed-itself.md)
@@ -61,6 +60,7 @@
 - [A rolling restart ended a WebRTC call whose home site had been removed](bug-a-rolling-restart-ended-a-call-without-a-home.md)
 - [With `joinServer`, a second tab silences both](bug-a-second-tab-silences-a-servers-call.md)
 - [A sidecar forgot packets before their deadline](bug-a-sidecar-forgot-packets-before-their-deadline.md)
+- [A sidecar that was away for 5 s missed the other party's denial](bug-a-sidecar-misses-a-denial.md)
 - [A sidecar said `admitted` after the other party was denied](bug-a-sidecar-stayed-admitted-after-a-denial.md)
 - [A sidecar's call that began during a cut had a gap of 1.6 s at the next failure](bug-a-sidecars-call-from-during-a-cut.md)
 - [A sidecar whose folder fails crosses calls, or loses them](bug-a-sidecars-folder-fails.md)
