@@ -44,7 +44,7 @@ impl Relay {
         backlog.note_unread();
     }
 
-    /// Notes how long their input has waited in this turn if some is left unread, whoever's that is. Otherwise give zero.
+    /// Notes how long their input has waited in this turn if some is left unread, unless most is of strangers. Otherwise give zero.
     pub fn note_embedded_wait(&mut self, wait: Span) {
         self.parts.load.cpu_overload.embedded_wait = wait;
     }
@@ -54,6 +54,11 @@ impl Relay {
     pub fn embedded_gate(&self, now: Instant) -> Option<impl Fn(Option<CallId>, Kind, Span) -> bool> {
         let overload = &self.parts.load.cpu_overload;
         overload.has_gate(now).then_some(|call, kind, wait| overload.turns_away(call, kind, wait))
+    }
+
+    /// Whether this lane suspends whole calls of its own callers for lack of time.
+    pub fn suspends_calls(&self) -> bool {
+        self.parts.load.cpu_overload.suspends_own_calls()
     }
 
     /// What waits for embedded parties, by their worker. Empty these after [`Self::advance`].

@@ -58,7 +58,7 @@ pub struct Allocation {
     pub owes_retry: bool,
     /// Its client has gone unheard, with nothing but a nonce to time it by.
     pub has_lagged: bool,
-    /// It has sent more than checks to a peer that the overlay does not reach.
+    /// It has sent more than checks to a peer that the overlay does not reach, or may have at a former holder.
     pub has_sent_direct: bool,
     pub expires: Instant,
     /// When it was made.

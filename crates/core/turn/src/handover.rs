@@ -176,7 +176,7 @@ impl Server {
         (*allocation.routes.grants_mut(), allocation.is_in_doubt) =
             (grants.with_times(own_time), proof.is_in_doubt);
         allocation.presence.on_heard(now);
-        allocation.has_carried = !calls.is_empty();
+        (allocation.has_carried, allocation.has_sent_direct) = (!calls.is_empty(), true);
         (allocation.presence.attendance, allocation.has_lagged) = (proof.attendance, proof.has_lagged);
         self.overlay.reserve(port, proof.pairs.len());
         for pairing in proof.pairs {

@@ -28,6 +28,8 @@ pub struct Allocate {
 #[derive(Default)]
 pub struct Allocates {
     waiting: VecDeque<Allocate>,
+    /// How many have come.
+    pub count: u64,
     /// How many there was no room for, or no time.
     pub dropped: u64,
 }
@@ -47,10 +49,11 @@ impl Allocates {
         } else {
             self.dropped += 1;
         }
+        self.count += 1;
         false
     }
 
-    /// Drops those that wait, for a lane that sheds its calls' media. Their clients repeat them, or use their other servers.
+    /// Drops those that wait, for a lane that suspends calls. Their clients repeat them, or use their other servers.
     pub fn drop_all(&mut self) {
         self.dropped += self.waiting.drain(..).len() as u64;
     }

@@ -129,7 +129,7 @@ impl Worker {
             + self.read_connections(relay, busy)
             + self.read_clients(relay, inbox, busy)
             + self.read_peers(busy);
-        if relay.is_shedding() {
+        if relay.suspends_calls() {
             self.allocates.drop_all();
         }
         self.serve_allocates(busy);
@@ -263,7 +263,7 @@ impl Worker {
     /// sheds or refuses a call.
     fn read_clients(&mut self, relay: &mut Relay, inbox: &mut Inbox, busy: &mut Busy) -> usize {
         let (clock, began, before) = (self.clock, self.clock.now(), self.total(of_calls));
-        let (mut received, mut bytes, mut wait) = (0, 0, Span::ZERO);
+        let (mut received, mut bytes, mut wait, strangers) = (0, 0, Span::ZERO, self.sent_by_strangers());
         loop {
             let mut spooled = self.spool.pop();
             self.last_read = clock.now();
@@ -314,7 +314,8 @@ impl Worker {
                 continue;
             }
             self.has_more |= !is_empty;
-            relay.note_embedded_wait(if is_empty { Span::ZERO } else { wait });
+            let is_of_clients = !is_empty && self.sent_by_strangers() - strangers <= received / 2;
+            relay.note_embedded_wait(if is_of_clients { wait } else { Span::ZERO });
             self.received_bytes += bytes as u64;
             busy.excuse((now - began) * others / received.max(1));
             if !is_flood && !is_empty {
@@ -386,6 +387,11 @@ impl Worker {
     }
 
     /// The sum of one figure over its servers.
+    /// How many messages have come that anybody could send.
+    fn sent_by_strangers(&self) -> u64 {
+        self.total(of_strangers) + self.allocates.count
+    }
+
     fn total(&self, figure: impl Fn(Counters) -> u64) -> u64 {
         figure(self.server.counters())
             + self.floating.iter().map(|it| figure(it.server.counters())).sum::<u64>()
@@ -449,6 +455,11 @@ impl Worker {
         self.sockets.connections.remove(&client);
         self.server.handle_closed(now, client, &mut self.sockets);
     }
+}
+
+/// The messages that needed no credential.
+fn of_strangers(it: Counters) -> u64 {
+    it.bindings + it.challenges + it.rationed + it.bad_credentials + it.malformed + it.unpermitted
 }
 
 /// The packets that clients have sent to their peers, whether or not they were in time.

@@ -121,6 +121,11 @@ impl CpuOverload {
         self.is_on() && !self.spares_own_calls()
     }
 
+    /// Whether it costs whole calls of those.
+    pub fn suspends_own_calls(&self) -> bool {
+        self.suspension.percent > 0.0 && !self.spares_own_calls()
+    }
+
     /// Whether a rush of guests bears all the shedding. A sibling's callers keep their audio while any call has video.
     fn spares_own_calls(&self) -> bool {
         self.guests_rush.since.is_some() && self.video.level <= SPARED_UNTIL

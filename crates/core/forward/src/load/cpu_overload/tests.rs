@@ -172,6 +172,14 @@ fn new_parties_of_turn_give_way_before_anything_of_a_call_does() {
     assert_eq!(dropped, [[false, false], [true, false]]);
 }
 
+#[test]
+fn a_lane_that_only_limits_video_suspends_no_call() {
+    let mut lane = Lane::new();
+    lane.overload.video.level = 1.0;
+    assert!(lane.overload.sheds_own_calls() && !lane.overload.suspends_own_calls());
+    assert!(Lane::at_twice_its_work().overload.suspends_own_calls());
+}
+
 /// Ranks a hundred callers, as each turn of a lane does.
 fn rank(Lane { now, overload, endpoint, .. }: &mut Lane) {
     let legs = |_| (0..100).map(|it| (false, Instant(it), CallId(it), it as usize));

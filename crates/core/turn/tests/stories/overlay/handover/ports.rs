@@ -30,6 +30,19 @@ fn a_worker_hands_out_no_port_that_another_has_yet_to_adopt() {
     assert_eq!(port_for(&mut world, 21), Err(508));
 }
 
+/// Its record does not say whether it has a call with a peer outside the fleet.
+#[test]
+fn an_overloaded_heir_takes_no_inherited_client_for_a_new_party() {
+    let mut world = floating_world(Rules::default());
+    let user = User::allocated(&mut world, LONDON, 1);
+    move_to_heir(&mut world, (0, 1));
+    let (now, crate::world::Host { server, wires, .. }) = (world.now, world.host(HEIR));
+    let mut send = [&[0, 0x16, 0, 0, 0x21, 0x12, 0xa4, 0x42][..], &[0; 12]].concat();
+    let gate = |call: Option<wire::CallId>, _: wire::Kind, _: Span| call.is_none();
+    server.handle_datagrams(now, [(now, user.client.address, &mut send[..])].into_iter(), Some(&gate), wires);
+    assert_eq!((server.counters().inherited, server.counters().shed), (1, 0));
+}
+
 #[test]
 fn a_port_that_was_freed_before_a_move_rests_after_it_and_is_then_forgotten() {
     let mut world = floating_world(Rules { ports: (50_000, 50_000), ..Rules::default() });
