@@ -406,7 +406,7 @@ impl Leader {
                 }
             }
         }
-        term.preemption.tick(now, cx, &term.reservation_table);
+        term.preemption.tick(now, cx.view, cx.out, &term.reservation_table);
         // Later, each list for the siblings does this.
         if now < term.since + RESYNC {
             term.reservation_table.find_tight(&cx.view.directory, &cx.view.table);

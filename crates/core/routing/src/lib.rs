@@ -38,7 +38,7 @@ pub use planner::{FallbackSite, Planner, Trip, may_leave_drained};
 pub use reading::Reading;
 pub use refused::Refused;
 pub use request::{Requester, ReservationRequest, Shortage, Stream};
-pub use reservation_table::{Balance, GRANT_LIFETIME, Holdings, Overbooking, ReservationTable};
+pub use reservation_table::{Balance, GRANT_LIFETIME, Holdings, Overbooking, Remainder, ReservationTable};
 pub use shedding::{BANDS, Offered, Pressure, Shedding};
 pub use survey::Survey;
 pub use table::{Change, Delta, Lsa, Table, Urgency};

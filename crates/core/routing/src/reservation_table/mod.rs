@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wire::{Directory, Instant, LaneId, Leg, Rate, SiteId, Span};
 
-pub use self::overbooking::{Holdings, Overbooking};
+pub use self::overbooking::{Holdings, Overbooking, Remainder};
 use crate::bandwidth_model::FILL;
 use crate::sequence::Sequence;
 use crate::{

@@ -4,12 +4,13 @@
 //! count a leg at an edge that it has left. So the edges are asked what their callers really use, and which came last.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use wire::{Directory, LaneId, Leg, RelayId, VideoRate};
+use wire::{Directory, Instant, LaneId, Leg, RelayId, VideoRate};
 
-use super::ReservationTable;
+use super::{REFRESH_LIFETIME, ReservationTable};
 use crate::{BandwidthModel, Demand, Load, Reservation, Resource, Risk, Role, Table};
 
 /// The most legs that an edge names. They fit in one packet.
@@ -39,6 +40,52 @@ struct Holder {
     admitted: u64,
     leg: Leg,
     video: VideoRate,
+}
+
+/// What a round of pre-emption has left each edge of a link, by which to tell whether it was enough.
+#[derive(Debug)]
+pub struct Remainder {
+    resource: Resource,
+    /// From the question to the revocations.
+    round: RangeInclusive<Instant>,
+    /// Each edge's answer, and that without its revoked legs.
+    edges: BTreeMap<LaneId, [Load; 2]>,
+}
+
+impl Remainder {
+    /// What is left of the `answers` without the `revoked` legs.
+    pub fn new(
+        resource: Resource,
+        round: RangeInclusive<Instant>,
+        answers: &BTreeMap<LaneId, Holdings>,
+        revoked: &[(RelayId, Leg)],
+    ) -> Self {
+        let revoked = BTreeSet::from_iter(revoked);
+        let loads = |(&edge, answer): (&LaneId, &Holdings)| {
+            let mut left = answer.load;
+            for holder in answer.newest.iter().filter(|it| revoked.contains(&(edge.relay, it.leg))) {
+                left.adjust(Load::of(holder.video), -1);
+            }
+            (edge, [answer.load, left])
+        };
+        Self { resource, round, edges: answers.iter().map(loads).collect() }
+    }
+
+    /// Whether the link is overbooked again, by the refreshes that are newer than their edges' answers.
+    ///
+    /// The ledger's total can't tell, since it counts the revoked legs until their edges' next refreshes.
+    pub fn is_outgrown(&self, reservation_table: &ReservationTable, directory: &Directory) -> bool {
+        let mut total = Load::default();
+        let refreshes = reservation_table.refresh.iter().filter(|((_, it), _)| *it == self.resource);
+        for ((edge, _), (demand, until)) in refreshes {
+            let [answer, left] = self.edges.get(edge).copied().unwrap_or_default();
+            let at = *until - REFRESH_LIFETIME;
+            let is_newer = at > *self.round.end() || (self.round.contains(&at) && demand.primary != answer);
+            total.adjust(if is_newer { demand.primary } else { left }, 1);
+        }
+        let bandwidth_model = BandwidthModel::nominal(self.resource, directory);
+        bandwidth_model.price(total) > bandwidth_model.capacity
+    }
 }
 
 impl Overbooking {
