@@ -14,6 +14,7 @@ Status: partly mended
 
 **Tests.** `a_call_that_gives_way_keeps_its_audio` and `a_call_that_gives_way_gets_its_video_back_on_these_seeds` in `crates/testing/sim/tests/recovery/swept.rs`.
 The second was the expected failure for what is left. That showed on 1 seed of 50, and since a change of timing on none of 200. Nothing was done to mend it, so it stays open.
+Their audio starves too while reserved calls keep the queue over 90 ms. [One cause of that](bug-a-second-round-of-preemption-came-late.md) is mended, and 1 seed of 300 still breaks the promise.
 
 **A fault in that fix.** It also raised the audio of calls whose tickets had lapsed. When twelve of those came back to a full link of 3 Mbit/s, an admitted call lost 10 packets.
 Now only a leg that a site leader has made to give way has that rank, and only at that edge. The test is `nor_does_the_audio_of_a_dozen_such_calls`, in `crates/core/relay/tests/stories/overbooking.rs`.
