@@ -72,4 +72,9 @@ These runs were in turn, on eight cores of a machine with a load average near 10
 **Left.** Loss now ends in the fault's first second in every run, but that second still spoils calls, since no time is booked for the replay. The aims of 95% in every run, and of 0.75 changes of path, are not shown.
 It was not run with two lanes, by TURN, or with ways round that are full.
 
+## At full size
+
+[With 13 relays at each end and up to 39,899 calls](../../experiments/the-herd-at-full-size.md), 0 to 63% stayed usable and most moved twice. The burst filled the hosts' own network for a moment, the ways round were cut for that, and their calls had nowhere to go for five seconds.
+Only `scenarios/herd-full.toml` shows that, on 39 hosts. It has no smaller test yet.
+
 **Tests.** In the trunk's stories, `overloaded_ends_still_find_a_halved_link_and_keep_their_cut` and `the_backlog_of_an_overloaded_peer_is_no_queue_whether_or_not_it_tells_its_wait`. The rule on padding has no test of its own. Among [the findings' cases](../../../tests/outside/findings/README.md): `herd/halved_link.py webrtc`, `herd/halved_link.py library`.
