@@ -4,7 +4,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 5 | 14 | 1 | 49 |
+| [Admission](admission/README.md) | 5 | 14 | 1 | 50 |
 | [Call control](call-control/README.md) | 5 | 3 | 6 | 117 |
 | [Congestion](congestion/README.md) | 7 | 9 | 0 | 12 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
@@ -17,7 +17,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Records](records/README.md) | 1 | 1 | 1 | 81 |
 | [Security](security/README.md) | 0 | 0 | 9 | 42 |
 | [Tests](tests/README.md) | 6 | 4 | 1 | 28 |
-| [TURN](turn/README.md) | 1 | 10 | 4 | 55 |
+| [TURN](turn/README.md) | 1 | 10 | 4 | 56 |
 | [WebRTC](webrtc/README.md) | 5 | 12 | 8 | 59 |
 
 Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.

@@ -51,6 +51,7 @@
 - [A rush of browsers silenced the calls that were up](bug-a-rush-of-browsers-silenced-calls.md)
 - [A rush on TCP makes a site refuse nearly everything](bug-a-rush-on-tcp-made-a-site-refuse.md)
 - [A rush of callers made a relay drop its calls in transit](bug-a-rush-suspended-calls-in-transit.md)
+- [Calls that had given way were silent until the leader's next round](bug-a-second-round-of-preemption-came-late.md)
 - [A leader that does not answer is never routed round](bug-a-silent-leader-is-not-routed-round.md)
 - [A slow stand-in and the returned leader both lead, and overbook a link](bug-a-slow-stand-in-overbooked-a-link.md)
 - [A stale ticket started a call that its token could not](bug-a-stale-ticket-started-a-call.md)

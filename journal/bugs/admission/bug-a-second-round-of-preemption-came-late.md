@@ -28,7 +28,7 @@ In the other 31 the mean of the longest gap fell from 370 to 337 ms, and 82% of 
 **Cost.** Another question to each edge that holds the link. Sometimes it finds nothing to revoke, as when a refresh crossed the revocation.
 
 **One seed is worse.** Seed 98 went from 442 to 1,596 ms. Its early round was right, with four video streams still on the link. Then callers changed site, and two calls starved where later rounds found nothing to revoke.
-That was not traced further. It belongs to [what is left](bug-a-call-that-gave-way-was-silent.md): a call that has given way gets only what others leave.
+That was not traced further. It belongs to [what is left](bug-a-call-that-gave-way-was-silent.md): a call that has given way gets only what others leave. Expected to fail: `known_issue_a_call_that_gave_way_starves_once_callers_change_site`.
 
 **What failed.** The first guess was that the 90 ms counted the queue of lower classes too. It does, but admitted video alone was over that.
 The first fix took a refresh for news only if its load had changed. On seed 154 two streams gave way and two came, so the load was the same, and a gap of 1,032 ms remained. It now goes by the refresh's time too.

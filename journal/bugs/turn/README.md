@@ -58,6 +58,7 @@
 - [An address that keeps moving keeps the reservations of calls that have ended](bug-an-address-that-kept-moving-kept-ended-calls.md)
 - [An admitted TURN call was refused as a new one](bug-an-admitted-turn-call-was-refused-as-new.md)
 - [An overloaded TURN lane loses calls for good](bug-an-overload-outlasted-its-cause.md)
+- [An overloaded lane dropped more of TURN's input than it had to](bug-an-overloaded-lane-dropped-too-much-of-turn.md)
 - [An unusual RTP clock rate hides a TURN client's uplink queue](bug-an-unusual-clock-rate-hides-a-queue.md)
 - [TURN passed on the copies of a data channel in DTLS 1.3](bug-copies-of-dtls-1-3-passed-turn.md)
 - [TURN passed copies of a datagram with two DTLS records, and of a sparse stream](bug-copies-of-two-dtls-records-passed-turn.md)

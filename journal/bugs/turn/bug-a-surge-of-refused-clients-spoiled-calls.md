@@ -22,4 +22,4 @@ The first run then kept 100% of 544 calls, and every promise. The second, with f
 
 **What it costs.** While a lane is that far behind, no new call begins at it by TURN. Nor does one that flees a dead relay by another pair.
 
-**Tests.** `new_parties_of_turn_give_way_before_anything_of_a_call_does` and `a_new_partys_checks_are_dropped_unread_and_not_those_of_a_call`. The simulator's TURN server has no gate, so only that row shows the whole. Expected to fail: `peak/at_peak.py surge`.
+**Tests.** `new_parties_of_turn_give_way_before_anything_of_a_call_does` and `a_new_partys_checks_are_dropped_unread_and_not_those_of_a_call`. The simulator's TURN server has no gate, so only that row shows the whole. Expected to fail: `peak/at_peak.py surge`, which runs that row and needs a release build on quiet cores.

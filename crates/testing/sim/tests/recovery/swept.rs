@@ -87,6 +87,13 @@ fn a_call_that_gives_way_gets_its_video_back_on_these_seeds() {
     always_recovers(include_str!("moved-calls-give-way.toml"));
 }
 
+/// Seeds are tried until one shows it.
+#[test]
+#[should_panic(expected = "media stopped for a second")]
+fn known_issue_a_call_that_gave_way_starves_once_callers_change_site() {
+    reseeded(include_str!("moved-calls-give-way.toml"), 98..=700).for_each(|text| recovers(&text));
+}
+
 #[test]
 fn a_browser_that_can_not_yet_follow_its_new_edge_is_still_heard() {
     for text in [include_str!("webrtc-can-not-follow.toml"), include_str!("webrtc-can-not-follow-2.toml")] {
