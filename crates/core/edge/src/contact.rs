@@ -35,6 +35,9 @@ const ASSURED: (Rate, Span) = (Rate(4 * 8), Span::from_secs(5));
 /// falls back to TLS. It is measured again at this interval until the call is admitted.
 const SLOW_LAST_MILE: Span = Span::from_millis(100);
 
+/// A WebRTC party's edge that has lost an election repeats its leg state until it lets go, which takes about a second.
+const LINGERING: Span = Span::from_secs(5);
+
 /// Where the other leg's state came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Source {
@@ -48,6 +51,8 @@ pub(super) enum Source {
 
 pub(super) struct Contact {
     pub peer: Option<LegState>,
+    /// The other party's last incarnation that another has replaced, and when.
+    replaced: Option<(u32, Instant)>,
     version: u32,
     /// The other edge has acknowledged this version.
     pub is_known: bool,
@@ -71,6 +76,7 @@ impl Contact {
     pub fn new(cx: &mut Context, peer: Option<LegState>) -> Self {
         Self {
             peer,
+            replaced: None,
             version: cx.roll() as u32,
             is_known: false,
             source: Source::Hearsay,
@@ -116,6 +122,8 @@ impl CallLeg {
         contact.source = if first_hand { Source::Edge } else { Source::Hearsay };
         if first_hand {
             contact.last_word = cx.now;
+            let former = known.map(|it| it.epoch.incarnation).filter(|&it| it != leg_state.epoch.incarnation);
+            contact.replaced = former.map(|it| (it, cx.now)).or(contact.replaced);
         }
         if first_hand && leg_state.acked_version == Some(contact.version) {
             contact.is_known = true;
@@ -141,11 +149,19 @@ impl CallLeg {
 
     /// Whether a `new` state is from a candidate that has taken the other party's call for a new one, while the `known`
     /// edge still brings its packets. A party that has really begun anew stops those, and the state is repeated.
+    ///
+    /// Or whether that candidate was admitted too, and has just lost the election to the known edge, whose count is higher.
     fn is_rival(&self, cx: &Context, new: &LegState, known: &LegState) -> bool {
         let is_denial = matches!(new.stage, Stage::Refused(Refusal { reason: Reason::Denied, .. }));
+        let is_flowing = || cx.flows.get(&self.pass.leg).is_some_and(|it| cx.now < it.last_packet + FLOWING);
+        let has_lost = |(incarnation, at): (u32, Instant)| {
+            incarnation == new.epoch.incarnation
+                && cx.now < at + LINGERING
+                && new.epoch.moves < known.epoch.moves
+        };
         (known.is_webrtc == Some(true) && known.is_admitted() && known.location.edge != new.location.edge)
-            && (known.epoch.incarnation != new.epoch.incarnation && !new.is_admitted() && !is_denial)
-            && cx.flows.get(&self.pass.leg).is_some_and(|flow| cx.now < flow.last_packet + FLOWING)
+            && (known.epoch.incarnation != new.epoch.incarnation && !is_denial)
+            && if new.is_admitted() { self.contact.replaced.is_some_and(has_lost) } else { is_flowing() }
     }
 
     /// Tells the other party's edge and standby that this party of an admitted call is denied. Its app may be dead or

@@ -6,8 +6,8 @@ use forward::signal::{Envelope, Signal};
 use ice::{Admission, Lead, Message};
 use wire::access::{Epoch, Reason, Refusal};
 use wire::{
-    Address, Deadline, Directory, Header, IceClaims, Kind, Lane, Leg, Location, Path, Rate, RelayId, SiteId,
-    Span, VideoRate,
+    Address, Deadline, Directory, Header, IceClaims, Kind, Lane, Leg, Location, Path, Rate, RelayId, Route,
+    SiteId, Span, VideoRate,
 };
 
 use crate::ms;
@@ -101,6 +101,32 @@ fn a_lead_without_a_ticket_takes_nothing_from_an_admitted_call() {
         world.run(Span::from_secs(2));
         assert!(longest_gap(&mut world, parties) < Span::from_secs(1));
     }
+}
+
+/// A candidate has taken the call for a new one, and was admitted. Its last leg state comes after that of the winner.
+#[test]
+fn a_rival_that_has_lost_the_election_does_not_draw_the_other_partys_media_back() {
+    let mut world = World::new(directory(&[4, 4], 100.0));
+    let credentials = world.mint_ice(VideoRate::NONE, [1, 1]);
+    let parties = credentials.each_ref().map(|it| world.browse(it));
+    world.run(Span::from_secs(3));
+    let (edges, relays) = (parties.map(|it| edge_of(&mut world, it)), world.directory.clone());
+    let rival = relays.relays_at(SiteId(1)).filter(|it| !edges.contains(it)).last().unwrap();
+    let rogue = world.pose(rival, &identity(rival));
+    world.run(Span::from_secs(3));
+    let leg = IceClaims::parse(&credentials[0].ice.as_ref().unwrap().ufrag).unwrap().leg;
+    let [lead, Signal::LegState(state)] = word_of_rival(rival, leg, Admission::Waiting) else { panic!() };
+    let path = Path::new([rival.site]).unwrap();
+    let admitted = LegState { stage: Stage::Admitted(Route { primary: path, backup: None }), ..state };
+    for (to, signal) in
+        [(edges[1], Signal::LegState(admitted)), (edges[0], lead), (edges[1], Signal::LegState(admitted))]
+    {
+        let envelope = wire::encode(&Envelope { from: rival, signal, lane: Lane::default() });
+        world.rogue(rogue).pass(to, Header::new(Kind::Signal, Address::Relay(to.index), path), &envelope);
+        world.run(ms(40));
+    }
+    world.run(Span::from_secs(12));
+    assert!(longest_gap(&mut world, parties) < ms(200));
 }
 
 #[test]
