@@ -18,7 +18,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 | [Security](security/README.md) | 0 | 0 | 9 | 42 |
 | [Tests](tests/README.md) | 6 | 4 | 1 | 28 |
 | [TURN](turn/README.md) | 1 | 10 | 4 | 56 |
-| [WebRTC](webrtc/README.md) | 5 | 12 | 8 | 59 |
+| [WebRTC](webrtc/README.md) | 5 | 13 | 8 | 59 |
 
 Below is every bug that is not wholly mended. A title tells how the bug was found, and its entry says what is left of it.
 [Some finds have no open entry](../experiments/open-finds-without-an-entry.md).
@@ -185,6 +185,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [A party whose address is in doubt can wait for its next check](webrtc/bug-a-doubted-party-waits-for-its-check.md)
 - [A party without checks was dropped](webrtc/bug-a-party-without-checks-was-dropped.md)
 - [A queue towards a WebRTC party silences what it sends](webrtc/bug-a-queue-towards-a-party-silences-what-it-sends.md)
+- [A rival that had lost the election had the last word](webrtc/bug-a-rival-that-lost-had-the-last-word.md)
 - [After any second offer, Chromium has no standby](webrtc/bug-a-second-offer-costs-chromium-its-standby.md)
 - [A browser's standby knew only its old address](webrtc/bug-a-standby-knew-only-the-old-address.md)
 - [A stream that goes on in another call is taken for a newcomer's](webrtc/bug-a-transferred-stream-is-taken-for-a-newcomers.md)

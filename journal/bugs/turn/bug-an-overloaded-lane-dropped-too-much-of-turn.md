@@ -8,7 +8,7 @@ Status: mended.
 |---|---|---|
 | After a takeover, a client with a peer outside the fleet is silent for as long as the heir is behind | The record of an allocation does not say that it has sent media, so the heir took it for a new party, and dropped its Send indications | An inherited allocation is never a new party |
 | An admitted call that restarts ICE at a survivor gets no answer | Allocate requests were dropped while any call's video was limited | They are dropped only while whole calls are suspended |
-| A flood with no credential stops every set-up at the lane, on TCP too | The socket's wait closed the gate to new parties, whoever had caused it | A turn in which most datagrams needed no credential does not count |
+| A flood with no credential stops every set-up at the lane, on TCP too | The socket's wait closed the gate to new parties, whoever had caused it | A turn in which most datagrams needed no credential does not count. The first fix missed Binding indications, which nothing counted, and the tester showed that on real processes |
 
 **Cost.** A refused client that is inherited has its checks read. A lane that only limits video spends up to 1 ms of each turn on Allocate requests, as 0.3.0 did.
 

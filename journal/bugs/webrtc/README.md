@@ -14,6 +14,7 @@
 - [A party whose address is in doubt can wait for its next check](bug-a-doubted-party-waits-for-its-check.md)
 - [A party without checks was dropped](bug-a-party-without-checks-was-dropped.md)
 - [A queue towards a WebRTC party silences what it sends](bug-a-queue-towards-a-party-silences-what-it-sends.md)
+- [A rival that had lost the election had the last word](bug-a-rival-that-lost-had-the-last-word.md)
 - [After any second offer, Chromium has no standby](bug-a-second-offer-costs-chromium-its-standby.md)
 - [A browser's standby knew only its old address](bug-a-standby-knew-only-the-old-address.md)
 - [A stream that goes on in another call is taken for a newcomer's](bug-a-transferred-stream-is-taken-for-a-newcomers.md)

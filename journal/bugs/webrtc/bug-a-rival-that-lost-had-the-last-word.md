@@ -1,6 +1,6 @@
 # A rival that had lost the election had the last word
 
-Status: mended.
+Status: partly mended.
 
 **Found by** CI, in the pinned world `late-behind-a-replay`.
 
@@ -25,4 +25,4 @@ The race is old. The rule that [begins no set-up for a check that has waited](..
 
 **What is left.** A rival's first word as an admitted edge is still believed, since a party that has begun anew also has a low count. Media then goes astray until the rival has yielded, for about one round trip between the two. On nudge 13 that costs call 40 ten of its 111 packets.
 
-**Test.** `a_rival_that_has_lost_the_election_does_not_draw_the_other_partys_media_back`, in the relay's stories.
+**Test.** `a_rival_that_has_lost_the_election_does_not_draw_the_other_partys_media_back`, in the relay's stories. What is left shares its world, and its expected failure, with `known_issue_a_call_is_degraded_beside_that_replay`.

@@ -268,7 +268,7 @@ impl Server {
                 }
                 // A Binding indication is only a NAT keepalive, and this server sends no requests, so it expects no
                 // responses.
-                _ => {}
+                _ => self.counters.unpermitted += u64::from(self.allocations.port_of(client).is_none()),
             },
             _ => self.handle_malformed(client, bytes, sockets),
         }

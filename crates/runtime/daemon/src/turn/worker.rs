@@ -386,12 +386,12 @@ impl Worker {
         received as usize
     }
 
-    /// The sum of one figure over its servers.
     /// How many messages have come that anybody could send.
     fn sent_by_strangers(&self) -> u64 {
         self.total(of_strangers) + self.allocates.count
     }
 
+    /// The sum of one figure over its servers.
     fn total(&self, figure: impl Fn(Counters) -> u64) -> u64 {
         figure(self.server.counters())
             + self.floating.iter().map(|it| figure(it.server.counters())).sum::<u64>()
