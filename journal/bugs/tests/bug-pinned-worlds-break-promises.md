@@ -13,6 +13,7 @@ Status: partly mended. The check is mended; some worlds still fail
 Late packets were the worse bug, so that fix stays. On other seeds the gap was 0.3 to 1.1 s before it, too. Its own seed has passed and failed since, by timing alone.
 `joined-behind-a-full-link` joined the list for promise 4 when [video began to wait for a deep queue](../congestion/bug-deep-queue.md). Both links of a site have narrowed, and a new call gets nothing through.
 That is older: of eight other seeds, three failed before that fix and two after. Its own seed has passed and [failed again](../admission/bug-calls-return-to-a-full-relay.md) since, and passes now, by changes of timing alone.
+It failed once more during the work on speed, for a call that was admitted 0.36 s after its last mile's link grew longer. Three of its first 60 nudges failed before that work, and three during it. A tolerance was added and taken back. Later changes moved its timing again, and nothing in it was mended.
 `late-for-waiting-in-a-bundle`, with half its last miles, has a gap of 1.02 s in video since [callers keep their place at home](../admission/bug-calls-return-to-a-full-relay.md). Three of eight other seeds had one before.
 Its own test now asks that only of audio on that seed. Its video has an expected failure of its own.
 `late-on-a-long-backup` joined the list for promise 4 when [a former edge began to carry a browser's media for longer](../webrtc/bug-a-browser-sent-to-its-former-edge.md). The same eight of ten other seeds fail with and without that fix. Its own passes for now, and [three others fail](bug-worlds-that-more-signals-flipped.md).
