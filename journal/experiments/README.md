@@ -10,6 +10,7 @@
 - [A thousand relays on one machine](a-thousand-relays-on-one-machine.md)
 - [A thousand relays](a-thousand-relays.md)
 - [Acknowledged and not delivered: slow mail, or lost mail?](acknowledged-and-not-delivered.md)
+- [Cheaper packets, beside 0.3.0](cheaper-packets-beside-0-3-0.md)
 - [Checking the promises from outside, at peak load](checking-from-outside-at-peak-load.md)
 - [Checking from outside, on many machines](checking-from-outside-on-many-machines.md)
 - [Dark sites, the fault table and the sweeps at 0.3.0](dark-sites-and-the-fault-table-at-0-3-0.md)
