@@ -46,3 +46,27 @@ Both keep their calls, faults, seeds and bars. **Neither now tests the default p
 
 The two bounds in `load/processor.rs` are now 1.2 and 1.07. Both simulated worlds also run with the default policy.
 That of big edges passes, with a few calls refused. The other is [expected to fail](../bugs/admission/bug-an-overloaded-lane-answers-new-calls.md). The room's case and the stories of floating addresses are still looser.
+
+## The work on speed, overload and records
+
+Another tester, who had written none of them, read the changes to existing tests, judges and rigs from `f3b14ee3` to `fcc1f1b5`. The lab's new parts for separate hosts were not read. The verdicts are model-labelled, and come from reading.
+No test that passed now tolerates a failure of the product.
+
+| test or rig | what changed | verdict |
+|---|---|---|
+| `at_twice_the_work…` | It has the default policy again, and its expected failure is gone | **Stricter.** The file is as at `bf85ed7c`, with one more test |
+| when a run of `bench big` is invalid | Idle cores, the host's stalls and stolen time no longer count. Late links do | **Stricter:** a slow host or a late edge now counts against the relays. The bars are the same, and a refused call is still a miss |
+| the threads of `bench big` | Lanes have cores of their own, an edge's run has 12 threads for 8, and the rig keeps freed memory | **The same load on a kinder machine.** Its figures can't be compared with those of the earlier rig |
+| the lab's timing wheel | An overdue datagram keeps its own time, in place of a special count | **As strict.** It excuses only what the lab has held up. The failure behind it was never repeated |
+| the judge's reroutes | They have times, and a new figure | **As strict.** The two earlier figures are counted as before |
+| `what_came_for_a_party_while_it_was_down…` | It asks for each party's blame, and not the call's, which follows from them | **Stricter.** One of its six rows now expects a blame where it expected none: A hears nothing for 8 s, so the old answer was wrong |
+| `the_beat_slows…` | It has the new rule's values | **As exact** |
+| `a_cut_with_a_hook_of_seconds…` | It shares its body with a new test | **The same** seeds, draws and bar. The new expected failure is of a fault that was not tried before |
+| `it_agrees_with_a_set…` | Half of its 200 seeds use the digest for SRTP | **As strict,** with 100 seeds for each digest. In that half the packets differ in their last byte too, as real ones do by their tags |
+| `collecting/histories.mjs` | A message counts as delivered if a tab's handler has noted it in storage, even if the tab closed before it told the script | **As strict for loss. Slightly looser otherwise:** such a message escapes the checks of order, repeats and sender. The last line counts them, and six runs had none |
+| `at_peak.py slow_core` | It is still open, and is tried six times | **Stricter:** the bug counts as shown if any try fails |
+| the 13 cases whose marks were removed | Their scripts are unchanged | **As strict,** but each now runs once. `second-kill` had up to eight tries to show its bug, so one pass proves little. `idle-loss` passes because an idle link's loss is now unknown, and not because it is found |
+| `undone_removal_stays_revoked.py` | It has a second case | **The same.** The first is still open |
+| the model of WebRTC, the trunk's rig, and the stories of sidecars, TURN's gate and revocation | new steps that are off by default, a new signature, and shared set-ups | **The same** |
+| `moved-calls-give-way.toml` | An expected failure tries seeds 98 to 700 | **The same** for its passing test, whose seeds and bar are unchanged |
+| `at_peak.py young_calls` and `tcp_overload` | The first compares medians, with a margin of 12 ms, and the second is tried six times | Both are new and open, so no passing test gave way |
