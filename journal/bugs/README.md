@@ -4,7 +4,7 @@ One entry for each: how it showed, its cause, the fix and its cost, and the test
 
 | topic | open | partly mended | no fix is possible | mended |
 |---|---|---|---|---|
-| [Admission](admission/README.md) | 5 | 14 | 1 | 50 |
+| [Admission](admission/README.md) | 6 | 14 | 1 | 50 |
 | [Call control](call-control/README.md) | 5 | 3 | 6 | 117 |
 | [Congestion](congestion/README.md) | 7 | 9 | 0 | 12 |
 | [`meshline connect`](connect/README.md) | 0 | 0 | 1 | 25 |
@@ -46,6 +46,7 @@ and [the limits](../../docs/limits.md) have what no design can mend.
 - [Relays had no processor time for a dead sibling's calls](admission/bug-no-time-for-a-dead-siblings-calls.md)
 - [A call that a fault had displaced did not get its video back](admission/bug-no-way-home.md)
 - [Refused calls made admitted calls unusable](admission/bug-refused-calls-spoil-admitted-ones.md)
+- [A lane with twice its work still keeps too few calls usable](admission/bug-twice-the-work-still-spoils-too-many-calls.md)
 - [What the sweeps still find against the fourth promise](admission/bug-what-still-degrades-admitted-calls.md)
 
 ## Call control

@@ -219,6 +219,7 @@
 - [What a sidecar's packet costs](speed/what-a-sidecars-packet-costs.md)
 - [What a TURN packet fetches](speed/what-a-turn-packet-fetches.md)
 - [What the heir of TURN calls does first](speed/what-an-heir-does-first.md)
+- [Why cheaper packets admit few more calls](speed/why-cheaper-packets-admit-few-more-calls.md)
 
 ## Testing
 

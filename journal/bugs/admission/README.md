@@ -6,6 +6,7 @@
 - [A gateway takes more transit than it has time for](bug-a-gateway-takes-more-transit-than-it-has-time-for.md)
 - [A lossy site leader can overfill a link, and harm a call that it does not carry](bug-a-lossy-leader-overfills-a-link.md)
 - [A relay that has slowed spares its own calls in under half of its neighbour's outages](bug-a-slowed-neighbours-own-calls-often-suffer.md)
+- [A lane with twice its work still keeps too few calls usable](bug-twice-the-work-still-spoils-too-many-calls.md)
 - [What the sweeps still find against the fourth promise](bug-what-still-degrades-admitted-calls.md)
 
 ## Partly mended
