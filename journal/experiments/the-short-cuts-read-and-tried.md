@@ -46,10 +46,10 @@ These verdicts are model-labelled.
 
 ## Leads
 
-None was tried.
+Only the last was tried.
 
 - Once the fleet secret has been replaced, a thief of the issuer's key who guesses every claim has a party's very token. The other party's token shows nearly all of them. A random claim would close that.
 - Tokens of such a thief can fill a lane's 1,024 questions about origins, for 30 s each. An honest party then can't collect there.
 - A relay that was paused during a claim reports that whole time as `claim_took`. Its siblings then wait half as long again before they begin an address afresh.
 - A proxy's new certificate has a random serial number. If the proxy is removed again before it has reached its cell, no store can revoke that. The stores may warn of it.
-- A first check by ICE that has waited 20 ms gets no answer, whatever caused the wait. So a stranger's flood on a lane's own port may stop WebRTC set-ups.
+- A first check by ICE that has waited 20 ms gets no answer, whatever caused the wait. So a stranger's flood on a lane's own port may stop WebRTC set-ups. A flood that filled the lane could not tell: it stopped new calls, and silenced or spoiled the one that was up, with 0.3.0 too. Try a weaker one.
