@@ -67,6 +67,7 @@
 - [The planet after the redesigns](the-planet-after-the-redesigns.md)
 - [The runbook, followed by hand](the-runbook-followed-by-hand.md)
 - [The runbook's procedures under calls, at 0.3.0](the-runbook-under-calls-at-0-3-0.md)
+- [The short cuts on a packet's way, read and tried](the-short-cuts-read-and-tried.md)
 - [The first sweep under the stricter judge](the-sweep-under-the-stricter-judge.md)
 - [The testers' cases after the first fixes](the-testers-cases-after-the-first-fixes.md)
 - [The whole fleet on separate machines](the-whole-fleet-on-separate-machines.md)

@@ -12,4 +12,4 @@ Status: mended.
 
 **Cost.** A refused client that is inherited has its checks read. A lane that only limits video spends up to 1 ms of each turn on Allocate requests, as 0.3.0 did.
 
-**Tests.** `an_overloaded_heir_takes_no_inherited_client_for_a_new_party`, which fails without its fix, and `a_lane_that_only_limits_video_suspends_no_call`. The third has no test that CI runs. Among the findings' cases: `gates/turn.py heir`, `flood` and `keepalives`, which [each showed before its fix](../../experiments/the-short-cuts-read-and-tried.md).
+**Tests.** `an_overloaded_heir_takes_no_inherited_client_for_a_new_party`, which fails without its fix, and `a_lane_that_only_limits_video_suspends_no_call`. The third has no test that CI runs. [The tester's cases](../../experiments/the-short-cuts-read-and-tried.md), in `gates/turn.py`, show the first and the third on real processes, and are weak evidence for the second. Among the findings' cases: `gates/turn.py heir`, `flood` and `keepalives`, which [each showed before its fix](../../experiments/the-short-cuts-read-and-tried.md).

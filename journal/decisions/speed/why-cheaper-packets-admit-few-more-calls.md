@@ -5,7 +5,7 @@
 | what stands in the way | the measurement |
 |---|---|
 | The kernel's price for each datagram | It is 62% of [a TURN lane](what-a-turn-packet-fetches.md). [Nothing that needs no privileges](the-kernels-part-of-a-packet.md) saved over 5% |
-| The first touch of each party's memory | A third fewer instructions [gained nothing by themselves](a-steady-packet-by-ice.md). Huge pages gave 3%, and [stall](huge-pages-and-stalls.md) |
+| The first touch of each party's memory | Fewer instructions [gained nothing by themselves](a-steady-packet-by-ice.md). Huge pages gave 3%, and [stall](huge-pages-and-stalls.md) |
 | The switch and the trunks are small already | They are [about 6% of an edge](a-turns-bundles-as-one-run.md) |
 | Slack | The busiest lane of two sites of eight is 63% busy, and was 76%. That alone is 0.83 times the calls, and they came to 0.95 |
 | What a survivor inherits | [Booking less](../admission/what-a-survivor-is-measured-to-inherit.md) admitted 8% more, and one run of two then kept 78% on a slowed core |
